@@ -1,0 +1,1 @@
+//! JSON types of network.json and the interlane RPC namespace.

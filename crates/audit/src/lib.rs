@@ -1,0 +1,1 @@
+//! Replay of the finalized log and promise checks.

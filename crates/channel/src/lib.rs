@@ -1,0 +1,1 @@
+//! Send, delivery and return rules of cross-chain channels.

@@ -1,0 +1,1 @@
+//! Rust client that verifies outcomes and balances.

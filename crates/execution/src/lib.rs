@@ -1,0 +1,1 @@
+//! Chain state transition: EVM, assets and gateway.

@@ -1,0 +1,1 @@
+//! Light client and verified feeds of the base layer.

@@ -1,0 +1,1 @@
+//! Finalized blocks, receipts and their indexes.

@@ -1,0 +1,1 @@
+//! Replicated log on simplex consensus.

@@ -1,0 +1,1 @@
+//! Index tree, mountain range and versioned state trie.

@@ -1,0 +1,1 @@
+//! Authenticated requests and subscriptions between nodes.

@@ -1,0 +1,1 @@
+//! Identifiers, messages, slots, commitments and their encodings.

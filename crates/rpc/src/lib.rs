@@ -1,0 +1,1 @@
+//! Ethereum and interlane JSON-RPC server.

@@ -1,0 +1,1 @@
+//! Clock, tasks, sockets and storage behind one handle.

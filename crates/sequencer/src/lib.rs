@@ -1,0 +1,1 @@
+//! Shared sequencer: batcher and leader.

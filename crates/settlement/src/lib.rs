@@ -1,0 +1,1 @@
+//! Base-layer state transition: slots, epochs, commitments, supply and reorgs.

@@ -1,0 +1,1 @@
+//! Batch storage node and availability certificates.

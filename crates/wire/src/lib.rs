@@ -1,0 +1,1 @@
+//! Requests and subscriptions that nodes exchange.
