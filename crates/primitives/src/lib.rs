@@ -1,1 +1,34 @@
 //! Identifiers, messages, slots, commitments and their encodings.
+//!
+//! Every type here is plain data with one canonical borsh encoding. The rules that judge the data are in the
+//! `channel`, `settlement` and `execution` crates.
+
+mod batch;
+mod block;
+pub mod codec;
+mod commitment;
+mod delivery;
+mod genesis;
+mod hash;
+mod identifiers;
+mod input;
+mod keys;
+pub mod limits;
+mod message;
+mod registry;
+mod slot;
+
+pub use alloy_primitives::Address;
+pub use batch::*;
+pub use block::*;
+pub use bytes::Bytes;
+pub use commitment::*;
+pub use delivery::*;
+pub use genesis::*;
+pub use hash::*;
+pub use identifiers::*;
+pub use input::*;
+pub use keys::*;
+pub use message::*;
+pub use registry::*;
+pub use slot::*;

@@ -1,1 +1,54 @@
-//! Requests and subscriptions that nodes exchange.
+//! Requests and subscriptions that nodes exchange, in one module for each role that answers them.
+//!
+//! Method ids are grouped by role: 1xx base validators, 2xx storage nodes, 3xx sequencers, 4xx rollup nodes.
+
+pub mod base;
+pub mod rollup;
+pub mod sequencer;
+pub mod storage;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Version of the formats in this crate. Peers with different versions do not connect.
+pub const WIRE_VERSION: u8 = 1;
+
+/// A value that can be sent to a peer.
+pub trait Payload: BorshSerialize + BorshDeserialize + Send + Sync + 'static {}
+
+impl<T: BorshSerialize + BorshDeserialize + Send + Sync + 'static> Payload for T {}
+
+/// A request. A call has one response, a subscription has a stream of them, and a notification has none.
+pub trait Method: Payload {
+    const ID: u16;
+    const NAME: &'static str;
+    type Response: Payload;
+}
+
+/// Why a peer refused a request or ended a subscription.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The request will never succeed.
+    #[error("invalid request: {0}")]
+    Invalid(String),
+    /// The peer is overloaded or has not caught up. Retry later, or elsewhere.
+    #[error("temporarily unavailable: {0}")]
+    Unavailable(String),
+    /// The peer does not have the data, or does not serve the chain.
+    #[error("not found: {0}")]
+    NotFound(String),
+    /// The data is older than the peer's retention. Start from a snapshot.
+    #[error("pruned: {0}")]
+    Pruned(String),
+}
+
+/// Implements [`Method`]: `define_methods! { 100: Request => Response, }`.
+#[macro_export]
+macro_rules! define_methods {
+    ($($id:literal: $request:ty => $response:ty,)*) => {$(
+        impl $crate::Method for $request {
+            const ID: u16 = $id;
+            const NAME: &'static str = stringify!($request);
+            type Response = $response;
+        }
+    )*};
+}

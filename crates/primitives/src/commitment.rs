@@ -1,0 +1,103 @@
+//! Commitments to execution results, and the base layer's record of each chain.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Amount, AssetIndex, ChainId, ChainSpec, Hash, Hashable, InputCursor, NetworkId, Usage, hash_value};
+
+/// A chain's cumulative cross-chain flows of one asset.
+///
+/// The same funds can cross any number of times, so each counter wraps at 2^128. Differences are exact, because an
+/// asset's supply is below that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AssetTotals {
+    pub asset: AssetIndex,
+    /// Debited for outgoing messages.
+    pub sent: Amount,
+    /// Credited for executed incoming messages.
+    pub received: Amount,
+    /// Credited for returns of the chain's own messages.
+    pub returned: Amount,
+}
+
+impl AssetTotals {
+    /// Returns the chain's supply, given what was issued on it. A negative supply wraps to a value above any real one.
+    pub fn compute_supply(&self, issued: Amount) -> Amount {
+        issued.wrapping_add(self.received).wrapping_add(self.returned).wrapping_sub(self.sent)
+    }
+}
+
+/// Returns the hash by which a commitment binds `totals`.
+pub fn hash_totals(totals: &[AssetTotals]) -> Hash {
+    hash_value("totals", totals)
+}
+
+/// The statement of a validity proof: on this chain, this input gives these results.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Commitment {
+    pub chain: ChainId,
+    pub block_number: u64,
+    pub input_hash: Hash,
+    pub block_hash: Hash,
+    pub state_root: Hash,
+    pub outbox_root: Hash,
+    /// The result of [`hash_totals`].
+    pub totals_hash: Hash,
+}
+
+impl Hashable for Commitment {
+    const DOMAIN: &'static str = "commitment";
+}
+
+/// A commitment with the totals that it binds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CommitmentReport {
+    pub commitment: Commitment,
+    /// The assets that have ever crossed the chain's boundary, by increasing index.
+    pub totals: Vec<AssetTotals>,
+}
+
+/// A verifier's statement that it computed these commitments itself. One signature covers many chains.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attestation {
+    pub commitment_hashes: Vec<Hash>,
+}
+
+impl Hashable for Attestation {
+    const DOMAIN: &'static str = "attestation";
+}
+
+/// What the base layer knows of one chain. The leaf at the chain's index under a header's `chains_root`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChainRecord {
+    pub input: InputCursor,
+    /// The latest accepted commitment.
+    pub commitment: Commitment,
+    /// The input after that commitment.
+    pub uncommitted: Usage,
+}
+
+impl Hashable for ChainRecord {
+    const DOMAIN: &'static str = "chain";
+}
+
+impl ChainRecord {
+    /// Returns the record of a chain at block 0.
+    ///
+    /// The seed of the input hash is also the hash of block 0. The outbox root is zero, which no proof can reach.
+    pub fn from_genesis(network_id: NetworkId, chain: &ChainSpec) -> Self {
+        let seed = hash_value("input-seed", &(network_id, chain.id, &chain.genesis));
+        Self {
+            input: InputCursor { hash: seed, ..InputCursor::default() },
+            commitment: Commitment {
+                chain: chain.id,
+                block_number: 0,
+                input_hash: seed,
+                block_hash: seed,
+                state_root: chain.genesis.state_root,
+                outbox_root: Hash::ZERO,
+                totals_hash: hash_totals(&[]),
+            },
+            uncommitted: Usage::default(),
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Deliveries, and the records on the path from an outbox leaf to a base header.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::limits::{DELIVERY_ENTRY_GAS, INDEX_TREE_DEPTH};
+use crate::{BlockRef, ChainId, ChainIndex, ChainRecord, Hash, Hashable, Message, QueueId, QueueKind, Return};
+
+/// The path from a leaf of an index tree to its root.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct IndexProof {
+    pub index: ChainIndex,
+    /// From the leaf's sibling upwards.
+    pub siblings: [Hash; INDEX_TREE_DEPTH],
+}
+
+/// The size and root of one queue's mountain range.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct QueueHead {
+    pub leaf_count: u64,
+    pub root: Hash,
+}
+
+/// What a chain has produced for, and consumed from, one peer. The leaf at the peer's index under the outbox root.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChannelRecord {
+    pub peer: ChainId,
+    pub messages: QueueHead,
+    pub returns: QueueHead,
+    /// The nonce of the peer's next message: the whole consumed set of that channel.
+    pub consumed_messages: u64,
+    /// The index of the peer's next return.
+    pub consumed_returns: u64,
+}
+
+impl Hashable for ChannelRecord {
+    const DOMAIN: &'static str = "channel";
+}
+
+impl ChannelRecord {
+    /// Returns the head of the outbound queue of `kind`.
+    pub fn get_head(&self, kind: QueueKind) -> QueueHead {
+        match kind {
+            QueueKind::Messages => self.messages,
+            QueueKind::Returns => self.returns,
+        }
+    }
+
+    /// Returns how many entries of the peer's queue of `kind` this chain has consumed.
+    pub fn get_consumed_count(&self, kind: QueueKind) -> u64 {
+        match kind {
+            QueueKind::Messages => self.consumed_messages,
+            QueueKind::Returns => self.consumed_returns,
+        }
+    }
+}
+
+/// A leaf of an index tree with its path, which has not necessarily been checked.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Inclusion<T> {
+    pub record: T,
+    pub proof: IndexProof,
+}
+
+/// Consecutive entries of one queue.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum QueueEntries {
+    Messages(Vec<Message>),
+    Returns(Vec<Return>),
+}
+
+impl QueueEntries {
+    /// Returns the kind of queue that holds these entries.
+    pub fn kind(&self) -> QueueKind {
+        match self {
+            Self::Messages(_) => QueueKind::Messages,
+            Self::Returns(_) => QueueKind::Returns,
+        }
+    }
+
+    /// Returns the number of entries.
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Messages(messages) => messages.len(),
+            Self::Returns(returns) => returns.len(),
+        }
+    }
+
+    /// Returns whether there are no entries.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+}
+
+/// A contiguous range of one queue, with the proof that is its only authorization.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Delivery {
+    /// The base block whose `chains_root` the proof ends in.
+    pub header: BlockRef,
+    /// The producer's record under that root.
+    pub chain: Inclusion<ChainRecord>,
+    /// The consumer's record under the producer's outbox root.
+    pub channel: Inclusion<ChannelRecord>,
+    /// The queue index of the first entry.
+    pub start: u64,
+    pub entries: QueueEntries,
+    /// The mountain range nodes that link the entries to the queue's root.
+    pub range_proof: Vec<Hash>,
+}
+
+impl Delivery {
+    /// Returns the queue that the delivery claims to come from.
+    pub fn queue(&self) -> QueueId {
+        QueueId {
+            producer: self.chain.record.commitment.chain,
+            consumer: self.channel.record.peer,
+            kind: self.entries.kind(),
+        }
+    }
+
+    /// Returns the queue index after the last entry.
+    pub fn end(&self) -> u64 {
+        self.start.saturating_add(self.entries.len() as u64)
+    }
+
+    /// Returns the gas that a batch must declare for every entry to be consumed.
+    pub fn compute_declared_gas(&self) -> u64 {
+        let add_entry = |total: u64, gas: u64| total.saturating_add(gas).saturating_add(DELIVERY_ENTRY_GAS);
+        match &self.entries {
+            QueueEntries::Messages(messages) => messages.iter().map(|entry| entry.gas_limit).fold(0, add_entry),
+            QueueEntries::Returns(returns) => returns.iter().map(|entry| entry.callback_gas_limit).fold(0, add_entry),
+        }
+    }
+}

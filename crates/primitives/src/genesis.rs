@@ -1,0 +1,115 @@
+//! The genesis of a network, and its protocol parameters.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{NetworkId, NodeId, Registry, Usage, hash_value};
+
+/// Input per second for which the default cap on one chain's uncommitted work is sized.
+const CHAIN_INPUT_PER_SECOND: Usage = Usage { bytes: 32 * 1024 * 1024, gas: 10_000_000_000 };
+
+/// Protocol parameters. Durations are counts of base blocks unless their name has a unit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Parameters {
+    pub block_time_ms: u64,
+    /// A block is finalized once this many blocks follow it.
+    pub finality_depth: u64,
+    /// How far a block's timestamp may be ahead of a voting validator's clock.
+    pub max_clock_skew_ms: u64,
+    /// How far a slot's anchor may be below the finalized height.
+    pub max_anchor_lag: u64,
+    /// How far a delivery's header may be below its block's anchor.
+    pub proof_window: u64,
+    /// An epoch ends after this many blocks without a slot.
+    pub leader_timeout: u64,
+    /// How far past the head a manifest's expiry height is set.
+    pub certificate_lifetime: u64,
+    /// With more unfinalized blocks than this, the base layer takes no new input, which bounds every node's memory.
+    pub max_unfinalized_blocks: u64,
+    /// Delay between the approval of a new verifier set and its effect.
+    pub verifier_change_delay: u64,
+    /// Cap on one chain's input after its latest commitment. Forced items may fill twice this.
+    pub max_uncommitted: Usage,
+}
+
+impl Parameters {
+    /// Derives every parameter from the block time and the finality depth.
+    pub fn new(block_time_ms: u64, finality_depth: u64) -> Self {
+        let count_blocks = |duration_ms: u64| duration_ms.div_ceil(block_time_ms.max(1));
+        let wait_blocks = finality_depth.saturating_add(1);
+        let add_waits = |duration_ms: u64, wait_count: u64| {
+            count_blocks(duration_ms).saturating_add(wait_blocks.saturating_mul(wait_count))
+        };
+        // The block after the deepest reorg orders the input of a whole finality wait again.
+        let buffered_seconds = wait_blocks.saturating_add(1).saturating_mul(block_time_ms).div_ceil(1000);
+        Self {
+            block_time_ms,
+            finality_depth,
+            max_clock_skew_ms: 500,
+            max_anchor_lag: add_waits(2_000, 2),
+            proof_window: add_waits(30_000, 8),
+            leader_timeout: count_blocks(1_000).max(3),
+            certificate_lifetime: add_waits(20_000, 4),
+            max_unfinalized_blocks: add_waits(10_000, 2),
+            verifier_change_delay: add_waits(7 * 24 * 3_600_000, 4),
+            max_uncommitted: Usage {
+                bytes: CHAIN_INPUT_PER_SECOND.bytes.saturating_mul(buffered_seconds),
+                gas: CHAIN_INPUT_PER_SECOND.gas.saturating_mul(buffered_seconds),
+            },
+        }
+    }
+
+    /// Returns the interval between base blocks.
+    pub fn block_time(&self) -> Duration {
+        Duration::from_millis(self.block_time_ms)
+    }
+
+    /// Returns the time from an operation's arrival until the finality of its block, without faults.
+    pub fn finality_wait(&self) -> Duration {
+        Duration::from_millis(self.block_time_ms.saturating_mul(self.finality_depth.saturating_add(1)))
+    }
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self::new(50, 4)
+    }
+}
+
+/// A base validator.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct ValidatorSpec {
+    pub id: NodeId,
+    /// The `host:port` for consensus traffic. Its address for requests is in [`Registry::addresses`].
+    pub consensus_address: String,
+}
+
+/// Everything that a node or light client trusts at the start.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Genesis {
+    /// Must equal [`crate::codec::PROTOCOL_VERSION`].
+    pub protocol_version: u8,
+    pub timestamp_ms: u64,
+    pub parameters: Parameters,
+    pub validators: Vec<ValidatorSpec>,
+    /// May request reorgs and finality stalls. A production network has none.
+    pub fault_key: Option<NodeId>,
+    pub registry: Registry,
+}
+
+impl Genesis {
+    /// Returns the id of the network that starts from this genesis.
+    pub fn compute_network_id(&self) -> NetworkId {
+        NetworkId(hash_value("genesis", self))
+    }
+
+    /// Returns the validators' public keys.
+    pub fn list_validator_ids(&self) -> Vec<NodeId> {
+        self.validators.iter().map(|validator| validator.id).collect()
+    }
+}

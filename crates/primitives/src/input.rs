@@ -1,0 +1,92 @@
+//! The input of a chain's blocks, and the hash chain over it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{BatchInfo, BlockRef, ChainId, Hash, Item, SlotInput, Usage, codec, hash_value};
+
+/// Items for one chain that are posted in a base block, bypassing the sequencers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ForcedBatch {
+    pub chain: ChainId,
+    /// Declared gas. Execution runs no item past it.
+    pub gas: u64,
+    pub items: Vec<Item>,
+}
+
+impl ForcedBatch {
+    /// Returns the encoded size and declared gas of the items.
+    pub fn compute_usage(&self) -> Usage {
+        Usage { bytes: codec::get_encoded_length(&self.items) as u64, gas: self.gas }
+    }
+}
+
+/// Where a block's items come from.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum InputContent {
+    Batches(Vec<BatchInfo>),
+    Forced(ForcedBatch),
+}
+
+/// Everything that a block depends on, apart from its parent state.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockInput {
+    /// The block's number. The genesis is block 0.
+    pub number: u64,
+    pub timestamp_ms: u64,
+    /// A finalized base block. It bounds the usable proofs, and its header says which chains and assets exist.
+    pub anchor: BlockRef,
+    pub content: InputContent,
+}
+
+impl BlockInput {
+    /// Returns the size and declared gas of the block's items.
+    pub fn compute_usage(&self) -> Usage {
+        match &self.content {
+            InputContent::Batches(batches) => {
+                batches.iter().fold(Usage::default(), |total, batch| total.saturating_add(batch.usage))
+            }
+            InputContent::Forced(batch) => batch.compute_usage(),
+        }
+    }
+}
+
+/// The end of a chain's input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct InputCursor {
+    pub number: u64,
+    /// The input hash: a hash chain over the inputs of blocks 1 to `number`.
+    pub hash: Hash,
+    pub timestamp_ms: u64,
+    pub anchor: BlockRef,
+}
+
+impl InputCursor {
+    /// Returns the cursor after `input`.
+    pub fn extend(&self, input: &BlockInput) -> Self {
+        Self {
+            number: input.number,
+            hash: hash_value("input", &(self.hash, input)),
+            timestamp_ms: input.timestamp_ms,
+            anchor: input.anchor,
+        }
+    }
+
+    /// Appends a block and returns its input.
+    ///
+    /// A forced block can be ahead of the slot that follows it, so the chain keeps the later timestamp and anchor.
+    pub fn advance(&mut self, timestamp_ms: u64, anchor: BlockRef, content: InputContent) -> BlockInput {
+        let input = BlockInput {
+            number: self.number + 1,
+            timestamp_ms: timestamp_ms.max(self.timestamp_ms),
+            anchor: if anchor.height >= self.anchor.height { anchor } else { self.anchor },
+            content,
+        };
+        *self = self.extend(&input);
+        input
+    }
+
+    /// Appends the block that a slot makes, and returns its input.
+    pub fn advance_by_slot(&mut self, slot: SlotInput) -> BlockInput {
+        self.advance(slot.timestamp_ms, slot.anchor, InputContent::Batches(slot.batches))
+    }
+}

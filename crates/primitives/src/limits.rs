@@ -1,0 +1,41 @@
+//! Size limits that are part of the protocol.
+
+/// Depth of the trees that are indexed by [`crate::ChainIndex`].
+pub const INDEX_TREE_DEPTH: usize = 11;
+/// Chains in one network, the ledger included.
+pub const MAX_CHAINS: usize = 1 << INDEX_TREE_DEPTH;
+/// Assets in one network.
+pub const MAX_ASSETS: usize = 1024;
+
+/// Payload of one message.
+pub const MAX_PAYLOAD_BYTES: usize = 120 * 1024;
+/// Gas limit of one message on its destination.
+pub const MAX_MESSAGE_GAS: u64 = 8_000_000;
+/// Gas limit of a sender's callback.
+pub const MAX_CALLBACK_GAS: u64 = 1_000_000;
+/// Gas that a batch declares for each delivered message or return, on top of the gas of its contract call.
+pub const DELIVERY_ENTRY_GAS: u64 = 21_000;
+/// Messages or returns in one delivery.
+pub const MAX_DELIVERY_ENTRIES: usize = 2048;
+/// Encoded size of one delivery. The largest message fits with its deepest proof.
+pub const MAX_DELIVERY_BYTES: usize = 256 * 1024;
+/// Declared gas of one delivery.
+pub const MAX_DELIVERY_GAS: u64 = 250_000_000;
+
+/// Encoded size of one signed transaction.
+pub const MAX_TRANSACTION_BYTES: usize = 128 * 1024;
+/// Encoded size of one batch.
+pub const MAX_BATCH_BYTES: usize = 1024 * 1024;
+/// Declared gas of one batch.
+pub const MAX_BATCH_GAS: u64 = 1_000_000_000;
+/// Encoded size of all batches of one upload.
+pub const MAX_UPLOAD_BYTES: usize = 4 * 1024 * 1024;
+
+/// Encoded size of one chain's forced items in one base block.
+pub const MAX_FORCED_BYTES: usize = 1024 * 1024;
+/// Declared gas of one chain's forced items in one base block.
+pub const MAX_FORCED_GAS: u64 = 1_000_000_000;
+/// Encoded size of a base block's body.
+pub const MAX_BODY_BYTES: usize = 8 * 1024 * 1024;
+/// Encoded size of one slot.
+pub const MAX_SLOT_BYTES: usize = 512 * 1024;

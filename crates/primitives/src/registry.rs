@@ -1,0 +1,162 @@
+//! The chains, assets and nodes of a network, and the operations that change them.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+
+use crate::{Address, Amount, AssetIndex, ChainId, ChainIndex, Hash, Hashable, Height, NodeId, NodeSignature};
+
+/// A chain's state at block 0.
+#[serde_as]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct ChainGenesis {
+    /// Identifies the allocation file.
+    pub allocation_hash: Hash,
+    pub state_root: Hash,
+    /// The sum of the allocation's balances, by asset index. Missing entries are 0.
+    #[serde_as(as = "Vec<DisplayFromStr>")]
+    pub supplies: Vec<Amount>,
+}
+
+/// A rollup, or the base ledger.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct ChainSpec {
+    pub id: ChainId,
+    pub name: String,
+    pub genesis: ChainGenesis,
+    /// Receives the chain's gas fees.
+    pub fee_account: Address,
+    pub operators: Vec<NodeId>,
+    /// For the ledger, the base validators.
+    pub verifiers: Vec<NodeId>,
+    /// How many distinct verifiers must attest to a commitment.
+    pub threshold: u16,
+    /// Index into [`Registry::storage_groups`].
+    pub storage_group: u16,
+    /// Indexes into [`Registry::sequencers`] of the chain's batchers, by preference. Empty for the ledger.
+    pub batchers: Vec<u16>,
+}
+
+/// An asset, which has one ERC-20 address on every chain.
+#[serde_as]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct AssetSpec {
+    pub symbol: String,
+    pub name: String,
+    pub decimals: u8,
+    /// Zero for the native asset.
+    pub address: Address,
+    /// For an asset added after the genesis: the ledger credits `issued_amount` to `issuer` in its first block whose
+    /// anchor counts the asset. An asset of the genesis is issued by the allocations, and has amount 0 here.
+    #[serde(default)]
+    pub issuer: Address,
+    #[serde(default)]
+    #[serde_as(as = "DisplayFromStr")]
+    pub issued_amount: Amount,
+}
+
+/// Who takes part in a network. Chains and assets are only ever appended.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Registry {
+    /// How many changes have been approved. The next one carries this sequence number.
+    pub change_count: u64,
+    /// The ledger, then the rollups.
+    pub chains: Vec<ChainSpec>,
+    pub assets: Vec<AssetSpec>,
+    pub sequencers: Vec<NodeId>,
+    /// The first `leader_count` sequencers lead and vote. The others only cut batches.
+    pub leader_count: u16,
+    pub storage_groups: Vec<Vec<NodeId>>,
+    /// The keys that approve changes. With none, the registry is fixed.
+    pub governors: Vec<NodeId>,
+    pub governor_threshold: u16,
+    /// The `host:port` at which each node, validators included, accepts requests.
+    pub addresses: BTreeMap<NodeId, String>,
+    /// Approved operations that take effect at a later height, earliest first.
+    #[serde(default)]
+    pub scheduled: Vec<(Height, RegistryOperation)>,
+}
+
+impl Hashable for Registry {
+    const DOMAIN: &'static str = "registry";
+}
+
+impl Registry {
+    /// Returns the index and specification of `chain`, by a linear search.
+    pub fn find_chain(&self, chain: ChainId) -> Option<(ChainIndex, &ChainSpec)> {
+        self.iter_chains().find(|(_, spec)| spec.id == chain)
+    }
+
+    /// Returns every chain with its index.
+    pub fn iter_chains(&self) -> impl Iterator<Item = (ChainIndex, &ChainSpec)> {
+        (0..=u16::MAX).map(ChainIndex).zip(&self.chains)
+    }
+
+    /// Returns the sequencers that lead and vote.
+    pub fn leaders(&self) -> &[NodeId] {
+        &self.sequencers[..self.sequencers.len().min(self.leader_count.into())]
+    }
+
+    /// Returns how much of `asset` came into being on `chain`.
+    pub fn get_issued_amount(&self, chain: ChainIndex, asset: AssetIndex) -> Amount {
+        let asset_index = usize::from(asset.0);
+        let allocated = self.chains.get(usize::from(chain.0)).and_then(|spec| spec.genesis.supplies.get(asset_index));
+        let added = self.assets.get(asset_index).filter(|_| chain == ChainIndex::LEDGER);
+        allocated.copied().unwrap_or(0).saturating_add(added.map_or(0, |spec| spec.issued_amount))
+    }
+}
+
+/// An operation on the registry. None moves funds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", rename_all_fields = "camelCase", deny_unknown_fields)]
+pub enum RegistryOperation {
+    /// Adds a node, or moves it.
+    SetAddress {
+        node: NodeId,
+        address: String,
+    },
+    /// Adds a rollup, whose genesis must hold no funds.
+    AddChain(ChainSpec),
+    AddAsset(AssetSpec),
+    SetOperators {
+        chain: ChainId,
+        operators: Vec<NodeId>,
+    },
+    /// Takes effect after `verifier_change_delay` blocks, so that users can withdraw first.
+    SetVerifiers {
+        chain: ChainId,
+        verifiers: Vec<NodeId>,
+        threshold: u16,
+    },
+    ReplaceSequencer {
+        old: NodeId,
+        new: NodeId,
+    },
+}
+
+/// Operations that the governors approve together.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct RegistryChange {
+    /// Must equal [`Registry::change_count`].
+    pub sequence: u64,
+    pub operations: Vec<RegistryOperation>,
+}
+
+impl Hashable for RegistryChange {
+    const DOMAIN: &'static str = "registry-change";
+}
+
+/// A change with its governors' signatures.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct ApprovedChange {
+    pub change: RegistryChange,
+    pub signatures: Vec<NodeSignature>,
+}

@@ -1,0 +1,160 @@
+//! What base validators answer.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_primitives::{
+    ApprovedChange, Attestation, Block, BlockInput, BlockRef, Bytes, ChainIndex, ChainRecord, ChainSet,
+    CommitmentReport, Delivery, EpochVote, FaultRequest, FinalityProof, Hash, Header, Height, Inclusion, Registry,
+    Signed, Slot, SlotHeader,
+};
+
+crate::define_methods! {
+    100: SubscribeBase => BaseUpdate,
+    101: GetBaseStatus => BaseStatus,
+    102: GetCheckpoint => Checkpoint,
+    103: GetHeaders => Vec<Header>,
+    104: GetBlocks => Vec<Block>,
+    110: PostSlots => (),
+    111: PostAttestation => (),
+    112: PostEpochVote => (),
+    113: PostEquivocation => (),
+    114: PostLedgerTransactions => (),
+    115: PostDeliveries => (),
+    116: PostChange => (),
+    117: PostFault => (),
+}
+
+/// The chains that a follower asks about.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ChainFilter {
+    /// Every chain, including those added later.
+    All,
+    Only(ChainSet),
+}
+
+impl ChainFilter {
+    /// Returns whether the filter selects `index`.
+    pub fn contains(&self, index: ChainIndex) -> bool {
+        match self {
+            Self::All => true,
+            Self::Only(chains) => chains.contains(index),
+        }
+    }
+}
+
+/// Subscription: the canonical blocks from `start_height` to the head, then every new log entry.
+///
+/// A reorg is an update whose height is not above its predecessor's.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SubscribeBase {
+    pub start_height: Height,
+    pub chains: ChainFilter,
+    /// Whether [`ChainUpdate::inputs`] is filled.
+    pub include_inputs: bool,
+}
+
+/// One base block, as far as it concerns a follower.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BaseUpdate {
+    pub header: Header,
+    /// The log's certificate. A block without one is authenticated by its first descendant that has one.
+    pub certificate: Option<Bytes>,
+    /// The subscribed members of `header.changed_chains`, by increasing index.
+    pub chains: Vec<ChainUpdate>,
+    /// Present exactly when `header.registry_hash` differs from the parent's.
+    pub registry: Option<Arc<Registry>>,
+    /// Whether the validator had caught up and knew no later block.
+    pub is_head: bool,
+}
+
+/// What one base block did to one chain.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChainUpdate {
+    /// The chain's record after the block, under the header's `chains_root`.
+    pub chain: Inclusion<ChainRecord>,
+    /// The inputs that the block appended.
+    pub inputs: Vec<BlockInput>,
+}
+
+/// Call: the validator's own, unproved, view of its progress.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetBaseStatus;
+
+/// The answer to [`GetBaseStatus`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BaseStatus {
+    pub head: Header,
+    /// The lowest height that has not been pruned.
+    pub earliest_height: Height,
+    pub is_ready: bool,
+}
+
+/// Call: the validator's newest finalized block, with proofs. A follower can start after it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetCheckpoint {
+    /// Asks for this finalized height instead. Only the chains that changed in that block are then returned.
+    pub height: Option<Height>,
+    pub chains: ChainFilter,
+    /// The hash of a registry that the caller has.
+    pub known_registry_hash: Hash,
+}
+
+/// The answer to [`GetCheckpoint`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    pub finality: FinalityProof,
+    /// By increasing index.
+    pub chains: Vec<Inclusion<ChainRecord>>,
+    /// Absent if its hash is `known_registry_hash`.
+    pub registry: Option<Arc<Registry>>,
+}
+
+/// Call: the canonical headers that end in `last`, newest first. The answer may be shorter than `count`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetHeaders {
+    pub last: BlockRef,
+    pub count: u32,
+}
+
+/// Call: whole finalized blocks from `start_height`, for audits. The answer may be shorter than `count`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetBlocks {
+    pub start_height: Height,
+    pub count: u32,
+}
+
+/// Notification: consecutive slots.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PostSlots(pub Vec<Arc<Slot>>);
+
+/// Notification: a verifier's results. `reports` match the attested hashes one to one.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PostAttestation {
+    pub attestation: Arc<Signed<Attestation>>,
+    pub reports: Vec<CommitmentReport>,
+}
+
+/// Notification: a sequencer's vote to end the epoch. Validators forget a vote that is not repeated.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PostEpochVote(pub Signed<EpochVote>);
+
+/// Notification: two slots with one number from the leader.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PostEquivocation(pub Box<[Signed<SlotHeader>; 2]>);
+
+/// Notification, from validators only: ledger transactions that the sender's ledger node has admitted.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PostLedgerTransactions(pub Vec<Bytes>);
+
+/// Call: deliveries to force into their consumers, the ledger or rollups.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PostDeliveries(pub Vec<Arc<Delivery>>);
+
+/// Call: a change of the registry.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PostChange(pub ApprovedChange);
+
+/// Call: a reorg or finality stall, signed with the fault key.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PostFault(pub Signed<FaultRequest>);

@@ -1,0 +1,69 @@
+//! What rollup nodes answer, including the ledger's node inside each validator.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_primitives::{BlockRef, ChainId, ChainIndex, ChainRecord, ChannelRecord, Delivery, Inclusion, QueueId};
+
+use crate::Refusal;
+
+crate::define_methods! {
+    400: SubscribeChannels => ChannelsUpdate,
+    401: GetChannels => ChannelProofs,
+    402: GetDeliveries => Vec<Result<Arc<Delivery>, Refusal>>,
+}
+
+/// Subscription: the channel records of `chains`, as soon as a base block commits them, finalized or not.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SubscribeChannels {
+    pub chains: Vec<ChainId>,
+}
+
+/// One item of [`SubscribeChannels`]: the subscribed chains whose outbox root under `header` is new to the subscriber.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ChannelsUpdate {
+    pub header: BlockRef,
+    pub chains: Vec<ChainChannels>,
+}
+
+/// The changes to one chain's outbox. A subscriber that applies them can recompute the committed outbox root.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ChainChannels {
+    pub chain: Inclusion<ChainRecord>,
+    /// Whether `channels` replaces every earlier record, as it does at first and after a reorg.
+    pub is_complete: bool,
+    /// Records by the peer's index.
+    pub channels: Vec<(ChainIndex, ChannelRecord)>,
+}
+
+/// Call: some channel records of `chain`, under the newest finalized header that the node has executed.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetChannels {
+    pub chain: ChainId,
+    pub peers: Vec<ChainId>,
+}
+
+/// The answer to [`GetChannels`]. It omits peers that have no record.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ChannelProofs {
+    pub header: BlockRef,
+    pub chain: Inclusion<ChainRecord>,
+    pub channels: Vec<Inclusion<ChannelRecord>>,
+}
+
+/// Call: for each range, the longest delivery from its start that the protocol's limits allow.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetDeliveries {
+    /// The header to prove against, which need not be finalized. The node uses its newest finalized header if this
+    /// is absent or older.
+    pub header: Option<BlockRef>,
+    pub ranges: Vec<QueueRange>,
+}
+
+/// The entries `start..end` of a queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct QueueRange {
+    pub queue: QueueId,
+    pub start: u64,
+    pub end: u64,
+}

@@ -1,0 +1,39 @@
+//! What sequencers answer.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_primitives::{Batch, Bytes, ChainId, Delivery, SlotInput};
+
+use crate::Refusal;
+
+crate::define_methods! {
+    300: SubmitTransactions => Vec<(ChainId, Refusal)>,
+    301: SubmitDeliveries => Vec<Result<(), Refusal>>,
+    302: SubscribeSequencer => SequencerUpdate,
+}
+
+/// Call, from a chain's operators and verifiers only: admitted transactions, in order.
+///
+/// The answer lists the chains whose transactions were all refused.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SubmitTransactions(pub Vec<(ChainId, Vec<Bytes>)>);
+
+/// Call, from anyone: deliveries, whose headers need not be finalized yet. A duplicate counts as accepted.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SubmitDeliveries(pub Vec<Arc<Delivery>>);
+
+/// Subscription: revocable previews of the input of `chains`. The base layer overrides them.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SubscribeSequencer {
+    pub chains: Vec<ChainId>,
+}
+
+/// One item of [`SubscribeSequencer`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum SequencerUpdate {
+    /// Batches that this sequencer has just cut, so that senders are recovered before they are ordered.
+    Batches(Vec<(ChainId, Batch)>),
+    /// The subscribed chains' parts of one slot. Several sequencers may send the same part.
+    Slot(Vec<(ChainId, SlotInput)>),
+}
