@@ -1,1 +1,22 @@
-//! Clock, tasks, sockets and storage behind one handle.
+//! The clock, tasks, randomness, sockets and storage of one process, behind the cloneable [`Runtime`] handle.
+//!
+//! Services take everything that is not deterministic from this handle, so the same code runs on tokio with real
+//! files ([`Runtime::new`]) and in a seeded simulation (the `simulation` feature).
+
+mod directory;
+mod handle;
+mod segment_log;
+#[cfg(feature = "simulation")]
+pub mod simulation;
+mod socket;
+mod store;
+mod task;
+mod time;
+
+pub use directory::{Directory, File};
+pub use handle::{Runtime, RuntimeConfig};
+pub use segment_log::{RecordLocation, SegmentLog};
+pub use socket::{Listener, Socket, SocketReader, SocketWriter};
+pub use store::{Entries, Keyspace, Store, WriteBatch};
+pub use task::{Aborted, Task};
+pub use time::{Instant, Sleep, TimedOut};

@@ -1,0 +1,260 @@
+//! The [`Runtime`] handle.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering},
+    },
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::StdRng};
+use tokio::sync::oneshot;
+
+#[cfg(feature = "simulation")]
+use crate::simulation::Process;
+use crate::{Directory, Instant, Listener, Sleep, Socket, Store, Task, TimedOut};
+
+/// Where a node keeps its files.
+#[derive(Clone, Debug)]
+pub struct RuntimeConfig {
+    /// Holds everything that the node can fetch again from its peers.
+    pub data_directory: PathBuf,
+    /// Holds the few small files that must outlive a loss of `data_directory`.
+    pub key_directory: PathBuf,
+}
+
+pub(crate) enum Executor {
+    Tokio {
+        handle: tokio::runtime::Handle,
+        start: std::time::Instant,
+    },
+    #[cfg(feature = "simulation")]
+    Simulated(Arc<Process>),
+}
+
+pub(crate) struct Storage {
+    pub data_directory: Directory,
+    pub key_directory: Directory,
+    /// `None` in simulation.
+    pub data_path: Option<PathBuf>,
+    /// Opened on first use, because several roles have no durable state.
+    pub store: Mutex<Option<Store>>,
+}
+
+struct Inner {
+    executor: Executor,
+    storage: Option<Storage>,
+    clock_offset_ms: AtomicI64,
+}
+
+/// One process's access to time, tasks, randomness, sockets and storage. Clones are cheap and share everything.
+#[derive(Clone)]
+pub struct Runtime(Arc<Inner>);
+
+impl Runtime {
+    /// Creates a runtime with real files on the current tokio runtime. Panics outside a tokio runtime.
+    pub fn new(config: RuntimeConfig) -> io::Result<Self> {
+        let storage = Storage {
+            data_directory: Directory::open(&config.data_directory)?,
+            key_directory: Directory::open(&config.key_directory)?,
+            data_path: Some(config.data_directory),
+            store: Mutex::default(),
+        };
+        Ok(Self::from_parts(Self::get_tokio_executor(), Some(storage)))
+    }
+
+    /// Creates a runtime for a client, whose storage methods fail. Panics outside a tokio runtime.
+    pub fn without_storage() -> Self {
+        Self::from_parts(Self::get_tokio_executor(), None)
+    }
+
+    fn get_tokio_executor() -> Executor {
+        Executor::Tokio { handle: tokio::runtime::Handle::current(), start: std::time::Instant::now() }
+    }
+
+    pub(crate) fn from_parts(executor: Executor, storage: Option<Storage>) -> Self {
+        Self(Arc::new(Inner { executor, storage, clock_offset_ms: AtomicI64::new(0) }))
+    }
+
+    /// Returns the monotonic time. Use it for timeouts and durations.
+    pub fn now(&self) -> Instant {
+        match &self.0.executor {
+            Executor::Tokio { start, .. } => Instant(start.elapsed()),
+            #[cfg(feature = "simulation")]
+            Executor::Simulated(process) => Instant(process.get_elapsed_time()),
+        }
+    }
+
+    /// Returns the wall clock as Unix time in milliseconds. It can be wrong and can move backwards.
+    pub fn get_unix_time_ms(&self) -> u64 {
+        let unix_time = match &self.0.executor {
+            Executor::Tokio { .. } => SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default(),
+            #[cfg(feature = "simulation")]
+            Executor::Simulated(process) => process.get_unix_time(),
+        };
+        (unix_time.as_millis() as u64).saturating_add_signed(self.0.clock_offset_ms.load(Ordering::Relaxed))
+    }
+
+    /// Shifts [`Runtime::get_unix_time_ms`] by `offset_ms`, to test clock skew.
+    pub fn set_clock_offset_ms(&self, offset_ms: i64) {
+        self.0.clock_offset_ms.store(offset_ms, Ordering::Relaxed);
+    }
+
+    /// Completes `duration` after this call. Real timers have a resolution of 1 ms.
+    pub fn sleep(&self, duration: Duration) -> Sleep {
+        match &self.0.executor {
+            Executor::Tokio { handle, .. } => {
+                let _guard = handle.enter();
+                tokio::time::sleep(duration).boxed()
+            }
+            #[cfg(feature = "simulation")]
+            Executor::Simulated(process) => process.sleep(duration),
+        }
+    }
+
+    /// Completes at `deadline`.
+    pub fn sleep_until(&self, deadline: Instant) -> Sleep {
+        self.sleep(deadline - self.now())
+    }
+
+    /// Runs `future` for at most `duration`.
+    pub async fn timeout<T>(&self, duration: Duration, future: impl Future<Output = T>) -> Result<T, TimedOut> {
+        tokio::select! {
+            biased;
+            output = future => Ok(output),
+            () = async { self.sleep(duration).await } => Err(TimedOut(duration)),
+        }
+    }
+
+    /// Runs `future` concurrently until it completes, is aborted or the process stops.
+    pub fn spawn<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> Task<T> {
+        let (task, future) = Task::wrap_future(future);
+        match &self.0.executor {
+            Executor::Tokio { handle, .. } => drop(handle.spawn(future)),
+            #[cfg(feature = "simulation")]
+            Executor::Simulated(process) => process.spawn(future),
+        }
+        task
+    }
+
+    /// Starts the CPU-bound `job` on the process's rayon pool at once, and returns its result. `job` may use
+    /// parallel iterators. The caller bounds the number of jobs that it has outstanding.
+    pub fn compute<T, F>(&self, job: F) -> impl Future<Output = T> + Send + Unpin + 'static + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        self.start_job(job, |_, job| rayon::spawn_fifo(job))
+    }
+
+    /// Starts `job`, which may block on the disk or run for long, on a thread of its own, and returns its result.
+    pub fn run_blocking<T, F>(&self, job: F) -> impl Future<Output = T> + Send + Unpin + 'static + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        self.start_job(job, |handle, job| drop(handle.spawn_blocking(job)))
+    }
+
+    fn start_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+        submit: fn(&tokio::runtime::Handle, Box<dyn FnOnce() + Send>),
+    ) -> futures::future::BoxFuture<'static, T> {
+        let (sender, receiver) = oneshot::channel();
+        let job = move || drop(sender.send(std::panic::catch_unwind(std::panic::AssertUnwindSafe(job))));
+        match &self.0.executor {
+            Executor::Tokio { handle, .. } => submit(handle, Box::new(job)),
+            #[cfg(feature = "simulation")]
+            Executor::Simulated(process) => process.start_job(job),
+        }
+        Box::pin(async move {
+            match receiver.await {
+                Ok(Ok(output)) => output,
+                Ok(Err(panic)) => std::panic::resume_unwind(panic),
+                // The executor discards a job only when the process stops, and then it drops the caller too.
+                Err(_) => std::future::pending().await,
+            }
+        })
+    }
+
+    /// Returns a cryptographically secure generator, seeded by the operating system or by the simulation's seed.
+    pub fn create_rng(&self) -> StdRng {
+        match &self.0.executor {
+            Executor::Tokio { .. } => StdRng::from_os_rng(),
+            #[cfg(feature = "simulation")]
+            Executor::Simulated(process) => process.create_rng(),
+        }
+    }
+
+    /// Listens on `address`, which is `host:port`. In simulation it is any string that is unique among listeners.
+    pub fn listen(&self, address: &str) -> io::Result<Listener> {
+        match &self.0.executor {
+            Executor::Tokio { handle, .. } => {
+                let _guard = handle.enter();
+                Listener::bind_tcp(address)
+            }
+            #[cfg(feature = "simulation")]
+            Executor::Simulated(process) => process.listen(address),
+        }
+        .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
+    }
+
+    /// Connects to `address`, resolving a DNS name on every call. The caller applies a timeout.
+    pub async fn connect(&self, address: &str) -> io::Result<Socket> {
+        match &self.0.executor {
+            Executor::Tokio { .. } => Socket::from_tcp(tokio::net::TcpStream::connect(address).await?),
+            #[cfg(feature = "simulation")]
+            Executor::Simulated(process) => process.connect(address).await,
+        }
+    }
+
+    fn get_storage(&self) -> io::Result<&Storage> {
+        self.0.storage.as_ref().ok_or_else(|| io::Error::other("the runtime has no data directory"))
+    }
+
+    /// Returns the process's one key-value store, opening it on the first call. Blocks on the disk.
+    pub fn open_store(&self) -> io::Result<Store> {
+        let storage = self.get_storage()?;
+        let mut store = storage.store.lock();
+        if let (None, Some(path)) = (&*store, &storage.data_path) {
+            *store = Some(Store::open(&path.join("store"))?);
+        }
+        store.clone().ok_or_else(|| io::Error::other("the runtime has no store"))
+    }
+
+    /// Returns the subdirectory `name` of the data directory, creating it if it is missing.
+    pub fn open_directory(&self, name: &str) -> io::Result<Directory> {
+        self.get_storage()?.data_directory.open_subdirectory(name)
+    }
+
+    /// Returns the directory of the node's key, which outlives a loss of the data directory.
+    pub fn open_key_directory(&self) -> io::Result<Directory> {
+        Ok(self.get_storage()?.key_directory.clone())
+    }
+
+    /// Returns the path of the data directory, for a library that opens its own files. `None` in simulation.
+    pub fn get_data_path(&self) -> Option<&Path> {
+        self.0.storage.as_ref()?.data_path.as_deref()
+    }
+
+    /// Returns the commonware context of a simulated process, or `None` on tokio.
+    #[cfg(feature = "simulation")]
+    pub fn get_simulated_context(&self) -> Option<crate::simulation::SimulatedContext> {
+        match &self.0.executor {
+            Executor::Tokio { .. } => None,
+            Executor::Simulated(process) => Some(process.get_context()),
+        }
+    }
+}
+
+impl std::fmt::Debug for Runtime {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Runtime").field("data_path", &self.get_data_path()).finish_non_exhaustive()
+    }
+}

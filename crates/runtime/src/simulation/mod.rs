@@ -1,0 +1,206 @@
+//! Many hosts in one thread, with virtual time, on commonware's deterministic executor. A seed replays exactly.
+//!
+//! ```
+//! use interlane_runtime::simulation::Simulation;
+//!
+//! Simulation::run(7, |simulation| async move {
+//!     let runtime = simulation.start_process("node-0");
+//!     runtime.open_directory("files")?.open_file("unsynced")?.write_at(0, b"value")?;
+//!     simulation.wipe_disk("node-0");
+//!     let runtime = simulation.start_process("node-0");
+//!     assert!(runtime.open_directory("files")?.list_files()?.is_empty());
+//!     std::io::Result::Ok(())
+//! })
+//! .unwrap();
+//! ```
+
+mod disk;
+mod link;
+mod process;
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use commonware_runtime::{Handle, Runner, deterministic};
+pub(crate) use disk::Disk;
+pub use disk::DiskImage;
+pub use link::{LinkConfig, PipeReader, PipeWriter};
+use parking_lot::Mutex;
+pub(crate) use process::Process;
+pub use process::SimulatedContext;
+use rand::{SeedableRng, rngs::StdRng};
+
+use crate::{Runtime, Sleep, handle::Executor};
+
+/// The wall clock at the start of every simulation, as Unix time in milliseconds.
+pub const START_TIME_MS: u64 = 1_800_000_000_000;
+
+/// The virtual time that passes per scheduling round. It is small, so that a chain of channel sends costs little.
+const SCHEDULING_CYCLE: Duration = Duration::from_micros(10);
+
+/// What the hosts of one simulation share.
+struct Environment {
+    links: link::Links,
+    rng: Mutex<StdRng>,
+}
+
+#[derive(Default)]
+struct Host {
+    disk: Disk,
+    /// Counts replacements of the disk.
+    disk_generation: u32,
+    /// The root task of the running process.
+    supervisor: Option<Handle<()>>,
+}
+
+struct Inner {
+    context: deterministic::Context,
+    environment: Arc<Environment>,
+    hosts: Mutex<BTreeMap<String, Host>>,
+    runtime: Runtime,
+}
+
+/// Starts processes and injects faults. A host has a name, one disk and at most one running process.
+#[derive(Clone)]
+pub struct Simulation(Arc<Inner>);
+
+impl Simulation {
+    /// Runs `main` to completion and then drops every task. A panic in any task propagates to the caller.
+    pub fn run<F: Future>(seed: u64, main: impl FnOnce(Simulation) -> F) -> F::Output {
+        let config = deterministic::Config::new()
+            .with_seed(seed)
+            .with_cycle(SCHEDULING_CYCLE)
+            .with_start_time(UNIX_EPOCH + Duration::from_millis(START_TIME_MS));
+        deterministic::Runner::new(config).start(|context| {
+            let environment =
+                Arc::new(Environment { links: link::Links::default(), rng: Mutex::new(StdRng::seed_from_u64(seed)) });
+            let (process, _) = Process::start(&context, environment.clone(), "driver", 0);
+            let runtime = Runtime::from_parts(Executor::Simulated(process), Some(Disk::default().open_storage()));
+            let simulation = Self(Arc::new(Inner { context, environment, hosts: Mutex::default(), runtime }));
+            main(simulation)
+        })
+    }
+
+    /// Returns the runtime of the host `driver`, for the test's own timers and clients.
+    pub fn runtime(&self) -> &Runtime {
+        &self.0.runtime
+    }
+
+    /// Completes after `duration` of virtual time.
+    pub fn sleep(&self, duration: Duration) -> Sleep {
+        self.0.runtime.sleep(duration)
+    }
+
+    /// Checks `condition` every 5 ms. Panics if it is still false after `timeout` of virtual time.
+    #[track_caller]
+    pub fn wait_until(&self, timeout: Duration, mut condition: impl FnMut() -> bool) -> impl Future<Output = ()> {
+        let (caller, deadline) = (std::panic::Location::caller(), self.runtime().now() + timeout);
+        async move {
+            while !condition() {
+                assert!(self.runtime().now() < deadline, "condition at {caller} is false after {timeout:?}");
+                self.sleep(Duration::from_millis(5)).await;
+            }
+        }
+    }
+
+    /// Returns a hash of every scheduling decision so far. Equal seeds must give equal hashes.
+    pub fn get_schedule_hash(&self) -> String {
+        self.0.context.auditor().state()
+    }
+
+    fn update_host<T>(&self, name: &str, update: impl FnOnce(&mut Host) -> T) -> T {
+        update(self.0.hosts.lock().entry(name.to_owned()).or_default())
+    }
+
+    /// Starts a process on `host`, killing the previous one. The name has only letters, digits, `-` and `_`.
+    pub fn start_process(&self, host: &str) -> Runtime {
+        self.kill_process(host);
+        self.update_host(host, |state| {
+            let (process, supervisor) =
+                Process::start(&self.0.context, self.0.environment.clone(), host, state.disk_generation);
+            state.supervisor = Some(supervisor);
+            Runtime::from_parts(Executor::Simulated(process), Some(state.disk.open_storage()))
+        })
+    }
+
+    /// Aborts every task of the process on `host` and closes its sockets. Unsynced writes survive.
+    pub fn kill_process(&self, host: &str) {
+        self.0.environment.links.remove_listeners(host);
+        self.update_host(host, |state| {
+            if let Some(supervisor) = state.supervisor.take() {
+                supervisor.abort();
+                // Handles that outlive the process keep the old copy, so they cannot affect the next process.
+                state.disk = state.disk.fork();
+            }
+        });
+    }
+
+    /// Kills the process on `host` and discards a random suffix of its unsynced writes, usually all of them.
+    pub fn cut_power(&self, host: &str) {
+        self.kill_process(host);
+        self.update_host(host, |state| state.disk.discard_unsynced_writes(&mut self.0.environment.rng.lock()));
+    }
+
+    /// Kills the process on `host` and deletes its data directory. The key directory survives.
+    pub fn wipe_disk(&self, host: &str) {
+        self.restore_disk(host, &DiskImage::default());
+    }
+
+    /// Returns a crash-consistent copy of the data directory of `host`.
+    pub fn copy_disk(&self, host: &str) -> DiskImage {
+        self.update_host(host, |state| state.disk.create_image())
+    }
+
+    /// Kills the process on `host` and replaces its data directory with `image`. Storage that was opened through
+    /// [`SimulatedContext`] is not part of an image, and starts empty.
+    pub fn restore_disk(&self, host: &str, image: &DiskImage) {
+        self.kill_process(host);
+        self.update_host(host, |state| {
+            state.disk.restore_image(image);
+            state.disk_generation += 1;
+        });
+    }
+
+    /// While `is_full` is set, writes to the data directory of `host` fail with `StorageFull`.
+    pub fn set_disk_full(&self, host: &str, is_full: bool) {
+        self.update_host(host, |state| state.disk.set_full(is_full));
+    }
+
+    /// Configures every link that has no configuration of its own.
+    pub fn set_default_link(&self, config: LinkConfig) {
+        self.0.environment.links.update(|links| links.default_config = config);
+    }
+
+    /// Configures the link from the host `source` to the host `destination`.
+    pub fn set_link(&self, source: &str, destination: &str, config: LinkConfig) {
+        self.0.environment.links.update(|links| links.configs.insert((source.into(), destination.into()), config));
+    }
+
+    /// Holds back everything that `source` sends to `destination`, as TCP does during a one-way partition.
+    pub fn set_link_blocked(&self, source: &str, destination: &str, is_blocked: bool) {
+        let route = (source.to_owned(), destination.to_owned());
+        self.0.environment.links.update(|links| match is_blocked {
+            true => links.blocked_routes.insert(route),
+            false => links.blocked_routes.remove(&route),
+        });
+    }
+
+    /// Blocks or unblocks both directions between `host` and every other host.
+    pub fn set_isolated(&self, host: &str, is_isolated: bool) {
+        self.0.environment.links.update(|links| match is_isolated {
+            true => links.isolated_hosts.insert(host.to_owned()),
+            false => links.isolated_hosts.remove(host),
+        });
+    }
+
+    /// Unblocks every link and host.
+    pub fn heal_partitions(&self) {
+        self.0.environment.links.update(|links| {
+            links.blocked_routes.clear();
+            links.isolated_hosts.clear();
+        });
+    }
+}

@@ -1,0 +1,126 @@
+//! The tasks and clock of one simulated process.
+
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use commonware_runtime::{Clock, Handle, Spawner, Supervisor, deterministic};
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tracing::Instrument;
+
+use super::{Environment, START_TIME_MS};
+use crate::Sleep;
+
+/// Jobs take a random time up to this bound, so that they complete out of order as they do on a thread pool.
+const MAX_JOB_DURATION: Duration = Duration::from_micros(500);
+/// Longer sleeps would overflow the executor's clock.
+const MAX_SLEEP_DURATION: Duration = Duration::from_secs(1 << 30);
+
+/// Lets a commonware component run as part of a simulated process.
+pub struct SimulatedContext {
+    /// Its tasks are aborted when the process is killed.
+    pub context: deterministic::Context,
+    /// All hosts share the context's storage, so partition names start with this prefix. It is the same after a
+    /// restart, and different after the disk was replaced.
+    pub partition_prefix: String,
+}
+
+enum State {
+    Running(deterministic::Context),
+    /// Holds the Unix time at which the process stopped.
+    Stopped(Duration),
+}
+
+pub(crate) struct Process {
+    pub(super) host: String,
+    pub(super) environment: Arc<Environment>,
+    disk_generation: u32,
+    state: Mutex<State>,
+    span: tracing::Span,
+}
+
+/// Releases the context when the supervisor task is dropped. The executor asserts that no context outlives it, which
+/// a reference cycle in a service would otherwise violate.
+struct StopGuard(Arc<Process>);
+
+impl Drop for StopGuard {
+    fn drop(&mut self) {
+        let unix_time = self.0.get_unix_time();
+        *self.0.state.lock() = State::Stopped(unix_time);
+    }
+}
+
+impl Process {
+    /// Returns the process and its supervisor task. Aborting that task aborts every task of the process.
+    pub(super) fn start(
+        root: &deterministic::Context,
+        environment: Arc<Environment>,
+        host: &str,
+        disk_generation: u32,
+    ) -> (Arc<Self>, Handle<()>) {
+        // Metrics of two processes must have different attributes.
+        let process_id: u64 = environment.rng.lock().random();
+        let span = tracing::error_span!(parent: None, "host", name = host);
+        let state = Mutex::new(State::Stopped(Duration::ZERO));
+        let process = Arc::new(Self { host: host.to_owned(), environment, disk_generation, state, span });
+        let guard = StopGuard(process.clone());
+        let supervisor = root.child("process").with_attribute("process_id", process_id).spawn(move |context| {
+            *guard.0.state.lock() = State::Running(context);
+            async move {
+                let _guard = guard;
+                std::future::pending().await
+            }
+        });
+        (process, supervisor)
+    }
+
+    fn with_context<T>(&self, function: impl FnOnce(&deterministic::Context) -> T) -> Option<T> {
+        match &*self.state.lock() {
+            State::Running(context) => Some(function(context)),
+            State::Stopped(_) => None,
+        }
+    }
+
+    pub fn get_context(&self) -> SimulatedContext {
+        SimulatedContext {
+            context: self.with_context(|context| context.child("component")).expect("the process is running"),
+            partition_prefix: format!("{}-{}", self.host, self.disk_generation),
+        }
+    }
+
+    pub fn get_unix_time(&self) -> Duration {
+        match &*self.state.lock() {
+            State::Running(context) => context.current().duration_since(UNIX_EPOCH).unwrap_or_default(),
+            State::Stopped(unix_time) => *unix_time,
+        }
+    }
+
+    pub fn get_elapsed_time(&self) -> Duration {
+        self.get_unix_time().saturating_sub(Duration::from_millis(START_TIME_MS))
+    }
+
+    pub fn sleep(&self, duration: Duration) -> Sleep {
+        // A timer always takes some virtual time; otherwise a loop around an expired deadline would never yield.
+        let duration = duration.clamp(Duration::from_nanos(1), MAX_SLEEP_DURATION);
+        self.with_context(|context| context.sleep(duration).boxed()).unwrap_or_else(|| std::future::pending().boxed())
+    }
+
+    pub fn spawn(&self, future: BoxFuture<'static, ()>) {
+        if let Some(context) = self.with_context(|context| context.child("task")) {
+            let future = future.instrument(self.span.clone());
+            context.spawn(|_| future);
+        }
+    }
+
+    pub fn start_job(&self, job: impl FnOnce() + Send + 'static) {
+        let duration = self.environment.rng.lock().random_range(Duration::ZERO..MAX_JOB_DURATION);
+        self.spawn(self.sleep(duration).map(|()| job()).boxed());
+    }
+
+    pub fn create_rng(&self) -> StdRng {
+        StdRng::from_rng(&mut *self.environment.rng.lock())
+    }
+}

@@ -1,0 +1,108 @@
+//! Ordered byte streams: TCP, or simulated links.
+
+use std::{io, net::ToSocketAddrs};
+
+use bytes::{Bytes, BytesMut};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpSocket, TcpStream, tcp},
+};
+
+#[cfg(feature = "simulation")]
+use crate::simulation::{PipeReader, PipeWriter};
+
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// Accepts connections.
+pub enum Listener {
+    /// A TCP port.
+    Tcp(TcpListener),
+    /// A simulated address.
+    #[cfg(feature = "simulation")]
+    Simulated(tokio::sync::mpsc::Receiver<Socket>, String),
+}
+
+impl Listener {
+    pub(crate) fn bind_tcp(address: &str) -> io::Result<Self> {
+        let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        // A restarted node must get its port back while old connections are in TIME_WAIT.
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        Ok(Self::Tcp(socket.listen(LISTEN_BACKLOG)?))
+    }
+
+    /// Returns the bound address, with the assigned port if port 0 was requested.
+    pub fn get_local_address(&self) -> io::Result<String> {
+        match self {
+            Self::Tcp(listener) => Ok(listener.local_addr()?.to_string()),
+            #[cfg(feature = "simulation")]
+            Self::Simulated(_, address) => Ok(address.clone()),
+        }
+    }
+
+    /// Waits for the next connection.
+    pub async fn accept(&mut self) -> io::Result<Socket> {
+        match self {
+            Self::Tcp(listener) => Socket::from_tcp(listener.accept().await?.0),
+            #[cfg(feature = "simulation")]
+            Self::Simulated(receiver, _) => receiver.recv().await.ok_or_else(|| io::ErrorKind::NotConnected.into()),
+        }
+    }
+}
+
+/// The two directions of a connection.
+pub struct Socket {
+    /// The receiving direction.
+    pub reader: SocketReader,
+    /// The sending direction.
+    pub writer: SocketWriter,
+}
+
+impl Socket {
+    pub(crate) fn from_tcp(stream: TcpStream) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        let (reader, writer) = stream.into_split();
+        Ok(Self { reader: SocketReader::Tcp(reader), writer: SocketWriter::Tcp(writer) })
+    }
+}
+
+/// The receiving direction of a [`Socket`].
+pub enum SocketReader {
+    /// A TCP connection.
+    Tcp(tcp::OwnedReadHalf),
+    /// A simulated connection.
+    #[cfg(feature = "simulation")]
+    Simulated(PipeReader),
+}
+
+impl SocketReader {
+    /// Appends received bytes to `buffer` and returns their count, which is 0 at the end of the stream.
+    pub async fn read(&mut self, buffer: &mut BytesMut) -> io::Result<usize> {
+        match self {
+            Self::Tcp(reader) => reader.read_buf(buffer).await,
+            #[cfg(feature = "simulation")]
+            Self::Simulated(reader) => Ok(reader.read(buffer).await),
+        }
+    }
+}
+
+/// The sending direction of a [`Socket`].
+pub enum SocketWriter {
+    /// A TCP connection.
+    Tcp(tcp::OwnedWriteHalf),
+    /// A simulated connection.
+    #[cfg(feature = "simulation")]
+    Simulated(PipeWriter),
+}
+
+impl SocketWriter {
+    /// Sends all of `bytes`, waiting while the send buffer is full.
+    pub async fn write_all(&mut self, bytes: Bytes) -> io::Result<()> {
+        match self {
+            Self::Tcp(writer) => writer.write_all(&bytes).await,
+            #[cfg(feature = "simulation")]
+            Self::Simulated(writer) => writer.write_all(bytes).await,
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! An ordered key-value store with named keyspaces and atomic batches.
+//!
+//! Every method can block on the disk, so call commits, syncs and long scans through
+//! [`Runtime::run_blocking`](crate::Runtime::run_blocking). A committed batch survives a crash of the process. It
+//! survives a power loss once [`Store::sync`] has returned; a power loss drops only a suffix of the batches.
+
+use std::{
+    io,
+    ops::{Bound, RangeBounds},
+    path::Path,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+
+#[cfg(feature = "simulation")]
+use crate::simulation::Disk;
+
+const CACHE_SIZE_BYTES: u64 = 64 << 20;
+const MEMTABLE_SIZE_BYTES: u64 = 16 << 20;
+/// Bounds the journal that a restart replays.
+const MAX_JOURNAL_SIZE_BYTES: u64 = 128 << 20;
+const BACKGROUND_THREAD_COUNT: usize = 2;
+
+/// Keys and values in ascending key order; use `rev()` for descending order. It reads from one consistent snapshot.
+pub type Entries = Box<dyn DoubleEndedIterator<Item = io::Result<(Bytes, Bytes)>> + Send>;
+
+#[derive(Clone)]
+pub(crate) enum Backend<T> {
+    Fjall(T),
+    #[cfg(feature = "simulation")]
+    Simulated(Disk),
+}
+
+/// A handle of the store.
+#[derive(Clone)]
+pub struct Store(pub(crate) Backend<fjall::Database>);
+
+fn convert_error(error: fjall::Error) -> io::Error {
+    match error {
+        fjall::Error::Io(error) => error,
+        fjall::Error::Locked => io::Error::other("the data directory is in use by another process"),
+        error => io::Error::other(error),
+    }
+}
+
+impl Store {
+    /// Opens or creates the store at `path`.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let builder = fjall::Database::builder(path)
+            .cache_size(CACHE_SIZE_BYTES)
+            .max_journaling_size(MAX_JOURNAL_SIZE_BYTES)
+            .worker_threads(BACKGROUND_THREAD_COUNT);
+        Ok(Self(Backend::Fjall(builder.open().map_err(convert_error)?)))
+    }
+
+    /// Opens or creates a keyspace. Each one has its own memtable, so use a few, with a key prefix per chain.
+    pub fn open_keyspace(&self, name: &str) -> io::Result<Keyspace> {
+        let backend = match &self.0 {
+            Backend::Fjall(database) => {
+                let create_options = || fjall::KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_SIZE_BYTES);
+                Backend::Fjall(database.keyspace(name, create_options).map_err(convert_error)?)
+            }
+            #[cfg(feature = "simulation")]
+            Backend::Simulated(disk) => Backend::Simulated(disk.clone()),
+        };
+        Ok(Keyspace(Arc::new((name.to_owned(), backend))))
+    }
+
+    /// Applies all of `batch` or none of it, without a sync. Of several writes to one key, the last one wins.
+    pub fn commit(&self, batch: WriteBatch) -> io::Result<()> {
+        match &self.0 {
+            Backend::Fjall(database) => {
+                let mut fjall_batch = database.batch();
+                for (keyspace, mut writes) in batch.writes {
+                    let keyspace = match &keyspace.0.1 {
+                        Backend::Fjall(keyspace) => keyspace,
+                        #[cfg(feature = "simulation")]
+                        Backend::Simulated(_) => return Err(io::Error::other("keyspace belongs to another store")),
+                    };
+                    // fjall gives a whole batch one sequence number, so it must see each key once. Sorted inserts
+                    // are also faster in its memtable.
+                    writes.reverse();
+                    writes.sort_by(|left, right| left.0.cmp(&right.0));
+                    writes.dedup_by(|next, previous| next.0 == previous.0);
+                    for (key, value) in writes {
+                        match value {
+                            Some(value) => fjall_batch.insert(keyspace, key, value),
+                            None => fjall_batch.remove(keyspace, key),
+                        }
+                    }
+                }
+                fjall_batch.commit().map_err(convert_error)
+            }
+            #[cfg(feature = "simulation")]
+            Backend::Simulated(disk) => disk.commit(batch),
+        }
+    }
+
+    /// Makes every committed batch durable.
+    pub fn sync(&self) -> io::Result<()> {
+        match &self.0 {
+            Backend::Fjall(database) => database.persist(fjall::PersistMode::SyncData).map_err(convert_error),
+            #[cfg(feature = "simulation")]
+            Backend::Simulated(disk) => {
+                disk.sync_store();
+                Ok(())
+            }
+        }
+    }
+}
+
+/// One ordered map of a [`Store`]. Keys have 1 to 65,535 bytes.
+#[derive(Clone)]
+pub struct Keyspace(Arc<(String, Backend<fjall::Keyspace>)>);
+
+impl Keyspace {
+    /// Returns the name that the keyspace was opened with.
+    pub fn name(&self) -> &str {
+        &self.0.0
+    }
+
+    /// Returns the value of `key`.
+    pub fn get(&self, key: impl AsRef<[u8]>) -> io::Result<Option<Bytes>> {
+        match &self.0.1 {
+            Backend::Fjall(keyspace) => {
+                Ok(keyspace.get(key).map_err(convert_error)?.map(|value| Bytes::copy_from_slice(&value)))
+            }
+            #[cfg(feature = "simulation")]
+            Backend::Simulated(disk) => Ok(disk.get_value(self.name(), key.as_ref())),
+        }
+    }
+
+    /// Iterates over the entries whose keys are in `range`.
+    pub fn scan_range<K: AsRef<[u8]>>(&self, range: impl RangeBounds<K>) -> Entries {
+        let bounds = (range.start_bound().map(AsRef::as_ref), range.end_bound().map(AsRef::as_ref));
+        match &self.0.1 {
+            Backend::Fjall(keyspace) => Box::new(keyspace.range::<&[u8], _>(bounds).map(|entry| {
+                let (key, value) = entry.into_inner().map_err(convert_error)?;
+                Ok((Bytes::copy_from_slice(&key), Bytes::copy_from_slice(&value)))
+            })),
+            #[cfg(feature = "simulation")]
+            Backend::Simulated(disk) => disk.scan_range(self.name(), bounds),
+        }
+    }
+
+    /// Iterates over the entries whose keys start with `prefix`, which may be empty.
+    pub fn scan_prefix(&self, prefix: impl AsRef<[u8]>) -> Entries {
+        let prefix = prefix.as_ref();
+        let end = prefix.iter().rposition(|&byte| byte != u8::MAX).map_or(Bound::Unbounded, |index| {
+            let mut end = prefix[..=index].to_vec();
+            end[index] += 1;
+            Bound::Excluded(end)
+        });
+        self.scan_range::<Vec<u8>>((Bound::Included(prefix.to_vec()), end))
+    }
+}
+
+/// A key, and its new value or `None` for a removal.
+type Write = (fjall::Slice, Option<fjall::Slice>);
+
+/// Writes to any keyspaces of one store, which [`Store::commit`] applies atomically.
+#[derive(Clone, Default)]
+pub struct WriteBatch {
+    pub(crate) writes: Vec<(Keyspace, Vec<Write>)>,
+}
+
+impl WriteBatch {
+    /// Creates an empty batch.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    fn get_writes(&mut self, keyspace: &Keyspace) -> &mut Vec<Write> {
+        let index = self.writes.iter().position(|(known, _)| known.name() == keyspace.name()).unwrap_or_else(|| {
+            self.writes.push((keyspace.clone(), Vec::new()));
+            self.writes.len() - 1
+        });
+        &mut self.writes[index].1
+    }
+
+    /// Sets `key` to `value`.
+    pub fn insert(&mut self, keyspace: &Keyspace, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
+        self.get_writes(keyspace).push((key.as_ref().into(), Some(value.as_ref().into())));
+    }
+
+    /// Removes `key`.
+    pub fn remove(&mut self, keyspace: &Keyspace, key: impl AsRef<[u8]>) {
+        self.get_writes(keyspace).push((key.as_ref().into(), None));
+    }
+
+    /// Adds the writes of `other` after those of `self`.
+    pub fn append(&mut self, other: Self) {
+        for (keyspace, mut writes) in other.writes {
+            self.get_writes(&keyspace).append(&mut writes);
+        }
+    }
+
+    /// Returns the number of writes.
+    pub fn len(&self) -> usize {
+        self.writes.iter().map(|(_, writes)| writes.len()).sum()
+    }
+
+    /// Returns whether the batch has no writes.
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+}
