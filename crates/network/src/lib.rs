@@ -1,1 +1,147 @@
-//! Authenticated requests and subscriptions between nodes.
+//! Authenticated calls, notifications and subscriptions between nodes.
+//!
+//! A node dials a peer on first use and multiplexes everything over that one encrypted connection. Requests of one
+//! method reach the peer's handler in the order in which they were made. Different methods are interleaved in small
+//! chunks, so a bulk transfer does not delay a vote, and they have no order relative to each other.
+//!
+//! Nothing is retried here. When a connection fails, its calls and subscriptions end with
+//! [`NetworkError::Disconnected`] and its queued notifications are lost; the next use dials again, at a bounded rate.
+//! So a caller recovers by repeating its call, or by subscribing again from its cursor.
+
+mod client;
+mod frame;
+mod handshake;
+mod interceptor;
+mod outbox;
+mod server;
+mod transport;
+
+use std::{collections::BTreeMap, marker::PhantomData, sync::Arc};
+
+use bytes::Bytes;
+pub use client::Subscription;
+pub use frame::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
+pub use interceptor::Direction;
+use interlane_primitives::{Genesis, NetworkId, NodeId, NodeKey, codec};
+use interlane_runtime::{Runtime, TimedOut};
+use interlane_wire::{Payload, Refusal};
+use parking_lot::RwLock;
+use rand::Rng;
+pub use server::Publisher;
+
+/// Why a call or a subscription ended without a response.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NetworkError {
+    /// The peer's handler refused the request.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The peer may or may not have handled the request.
+    #[error(transparent)]
+    TimedOut(#[from] TimedOut),
+    /// The connection could not be established, or it failed. The peer may or may not have handled the request.
+    #[error("no connection to {peer}: {cause}")]
+    Disconnected { peer: NodeId, cause: String },
+    /// The request was not sent, because earlier requests of its method are still queued.
+    #[error("the send queue of {method} to {peer} is full")]
+    QueueFull { peer: NodeId, method: &'static str },
+    /// The request was not sent.
+    #[error("{method} has {length} bytes, the maximum is {MAX_REQUEST_BYTES}")]
+    TooLarge { method: &'static str, length: usize },
+    /// The peer sent bytes that do not decode.
+    #[error("malformed response from {peer}: {cause}")]
+    Malformed { peer: NodeId, cause: String },
+    /// The peer's subscription handler returned `Ok`.
+    #[error("the peer ended the subscription")]
+    Ended,
+}
+
+/// A value that is encoded once and then sent to many peers.
+pub struct Encoded<T> {
+    bytes: Bytes,
+    marker: PhantomData<fn() -> T>,
+}
+
+impl<T: Payload> Encoded<T> {
+    /// Encodes `value`.
+    pub fn new(value: &T) -> Self {
+        Self { bytes: codec::encode(value).into(), marker: PhantomData }
+    }
+}
+
+impl<T> Clone for Encoded<T> {
+    fn clone(&self) -> Self {
+        Self { bytes: self.bytes.clone(), marker: PhantomData }
+    }
+}
+
+struct Inner {
+    identity: handshake::Identity,
+    addresses: RwLock<BTreeMap<NodeId, String>>,
+    connections: client::Connections,
+    handlers: server::Handlers,
+    interceptors: interceptor::Interceptors,
+}
+
+/// One process's endpoint: its identity, its peers' addresses, its connections and its handlers. Clones share them.
+#[derive(Clone)]
+pub struct Network(Arc<Inner>);
+
+impl Network {
+    /// Creates an endpoint that knows no addresses. It accepts connections only after [`Network::listen`].
+    pub fn new(runtime: &Runtime, network_id: NetworkId, key: NodeKey) -> Self {
+        Self(Arc::new(Inner {
+            identity: handshake::Identity { runtime: runtime.clone(), network_id, key },
+            addresses: RwLock::default(),
+            connections: client::Connections::default(),
+            handlers: server::Handlers::default(),
+            interceptors: interceptor::Interceptors::default(),
+        }))
+    }
+
+    /// Creates an endpoint that knows the addresses in `genesis`. Without `key` it uses an ephemeral one.
+    pub fn from_genesis(runtime: &Runtime, genesis: &Genesis, key: Option<NodeKey>) -> Self {
+        let key = key.unwrap_or_else(|| NodeKey::from_secret(runtime.create_rng().random()));
+        let network = Self::new(runtime, genesis.compute_network_id(), key);
+        network.set_addresses(&genesis.registry.addresses);
+        network
+    }
+
+    /// Returns the runtime that the endpoint's tasks run on.
+    pub fn runtime(&self) -> &Runtime {
+        &self.0.identity.runtime
+    }
+
+    /// Returns the key that peers see.
+    pub fn key(&self) -> &NodeKey {
+        &self.0.identity.key
+    }
+
+    /// Returns the public key that peers see.
+    pub fn node_id(&self) -> NodeId {
+        self.key().id()
+    }
+
+    /// Returns the id of the network. Endpoints of different networks do not connect.
+    pub fn network_id(&self) -> NetworkId {
+        self.0.identity.network_id
+    }
+
+    /// Sets the `host:port` of `peer`. A change closes the connection to its old address.
+    pub fn set_address(&self, peer: NodeId, address: &str) {
+        let previous = self.0.addresses.write().insert(peer, address.to_owned());
+        if previous.is_some_and(|previous| previous != address) {
+            self.disconnect(peer);
+        }
+    }
+
+    /// Calls [`Network::set_address`] for each entry, such as those of a registry.
+    pub fn set_addresses<'a>(&self, addresses: impl IntoIterator<Item = (&'a NodeId, &'a String)>) {
+        addresses.into_iter().for_each(|(peer, address)| self.set_address(*peer, address));
+    }
+}
+
+impl std::fmt::Debug for Network {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Network").field("node_id", &self.node_id()).finish_non_exhaustive()
+    }
+}

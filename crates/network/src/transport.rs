@@ -1,0 +1,76 @@
+//! Moves frames over one established connection, in both directions, and detects a dead peer.
+
+use std::{
+    convert::Infallible,
+    io,
+    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::Buf;
+use interlane_runtime::Runtime;
+
+use crate::{
+    frame::{Frame, Reassembler},
+    handshake::Session,
+    outbox::Outbox,
+};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// Counting intervals, instead of comparing times, keeps a process that was itself paused from blaming its peers.
+const MAX_SILENT_INTERVAL_COUNT: u32 = 4;
+
+/// Runs the connection until it fails, and returns the cause.
+pub(crate) async fn exchange_frames(
+    runtime: &Runtime,
+    Session { mut sender, mut receiver }: Session,
+    outbox: &Outbox,
+    max_frame_bytes: usize,
+    mut handle_frame: impl FnMut(Frame) -> io::Result<()>,
+) -> io::Result<Infallible> {
+    let (silent_interval_count, needs_heartbeat) = (AtomicU32::new(0), AtomicBool::new(false));
+    let write_records = async {
+        let sent_bytes = metrics::counter!("interlane_network_sent_bytes_total");
+        loop {
+            let record = outbox.take_record();
+            if needs_heartbeat.swap(false, Relaxed) || !record.is_empty() {
+                sent_bytes.increment(record.len() as u64);
+                sender.send(record).await.map_err(io::Error::other)?;
+            } else {
+                outbox.writer_signal.notified().await;
+            }
+        }
+    };
+    let read_records = async {
+        let received_bytes = metrics::counter!("interlane_network_received_bytes_total");
+        let mut reassembler = Reassembler::new(max_frame_bytes);
+        loop {
+            let mut buffers =
+                receiver.recv().await.map_err(|error| io::Error::other(format!("connection closed ({error})")))?;
+            let mut record = buffers.copy_to_bytes(buffers.remaining());
+            silent_interval_count.store(0, Relaxed);
+            received_bytes.increment(record.len() as u64);
+            while !record.is_empty() {
+                if let Some(frame) = reassembler.read_chunk(&mut record)? {
+                    handle_frame(frame)?;
+                }
+            }
+        }
+    };
+    let monitor_liveness = async {
+        while silent_interval_count.fetch_add(1, Relaxed) < MAX_SILENT_INTERVAL_COUNT {
+            runtime.sleep(HEARTBEAT_INTERVAL).await;
+            needs_heartbeat.store(true, Relaxed);
+            outbox.writer_signal.notify_one();
+        }
+        let silence = HEARTBEAT_INTERVAL * MAX_SILENT_INTERVAL_COUNT;
+        Err(io::Error::new(io::ErrorKind::TimedOut, format!("the peer sent nothing for {silence:?}")))
+    };
+    tokio::select! {
+        biased;
+        () = outbox.close_signal.notified() => Err(io::Error::other("connection closed locally")),
+        result = monitor_liveness => result,
+        result = write_records => result,
+        result = read_records => result,
+    }
+}
