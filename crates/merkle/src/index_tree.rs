@@ -1,0 +1,90 @@
+//! A persistent Merkle tree of fixed depth with one leaf per chain.
+//!
+//! An unset leaf is zero, and so is the parent of two zero nodes.
+
+use std::sync::Arc;
+
+use interlane_primitives::limits::{INDEX_TREE_DEPTH, MAX_CHAINS};
+use interlane_primitives::{ChainIndex, Hash, Hashable, Inclusion, IndexProof};
+
+use crate::error::{ProofError, check_root};
+use crate::node_hash::{NodeTag, hash_node};
+
+/// A map from [`ChainIndex`] to leaf hash. Cloning takes constant time, and clones share unchanged nodes.
+#[derive(Clone, Debug, Default)]
+pub struct IndexTree {
+    hash: Hash,
+    children: Option<Arc<[IndexTree; 2]>>,
+}
+
+impl IndexTree {
+    /// Returns the root, which is zero for an empty tree.
+    pub fn root(&self) -> Hash {
+        self.hash
+    }
+
+    /// Replaces the leaf at `index`.
+    ///
+    /// # Panics
+    /// If `index` is not below [`MAX_CHAINS`].
+    pub fn set(&mut self, index: ChainIndex, leaf: Hash) {
+        assert!(usize::from(index.0) < MAX_CHAINS, "chain index {index} is not below {MAX_CHAINS}");
+        self.set_below(INDEX_TREE_DEPTH, index, leaf);
+    }
+
+    /// Returns the path of the leaf at `index`, set or not.
+    pub fn prove(&self, index: ChainIndex) -> IndexProof {
+        let mut proof = IndexProof { index, ..IndexProof::default() };
+        let mut node = self;
+        for level in (0..INDEX_TREE_DEPTH).rev() {
+            let Some(children) = &node.children else { break };
+            let side = get_side(index, level);
+            proof.siblings[level] = children[1 - side].hash;
+            node = &children[side];
+        }
+        proof
+    }
+
+    fn set_below(&mut self, level: usize, index: ChainIndex, leaf: Hash) {
+        let Some(child_level) = level.checked_sub(1) else {
+            self.hash = leaf;
+            return;
+        };
+        let children = Arc::make_mut(self.children.get_or_insert_default());
+        children[get_side(index, child_level)].set_below(child_level, index, leaf);
+        self.hash = hash_branch(&children[0].hash, &children[1].hash);
+    }
+}
+
+impl FromIterator<(ChainIndex, Hash)> for IndexTree {
+    fn from_iter<I: IntoIterator<Item = (ChainIndex, Hash)>>(leaves: I) -> Self {
+        let mut tree = Self::default();
+        leaves.into_iter().for_each(|(index, leaf)| tree.set(index, leaf));
+        tree
+    }
+}
+
+/// Returns the root of the tree that has `leaf` at `proof.index`. A zero `leaf` proves that the index is unset.
+pub fn compute_index_root(leaf: Hash, proof: &IndexProof) -> Result<Hash, ProofError> {
+    if usize::from(proof.index.0) >= MAX_CHAINS {
+        let start = u64::from(proof.index.0);
+        return Err(ProofError::NotCovered { start, end: start + 1, leaf_count: MAX_CHAINS as u64 });
+    }
+    Ok(proof.siblings.iter().enumerate().fold(leaf, |node, (level, sibling)| match get_side(proof.index, level) {
+        0 => hash_branch(&node, sibling),
+        _ => hash_branch(sibling, &node),
+    }))
+}
+
+/// Checks that the hash of `inclusion.record` is the leaf at `inclusion.proof.index` under `root`.
+pub fn verify_inclusion<T: Hashable>(root: Hash, inclusion: &Inclusion<T>) -> Result<(), ProofError> {
+    check_root(root, compute_index_root(inclusion.record.compute_hash(), &inclusion.proof)?)
+}
+
+fn get_side(index: ChainIndex, level: usize) -> usize {
+    usize::from(index.0 >> level & 1)
+}
+
+fn hash_branch(left: &Hash, right: &Hash) -> Hash {
+    if left.is_zero() && right.is_zero() { Hash::ZERO } else { hash_node(NodeTag::IndexBranch, left, right) }
+}

@@ -1,0 +1,60 @@
+//! Proofs of a key's value or absence under a state root.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_primitives::Hash;
+
+use super::node::{BRANCH_BITS, NodeRef, Nodes, get_bit, get_child_index, get_hash_index, hash_entries, split_entries};
+use crate::error::{ProofError, check_root};
+use crate::node_hash::{NodeTag, hash_node};
+
+const KEY_BITS: usize = 256;
+
+/// The path along a key's bits to the first subtree with at most one entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StateProof {
+    /// The key and value in that subtree. No entry, or another key, proves absence.
+    pub leaf: Option<(Hash, Hash)>,
+    /// From the root downwards.
+    pub siblings: Vec<Hash>,
+}
+
+/// Returns the value that `proof` establishes for `key` under `root`. Zero means that the key is absent.
+pub fn verify_state_proof(root: Hash, key: &Hash, proof: &StateProof) -> Result<Hash, ProofError> {
+    if proof.siblings.len() > KEY_BITS {
+        return Err(ProofError::TooManyNodes { maximum: KEY_BITS, actual: proof.siblings.len() });
+    }
+    let mut node = hash_entries(proof.leaf.as_slice(), proof.siblings.len());
+    for (depth, sibling) in proof.siblings.iter().enumerate().rev() {
+        let (left, right) = if get_bit(key, depth) { (sibling, &node) } else { (&node, sibling) };
+        node = hash_node(NodeTag::StateBranch, left, right);
+    }
+    check_root(root, node)?;
+    Ok(proof.leaf.filter(|(leaf_key, _)| leaf_key == key).map_or(Hash::ZERO, |(_, value)| value))
+}
+
+pub(super) fn build_proof(nodes: &Nodes, mut node: NodeRef, key: &Hash) -> StateProof {
+    let mut siblings = Vec::new();
+    while let NodeRef::Branch { index } = node {
+        let branch = nodes.branches.read(index);
+        let child_index = get_child_index(key, siblings.len());
+        let (mut first_child, mut width) = (0, 1 << BRANCH_BITS);
+        while width > 1 && branch.has_multiple_entries(first_child, width) {
+            width /= 2;
+            first_child += child_index & width;
+            siblings.push(branch.hashes[get_hash_index(first_child ^ width, width)]);
+        }
+        let span = &branch.children[first_child..first_child + width];
+        node = span.iter().copied().find(|child| *child != NodeRef::Empty).unwrap_or_default();
+    }
+    let NodeRef::Bucket { index, .. } = node else { return StateProof { leaf: None, siblings } };
+    let bucket = nodes.buckets.read(index);
+    let mut entries = &bucket.entries[..];
+    while entries.len() > 1 {
+        let depth = siblings.len();
+        let (left, right) = split_entries(entries, depth);
+        let (on_path, off_path) = if get_bit(key, depth) { (right, left) } else { (left, right) };
+        siblings.push(hash_entries(off_path, depth + 1));
+        entries = on_path;
+    }
+    StateProof { leaf: entries.first().copied(), siblings }
+}

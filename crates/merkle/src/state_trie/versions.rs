@@ -1,0 +1,104 @@
+//! Frees nodes without a reference count per node.
+//!
+//! Versions form a tree, and ids increase along each path. A version lists the nodes of its parent that it superseded.
+//! A version without handles is removed as soon as it has at most one child:
+//!
+//! - With no child, the nodes that it reaches and that were created after its parent are freed.
+//! - With one child, the nodes that the child superseded and that were created after the parent are freed. The child
+//!   takes over the rest of both lists, and the parent.
+//!
+//! A handle that is held for long therefore retains one version, not every version after it.
+
+use std::collections::BTreeMap;
+
+use super::node::{NodeRef, Nodes};
+
+/// Identifies a version among those that share an arena.
+pub type VersionId = u64;
+
+/// A node that a version's parent reaches and the version does not.
+pub struct SupersededNode {
+    pub node: NodeRef,
+    pub created_in: VersionId,
+}
+
+struct VersionRecord {
+    parent: Option<VersionId>,
+    children: Vec<VersionId>,
+    root: NodeRef,
+    superseded: Vec<SupersededNode>,
+    has_handle: bool,
+}
+
+/// The versions that have a handle, and their common ancestors.
+#[derive(Default)]
+pub struct VersionTree {
+    records: BTreeMap<VersionId, VersionRecord>,
+    last_id: VersionId,
+}
+
+impl VersionTree {
+    /// Returns an id above every earlier one.
+    pub fn reserve_id(&mut self) -> VersionId {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    /// Records a new version with a handle. The caller holds a handle of `parent`.
+    pub fn insert(&mut self, id: VersionId, parent: Option<VersionId>, root: NodeRef, superseded: Vec<SupersededNode>) {
+        if let Some(parent) = parent {
+            self.get_record(parent).children.push(id);
+        }
+        self.records.insert(id, VersionRecord { parent, children: Vec::new(), root, superseded, has_handle: true });
+    }
+
+    /// Records that the last handle of `id` is gone, and frees the nodes that became unreachable.
+    pub fn release(&mut self, id: VersionId, nodes: &Nodes) {
+        self.get_record(id).has_handle = false;
+        let mut candidate = Some(id);
+        while let Some(id) = candidate.filter(|id| !self.records[id].has_handle && self.records[id].children.len() < 2)
+        {
+            candidate = self.records[&id].parent;
+            self.remove(id, nodes);
+        }
+    }
+
+    fn remove(&mut self, id: VersionId, nodes: &Nodes) {
+        let VersionRecord { parent, children, root, mut superseded, .. } =
+            self.records.remove(&id).expect("the caller found the record");
+        if let Some(parent) = parent {
+            let siblings = &mut self.get_record(parent).children;
+            siblings.retain(|sibling| *sibling != id);
+            siblings.extend(&children);
+        }
+        let Some(&child) = children.first() else {
+            // Without a parent this was the last version, and the whole arena is dropped.
+            return nodes.free(parent.map_or(Vec::new(), |parent| list_nodes_created_after(nodes, root, parent)));
+        };
+        let child = self.get_record(child);
+        let is_unreachable = |entry: &mut SupersededNode| parent.is_none_or(|parent| entry.created_in > parent);
+        nodes.free(child.superseded.extract_if(.., is_unreachable).map(|entry| entry.node));
+        superseded.append(&mut child.superseded);
+        child.superseded = superseded;
+        child.parent = parent;
+    }
+
+    fn get_record(&mut self, id: VersionId) -> &mut VersionRecord {
+        self.records.get_mut(&id).expect("a version has a record while it has a handle or is linked")
+    }
+}
+
+fn list_nodes_created_after(nodes: &Nodes, root: NodeRef, version: VersionId) -> Vec<NodeRef> {
+    let (mut stack, mut created) = (vec![root], Vec::new());
+    while let Some(node) = stack.pop() {
+        match node {
+            NodeRef::Bucket { index, .. } if nodes.buckets.read(index).created_in > version => created.push(node),
+            NodeRef::Branch { index } if nodes.branches.read(index).created_in > version => {
+                stack.extend(nodes.branches.read(index).children);
+                created.push(node);
+            }
+            _ => {}
+        }
+    }
+    created
+}
