@@ -1,0 +1,57 @@
+//! JSON-RPC error codes.
+
+use jsonrpsee::types::ErrorObjectOwned;
+
+/// The codes that a node returns, apart from JSON-RPC's own for malformed requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(i32)]
+pub enum ErrorCode {
+    /// A call reverted. The error's `data` holds the revert data.
+    ExecutionReverted = 3,
+    /// The node has pruned the data, or started from a later snapshot.
+    PrunedHistory = 4444,
+    /// The request can never succeed as it is.
+    InvalidInput = -32000,
+    /// The block, filter or queue entry does not exist.
+    NotFound = -32001,
+    /// The node has not caught up with the finalized head. Ask another node, or retry.
+    NotReady = -32002,
+    /// The node or chain is overloaded. Retry.
+    Overloaded = -32005,
+    /// The node already holds this transaction.
+    AlreadyKnown = -32010,
+    /// The sender has already used the transaction's nonce.
+    NonceTooLow = -32011,
+    InvalidParameters = -32602,
+    Internal = -32603,
+}
+
+impl ErrorCode {
+    const ALL: [Self; 10] = [
+        Self::ExecutionReverted,
+        Self::PrunedHistory,
+        Self::InvalidInput,
+        Self::NotFound,
+        Self::NotReady,
+        Self::Overloaded,
+        Self::AlreadyKnown,
+        Self::NonceTooLow,
+        Self::InvalidParameters,
+        Self::Internal,
+    ];
+
+    /// Returns the variant that has the numeric `code`.
+    pub fn from_code(code: i32) -> Option<Self> {
+        Self::ALL.into_iter().find(|&variant| variant as i32 == code)
+    }
+
+    /// Returns whether the same request can succeed later.
+    pub fn is_retryable(self) -> bool {
+        matches!(self, Self::NotReady | Self::Overloaded | Self::Internal)
+    }
+
+    /// Returns a JSON-RPC error with this code.
+    pub fn with_message(self, message: impl ToString) -> ErrorObjectOwned {
+        ErrorObjectOwned::owned(self as i32, message.to_string(), None::<()>)
+    }
+}

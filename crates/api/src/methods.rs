@@ -1,0 +1,96 @@
+//! The methods of the `interlane_` namespace. Each concerns the chain of the URL that it is sent to.
+
+use alloy_primitives::Bytes;
+use interlane_primitives::{Address, ChainId, Delivery, Hash, MessageId, QueueKind};
+use jsonrpsee::core::{RpcResult, SubscriptionResult};
+use jsonrpsee::proc_macros::rpc;
+
+use crate::{
+    AssetSupply, BalanceProof, BlockOutcomes, ChainProof, ChannelCounters, ChannelProof, DeliveryProof, Encoded,
+    MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeProof, PageRequest, RegistryProof, TransactionProof,
+};
+
+#[rpc(client, server, namespace = "interlane")]
+pub trait InterlaneApi {
+    /// Returns the node's progress, even while it is not ready.
+    #[method(name = "getNodeStatus")]
+    async fn get_node_status(&self) -> RpcResult<NodeStatus>;
+
+    /// Returns the counters of every channel that the chain has used.
+    #[method(name = "getChannels")]
+    async fn get_channels(&self) -> RpcResult<Vec<ChannelCounters>>;
+
+    /// Returns the chain's supply of every asset.
+    #[method(name = "getSupply")]
+    async fn get_supply(&self) -> RpcResult<Vec<AssetSupply>>;
+
+    /// Returns the status of a message that this chain sent or consumed.
+    #[method(name = "getMessageStatus")]
+    async fn get_message_status(&self, id: MessageId) -> RpcResult<Option<MessageStatus>>;
+
+    /// Returns the status of the finalized message with `nonce` from this chain to `destination`.
+    #[method(name = "getMessageByNonce")]
+    async fn get_message_by_nonce(&self, destination: ChainId, nonce: u64) -> RpcResult<Option<MessageStatus>>;
+
+    /// Returns the messages that a finalized or speculative transaction sent, or null if it has not executed.
+    #[method(name = "getMessagesByTransaction")]
+    async fn get_messages_by_transaction(&self, hash: Hash) -> RpcResult<Option<Vec<MessageStatus>>>;
+
+    /// Returns the finalized messages that `wallet` sent from this chain or was sent on it.
+    #[method(name = "getMessagesByWallet")]
+    async fn get_messages_by_wallet(&self, wallet: Address, page: Option<PageRequest>) -> RpcResult<MessagePage>;
+
+    /// Proves the chain's newest finalized commitment.
+    #[method(name = "getChainProof")]
+    async fn get_chain_proof(&self) -> RpcResult<Encoded<ChainProof>>;
+
+    /// Proves the newest finalized registry, which includes chains and assets added after the genesis.
+    #[method(name = "getRegistryProof")]
+    async fn get_registry_proof(&self) -> RpcResult<Encoded<RegistryProof>>;
+
+    /// Proves up to `count` entries, from index `start`, of this chain's queue of `kind` towards `consumer`.
+    #[method(name = "getDeliveryProof")]
+    async fn get_delivery_proof(
+        &self,
+        consumer: ChainId,
+        kind: QueueKind,
+        start: u64,
+        count: u64,
+    ) -> RpcResult<Encoded<DeliveryProof>>;
+
+    /// Proves this chain's counters towards `peer`, or returns null if it has none.
+    #[method(name = "getChannelProof")]
+    async fn get_channel_proof(&self, peer: ChainId) -> RpcResult<Option<Encoded<ChannelProof>>>;
+
+    /// Proves the outcome of the message with `nonce` from `source` to this chain, or returns null if it has none.
+    #[method(name = "getOutcomeProof")]
+    async fn get_outcome_proof(&self, source: ChainId, nonce: u64) -> RpcResult<Option<Encoded<OutcomeProof>>>;
+
+    /// Proves the finalized balance of `wallet` in the asset at the address `asset`, which is zero for the native one.
+    #[method(name = "getBalanceProof")]
+    async fn get_balance_proof(&self, wallet: Address, asset: Address) -> RpcResult<Encoded<BalanceProof>>;
+
+    /// Proves the receipt of a finalized transaction, or returns null if there is none.
+    #[method(name = "getTransactionProof")]
+    async fn get_transaction_proof(&self, hash: Hash) -> RpcResult<Option<Encoded<TransactionProof>>>;
+
+    /// Checks a delivery to this chain and passes it to the chain's batcher.
+    #[method(name = "submitDelivery")]
+    async fn submit_delivery(&self, delivery: Encoded<Delivery>) -> RpcResult<()>;
+
+    /// Posts a delivery on the base layer, which bypasses the sequencers. Its consumer may be any chain.
+    #[method(name = "forceDelivery")]
+    async fn force_delivery(&self, delivery: Encoded<Delivery>) -> RpcResult<()>;
+
+    /// Returns the data of the gateway call, on the base ledger, that forces the signed `transaction` into this chain.
+    #[method(name = "encodeForcedTransaction")]
+    async fn encode_forced_transaction(&self, transaction: Bytes) -> RpcResult<Bytes>;
+
+    /// Streams finalized blocks in order, without gaps. Each item holds the blocks that are new since the last one.
+    #[subscription(name = "subscribeOutcomes" => "outcomes", unsubscribe = "unsubscribeOutcomes", item = Vec<BlockOutcomes>)]
+    async fn subscribe_outcomes(&self, filter: Option<OutcomeFilter>) -> SubscriptionResult;
+
+    /// Streams the status of one message: at once if this chain knows it, then after each step on this chain.
+    #[subscription(name = "subscribeMessage" => "message", unsubscribe = "unsubscribeMessage", item = MessageStatus)]
+    async fn subscribe_message(&self, id: MessageId) -> SubscriptionResult;
+}
