@@ -45,6 +45,21 @@ impl IndexTree {
         proof
     }
 
+    /// Returns the indexes whose leaves differ from those of `other`, in increasing order. It skips equal subtrees.
+    pub fn list_differences(&self, other: &Self) -> Vec<ChainIndex> {
+        let empty_children = <[Self; 2]>::default();
+        let (mut stack, mut indexes) = (vec![(self, other, INDEX_TREE_DEPTH, 0)], Vec::new());
+        while let Some((own, other, level, prefix)) = stack.pop() {
+            if own.hash != other.hash && level == 0 {
+                indexes.push(ChainIndex(prefix));
+            } else if own.hash != other.hash {
+                let [own, other] = [own, other].map(|node| node.children.as_deref().unwrap_or(&empty_children));
+                stack.extend([1, 0].map(|side| (&own[side], &other[side], level - 1, 2 * prefix + side as u16)));
+            }
+        }
+        indexes
+    }
+
     fn set_below(&mut self, level: usize, index: ChainIndex, leaf: Hash) {
         let Some(child_level) = level.checked_sub(1) else {
             self.hash = leaf;
