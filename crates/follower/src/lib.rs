@@ -1,1 +1,16 @@
-//! Light client and verified feeds of the base layer.
+//! Verified access to the base layer, for everyone who is not a validator.
+//!
+//! [`LightClient`] and [`BaseView`] check data from the genesis alone and perform no I/O. [`BaseClient`] and
+//! [`BaseFeed`] fetch that data, and move on from any validator that is silent or fails a check.
+
+mod client;
+mod error;
+mod feed;
+mod light_client;
+mod view;
+
+pub use client::BaseClient;
+pub use error::{FetchError, Pruned, VerificationError};
+pub use feed::BaseFeed;
+pub use light_client::{FinalizedHeader, FinalizedState, LightClient};
+pub use view::{BaseBlock, BaseEvent, BaseView};

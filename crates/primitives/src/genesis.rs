@@ -79,15 +79,6 @@ impl Default for Parameters {
     }
 }
 
-/// A base validator.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase", deny_unknown_fields)]
-pub struct ValidatorSpec {
-    pub id: NodeId,
-    /// The `host:port` for consensus traffic. Its address for requests is in [`Registry::addresses`].
-    pub consensus_address: String,
-}
-
 /// Everything that a node or light client trusts at the start.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
@@ -96,7 +87,7 @@ pub struct Genesis {
     pub protocol_version: u8,
     pub timestamp_ms: u64,
     pub parameters: Parameters,
-    pub validators: Vec<ValidatorSpec>,
+    pub validators: Vec<NodeId>,
     /// May request reorgs and finality stalls. A production network has none.
     pub fault_key: Option<NodeId>,
     pub registry: Registry,
@@ -106,10 +97,5 @@ impl Genesis {
     /// Returns the id of the network that starts from this genesis.
     pub fn compute_network_id(&self) -> NetworkId {
         NetworkId(hash_value("genesis", self))
-    }
-
-    /// Returns the validators' public keys.
-    pub fn list_validator_ids(&self) -> Vec<NodeId> {
-        self.validators.iter().map(|validator| validator.id).collect()
     }
 }

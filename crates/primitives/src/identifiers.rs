@@ -4,7 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Display, From};
 use serde::{Deserialize, Serialize};
 
-use crate::Hash;
+use crate::{Address, Hash};
+
+/// The address of the gateway on every chain.
+pub const GATEWAY_ADDRESS: Address = alloy_primitives::address!("0x0000000000000000000000000000000000007786");
 
 /// A quantity of an asset in its smallest unit. An asset's whole supply fits this type.
 pub type Amount = u128;

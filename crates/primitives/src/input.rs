@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BatchInfo, BlockRef, ChainId, Hash, Item, SlotInput, Usage, codec, hash_value};
+use crate::{BatchInfo, BlockRef, ChainId, Hash, Hashable, Item, SlotInput, Usage, codec};
 
 /// Items for one chain that are posted in a base block, bypassing the sequencers.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,25 +27,43 @@ pub enum InputContent {
     Forced(ForcedBatch),
 }
 
+impl InputContent {
+    /// Returns the size and declared gas of the items.
+    pub fn compute_usage(&self) -> Usage {
+        match self {
+            Self::Batches(batches) => {
+                batches.iter().fold(Usage::default(), |total, batch| total.saturating_add(batch.usage))
+            }
+            Self::Forced(batch) => batch.compute_usage(),
+        }
+    }
+}
+
 /// Everything that a block depends on, apart from its parent state.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockInput {
     /// The block's number. The genesis is block 0.
     pub number: u64,
+    /// The input hash of the previous block.
+    pub parent_hash: Hash,
     pub timestamp_ms: u64,
     /// A finalized base block. It bounds the usable proofs, and its header says which chains and assets exist.
     pub anchor: BlockRef,
     pub content: InputContent,
 }
 
+impl Hashable for BlockInput {
+    const DOMAIN: &'static str = "input";
+}
+
 impl BlockInput {
-    /// Returns the size and declared gas of the block's items.
-    pub fn compute_usage(&self) -> Usage {
-        match &self.content {
-            InputContent::Batches(batches) => {
-                batches.iter().fold(Usage::default(), |total, batch| total.saturating_add(batch.usage))
-            }
-            InputContent::Forced(batch) => batch.compute_usage(),
+    /// Returns the cursor after this input.
+    pub fn to_cursor(&self) -> InputCursor {
+        InputCursor {
+            number: self.number,
+            hash: self.compute_hash(),
+            timestamp_ms: self.timestamp_ms,
+            anchor: self.anchor,
         }
     }
 }
@@ -61,27 +79,18 @@ pub struct InputCursor {
 }
 
 impl InputCursor {
-    /// Returns the cursor after `input`.
-    pub fn extend(&self, input: &BlockInput) -> Self {
-        Self {
-            number: input.number,
-            hash: hash_value("input", &(self.hash, input)),
-            timestamp_ms: input.timestamp_ms,
-            anchor: input.anchor,
-        }
-    }
-
     /// Appends a block and returns its input.
     ///
     /// A forced block can be ahead of the slot that follows it, so the chain keeps the later timestamp and anchor.
     pub fn advance(&mut self, timestamp_ms: u64, anchor: BlockRef, content: InputContent) -> BlockInput {
         let input = BlockInput {
             number: self.number + 1,
+            parent_hash: self.hash,
             timestamp_ms: timestamp_ms.max(self.timestamp_ms),
             anchor: if anchor.height >= self.anchor.height { anchor } else { self.anchor },
             content,
         };
-        *self = self.extend(&input);
+        *self = input.to_cursor();
         input
     }
 

@@ -6,6 +6,12 @@ pub const INDEX_TREE_DEPTH: usize = 11;
 pub const MAX_CHAINS: usize = 1 << INDEX_TREE_DEPTH;
 /// Assets in one network.
 pub const MAX_ASSETS: usize = 1024;
+/// Supply of one asset. It leaves sums of balances and fees far below the range of [`crate::Amount`].
+pub const MAX_SUPPLY: u128 = 1 << 120;
+/// Length of a chain's name, an asset's symbol or name, or a node's address.
+pub const MAX_NAME_BYTES: usize = 260;
+/// Blocks that must follow a block before it is finalized.
+pub const MAX_FINALITY_DEPTH: u64 = 4096;
 
 /// Payload of one message.
 pub const MAX_PAYLOAD_BYTES: usize = 120 * 1024;

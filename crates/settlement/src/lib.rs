@@ -1,1 +1,20 @@
-//! Base-layer state transition: slots, epochs, commitments, supply and reorgs.
+//! The base layer's state transition: slots, epochs, forced items, commitments, supply and reorgs.
+//!
+//! A [`Settlement`] is the state after one log entry. A proposer extends it with a [`BlockBuilder`], and
+//! [`Settlement::apply`] checks a block by feeding its body to the same builder, so each rule exists once.
+//! Nothing here performs I/O or reads a clock.
+
+mod builder;
+mod commitments;
+mod epochs;
+mod error;
+mod governance;
+mod inputs;
+mod log;
+mod state;
+mod validation;
+
+pub use builder::{BlockBuilder, Transition};
+pub use error::SettlementError;
+pub use log::Settlement;
+pub use validation::{ConfigurationError, validate_genesis};

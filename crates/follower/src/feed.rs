@@ -1,0 +1,180 @@
+//! The stream of verified base blocks.
+//!
+//! A feed subscribes to f+1 validators at once and takes each block from whichever sends it first. One of them is
+//! correct, so a dead, slow or lying validator costs no time.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures::FutureExt;
+use interlane_network::{NetworkError, Subscription};
+use interlane_primitives::{Hashable, NodeId, get_fault_tolerance};
+use interlane_runtime::Sleep;
+use interlane_wire::Refusal;
+use interlane_wire::base::BaseUpdate;
+use tracing::{debug, warn};
+
+use crate::{BaseClient, BaseEvent, BaseView, FetchError, LightClient, Pruned, VerificationError};
+
+/// Pause between a failed subscription and the next.
+const RETRY_DELAY: Duration = Duration::from_millis(25);
+/// Consecutive blocks without a certificate that one validator may send.
+const MAX_UNCERTIFIED_UPDATES: usize = 1024;
+
+/// One subscription of a feed.
+struct Source {
+    /// Absent while the source waits to subscribe.
+    subscription: Option<Subscription<BaseUpdate>>,
+    /// Ends the wait for the subscription's next update, or else the wait to subscribe.
+    timer: Sleep,
+    /// A chain of updates. All are authentic once the last one has a certificate.
+    updates: VecDeque<BaseUpdate>,
+}
+
+impl Source {
+    fn push_update(&mut self, update: BaseUpdate, light_client: &LightClient) -> Result<(), VerificationError> {
+        let height = update.header.height;
+        self.updates.retain(|earlier| earlier.header.height < height);
+        let is_linked = self.updates.back().is_none_or(|last| last.header.compute_hash() == update.header.parent_hash);
+        if !is_linked || self.updates.len() >= MAX_UNCERTIFIED_UPDATES {
+            return Err(VerificationError::BrokenLink { height });
+        }
+        if let Some(certificate) = &update.certificate {
+            light_client.verify_certificate(update.header.compute_hash(), certificate)?;
+        }
+        self.updates.push_back(update);
+        Ok(())
+    }
+
+    fn pop_authentic_update(&mut self) -> Option<BaseUpdate> {
+        self.updates.back()?.certificate.as_ref()?;
+        self.updates.pop_front()
+    }
+}
+
+/// Follows the base layer. It reads only while [`BaseFeed::next`] is polled, so a slow consumer applies backpressure.
+pub struct BaseFeed {
+    client: BaseClient,
+    view: BaseView,
+    sources: Vec<Source>,
+    /// The validators without a subscription, in the order in which they are tried.
+    idle_validators: VecDeque<NodeId>,
+    /// The validators whose head the view has reached.
+    reached_validators: BTreeSet<NodeId>,
+    /// Since the last block: the validators that have failed, and those among them that have pruned.
+    failed_validators: BTreeSet<NodeId>,
+    pruned_validators: BTreeSet<NodeId>,
+}
+
+impl BaseFeed {
+    pub(crate) fn new(client: BaseClient, view: BaseView) -> Self {
+        let idle_validators = VecDeque::from(client.shuffle_validators());
+        let create_source =
+            |_| Source { subscription: None, timer: client.runtime().sleep(Duration::ZERO), updates: VecDeque::new() };
+        Self {
+            sources: (0..=get_fault_tolerance(idle_validators.len())).map(create_source).collect(),
+            client,
+            view,
+            idle_validators,
+            reached_validators: BTreeSet::new(),
+            failed_validators: BTreeSet::new(),
+            pruned_validators: BTreeSet::new(),
+        }
+    }
+
+    /// Returns the chain as of the last event.
+    pub fn view(&self) -> &BaseView {
+        &self.view
+    }
+
+    /// Returns whether the feed has, at some time since its start, reached the head of a correct validator.
+    pub fn has_caught_up(&self) -> bool {
+        self.reached_validators.len() >= self.sources.len()
+    }
+
+    /// Waits for the next block, for as long as it takes. Cancelling the wait loses nothing.
+    pub async fn next(&mut self) -> Result<BaseEvent, Pruned> {
+        std::future::poll_fn(|context| self.poll_next(context)).await
+    }
+
+    fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<BaseEvent, Pruned>> {
+        // Rotation keeps every subscription drained, even while one always has the next block ready.
+        self.sources.rotate_left(1);
+        for index in 0..self.sources.len() {
+            while let Poll::Ready(result) = self.poll_source(index, context) {
+                match result {
+                    Ok(event) => return Poll::Ready(Ok(event)),
+                    Err(error) => self.replace_source(index, &error)?,
+                }
+            }
+        }
+        Poll::Pending
+    }
+
+    fn poll_source(&mut self, index: usize, context: &mut Context<'_>) -> Poll<Result<BaseEvent, FetchError>> {
+        let silence_timeout = Duration::from_secs(1) + 4 * self.client.light_client().parameters().block_time();
+        let source = &mut self.sources[index];
+        // The bound keeps a validator that floods the feed with old blocks from starving the other sources.
+        for _ in 0..MAX_UNCERTIFIED_UPDATES {
+            let Some(validator) = source.subscription.as_ref().map(Subscription::peer) else {
+                ready!(source.timer.poll_unpin(context));
+                let validator = self.idle_validators.pop_front().expect("validators are no fewer than sources");
+                source.subscription = Some(self.client.network().subscribe(validator, &self.view.to_subscription()));
+                source.timer = self.client.runtime().sleep(silence_timeout);
+                continue;
+            };
+            let (update, is_authentic) = match source.pop_authentic_update() {
+                Some(update) => (update, true),
+                None => match source.subscription.as_mut().map(|subscription| subscription.poll_next(context)) {
+                    Some(Poll::Ready(update)) => (update?, false),
+                    _ => {
+                        ready!(source.timer.poll_unpin(context));
+                        return Poll::Ready(Err(
+                            NetworkError::from(interlane_runtime::TimedOut(silence_timeout)).into()
+                        ));
+                    }
+                },
+            };
+            let is_new = update.header.log_index > self.view.head().header.log_index;
+            if is_new && !is_authentic {
+                source.push_update(update, self.client.light_client())?;
+                continue;
+            }
+            source.timer = self.client.runtime().sleep(silence_timeout);
+            if update.is_head {
+                self.reached_validators.insert(validator);
+            }
+            if is_new {
+                let event = self.view.apply(update)?;
+                self.client.learn_addresses(&self.view.finalized().registry);
+                self.failed_validators.clear();
+                self.pruned_validators.clear();
+                return Poll::Ready(Ok(event));
+            }
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    fn replace_source(&mut self, index: usize, error: &FetchError) -> Result<(), Pruned> {
+        let source = &mut self.sources[index];
+        let validator = source.subscription.take().expect("only a subscription can fail").peer();
+        source.updates.clear();
+        source.timer = self.client.runtime().sleep(RETRY_DELAY);
+        self.idle_validators.push_back(validator);
+        self.failed_validators.insert(validator);
+        match error {
+            FetchError::Network(NetworkError::Refused(Refusal::Pruned(_))) => {
+                self.pruned_validators.insert(validator);
+            }
+            FetchError::Network(error) => debug!(%validator, %error, "base subscription ended"),
+            FetchError::Verification(error) => warn!(%validator, %error, "validator sent an invalid base update"),
+        }
+        let has_tried_all = self.failed_validators.len() == self.client.validators().len();
+        if has_tried_all && self.pruned_validators.len() >= self.sources.len() {
+            return Err(Pruned { height: self.view.to_subscription().start_height });
+        }
+        Ok(())
+    }
+}

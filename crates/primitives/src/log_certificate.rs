@@ -1,0 +1,97 @@
+//! The certificate by which validators finalize an entry of the log.
+//!
+//! It holds the finalize votes of simplex consensus in a plain encoding, so that followers and light clients check it
+//! without the consensus library.
+
+use alloy_primitives::B512;
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::{DecodeExt, Write, varint::UInt};
+use commonware_cryptography::{Verifier, ed25519};
+
+use crate::codec::{self, DecodeError};
+use crate::{Bytes, Hash, NetworkId, NodeId, SignatureError, get_quorum};
+
+/// The suffix that simplex appends to its namespace, the network id, for finalize votes.
+const FINALIZE_SUFFIX: &[u8] = b"_FINALIZE";
+
+/// A quorum's votes to finalize one header. Each validator signs, with LEB128 integers,
+/// `41 || network id || "_FINALIZE" || 0 || view || parent_view || header hash`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LogCertificate {
+    pub view: u64,
+    pub parent_view: u64,
+    /// Each signer's index among the sorted validator ids, strictly increasing, with its signature.
+    pub signatures: Vec<(u16, B512)>,
+}
+
+/// Why a [`LogCertificate`] was refused.
+#[derive(Debug, thiserror::Error)]
+pub enum CertificateError {
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("signer index {index} is out of order or not below the validator count {validator_count}")]
+    SignerIndex { index: u16, validator_count: usize },
+    #[error(transparent)]
+    Signature(#[from] SignatureError),
+}
+
+/// Checks the log certificates of one network.
+#[derive(Clone, Debug)]
+pub struct CertificateVerifier {
+    namespace: Vec<u8>,
+    /// Sorted by id. An id that is not a curve point has no key, and no valid signature.
+    validators: Vec<(NodeId, Option<ed25519::PublicKey>)>,
+}
+
+impl CertificateVerifier {
+    /// Creates a verifier for `validators`, in any order.
+    pub fn new(network_id: NetworkId, validators: &[NodeId]) -> Self {
+        let mut validators: Vec<_> = validators.iter().map(|id| (*id, id.to_public_key())).collect();
+        validators.sort_by_key(|(id, _)| *id);
+        validators.dedup_by_key(|(id, _)| *id);
+        Self { namespace: [network_id.0.as_slice(), FINALIZE_SUFFIX].concat(), validators }
+    }
+
+    /// Checks that `certificate`, an encoded [`LogCertificate`], finalizes the log entry with `header_hash`.
+    pub fn verify(&self, header_hash: Hash, certificate: &[u8]) -> Result<(), CertificateError> {
+        let LogCertificate { view, parent_view, signatures } = codec::decode(certificate)?;
+        let validator_count = self.validators.len();
+        let quorum = get_quorum(validator_count).max(1);
+        if signatures.len() < quorum {
+            return Err(SignatureError::BelowThreshold { expected: quorum, actual: signatures.len() }.into());
+        }
+        let message = encode_proposal(view, parent_view, header_hash);
+        let mut previous_index = None;
+        for (index, signature) in signatures {
+            let validator = self.validators.get(usize::from(index)).filter(|_| previous_index < Some(index));
+            let (signer, key) = validator.ok_or(CertificateError::SignerIndex { index, validator_count })?;
+            match (key, ed25519::Signature::decode(Bytes::copy_from_slice(signature.as_slice()))) {
+                (Some(key), Ok(signature)) if key.verify(&self.namespace, &message, &signature) => {}
+                _ => return Err(SignatureError::Invalid { signer: *signer, hash: header_hash }.into()),
+            }
+            previous_index = Some(index);
+        }
+        Ok(())
+    }
+
+    /// Signs a certificate with the validators among `keys`, for tests and tools that run no consensus.
+    pub fn sign_certificate(&self, keys: &[crate::NodeKey], view: u64, header_hash: Hash) -> Bytes {
+        let parent_view = view.saturating_sub(1);
+        let message = encode_proposal(view, parent_view, header_hash);
+        let signatures = (0..=u16::MAX).zip(&self.validators).filter_map(|(index, (id, _))| {
+            let key = keys.iter().find(|key| key.id() == *id)?.as_private_key();
+            Some((index, B512::from_slice(&commonware_cryptography::Signer::sign(key, &self.namespace, &message))))
+        });
+        codec::encode(&LogCertificate { view, parent_view, signatures: signatures.collect() }).into()
+    }
+}
+
+fn encode_proposal(view: u64, parent_view: u64, header_hash: Hash) -> Vec<u8> {
+    let consensus_epoch = 0;
+    let mut message = Vec::new();
+    for number in [consensus_epoch, view, parent_view] {
+        UInt(number).write(&mut message);
+    }
+    message.extend_from_slice(header_hash.as_slice());
+    message
+}

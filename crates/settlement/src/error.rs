@@ -1,0 +1,98 @@
+//! Why the base layer refuses a block or an operation.
+
+use interlane_primitives::{Amount, AssetIndex, BlockRef, ChainId, Hash, Height, NodeId, SignatureError, Usage};
+
+use crate::ConfigurationError;
+
+/// A violated settlement rule.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SettlementError {
+    #[error(transparent)]
+    Signature(#[from] SignatureError),
+    #[error(transparent)]
+    Configuration(#[from] ConfigurationError),
+
+    #[error("block timestamp {actual_ms} ms is before the next block interval at {earliest_ms} ms")]
+    EarlyBlock { earliest_ms: u64, actual_ms: u64 },
+    #[error("header differs from the result of its body: expected {expected}, actual {actual}")]
+    HeaderMismatch { expected: Hash, actual: Hash },
+    #[error("{subject} of {actual} bytes exceeds the limit of {limit}")]
+    TooLarge { subject: &'static str, limit: usize, actual: usize },
+    #[error("operations must be added in the order of the body's fields")]
+    OperationOrder,
+    #[error("fault request has sequence {actual}, which is not above {last}")]
+    FaultReplayed { last: u64, actual: u64 },
+    #[error("reorg depth {actual} is outside 1 to {limit}")]
+    ReorgDepth { limit: u64, actual: u64 },
+    #[error("no input is accepted while {unfinalized_count} blocks are unfinalized")]
+    FinalityStalled { unfinalized_count: u64 },
+
+    #[error("wrong epoch: expected {expected}, actual {actual}")]
+    WrongEpoch { expected: Hash, actual: Hash },
+    #[error("wrong leader: expected {expected}, actual {actual}")]
+    WrongLeader { expected: NodeId, actual: NodeId },
+    #[error("slot {actual} with parent {parent_hash} does not extend slot {tip_number}")]
+    SlotParent { tip_number: u64, actual: u64, parent_hash: Hash },
+    #[error("the entries of slot {number} do not match its entries_hash")]
+    EntriesMismatch { number: u64 },
+    #[error("slot timestamp {actual_ms} ms is before {earliest_ms} ms, that of its parent or anchor")]
+    SlotTooEarly { earliest_ms: u64, actual_ms: u64 },
+    #[error("slot timestamp {actual_ms} ms is after the block's {block_ms} ms")]
+    SlotInFuture { block_ms: u64, actual_ms: u64 },
+    #[error("anchor height {actual} is below the required {required}")]
+    AnchorTooLow { required: Height, actual: Height },
+    #[error("anchor {anchor:?} is not a finalized block; the finalized height is {finalized_height}")]
+    AnchorNotFinalized { anchor: BlockRef, finalized_height: Height },
+    #[error("certificate expired at height {expiry_height}, before {height}")]
+    CertificateExpired { expiry_height: Height, height: Height },
+    #[error("batch_indexes must be non-empty, strictly increasing and below {batch_count}")]
+    BatchIndexes { batch_count: usize },
+    #[error("wrong storage group for chain {chain}: expected {expected}, actual {actual}")]
+    WrongStorageGroup { chain: ChainId, expected: u16, actual: u16 },
+    #[error("the two slots are not different slots with one number")]
+    NoEquivocation,
+
+    #[error("unknown chain {0}")]
+    UnknownChain(ChainId),
+    #[error("chain {0} is the base ledger, which takes forced items only")]
+    LedgerBatch(ChainId),
+    #[error("batch of chain {chain} with {actual:?} exceeds the limit {limit:?}")]
+    BatchTooLarge { chain: ChainId, limit: Usage, actual: Usage },
+    #[error("uncommitted input {actual:?} of chain {chain} would exceed the cap {limit:?}")]
+    UncommittedCap { chain: ChainId, limit: Usage, actual: Usage },
+    #[error("forced batch of chain {0} is empty, or is its second in this block")]
+    RedundantForcedBatch(ChainId),
+
+    #[error("commitment to block {actual} of chain {chain} is not newer than block {committed}")]
+    StaleCommitment { chain: ChainId, committed: u64, actual: u64 },
+    #[error("input hash {input_hash} is not that of block {block_number} of chain {chain}")]
+    UnknownInput { chain: ChainId, block_number: u64, input_hash: Hash },
+    #[error("commitment of chain {chain} has {actual} attesting verifiers, expected {expected}")]
+    TooFewAttestations { chain: ChainId, expected: usize, actual: usize },
+    #[error("totals of chain {0} do not match totals_hash, are unsorted, or name an unknown asset")]
+    MalformedTotals(ChainId),
+    #[error("supply of asset {asset} on chain {chain} would be negative or exceed {limit}, its supply plus escrow")]
+    UnbackedSupply { chain: ChainId, asset: AssetIndex, limit: Amount },
+
+    #[error("wrong sequence number of a registry change: expected {expected}, actual {actual}")]
+    ChangeSequence { expected: u64, actual: u64 },
+    #[error("node {0} is not a sequencer")]
+    UnknownSequencer(NodeId),
+}
+
+impl SettlementError {
+    /// Returns whether the same operation can become valid in a later block without a reorg.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::TooLarge { subject, .. } => *subject == crate::builder::BODY_SUBJECT,
+            Self::SlotParent { tip_number, actual, .. } => actual.saturating_sub(1) > *tip_number,
+            Self::AnchorNotFinalized { anchor, finalized_height } => anchor.height > *finalized_height,
+            Self::FinalityStalled { .. }
+            | Self::SlotInFuture { .. }
+            | Self::UncommittedCap { .. }
+            | Self::UnknownInput { .. }
+            | Self::TooFewAttestations { .. } => true,
+            _ => false,
+        }
+    }
+}

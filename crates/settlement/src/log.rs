@@ -1,0 +1,268 @@
+//! The state after a log entry: the canonical chain, its finality, and reorgs.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_primitives::codec::{self, DecodeError};
+use interlane_primitives::{
+    Amount, AssetTotals, Block, BlockRef, Body, ChainId, ChainIndex, ChainRecord, Fault, FaultRequest, Genesis, Hash,
+    Hashable, Header, Height, Inclusion, NetworkId, NodeId, Parameters, Registry, SignatureVerifier, Signed,
+};
+
+use crate::epochs::open_epoch;
+use crate::state::BlockState;
+use crate::{BlockBuilder, ConfigurationError, SettlementError, Transition, validate_genesis};
+
+const SNAPSHOT_VERSION: u8 = 1;
+
+/// What anchors need of a block.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BlockSummary {
+    pub hash: Hash,
+    pub timestamp_ms: u64,
+}
+
+/// The base layer's state after one log entry. Clones share nearly all of their memory.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Settlement {
+    network_id: NetworkId,
+    parameters: Parameters,
+    fault_key: Option<NodeId>,
+    header: Header,
+    head: BlockRef,
+    /// The states that a reorg can return to, ending in the head's.
+    states: VecDeque<Arc<BlockState>>,
+    /// From the lowest acceptable anchor to the head.
+    summaries: VecDeque<BlockSummary>,
+    last_fault_sequence: u64,
+    finality_stalled_until_ms: u64,
+}
+
+impl Settlement {
+    /// Returns the state after the genesis block, which has an empty body.
+    pub fn from_genesis(genesis: &Genesis) -> Result<Self, ConfigurationError> {
+        validate_genesis(genesis)?;
+        let network_id = genesis.compute_network_id();
+        let mut state = BlockState::default();
+        state.set_registry(network_id, genesis.registry.clone());
+        state.epoch = open_epoch(0, network_id.0, genesis.registry.sequencers[0], 0);
+        let links = Header { log_parent_hash: network_id.0, timestamp_ms: genesis.timestamp_ms, ..Header::default() };
+        let header = seal_header(links, &Body::default(), &mut state, &BlockState::default());
+        let head = header.compute_ref();
+        Ok(Self {
+            network_id,
+            parameters: genesis.parameters,
+            fault_key: genesis.fault_key,
+            summaries: [BlockSummary { hash: head.hash, timestamp_ms: header.timestamp_ms }].into(),
+            states: [Arc::new(state)].into(),
+            header,
+            head,
+            last_fault_sequence: 0,
+            finality_stalled_until_ms: 0,
+        })
+    }
+
+    /// Starts the next log entry. Comparing `timestamp_ms` with a clock is the caller's duty.
+    pub fn begin_block<'a>(
+        &self,
+        timestamp_ms: u64,
+        fault: Option<Signed<FaultRequest>>,
+        verifier: &'a dyn SignatureVerifier,
+    ) -> Result<BlockBuilder<'a>, SettlementError> {
+        let earliest_ms = self.get_next_interval_ms();
+        if timestamp_ms < earliest_ms {
+            return Err(SettlementError::EarlyBlock { earliest_ms, actual_ms: timestamp_ms });
+        }
+        let mut parent = self.clone();
+        if let Some(request) = &fault {
+            verifier.verify_quorum(request.value.compute_hash(), &[request.signature], self.fault_key.as_slice(), 1)?;
+            parent.apply_fault(request.value, timestamp_ms)?;
+        }
+        Ok(BlockBuilder::new(parent, timestamp_ms, fault, verifier))
+    }
+
+    /// Checks that `block` is a valid next log entry, and returns its effects.
+    pub fn apply(&self, block: &Block, verifier: &dyn SignatureVerifier) -> Result<Transition, SettlementError> {
+        let Body { fault, slots, forced, attestations, commitments, epoch_end, changes } = block.body.clone();
+        let mut builder = self.begin_block(block.header.timestamp_ms, fault, verifier)?;
+        slots.into_iter().try_for_each(|slot| builder.add_slot(slot))?;
+        forced.into_iter().try_for_each(|batch| builder.add_forced(batch))?;
+        attestations.into_iter().try_for_each(|attestation| builder.add_attestation(attestation))?;
+        commitments.into_iter().try_for_each(|report| builder.add_commitment(report))?;
+        epoch_end.into_iter().try_for_each(|grounds| builder.end_epoch(grounds))?;
+        changes.into_iter().try_for_each(|change| builder.add_change(change))?;
+        let transition = builder.finish();
+        if transition.block.header != block.header {
+            let (expected, actual) = (transition.settlement.head.hash, block.header.compute_hash());
+            return Err(SettlementError::HeaderMismatch { expected, actual });
+        }
+        Ok(transition)
+    }
+
+    /// After a reorg, `head` is the new block's parent while `header` is still the previous log entry.
+    fn apply_fault(&mut self, request: FaultRequest, timestamp_ms: u64) -> Result<(), SettlementError> {
+        if request.sequence <= self.last_fault_sequence {
+            return Err(SettlementError::FaultReplayed { last: self.last_fault_sequence, actual: request.sequence });
+        }
+        self.last_fault_sequence = request.sequence;
+        match request.fault {
+            Fault::StallFinality { duration_ms } => {
+                self.finality_stalled_until_ms = timestamp_ms.saturating_add(duration_ms);
+            }
+            Fault::Reorg { depth } => {
+                let limit = (self.head.height - self.header.finalized.height).min(self.states.len() as u64 - 1);
+                if !(1..=limit).contains(&depth) {
+                    return Err(SettlementError::ReorgDepth { limit, actual: depth });
+                }
+                self.head = self.get_ancestor(self.head.height - depth);
+                self.states.truncate(self.states.len() - depth as usize);
+                self.summaries.truncate(self.summaries.len() - depth as usize);
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the block with `body`, which produced `state`, the head.
+    pub(crate) fn append_block(&mut self, timestamp_ms: u64, body: &Body, mut state: BlockState) {
+        let links = Header {
+            log_index: self.header.log_index + 1,
+            log_parent_hash: self.header.compute_hash(),
+            height: self.head.height + 1,
+            parent_hash: self.head.hash,
+            timestamp_ms,
+            finalized: self.get_ancestor(self.compute_next_finalized_height(timestamp_ms)),
+            ..Header::default()
+        };
+        self.header = seal_header(links, body, &mut state, self.state());
+        self.head = self.header.compute_ref();
+
+        self.states.push_back(Arc::new(state));
+        retain_newest(&mut self.states, self.parameters.finality_depth + 1);
+        self.summaries.push_back(BlockSummary { hash: self.head.hash, timestamp_ms });
+        let summary_count = self.head.height - self.get_lowest_anchor_height() + 1;
+        retain_newest(&mut self.summaries, summary_count);
+    }
+
+    fn compute_next_finalized_height(&self, timestamp_ms: u64) -> Height {
+        let current = self.header.finalized.height;
+        if timestamp_ms < self.finality_stalled_until_ms {
+            return current;
+        }
+        // Finality catches up in steps after a stall: one jump would invalidate the anchor of every slot in flight.
+        let max_step = (self.parameters.max_anchor_lag / 4).max(2);
+        (self.head.height + 1).saturating_sub(self.parameters.finality_depth).clamp(current, current + max_step)
+    }
+
+    fn get_ancestor(&self, height: Height) -> BlockRef {
+        BlockRef { height, hash: self.get_summary(height).expect("blocks from the finalized one are retained").hash }
+    }
+
+    pub(crate) fn get_summary(&self, height: Height) -> Option<&BlockSummary> {
+        let distance = usize::try_from(self.head.height.checked_sub(height)?).ok()?;
+        self.summaries.iter().nth_back(distance)
+    }
+
+    pub(crate) fn get_lowest_anchor_height(&self) -> Height {
+        self.header.finalized.height.saturating_sub(self.parameters.max_anchor_lag)
+    }
+
+    pub(crate) fn state(&self) -> &BlockState {
+        self.states.back().expect("the head's state is retained")
+    }
+
+    /// Returns the earliest timestamp of the next log entry.
+    pub fn get_next_interval_ms(&self) -> u64 {
+        let interval_ms = self.parameters.block_time_ms;
+        (self.header.timestamp_ms / interval_ms).saturating_add(1).saturating_mul(interval_ms)
+    }
+
+    /// Returns the network's id.
+    pub fn network_id(&self) -> NetworkId {
+        self.network_id
+    }
+
+    /// Returns the protocol parameters.
+    pub fn parameters(&self) -> &Parameters {
+        &self.parameters
+    }
+
+    /// Returns the head's header.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// Returns the head's height and hash.
+    pub fn head(&self) -> BlockRef {
+        self.head
+    }
+
+    /// Returns the sequence number that the next fault request must exceed.
+    pub fn last_fault_sequence(&self) -> u64 {
+        self.last_fault_sequence
+    }
+
+    /// Returns the registry at the head.
+    pub fn registry(&self) -> &Arc<Registry> {
+        &self.state().registry
+    }
+
+    /// Returns, by asset index, the value that the head's commitments have debited and not credited.
+    pub fn escrow(&self) -> &[Amount] {
+        &self.state().escrow
+    }
+
+    /// Returns the index of `chain`.
+    pub fn find_chain(&self, chain: ChainId) -> Option<ChainIndex> {
+        self.state().find_chain(chain).ok()
+    }
+
+    /// Returns the record of the chain at `index`.
+    pub fn get_record(&self, index: ChainIndex) -> Option<&ChainRecord> {
+        self.state().chains.get(usize::from(index.0)).map(|chain| &chain.record)
+    }
+
+    /// Returns the totals of the latest commitment of the chain at `index`.
+    pub fn get_totals(&self, index: ChainIndex) -> Option<&[AssetTotals]> {
+        self.state().chains.get(usize::from(index.0)).map(|chain| chain.totals.as_slice())
+    }
+
+    /// Returns the record of the chain at `index` with its path to the head's `chains_root`.
+    pub fn prove_record(&self, index: ChainIndex) -> Option<Inclusion<ChainRecord>> {
+        self.get_record(index).map(|&record| Inclusion { record, proof: self.state().chain_tree.prove(index) })
+    }
+
+    /// Encodes the state. Validators at the same log index produce the same bytes.
+    pub fn encode_snapshot(&self) -> Vec<u8> {
+        codec::encode_versioned(SNAPSHOT_VERSION, self)
+    }
+
+    /// Decodes a snapshot that the caller trusts: its own, or one on whose hash f+1 validators agree.
+    pub fn decode_snapshot(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut settlement: Self = codec::decode_versioned(SNAPSHOT_VERSION, bytes)?;
+        for state in &mut settlement.states {
+            Arc::make_mut(state).update_chain_tree(&[]);
+        }
+        Ok(settlement)
+    }
+}
+
+/// Completes `links`, which locates a block in the log, with the commitments to its body and resulting state.
+fn seal_header(links: Header, body: &Body, state: &mut BlockState, parent: &BlockState) -> Header {
+    let changed_chains = state.update_chain_tree(&parent.chains).into_iter().collect();
+    Header {
+        body_hash: body.compute_hash(),
+        chains_root: state.chain_tree.root(),
+        changed_chains,
+        epoch: state.epoch,
+        slot_tip: state.slot_tip,
+        registry_hash: state.registry_hash,
+        chain_count: state.chains.len() as u16,
+        asset_count: state.escrow.len() as u16,
+        ..links
+    }
+}
+
+fn retain_newest<T>(queue: &mut VecDeque<T>, count: u64) {
+    queue.drain(..queue.len().saturating_sub(count as usize));
+}

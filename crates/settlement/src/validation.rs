@@ -1,0 +1,177 @@
+//! What makes a genesis or a registry acceptable.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+
+use interlane_primitives::codec::PROTOCOL_VERSION;
+use interlane_primitives::limits::{
+    MAX_ASSETS, MAX_BATCH_BYTES, MAX_BATCH_GAS, MAX_CHAINS, MAX_FINALITY_DEPTH, MAX_NAME_BYTES, MAX_SUPPLY,
+};
+use interlane_primitives::{
+    Address, AssetIndex, ChainIndex, ChainSpec, GATEWAY_ADDRESS, Genesis, NodeId, Parameters, Registry, Usage,
+    get_fault_tolerance,
+};
+
+/// The highest address of an EVM precompile, with room for more.
+const LAST_RESERVED_ADDRESS: u16 = 0x01ff;
+
+/// What is wrong with a genesis or a registry.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct ConfigurationError(pub(crate) String);
+
+macro_rules! require {
+    ($condition:expr, $($message:tt)*) => {
+        if !$condition {
+            return Err(ConfigurationError(format!($($message)*)));
+        }
+    };
+}
+
+/// Checks that a network can start from `genesis` and keep its promises.
+pub fn validate_genesis(genesis: &Genesis) -> Result<(), ConfigurationError> {
+    let version = genesis.protocol_version;
+    require!(
+        version == PROTOCOL_VERSION,
+        "unsupported protocol_version: expected {PROTOCOL_VERSION}, actual {version}"
+    );
+    validate_parameters(&genesis.parameters)?;
+    let registry = &genesis.registry;
+    validate_registry(registry)?;
+    require!(registry.scheduled.is_empty(), "a genesis must have no scheduled operations");
+    for asset in &registry.assets {
+        require!(asset.issued_amount == 0, "issued_amount of genesis asset {} must be 0", asset.symbol);
+    }
+
+    let validators = &genesis.validators;
+    validate_group(registry, "validators", validators)?;
+    let ledger = &registry.chains[0];
+    require!(
+        BTreeSet::from_iter(&ledger.verifiers) == BTreeSet::from_iter(validators),
+        "the verifiers of the ledger must be the validators"
+    );
+    let tolerance = get_fault_tolerance(validators.len());
+    require!(
+        usize::from(ledger.threshold) > tolerance,
+        "threshold {} of the ledger must exceed the {tolerance} tolerated faulty validators",
+        ledger.threshold
+    );
+    Ok(())
+}
+
+fn validate_parameters(parameters: &Parameters) -> Result<(), ConfigurationError> {
+    let depth = parameters.finality_depth;
+    require!(
+        (1..=MAX_FINALITY_DEPTH).contains(&depth),
+        "finality_depth is {depth}, expected 1 to {MAX_FINALITY_DEPTH}"
+    );
+    for (name, actual, minimum) in [
+        ("block_time_ms", parameters.block_time_ms, 1),
+        ("leader_timeout", parameters.leader_timeout, 2),
+        ("max_anchor_lag", parameters.max_anchor_lag, depth + 1),
+        ("proof_window", parameters.proof_window, depth + 1),
+        ("certificate_lifetime", parameters.certificate_lifetime, depth + 1),
+        ("max_unfinalized_blocks", parameters.max_unfinalized_blocks, depth + 1),
+        ("verifier_change_delay", parameters.verifier_change_delay, 2 * (depth + 1)),
+    ] {
+        require!(actual >= minimum, "{name} is {actual}, expected at least {minimum}");
+    }
+    let batch = Usage { bytes: MAX_BATCH_BYTES as u64, gas: MAX_BATCH_GAS };
+    let cap = parameters.max_uncommitted;
+    require!(batch.fits_within(cap), "max_uncommitted is {cap:?}, expected at least one batch of {batch:?}");
+    Ok(())
+}
+
+pub(crate) fn validate_registry(registry: &Registry) -> Result<(), ConfigurationError> {
+    for (node, address) in &registry.addresses {
+        require!(node.to_public_key().is_some(), "node id {node} is not an Ed25519 public key");
+        let has_port =
+            address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+        require!(has_port && address.len() <= MAX_NAME_BYTES, "address {address:?} of node {node} is not host:port");
+    }
+    validate_group(registry, "sequencers", &registry.sequencers)?;
+    validate_count("leader_count", registry.leader_count.into(), registry.sequencers.len())?;
+    for (index, group) in registry.storage_groups.iter().enumerate() {
+        validate_group(registry, &format!("storage group {index}"), group)?;
+    }
+    validate_unique("governors", &registry.governors)?;
+    if !registry.governors.is_empty() {
+        validate_count("governor_threshold", registry.governor_threshold.into(), registry.governors.len())?;
+    }
+
+    validate_count("the number of chains", registry.chains.len(), MAX_CHAINS)?;
+    validate_unique("chain ids", registry.chains.iter().map(|chain| chain.id))?;
+    validate_unique("chain names", registry.chains.iter().map(|chain| chain.name.to_lowercase()))?;
+    registry.iter_chains().try_for_each(|(index, chain)| validate_chain(registry, index, chain))?;
+    validate_assets(registry)
+}
+
+fn validate_chain(registry: &Registry, index: ChainIndex, chain: &ChainSpec) -> Result<(), ConfigurationError> {
+    let id = chain.id;
+    require!(id.0 != 0, "chain id 0 is not allowed");
+    validate_count(&format!("the length of the name of chain {id}"), chain.name.len(), MAX_NAME_BYTES)?;
+    validate_group(registry, &format!("verifiers of chain {id}"), &chain.verifiers)?;
+    validate_count(&format!("threshold of chain {id}"), chain.threshold.into(), chain.verifiers.len())?;
+    if !chain.operators.is_empty() {
+        validate_group(registry, &format!("operators of chain {id}"), &chain.operators)?;
+    }
+    require!(chain.genesis.supplies.len() <= registry.assets.len(), "the genesis of chain {id} holds an unknown asset");
+    if index == ChainIndex::LEDGER {
+        require!(chain.batchers.is_empty(), "the ledger, chain {id}, must have no batchers");
+        return Ok(());
+    }
+    let group = chain.storage_group;
+    require!(usize::from(group) < registry.storage_groups.len(), "chain {id} names unknown storage group {group}");
+    require!(!chain.batchers.is_empty(), "chain {id} has no batchers");
+    for &batcher in &chain.batchers {
+        require!(usize::from(batcher) < registry.sequencers.len(), "chain {id} names unknown sequencer {batcher}");
+    }
+    validate_unique(&format!("batchers of chain {id}"), &chain.batchers)
+}
+
+fn validate_assets(registry: &Registry) -> Result<(), ConfigurationError> {
+    validate_count("the number of assets", registry.assets.len(), MAX_ASSETS)?;
+    validate_unique("asset addresses", registry.assets.iter().map(|asset| asset.address))?;
+    let last_reserved = Address::left_padding_from(&LAST_RESERVED_ADDRESS.to_be_bytes());
+    for (index, asset) in (0..).map(AssetIndex).zip(&registry.assets) {
+        let (symbol, address) = (&asset.symbol, asset.address);
+        validate_count(&format!("the length of the symbol of asset {index}"), symbol.len(), MAX_NAME_BYTES)?;
+        require!(asset.name.len() <= MAX_NAME_BYTES, "the name of asset {symbol} exceeds {MAX_NAME_BYTES} bytes");
+        if index == AssetIndex::NATIVE {
+            require!(address.is_zero(), "the native asset {symbol} must have the zero address, not {address}");
+        } else {
+            require!(
+                address > last_reserved && address != GATEWAY_ADDRESS,
+                "address {address} of {symbol} is reserved"
+            );
+        }
+        let issued = registry.iter_chains().map(|(chain, _)| registry.get_issued_amount(chain, index));
+        let supply = issued.fold(0, u128::saturating_add);
+        require!(supply <= MAX_SUPPLY, "supply {supply} of asset {symbol} exceeds the limit of {MAX_SUPPLY}");
+    }
+    Ok(())
+}
+
+fn validate_group(registry: &Registry, name: &str, members: &[NodeId]) -> Result<(), ConfigurationError> {
+    require!(!members.is_empty(), "{name} must not be empty");
+    for member in members {
+        require!(registry.addresses.contains_key(member), "node {member} in {name} has no address");
+    }
+    validate_unique(name, members)
+}
+
+fn validate_count(name: &str, actual: usize, limit: usize) -> Result<(), ConfigurationError> {
+    require!((1..=limit).contains(&actual), "{name} is {actual}, expected 1 to {limit}");
+    Ok(())
+}
+
+fn validate_unique<T: Ord + Display>(
+    name: &str,
+    values: impl IntoIterator<Item = T>,
+) -> Result<(), ConfigurationError> {
+    let mut seen = BTreeSet::new();
+    match values.into_iter().find_map(|value| seen.replace(value)) {
+        Some(duplicate) => Err(ConfigurationError(format!("{duplicate} appears twice in {name}"))),
+        None => Ok(()),
+    }
+}
