@@ -12,6 +12,8 @@ mod governance;
 mod inputs;
 mod log;
 mod state;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod validation;
 
 pub use builder::{BlockBuilder, Transition};
