@@ -1,0 +1,11 @@
+//! Commonware's runtime and peer-to-peer traits, implemented on the node's own runtime and network.
+//!
+//! Consensus therefore shares the node's port and threads, and sees every fault that a simulation injects.
+
+mod context;
+mod storage;
+mod transport;
+
+pub(crate) use context::Context;
+pub(crate) use storage::BlobStore;
+pub(crate) use transport::{Channel, Inbound, Transport};

@@ -1,0 +1,219 @@
+//! Configures and starts the library's actors: block broadcast, marshal and simplex.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use commonware_broadcast::buffered;
+use commonware_consensus::marshal::standard::{Inline, Standard};
+use commonware_consensus::simplex::elector::RoundRobin;
+use commonware_consensus::simplex::{Floor, ForwardPolicy, SkipBudget, SkipPolicy};
+use commonware_consensus::types::{Epoch, FixedEpocher, ViewDelta};
+use commonware_consensus::{marshal, simplex};
+use commonware_cryptography::certificate::{ConstantProvider, Scheme as _};
+use commonware_cryptography::{Digested, Digestible, Sha256, Signer};
+use commonware_parallel::Sequential;
+use commonware_runtime::buffer::paged::{CacheRef, page_size};
+use commonware_storage::archive::prunable;
+use commonware_storage::translator::EightCap;
+use commonware_utils::ordered::Set;
+use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
+use interlane_network::Network;
+
+use crate::adapter::{BlobStore, Channel, Context, Transport};
+use crate::application::ApplicationAdapter;
+use crate::certificate::Scheme;
+use crate::entry::Entry;
+use crate::progress::{ACKNOWLEDGEMENT_BATCH_SIZE, ActivityReporter, EntryReporter, Progress};
+use crate::rejoin::RejoinGuard;
+use crate::vote_mark::VoteMark;
+use crate::{Application, Config, LogError};
+
+pub(crate) const JOURNAL_PARTITION: &str = "journal";
+pub(crate) const REPLAY_BUFFER_BYTES: NonZeroUsize = NZUsize!(1024 * 1024);
+pub(crate) const WRITE_BUFFER_BYTES: NonZeroUsize = NZUsize!(16 * 1024);
+const MAILBOX_CAPACITY: NonZeroUsize = NZUsize!(1024);
+/// Views below the newest finalization whose votes and candidate blocks are kept.
+const VIEW_RETENTION: ViewDelta = ViewDelta::new(16);
+const FETCH_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+pub(crate) type Marshal = marshal::core::Mailbox<Scheme, Standard<Entry>>;
+
+/// What the actors share.
+struct Engine {
+    config: Config,
+    network: Network,
+    context: Context,
+    scheme: Scheme,
+    transport: Transport,
+    page_cache: CacheRef,
+    genesis: Digested<Entry>,
+    /// The validator set is fixed, so there is one endless consensus epoch.
+    epocher: FixedEpocher,
+    progress: Arc<Progress>,
+}
+
+/// Starts marshal at once, and simplex as soon as the rejoin guard allows.
+pub(crate) async fn start_engine(
+    network: &Network,
+    config: Config,
+    application: Arc<dyn Application>,
+    progress: Arc<Progress>,
+) -> Result<Marshal, LogError> {
+    let runtime = network.runtime();
+    let keys = config.validators.iter().map(|&id| id.to_public_key().ok_or(LogError::InvalidValidatorKey(id)));
+    let validators = Set::from_iter_dedup(keys.collect::<Result<Vec<_>, _>>()?);
+    let private_key = network.key().as_private_key().clone();
+    let scheme = Scheme::signer(network.network_id().0.as_slice(), validators.clone(), private_key)
+        .ok_or(LogError::NotValidator(network.node_id()))?;
+    let vote_mark = Arc::new(VoteMark::open(runtime, network.network_id(), network.node_id())?);
+    let context = Context::new(runtime.clone(), BlobStore::open(runtime).await?);
+    let engine = Engine {
+        network: network.clone(),
+        context: context.clone(),
+        scheme: scheme.clone(),
+        transport: Transport::new(network, validators, vote_mark.clone()),
+        page_cache: CacheRef::new(page_size(1024), NZUsize!(1024)),
+        genesis: Entry::from_block(config.genesis_block.clone()),
+        epocher: FixedEpocher::new(NZU64!(u64::MAX)),
+        progress: progress.clone(),
+        config,
+    };
+    let guard = RejoinGuard { context, network: network.clone(), scheme, vote_mark, progress };
+    let is_journal_current = guard.check_journal(engine.page_cache.clone()).await?;
+    let marshal = engine.start_marshal().await?;
+    runtime.spawn(Box::pin(engine.run_simplex(guard, is_journal_current, marshal.clone(), application)));
+    Ok(marshal)
+}
+
+impl Engine {
+    fn get_fetch_timeout(&self) -> NonZeroDuration {
+        NonZeroDuration::new_panic(self.config.timeout_margin * 3 + FETCH_RETRY_DELAY)
+    }
+
+    fn configure_archive<C>(&self, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
+        prunable::Config {
+            translator: EightCap,
+            metadata_partition: format!("{name}-metadata"),
+            key_partition: format!("{name}-keys"),
+            key_page_cache: self.page_cache.clone(),
+            value_partition: format!("{name}-values"),
+            compression: None,
+            codec_config,
+            items_per_section: NZU64!(crate::ENTRIES_PER_SECTION),
+            key_write_buffer: WRITE_BUFFER_BYTES,
+            value_write_buffer: WRITE_BUFFER_BYTES,
+            replay_buffer: REPLAY_BUFFER_BYTES,
+        }
+    }
+
+    async fn start_marshal(&self) -> Result<Marshal, LogError> {
+        let context = || self.context.clone();
+        let public_key = self.network.key().as_private_key().public_key();
+        let certificate_config = self.configure_archive("archive-certificates", self.scheme.participants().len());
+        let certificates = prunable::Archive::init(context(), certificate_config).await?;
+        let blocks = prunable::Archive::init(context(), self.configure_archive("archive-blocks", ())).await?;
+        let marshal_config = marshal::Config {
+            provider: ConstantProvider::new(self.scheme.clone()),
+            epocher: self.epocher.clone(),
+            start: marshal::Start::Genesis(self.genesis.clone()),
+            partition_prefix: "marshal".into(),
+            mailbox_size: MAILBOX_CAPACITY,
+            view_retention: VIEW_RETENTION,
+            prunable_items_per_section: NZU64!(16),
+            page_cache: self.page_cache.clone(),
+            replay_buffer: REPLAY_BUFFER_BYTES,
+            key_write_buffer: WRITE_BUFFER_BYTES,
+            value_write_buffer: WRITE_BUFFER_BYTES,
+            block_codec_config: (),
+            max_repair: NZUsize!(64),
+            max_pending_acks: NZUsize!(4 * ACKNOWLEDGEMENT_BATCH_SIZE),
+            strategy: Sequential,
+        };
+        let (actor, mailbox, _) = marshal::core::Actor::init(context(), certificates, blocks, marshal_config).await;
+
+        let broadcast_config = buffered::Config {
+            public_key: public_key.clone(),
+            mailbox_size: MAILBOX_CAPACITY,
+            deque_size: 8,
+            priority: false,
+            codec_config: (),
+            peer_provider: self.transport.clone(),
+            strategy: Sequential,
+        };
+        let (broadcast, buffer) = buffered::Engine::new(context(), broadcast_config);
+        broadcast.start(self.transport.open_channel(Channel::Block));
+
+        let backfill_config = marshal::resolver::p2p::Config {
+            public_key,
+            peer_provider: self.transport.clone(),
+            blocker: self.transport.clone(),
+            mailbox_size: MAILBOX_CAPACITY,
+            fetch_timeout: self.get_fetch_timeout(),
+            fetch_retry_delay: FETCH_RETRY_DELAY,
+            priority_requests: false,
+            priority_responses: false,
+        };
+        let backfill_channel = self.transport.open_channel(Channel::Backfill);
+        let backfill = marshal::resolver::p2p::init(context(), backfill_config, backfill_channel);
+        actor.start(EntryReporter(self.progress.clone()), buffer, backfill);
+        Ok(mailbox)
+    }
+
+    async fn run_simplex(
+        self,
+        guard: RejoinGuard,
+        is_journal_current: bool,
+        mut marshal: Marshal,
+        application: Arc<dyn Application>,
+    ) {
+        // A peer may vote as soon as it has this node's answer, so the channels are opened first.
+        let [votes, mut certificates, resolver] = [Channel::Vote, Channel::Certificate, Channel::Resolver]
+            .map(|channel| self.transport.open_channel(channel));
+        guard.serve_peers(is_journal_current);
+        let mut floor = Floor::Genesis(self.genesis.digest());
+        if !is_journal_current && let Some(safe) = guard.wait_for_safe_floor(&mut certificates.1, &mut marshal).await {
+            floor = Floor::Finalized(safe);
+        }
+
+        let Config { block_time, timeout_margin, .. } = self.config;
+        let certification_timeout = block_time + timeout_margin * 3;
+        let fetch_timeout = self.get_fetch_timeout();
+        let inline = Inline::new(self.context.clone(), ApplicationAdapter(application), marshal, self.epocher);
+        let simplex_config = simplex::Config {
+            scheme: self.scheme,
+            elector: RoundRobin::<Sha256>::default(),
+            blocker: self.transport,
+            automaton: inline.clone(),
+            relay: inline.clone(),
+            reporter: ActivityReporter { progress: self.progress.clone(), inner: inline },
+            track_historical_votes: true,
+            strategy: Sequential,
+            partition: JOURNAL_PARTITION.into(),
+            mailbox_size: MAILBOX_CAPACITY,
+            epoch: Epoch::zero(),
+            floor,
+            replay_buffer: REPLAY_BUFFER_BYTES,
+            write_buffer: WRITE_BUFFER_BYTES,
+            page_cache: self.page_cache,
+            leader_timeout: block_time + timeout_margin,
+            certification_timeout,
+            timeout_retry: timeout_margin,
+            view_retention: VIEW_RETENTION,
+            // The library requires a skip timeout above the certification timeout.
+            skip: SkipPolicy::Enabled {
+                timeout: certification_timeout + Duration::from_millis(1),
+                budget: SkipBudget::Participants,
+            },
+            fetch_timeout,
+            fetch_retry_delay: FETCH_RETRY_DELAY,
+            forward: ForwardPolicy::Disabled,
+        };
+        let task = simplex::Engine::new(self.context, simplex_config).start(votes, certificates, resolver);
+        self.progress.is_voting.store(true, Ordering::Relaxed);
+        let result = task.await;
+        self.progress.is_voting.store(false, Ordering::Relaxed);
+        tracing::error!(?result, "consensus stopped");
+    }
+}

@@ -1,0 +1,99 @@
+//! What consensus has reported so far.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use commonware_actor::Feedback;
+use commonware_consensus::marshal::Update;
+use commonware_consensus::simplex::types::Activity;
+use commonware_consensus::{Heightable, Reporter, Viewable};
+use commonware_cryptography::sha256::Digest;
+use commonware_utils::Acknowledgement;
+use commonware_utils::acknowledgement::Exact;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::certificate::{Certificate, Scheme};
+use crate::entry::Entry;
+
+/// Marshal stops for a sync after each run of acknowledgements, so they are released together.
+pub(crate) const ACKNOWLEDGEMENT_BATCH_SIZE: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// The highest index that is known to be committed. It is also signalled whenever an entry has been stored.
+    pub tip_index: watch::Sender<u64>,
+    /// Marshal has been told that the entries up to this index are processed, and prunes none above it.
+    pub acknowledged_index: AtomicU64,
+    pub highest_certificate: Mutex<Option<Certificate>>,
+    pub is_voting: AtomicBool,
+    acknowledgements: Mutex<Vec<Exact>>,
+}
+
+impl Progress {
+    /// Keeps `certificate`, which has been verified, if it has the highest view so far.
+    pub fn observe_certificate(&self, certificate: Certificate) {
+        let mut highest = self.highest_certificate.lock();
+        if highest.as_ref().is_none_or(|highest| highest.view() < certificate.view()) {
+            metrics::gauge!("interlane_log_certified_view").set(certificate.view().get() as f64);
+            *highest = Some(certificate);
+        }
+    }
+}
+
+/// Receives marshal's updates. Readers pull entries by index, so an acknowledgement promises nothing about them.
+#[derive(Clone)]
+pub(crate) struct EntryReporter(pub Arc<Progress>);
+
+impl Reporter for EntryReporter {
+    type Activity = Update<Entry>;
+
+    fn report(&mut self, update: Update<Entry>) -> Feedback {
+        let index = match update {
+            Update::Tip(_, index, _) => index.get(),
+            Update::Block(entry, acknowledgement) => {
+                let mut acknowledgements = self.0.acknowledgements.lock();
+                acknowledgements.push(acknowledgement);
+                if acknowledgements.len() >= ACKNOWLEDGEMENT_BATCH_SIZE {
+                    acknowledgements.drain(..).for_each(Exact::acknowledge);
+                    self.0.acknowledged_index.store(entry.height().get(), Ordering::Relaxed);
+                }
+                entry.height().get()
+            }
+        };
+        self.0.tip_index.send_modify(|tip_index| *tip_index = index.max(*tip_index));
+        Feedback::Ok
+    }
+}
+
+/// Observes the activity of simplex on its way to `inner`.
+#[derive(Clone)]
+pub(crate) struct ActivityReporter<R> {
+    pub progress: Arc<Progress>,
+    pub inner: R,
+}
+
+impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for ActivityReporter<R> {
+    type Activity = R::Activity;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        match &activity {
+            Activity::Notarization(value) => {
+                self.progress.observe_certificate(Certificate::Notarization(value.clone()))
+            }
+            Activity::Finalization(value) => {
+                self.progress.observe_certificate(Certificate::Finalization(value.clone()))
+            }
+            Activity::Nullification(value) => {
+                metrics::counter!("interlane_log_skipped_views_total").increment(1);
+                self.progress.observe_certificate(Certificate::Nullification(value.clone()));
+            }
+            Activity::ConflictingNotarize(_) | Activity::ConflictingFinalize(_) | Activity::NullifyFinalize(_) => {
+                metrics::counter!("interlane_log_conflicting_votes_total").increment(1);
+                tracing::error!(view = activity.view().get(), "a validator sent conflicting votes");
+            }
+            _ => {}
+        }
+        self.inner.report(activity)
+    }
+}

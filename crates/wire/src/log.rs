@@ -1,0 +1,34 @@
+//! What validators exchange to replicate the log. Each ignores these methods from any other peer.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_primitives::Bytes;
+
+crate::define_methods! {
+    150: ConsensusMessage => (),
+    151: BlockMessage => (),
+    152: BackfillMessage => (),
+    153: GetHighestCertificate => Option<Bytes>,
+}
+
+/// Notification: a small message of simplex, in the library's encoding.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ConsensusMessage {
+    Vote(Bytes),
+    Certificate(Bytes),
+    /// A request for a missed certificate, or its answer.
+    Resolver(Bytes),
+}
+
+/// Notification: a proposed block. It is a method of its own, so that it delays no vote.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BlockMessage(pub Bytes);
+
+/// Notification: a request for a missed block, or its answer.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BackfillMessage(pub Bytes);
+
+/// Call: the simplex certificate with the highest view that the validator knows. `None` in a new network.
+///
+/// The connection's session keys are fresh, so an old answer cannot be replayed.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetHighestCertificate;
