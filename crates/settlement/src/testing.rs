@@ -63,6 +63,7 @@ impl TestNetwork {
         }));
         registry.assets.push(AssetSpec { symbol: "ETH".into(), decimals: 18, ..AssetSpec::default() });
         registry.sequencers = list_ids(&sequencers);
+        registry.governors = list_ids(&governors);
         registry.storage_groups.push(list_ids(&validators));
         let genesis = Genesis {
             protocol_version: PROTOCOL_VERSION,

@@ -1,0 +1,137 @@
+//! The light client and the feed, against a recorded log with a reorg and validators that lie about it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_follower::{BaseClient, BaseFeed, LightClient, Pruned};
+use interlane_network::Network;
+use interlane_primitives::*;
+use interlane_runtime::simulation::Simulation;
+use interlane_settlement::Settlement;
+use interlane_settlement::testing::TestNetwork;
+use interlane_wire::Refusal;
+use interlane_wire::base::{BaseUpdate, ChainFilter, ChainUpdate, SubscribeBase};
+
+/// The log entry that drops the three before it.
+const REORG_INDEX: usize = 10;
+const ENTRY_COUNT: usize = 20;
+
+/// Returns the updates for log entries 1 to `ENTRY_COUNT`. Every third one has no certificate.
+fn record_log(network: &TestNetwork) -> Vec<BaseUpdate> {
+    let id = network.id();
+    let certificates = CertificateVerifier::new(id, &network.genesis.validators);
+    let mut settlement = Settlement::from_genesis(&network.genesis).unwrap();
+    let append_entry = |log_index: usize| {
+        let request = FaultRequest { sequence: 1, fault: Fault::Reorg { depth: 3 } };
+        let fault = (log_index == REORG_INDEX).then(|| network.fault_key.sign(id, request));
+        let mut builder = settlement.begin_block(settlement.get_next_interval_ms(), fault, &id).unwrap();
+        let items = vec![Item::Transaction(vec![log_index as u8].into())];
+        builder.add_forced(ForcedBatch { chain: ChainId(42_001), gas: 1, items }).unwrap();
+        let transition = builder.finish();
+        settlement = transition.settlement;
+        let prove_chain = |(index, inputs)| ChainUpdate { chain: settlement.prove_record(index).unwrap(), inputs };
+        BaseUpdate {
+            header: transition.block.header,
+            certificate: (!log_index.is_multiple_of(3))
+                .then(|| certificates.sign_certificate(&network.validators[..3], 1, settlement.head().hash)),
+            chains: transition.inputs.into_iter().map(prove_chain).collect(),
+            registry: None,
+            is_head: log_index == ENTRY_COUNT,
+        }
+    };
+    (1..=ENTRY_COUNT).map(append_entry).collect()
+}
+
+#[test]
+fn f19_a_certified_header_is_final_only_if_a_certified_header_names_it() {
+    let network = TestNetwork::new(1);
+    let log = record_log(&network);
+    let client = LightClient::new(&network.genesis).unwrap();
+    let is_final = |log_indexes: &[usize], certified_index: usize| {
+        let headers = log_indexes.iter().map(|index| log[index - 1].header.clone()).collect();
+        let certificate = log[certified_index - 1].certificate.clone().unwrap_or_default();
+        client.verify_finality(&FinalityProof { headers, certificate }).is_ok()
+    };
+    assert!(is_final(&[1, 5], 5));
+    assert!(is_final(&[1, 2, 6, 7], 7));
+    assert!(is_final(&[5, 9, 10], 10), "a dropped header still names a finalized block");
+    assert!(!is_final(&[1, 5], 4) && !is_final(&[5], 5) && !is_final(&[4, 5], 5) && !is_final(&[], 5));
+    for dropped in REORG_INDEX - 3..REORG_INDEX {
+        for middle in 1..=ENTRY_COUNT {
+            assert!(!is_final(&[dropped, middle], middle));
+            assert!((1..=ENTRY_COUNT).all(|last| !is_final(&[dropped, middle, last], last)));
+        }
+    }
+}
+
+/// Starts validators that each send their list of updates, validator 0 first, or refuse with `Pruned`.
+fn start_feed(simulation: &Simulation, network: &TestNetwork, logs: [Option<Vec<BaseUpdate>>; 4]) -> BaseFeed {
+    for (index, log) in logs.into_iter().enumerate() {
+        let runtime = simulation.start_process(&format!("base-{index}"));
+        let server = Network::from_genesis(&runtime, &network.genesis, Some(network.validators[index].clone()));
+        let log = log.map(Arc::new);
+        server.serve_subscriptions(move |_, _: SubscribeBase, mut publisher| {
+            let (runtime, log) = (runtime.clone(), log.clone());
+            async move {
+                runtime.sleep(Duration::from_millis(100 * index as u64)).await;
+                for update in log.ok_or(Refusal::Pruned("height 1".into()))?.iter() {
+                    publisher.send(update).await;
+                }
+                std::future::pending().await
+            }
+        });
+        server.listen(&format!("base-{index}:1")).unwrap();
+    }
+    let endpoint = Network::from_genesis(simulation.runtime(), &network.genesis, None);
+    let client = BaseClient::new(&endpoint, &network.genesis).unwrap();
+    client.follow(client.light_client().get_genesis_state(&ChainFilter::All), ChainFilter::All, true)
+}
+
+#[test]
+fn a_feed_finalizes_the_true_chain_whatever_one_validator_sends() {
+    let lies: [fn(&mut BaseUpdate); 7] = [
+        |_| {},
+        |update| update.chains.clear(),
+        |update| update.chains[0].inputs.clear(),
+        |update| update.chains[0].inputs[0].timestamp_ms += 1,
+        |update| update.chains[0].chain.record.commitment.outbox_root = Hash::repeat_byte(1),
+        |update| update.header.timestamp_ms += u64::from(update.certificate.is_none()),
+        |update| update.certificate = None,
+    ];
+    for (seed, lie) in (0..28).zip(lies.into_iter().cycle()) {
+        Simulation::run(seed, |simulation| async move {
+            let network = TestNetwork::new(1);
+            let log = record_log(&network);
+            let mut altered = log.clone();
+            altered.iter_mut().for_each(lie);
+            let mut feed =
+                start_feed(&simulation, &network, [altered, log.clone(), log.clone(), log.clone()].map(Some));
+            let mut finalized = Vec::new();
+            while feed.view().head().header.log_index < ENTRY_COUNT as u64 {
+                assert!(!feed.has_caught_up());
+                let event = feed.next().await.unwrap();
+                finalized.extend(event.finalized.iter().map(|block| (block.header.clone(), block.chains.clone())));
+            }
+            let canonical = log[..REORG_INDEX - 4].iter().chain(&log[REORG_INDEX - 1..ENTRY_COUNT - 4]);
+            assert_eq!(
+                finalized,
+                canonical.map(|update| (update.header.clone(), update.chains.clone())).collect::<Vec<_>>()
+            );
+            assert!(simulation.runtime().timeout(Duration::from_secs(5), feed.next()).await.is_err());
+            assert!(feed.has_caught_up());
+        });
+    }
+}
+
+#[test]
+fn a_feed_reports_pruning_only_when_no_validator_has_the_blocks() {
+    for (seed, has_archive) in (0..8).zip([true, false].into_iter().cycle()) {
+        Simulation::run(seed, |simulation| async move {
+            let network = TestNetwork::new(1);
+            let mut feed =
+                start_feed(&simulation, &network, [None, None, None, has_archive.then(|| record_log(&network))]);
+            let expected = if has_archive { Ok(1) } else { Err(Pruned { height: 1 }) };
+            assert_eq!(feed.next().await.map(|event| event.block.header.height), expected);
+        });
+    }
+}

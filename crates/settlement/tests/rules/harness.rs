@@ -1,0 +1,129 @@
+use std::sync::Arc;
+
+use interlane_primitives::*;
+use interlane_settlement::testing::TestNetwork;
+use interlane_settlement::{BlockBuilder, Settlement, SettlementError, Transition};
+
+pub const ROLLUP_A: ChainId = ChainId(42_001);
+pub const ROLLUP_B: ChainId = ChainId(42_002);
+
+pub struct Harness {
+    pub network: TestNetwork,
+    pub settlement: Settlement,
+}
+
+pub fn create_batch(chain: ChainId, tag: u8) -> BatchInfo {
+    BatchInfo { chain, digest: Hash::repeat_byte(tag), usage: Usage { bytes: 100, gas: 21_000 }, min_anchor: 0 }
+}
+
+pub fn create_forced(chain: ChainId) -> ForcedBatch {
+    ForcedBatch { chain, gas: 21_000, items: vec![Item::Transaction(Bytes::from_static(b"transaction"))] }
+}
+
+impl Harness {
+    pub fn new() -> Self {
+        let mut network = TestNetwork::new(2);
+        network.genesis.parameters.verifier_change_delay = 10;
+        Self { settlement: Settlement::from_genesis(&network.genesis).unwrap(), network }
+    }
+
+    /// Builds a block, and checks that a voter restored from a snapshot reaches the same state.
+    pub fn append_with_fault(
+        &mut self,
+        fault: Option<Fault>,
+        fill: impl FnOnce(&Self, &mut BlockBuilder) -> Result<(), SettlementError>,
+    ) -> Result<Transition, SettlementError> {
+        let id = self.network.id();
+        let sequence = self.settlement.last_fault_sequence() + 1;
+        let fault = fault.map(|fault| self.network.fault_key.sign(id, FaultRequest { sequence, fault }));
+        let mut builder = self.settlement.begin_block(self.settlement.get_next_interval_ms(), fault, &id)?;
+        fill(self, &mut builder)?;
+        let transition = builder.finish();
+        let voter = Settlement::decode_snapshot(&self.settlement.encode_snapshot()).unwrap();
+        let replayed = voter.apply(&transition.block, &id).unwrap();
+        assert_eq!(replayed.settlement.encode_snapshot(), transition.settlement.encode_snapshot());
+        self.settlement = transition.settlement.clone();
+        Ok(transition)
+    }
+
+    pub fn append(&mut self, fill: impl FnOnce(&Self, &mut BlockBuilder) -> Result<(), SettlementError>) -> Transition {
+        self.append_with_fault(None, fill).unwrap()
+    }
+
+    pub fn append_empty(&mut self, count: u64) {
+        for _ in 0..count {
+            self.append(|_, _| Ok(()));
+        }
+    }
+
+    /// Returns why `operation` is refused, and checks that it leaves no effect on the block.
+    pub fn get_refusal(
+        &self,
+        operation: impl FnOnce(&mut BlockBuilder) -> Result<(), SettlementError>,
+    ) -> SettlementError {
+        let id = self.network.id();
+        let begin_block = || self.settlement.begin_block(self.settlement.get_next_interval_ms(), None, &id).unwrap();
+        let mut builder = begin_block();
+        let error = operation(&mut builder).unwrap_err();
+        assert_eq!(builder.finish().block, begin_block().finish().block);
+        error
+    }
+
+    pub fn get_leader(&self) -> &NodeKey {
+        self.network.sequencers.iter().find(|key| key.id() == self.settlement.header().epoch.leader).unwrap()
+    }
+
+    pub fn sign_entries(&self, entries: Vec<SlotEntry>, alter: impl FnOnce(&mut SlotHeader)) -> Arc<Slot> {
+        let (head, id) = (self.settlement.header(), self.network.id());
+        let leader = self.get_leader();
+        let mut slot =
+            Slot::sign(leader, id, head.epoch.id, &head.slot_tip, head.timestamp_ms, head.get_finalized(), entries);
+        alter(&mut slot.header.value);
+        slot.header = leader.sign(id, slot.header.value);
+        Arc::new(slot)
+    }
+
+    pub fn sign_slot(&self, batches: Vec<BatchInfo>) -> Arc<Slot> {
+        self.sign_entries(vec![self.network.certify_batches(batches, u64::MAX)], |_| {})
+    }
+
+    pub fn get_record(&self, chain: ChainId) -> ChainRecord {
+        *self.settlement.get_record(self.settlement.find_chain(chain).unwrap()).unwrap()
+    }
+
+    pub fn create_report(&self, chain: ChainId, sent: Amount, received: Amount) -> CommitmentReport {
+        let input = self.get_record(chain).input;
+        let totals = vec![AssetTotals { sent, received, ..AssetTotals::default() }];
+        let commitment = Commitment {
+            chain,
+            block_number: input.number,
+            input_hash: input.hash,
+            totals_hash: hash_totals(&totals),
+            ..Commitment::default()
+        };
+        CommitmentReport { commitment, totals }
+    }
+
+    pub fn add_attested<'a>(
+        &self,
+        builder: &mut BlockBuilder,
+        report: CommitmentReport,
+        signers: impl IntoIterator<Item = &'a NodeKey>,
+    ) -> Result<(), SettlementError> {
+        for signer in signers {
+            let attestation = Attestation { commitment_hashes: vec![report.commitment.compute_hash()] };
+            builder.add_attestation(Arc::new(signer.sign(self.network.id(), attestation)))?;
+        }
+        builder.add_commitment(report)
+    }
+
+    /// Appends a block of `chain`, then a commitment to it by all verifiers.
+    pub fn commit_totals(&mut self, chain: ChainId, sent: Amount, received: Amount) -> Result<(), SettlementError> {
+        self.append(|harness, builder| builder.add_slot(harness.sign_slot(vec![create_batch(chain, 1)])));
+        let report = self.create_report(chain, sent, received);
+        self.append_with_fault(None, |harness, builder| {
+            harness.add_attested(builder, report, &harness.network.verifiers)
+        })
+        .map(drop)
+    }
+}

@@ -1,0 +1,7 @@
+//! The settlement rules, through the builder that proposers use and the check that voters use.
+
+mod commitments;
+mod finality;
+mod harness;
+mod registry;
+mod slots;

@@ -1,0 +1,72 @@
+use interlane_primitives::*;
+use interlane_settlement::testing::TestNetwork;
+use interlane_settlement::{SettlementError as Error, validate_genesis};
+
+use crate::harness::*;
+
+fn approve_operation(harness: &Harness, operation: RegistryOperation, signer_count: usize) -> ApprovedChange {
+    let change = RegistryChange { sequence: harness.settlement.registry().change_count, operations: vec![operation] };
+    let signers = &harness.network.governors[..signer_count];
+    let signatures = signers.iter().map(|key| key.sign_hash(harness.network.id(), change.compute_hash())).collect();
+    ApprovedChange { change, signatures }
+}
+
+#[test]
+fn a_rollup_is_added_once_by_a_quorum_and_without_funds() {
+    let mut harness = Harness::new();
+    let funded = ChainSpec { id: ChainId(9), name: "new".into(), ..harness.settlement.registry().chains[1].clone() };
+    let empty = RegistryOperation::AddChain(ChainSpec { genesis: ChainGenesis::default(), ..funded.clone() });
+
+    let with_funds = approve_operation(&harness, RegistryOperation::AddChain(funded), 2);
+    assert!(harness.get_refusal(|builder| builder.add_change(with_funds)).to_string().contains("holds funds"));
+    let by_minority = approve_operation(&harness, empty.clone(), 1);
+    assert!(matches!(harness.get_refusal(|builder| builder.add_change(by_minority)), Error::Signature(_)));
+
+    let approved = approve_operation(&harness, empty, 2);
+    let header = harness.append(|_, builder| builder.add_change(approved.clone())).block.header;
+    assert_eq!((header.chain_count, header.changed_chains.iter().collect()), (4, vec![ChainIndex(3)]));
+    assert!(matches!(harness.get_refusal(|builder| builder.add_change(approved)), Error::ChangeSequence { .. }));
+    harness.commit_totals(ChainId(9), 0, 0).unwrap();
+}
+
+#[test]
+fn f05_retired_verifiers_count_until_the_delay_ends_and_never_after() {
+    let mut harness = Harness::new();
+    let operation = RegistryOperation::SetVerifiers {
+        chain: ROLLUP_A,
+        verifiers: vec![harness.network.operator.id()],
+        threshold: 1,
+    };
+    harness.append(|harness, builder| builder.add_change(approve_operation(harness, operation, 2)));
+    harness.append_empty(8);
+    harness.commit_totals(ROLLUP_A, 0, 0).unwrap();
+    assert!(matches!(harness.commit_totals(ROLLUP_A, 0, 0), Err(Error::TooFewAttestations { actual: 0, .. })));
+}
+
+#[test]
+fn replacing_the_leaders_key_ends_its_epoch() {
+    let mut harness = Harness::new();
+    let (old, new) = (harness.get_leader().id(), harness.network.operator.id());
+    let operation = RegistryOperation::ReplaceSequencer { old, new };
+    harness.append(|harness, builder| builder.add_change(approve_operation(harness, operation, 2)));
+    let epoch = harness.settlement.header().epoch;
+    assert_eq!((epoch.number, epoch.leader), (1, new));
+}
+
+#[test]
+fn f05_an_unsafe_genesis_is_refused_with_its_cause() {
+    let assert_refused = |cause: &str, alter: fn(&mut Genesis)| {
+        let mut genesis = TestNetwork::new(2).genesis;
+        alter(&mut genesis);
+        let message = validate_genesis(&genesis).unwrap_err().to_string();
+        assert!(message.contains(cause), "{message}");
+    };
+    assert_refused("threshold of chain 42001 is 0", |genesis| genesis.registry.chains[1].threshold = 0);
+    assert_refused("threshold 1 of the ledger", |genesis| genesis.registry.chains[0].threshold = 1);
+    assert_refused("twice in verifiers", |genesis| genesis.registry.chains[1].verifiers.extend_from_within(..1));
+    assert_refused("twice in chain ids", |genesis| genesis.registry.chains[2].id = ROLLUP_A);
+    assert_refused("has no address", |genesis| genesis.registry.addresses.clear());
+    assert_refused("unknown storage group 1", |genesis| genesis.registry.chains[1].storage_group = 1);
+    assert_refused("exceeds the limit", |genesis| genesis.registry.chains[1].genesis.supplies[0] = u128::MAX);
+    assert_refused("block_time_ms is 0", |genesis| genesis.parameters = Parameters::new(0, 4));
+}
