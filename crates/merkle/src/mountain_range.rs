@@ -32,6 +32,12 @@ pub struct MountainRange {
 }
 
 impl MountainRange {
+    /// Resumes a range from the nodes at [`list_peak_positions`], unless their number does not fit `leaf_count`.
+    pub fn from_peaks(leaf_count: u64, peaks: Vec<Hash>) -> Option<Self> {
+        let is_valid = leaf_count <= MAX_LEAF_COUNT && peaks.len() == leaf_count.count_ones() as usize;
+        is_valid.then_some(Self { leaf_count, peaks })
+    }
+
     /// Returns the number of leaves.
     pub fn leaf_count(&self) -> u64 {
         self.leaf_count
