@@ -1,1 +1,45 @@
-//! Chain state transition: EVM, assets and gateway.
+//! The state transition of a rollup or of the base ledger: the EVM, the assets and the gateway.
+//!
+//! A block passes three steps, which can overlap for consecutive blocks:
+//!
+//! 1. [`prepare_batch`] recovers senders and hashes proofs. It needs no state.
+//! 2. [`ChainState::execute_block`] runs the items and returns the next [`ChainState`].
+//! 3. [`ChainState::compute_report`] hashes the state trie and returns the commitment.
+//!
+//! A [`ChainState`] is immutable and cheap to clone. To roll back, continue from an older one; to finalize, drop the
+//! older ones. Nothing here performs I/O or reads a clock.
+
+pub mod abi;
+mod allocation;
+mod block;
+mod call;
+mod delivery;
+mod error;
+mod evm;
+mod executor;
+mod forced;
+pub mod gas;
+mod layered_trie;
+mod layout;
+mod prepare;
+mod proof;
+mod registry_view;
+mod snapshot;
+mod state;
+mod supply;
+mod transaction;
+mod wallet;
+
+pub use allocation::*;
+pub use block::*;
+pub use call::*;
+pub use error::*;
+pub use executor::{BaseView, ExecutedBlock};
+pub use forced::*;
+pub use layout::{Account, decode_balance, derive_account_key, derive_balance_key, derive_storage_key};
+pub use prepare::*;
+pub use proof::*;
+pub use snapshot::*;
+pub use state::ChainState;
+pub use transaction::*;
+pub use wallet::*;

@@ -1,0 +1,154 @@
+//! The Solidity interfaces of the gateway and the assets. `contracts/src` declares the same members for contract authors.
+
+use alloy_primitives::{Address, Bytes};
+use alloy_sol_types::{SolInterface, sol};
+pub use interlane_primitives::GATEWAY_ADDRESS;
+use interlane_primitives::{AssetIndex, ChainId};
+
+/// Gas limit of a `sendMessage` that has no `minGasLimit` attribute.
+pub const DEFAULT_MESSAGE_GAS: u64 = 500_000;
+
+/// Version 1 and chain type 0 (EVM) of an ERC-7930 address.
+const INTEROPERABLE_PREFIX: [u8; 4] = [0, 1, 0, 0];
+
+sol! {
+    #[derive(Debug, PartialEq, Eq)]
+    interface IGateway {
+        function send(
+            uint64 destination, address recipient, address asset, uint256 amount,
+            uint64 deadlineMs, uint64 gasLimit, bytes payload
+        ) external payable returns (bytes32 messageId);
+        function sendWithCallback(
+            uint64 destination, address recipient, address asset, uint256 amount,
+            uint64 deadlineMs, uint64 gasLimit, bytes payload, uint64 callbackGasLimit
+        ) external payable returns (bytes32 messageId);
+        function sendMessage(bytes recipient, bytes payload, bytes[] attributes)
+            external payable returns (bytes32 sendId);
+        function supportsAttribute(bytes4 selector) external view returns (bool);
+        function resend(
+            uint64 destination, uint64 nonce, address sender, address recipient,
+            uint64 deadlineMs, uint64 gasLimit, bytes payload, uint64 newGasLimit
+        ) external returns (bytes32 messageId);
+        function isResendable(bytes32 messageId) external view returns (bool);
+        function getCurrentMessage() external view returns (
+            bytes32 messageId, uint64 source, address sender, address recipient, address asset, uint256 amount
+        );
+        function forceInclude(uint64 chainId, bytes item) external;
+        function forceTransaction(uint64 chainId, bytes transaction) external;
+
+        event MessageQueued(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce);
+        event MessageExecuted(bytes32 indexed messageId, uint64 indexed source, uint64 nonce, bool success);
+        event MessageExpired(bytes32 indexed messageId, uint64 indexed source, uint64 nonce);
+        event MessageRefunded(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce);
+        event ValueReturned(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce);
+        event MessageResent(bytes32 indexed messageId, bytes32 indexed newMessageId);
+        event MessageSent(
+            bytes32 indexed sendId, bytes sender, bytes recipient, bytes payload, uint256 value, bytes[] attributes
+        );
+
+        error UnknownChain(uint64 chainId);
+        error UnknownAsset(address asset);
+        error SendToOwnChain(uint64 chainId);
+        error PayloadWithoutGas();
+        error ValueMismatch(uint256 expected, uint256 actual);
+        error DeadlinePassed(uint64 deadlineMs, uint64 timestampMs);
+        error PayloadTooLarge(uint256 size, uint256 maximum);
+        error GasLimitTooHigh(uint256 gasLimit, uint256 maximum);
+        error GasLimitTooLow(uint256 gasLimit, uint256 minimum);
+        error WithdrawalWithCall();
+        error InvalidRecipient(address recipient);
+        error InvalidInteroperableAddress(bytes recipient);
+        error UnsupportedAttribute(bytes4 selector);
+        error InvalidAttribute(bytes attribute);
+        error NotResendable(bytes32 messageId);
+        error NoCurrentMessage();
+        error RecipientHasNoCode(address recipient);
+        error UnexpectedReturnValue();
+        error LedgerOnly();
+        error InvalidForcedItem();
+        error InvalidCallData();
+        error DelegatedCall();
+    }
+
+    /// The ERC-7786 attributes that `sendMessage` supports.
+    #[derive(Debug, PartialEq, Eq)]
+    interface IAttributes {
+        function deliverBefore(uint256 timestamp) external;
+        function minGasLimit(uint256 gasLimit) external;
+        function callbackGasLimit(uint256 gasLimit) external;
+    }
+
+    #[derive(Debug, PartialEq, Eq)]
+    interface IRecipient {
+        function receiveMessage(bytes32 receiveId, bytes sender, bytes payload) external payable returns (bytes4);
+    }
+
+    #[derive(Debug, PartialEq, Eq)]
+    interface IReturnCallback {
+        function onMessageReturned(bytes32 messageId, uint64 destination, address asset, uint256 amount, bool expired)
+            external;
+    }
+
+    #[derive(Debug, PartialEq, Eq)]
+    interface IERC20 {
+        function name() external view returns (string);
+        function symbol() external view returns (string);
+        function decimals() external view returns (uint8);
+        function totalSupply() external view returns (uint256);
+        function balanceOf(address account) external view returns (uint256);
+        function allowance(address owner, address spender) external view returns (uint256);
+        function transfer(address to, uint256 value) external returns (bool);
+        function approve(address spender, uint256 value) external returns (bool);
+        function transferFrom(address from, address to, uint256 value) external returns (bool);
+
+        event Transfer(address indexed from, address indexed to, uint256 value);
+        event Approval(address indexed owner, address indexed spender, uint256 value);
+
+        error ERC20InsufficientBalance(address sender, uint256 balance, uint256 needed);
+        error ERC20InsufficientAllowance(address spender, uint256 allowance, uint256 needed);
+        error ERC20InvalidReceiver(address receiver);
+    }
+}
+
+/// Returns the conventional address of an asset: zero for the native one, and otherwise `0x…a55e70` and the index.
+pub const fn derive_asset_address(asset: AssetIndex) -> Address {
+    if asset.0 == 0 {
+        return Address::ZERO;
+    }
+    let [high, low] = asset.0.to_be_bytes();
+    Address::new([0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xa5, 0x5e, 0x70, high, low])
+}
+
+/// Returns the canonical ERC-7930 form of `address` on `chain`.
+pub fn encode_interoperable_address(chain: ChainId, address: Address) -> Bytes {
+    let chain_bytes = chain.0.to_be_bytes();
+    let reference = &chain_bytes[(chain.0.leading_zeros() as usize / 8).min(7)..];
+    [&INTEROPERABLE_PREFIX[..], &[reference.len() as u8], reference, &[20], address.as_slice()].concat().into()
+}
+
+/// Decodes a canonical ERC-7930 EVM address. Padding and trailing bytes are refused.
+pub fn decode_interoperable_address(bytes: &[u8]) -> Option<(ChainId, Address)> {
+    let (&reference_length, rest) = bytes.strip_prefix(&INTEROPERABLE_PREFIX)?.split_first()?;
+    let (reference, rest) = rest.split_at_checked(reference_length.into())?;
+    if reference.len() > 8 || *reference.first()? == 0 {
+        return None;
+    }
+    let chain = reference.iter().fold(0, |chain, &byte| chain << 8 | u64::from(byte));
+    Some((ChainId(chain), Address::try_from(rest.strip_prefix(&[20])?).ok()?))
+}
+
+/// Describes revert data in words if it is an `Error(string)`, a panic, or an error of the gateway or an asset.
+pub fn describe_revert(data: &[u8]) -> Option<String> {
+    // The derived form is `Name(Name { fields })`.
+    let strip_variant = |text: String| Some(text.split_once('(')?.1.strip_suffix(')')?.to_owned());
+    if let Ok(error) = IGateway::IGatewayErrors::abi_decode(data) {
+        strip_variant(format!("{error:?}"))
+    } else if let Ok(error) = IERC20::IERC20Errors::abi_decode(data) {
+        strip_variant(format!("{error:?}"))
+    } else {
+        match alloy_sol_types::GenericContractError::abi_decode(data).ok()? {
+            alloy_sol_types::ContractError::Revert(revert) => Some(revert.reason),
+            other => Some(other.to_string()),
+        }
+    }
+}

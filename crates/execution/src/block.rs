@@ -1,0 +1,138 @@
+//! Blocks and receipts: what execution reports.
+
+use std::sync::Arc;
+
+use alloy_primitives::Log;
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_primitives::{
+    Address, BlockRef, Bytes, ChainId, Hash, Hashable, InputCursor, Message, MessageId, Return, ReturnReason,
+    hash_value,
+};
+
+use crate::{Transaction, TransactionError};
+
+/// Revert data that a receipt keeps.
+pub const MAX_REVERT_DATA_BYTES: usize = 1024;
+
+/// The header of a rollup or ledger block.
+///
+/// It has no state root, so that the next block never waits for the trie. The commitment binds both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockHeader {
+    pub chain: ChainId,
+    pub number: u64,
+    pub parent_hash: Hash,
+    pub timestamp_ms: u64,
+    pub anchor: BlockRef,
+    pub input_hash: Hash,
+    /// How many assets the anchor's header counts. 0 in block 0.
+    pub asset_count: u16,
+    /// The list root over [`Receipt::compute_leaf`].
+    pub receipts_root: Hash,
+    pub receipt_count: u32,
+    pub gas_used: u64,
+}
+
+impl Hashable for BlockHeader {
+    const DOMAIN: &'static str = "chain-block";
+
+    /// The hash of block 0 is the seed of the input hash.
+    fn compute_hash(&self) -> Hash {
+        if self.number == 0 { self.input_hash } else { hash_value(Self::DOMAIN, self) }
+    }
+}
+
+impl BlockHeader {
+    /// Returns the end of the chain's input after this block.
+    pub fn input_cursor(&self) -> InputCursor {
+        InputCursor { number: self.number, hash: self.input_hash, timestamp_ms: self.timestamp_ms, anchor: self.anchor }
+    }
+}
+
+/// An executed block of a rollup or of the ledger.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChainBlock {
+    pub header: BlockHeader,
+    pub hash: Hash,
+    /// One for each executed transaction, consumed message and consumed return.
+    pub receipts: Vec<Receipt>,
+    /// Correctly signed transactions of the input that had no effect.
+    pub skipped: Vec<SkippedTransaction>,
+}
+
+/// A transaction that was ordered but could not run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SkippedTransaction {
+    pub transaction: Arc<Transaction>,
+    pub error: TransactionError,
+}
+
+/// A message with its id.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct IdentifiedMessage {
+    pub id: MessageId,
+    pub message: Message,
+}
+
+/// What a receipt is for. Ethereum RPC shows the last two as transactions from the gateway.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Transaction(Arc<Transaction>),
+    /// A consumed message. `return_reason` is absent if it executed.
+    Message {
+        id: MessageId,
+        message: Box<Message>,
+        return_reason: Option<ReturnReason>,
+    },
+    /// A consumed return, at `index` in the queue of the message's `destination`.
+    Return {
+        destination: ChainId,
+        index: u64,
+        entry: Box<Return>,
+    },
+}
+
+/// The result of one transaction, message or return.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// The transaction's hash, the message's id, or the result of [`compute_return_hash`].
+    pub hash: Hash,
+    pub origin: Origin,
+    /// Always true for a return, even if its callback failed.
+    pub is_success: bool,
+    pub gas_used: u64,
+    pub logs: Vec<Log>,
+    /// The start of a failed call's output. A halt, such as running out of gas, is given as an `Error(string)`. It is
+    /// not hashed.
+    pub revert_data: Bytes,
+    /// The messages that were queued, in the order of their `MessageQueued` logs.
+    pub sent_messages: Vec<IdentifiedMessage>,
+}
+
+impl Receipt {
+    /// Returns the receipt's leaf under [`BlockHeader::receipts_root`].
+    pub fn compute_leaf(&self) -> Hash {
+        compute_receipt_leaf(self.hash, self.is_success, self.gas_used, &self.logs)
+    }
+
+    /// Returns the address that a creation transaction deploys to.
+    pub fn get_contract_address(&self) -> Option<Address> {
+        match &self.origin {
+            Origin::Transaction(transaction) if transaction.to.is_none() => {
+                Some(transaction.sender.create(transaction.nonce))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Returns the hash of the receipt with which the source pays back message `message_id`.
+pub fn compute_return_hash(message_id: MessageId) -> Hash {
+    hash_value("return-receipt", &message_id)
+}
+
+/// Returns the leaf of a receipt with these fields. A log is encoded as address, topics and data.
+pub fn compute_receipt_leaf(hash: Hash, is_success: bool, gas_used: u64, logs: &[Log]) -> Hash {
+    let logs: Vec<_> = logs.iter().map(|log| (&log.address, log.topics(), &log.data.data[..])).collect();
+    hash_value("receipt", &(hash, is_success, gas_used, logs))
+}

@@ -1,0 +1,170 @@
+//! Executes the messages and returns of a delivery. Each consumed entry gets its own receipt.
+
+use alloy_primitives::U256;
+use alloy_sol_types::{SolCall, SolError};
+use interlane_channel::{Consumed, ProvenDelivery, check_proof_window};
+use interlane_primitives::limits::DELIVERY_ENTRY_GAS;
+use interlane_primitives::{
+    Address, Amount, AssetIndex, ChainId, GATEWAY_ADDRESS, Hash, Message, MessageId, Return, ReturnReason,
+};
+
+use crate::abi::IRecipient::receiveMessageCall;
+use crate::abi::{IERC20, IGateway, IReturnCallback, encode_interoperable_address};
+use crate::evm::{CallOutcome, encode_log};
+use crate::executor::BlockExecutor;
+use crate::supply::{Flow, record_flow};
+use crate::{ExecutionError, Origin, compute_return_hash};
+
+impl BlockExecutor<'_> {
+    /// Consumes the entries of `proven` that are next in their queue and fit `available_gas`.
+    pub fn execute_delivery(&mut self, proven: &ProvenDelivery, mut available_gas: u64) -> Result<(), ExecutionError> {
+        let delivery = proven.delivery();
+        let (height, anchor_height, window) =
+            (delivery.header.height, self.input.anchor.height, self.base.get_proof_window());
+        if check_proof_window(height, anchor_height, window).is_err() {
+            return Ok(());
+        }
+        // A node that lacks the header must not skip the delivery, because other nodes execute it.
+        let (hash, header) = self.base.get_finalized_header(height).ok_or(ExecutionError::MissingHeader(height))?;
+        let Ok(verified) = proven.verify_finality(anchor_height, window, |_| (hash, header.chains_root)) else {
+            return Ok(());
+        };
+        let Ok(first_offset) = self.machine.gateway().channels.find_next_offset(verified) else { return Ok(()) };
+        for index in delivery.start + first_offset as u64..delivery.end() {
+            match self.machine.gateway().channels.consume_next(verified, &mut available_gas) {
+                None => break,
+                Some(Consumed::Executable { id, message }) => {
+                    let outcome = self.execute_message(id, message)?;
+                    let return_reason = (!outcome.is_success).then_some(ReturnReason::Reverted);
+                    if return_reason.is_some() {
+                        self.machine.gateway().channels.return_reverted(verified, id, message);
+                    }
+                    self.push_message_receipt(id, message, return_reason, outcome);
+                }
+                Some(Consumed::Expired { id, message }) => {
+                    self.push_message_receipt(id, message, Some(ReturnReason::Expired), CallOutcome::default());
+                }
+                Some(Consumed::Returned(entry)) => self.execute_return(delivery.queue().producer, index, entry)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Credits and calls the recipient. After a failure, neither has happened.
+    fn execute_message(&mut self, id: MessageId, message: &Message) -> Result<CallOutcome, ExecutionError> {
+        let &Message { recipient, amount, .. } = message;
+        let Some(asset) = self.find_asset_address(message.asset) else {
+            return Ok(CallOutcome::from_revert(IGateway::UnknownAsset { asset: Address::ZERO }.abi_encode()));
+        };
+        let mut outcome = if message.gas_limit == 0 {
+            self.machine.credit_balance(asset, recipient, amount);
+            CallOutcome { is_success: true, ..CallOutcome::default() }
+        } else if self.machine.has_code(recipient) {
+            self.call_recipient(id, message, asset)?
+        } else {
+            CallOutcome::from_revert(IGateway::RecipientHasNoCode { recipient }.abi_encode())
+        };
+        if outcome.is_success {
+            record_flow(&mut self.machine.gateway().totals, Flow::Received, message.asset, amount);
+            prepend_credit_log(&mut outcome, asset, recipient, amount);
+        }
+        Ok(outcome)
+    }
+
+    fn call_recipient(
+        &mut self,
+        id: MessageId,
+        message: &Message,
+        asset: Address,
+    ) -> Result<CallOutcome, ExecutionError> {
+        let &Message { source, sender, recipient, amount, gas_limit, .. } = message;
+        // The native asset arrives as the call's value.
+        let (holder, value) = if asset.is_zero() { (GATEWAY_ADDRESS, amount) } else { (recipient, 0) };
+        self.machine.credit_balance(asset, holder, amount);
+        self.machine.gateway().current_message = Some(IGateway::getCurrentMessageReturn {
+            messageId: id,
+            source: source.0,
+            sender,
+            recipient,
+            asset,
+            amount: U256::from(amount),
+        });
+        let sender = encode_interoperable_address(source, sender);
+        let input = receiveMessageCall { receiveId: id, sender, payload: message.payload.clone().into() }.abi_encode();
+        let expected_output = Hash::right_padding_from(&receiveMessageCall::SELECTOR);
+        let outcome = self.machine.run_gateway_call(recipient, value, input, gas_limit, Some(expected_output))?;
+        self.machine.gateway().current_message = None;
+        if !outcome.is_success {
+            self.machine.undo_credit(asset, holder, amount);
+        }
+        Ok(outcome)
+    }
+
+    fn push_message_receipt(
+        &mut self,
+        id: MessageId,
+        message: &Message,
+        return_reason: Option<ReturnReason>,
+        mut outcome: CallOutcome,
+    ) {
+        let (source, nonce) = (message.source.0, message.nonce);
+        outcome.logs.push(if return_reason == Some(ReturnReason::Expired) {
+            encode_log(GATEWAY_ADDRESS, &IGateway::MessageExpired { messageId: id, source, nonce })
+        } else {
+            let event = IGateway::MessageExecuted { messageId: id, source, nonce, success: outcome.is_success };
+            encode_log(GATEWAY_ADDRESS, &event)
+        });
+        outcome.gas_used += DELIVERY_ENTRY_GAS;
+        let origin = Origin::Message { id, message: Box::new(message.clone()), return_reason };
+        self.receipts.push(outcome.into_receipt(id, origin));
+    }
+
+    /// Pays the sender, and only then runs its callback, whose failure changes nothing.
+    fn execute_return(&mut self, destination: ChainId, index: u64, entry: &Return) -> Result<(), ExecutionError> {
+        let &Return { message_id, nonce, sender, amount, .. } = entry;
+        // Only a destination whose verifier quorum lies can name an asset that this chain never sent.
+        let Some(asset) = self.find_asset_address(entry.asset) else { return Ok(()) };
+        let expired = entry.reason == ReturnReason::Expired;
+        self.machine.credit_balance(asset, sender, amount);
+        record_flow(&mut self.machine.gateway().totals, Flow::Returned, entry.asset, amount);
+        if entry.is_resendable && !expired {
+            self.machine.allow_resend(message_id);
+        }
+        let mut outcome = CallOutcome::default();
+        if entry.callback_gas_limit > 0 {
+            let call = IReturnCallback::onMessageReturnedCall {
+                messageId: message_id,
+                destination: destination.0,
+                asset,
+                amount: U256::from(amount),
+                expired,
+            };
+            outcome = self.machine.run_gateway_call(sender, 0, call.abi_encode(), entry.callback_gas_limit, None)?;
+        }
+        outcome.is_success = true;
+        outcome.gas_used += DELIVERY_ENTRY_GAS;
+        prepend_credit_log(&mut outcome, asset, sender, amount);
+        outcome.logs.push(if expired {
+            let event = IGateway::MessageRefunded { messageId: message_id, destination: destination.0, nonce };
+            encode_log(GATEWAY_ADDRESS, &event)
+        } else {
+            let event = IGateway::ValueReturned { messageId: message_id, destination: destination.0, nonce };
+            encode_log(GATEWAY_ADDRESS, &event)
+        });
+        let origin = Origin::Return { destination, index, entry: Box::new(entry.clone()) };
+        self.receipts.push(outcome.into_receipt(compute_return_hash(message_id), origin));
+        Ok(())
+    }
+
+    fn find_asset_address(&mut self, asset: AssetIndex) -> Option<Address> {
+        self.machine.gateway().registry.get_asset(asset).map(|spec| spec.address)
+    }
+}
+
+/// Shows an arriving token as a mint, so that balances computed from `Transfer` logs are right.
+fn prepend_credit_log(outcome: &mut CallOutcome, asset: Address, holder: Address, amount: Amount) {
+    if !asset.is_zero() {
+        let event = IERC20::Transfer { from: Address::ZERO, to: holder, value: U256::from(amount) };
+        outcome.logs.insert(0, encode_log(asset, &event));
+    }
+}

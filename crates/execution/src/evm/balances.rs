@@ -1,0 +1,58 @@
+//! The only code that changes a balance outside revm's own value transfers and fees.
+
+use alloy_primitives::U256;
+use interlane_primitives::Address;
+use revm::context::JournalTr;
+use revm::context::journaled_state::account::JournaledAccountTr;
+
+use super::StateJournal;
+use crate::abi::IERC20::ERC20InsufficientBalance;
+use crate::layout::get_balance_slot;
+
+pub fn read_slot(journal: &mut StateJournal, address: Address, slot: U256) -> U256 {
+    let loaded = journal.inner.sload(&mut journal.database, address, slot, false);
+    loaded.expect("the database cannot fail, and no cold load is skipped").data
+}
+
+/// Writes a slot and returns its previous value.
+pub fn replace_slot(journal: &mut StateJournal, address: Address, slot: U256, value: U256) -> U256 {
+    let stored = journal.inner.sstore(&mut journal.database, address, slot, value, false);
+    stored.expect("the database cannot fail, and no cold load is skipped").data.present_value
+}
+
+/// Returns the balance of `holder`. Here and below, `asset` is a token's address, or zero for the native asset.
+pub fn get_balance(journal: &mut StateJournal, asset: Address, holder: Address) -> U256 {
+    if !asset.is_zero() {
+        return read_slot(journal, asset, get_balance_slot(holder));
+    }
+    let Ok(account) = journal.load_account(holder);
+    account.info.balance
+}
+
+/// Adds `amount`, which is part of the asset's supply and so cannot overflow.
+pub fn credit_balance(journal: &mut StateJournal, asset: Address, holder: Address, amount: U256) {
+    let balance = get_balance(journal, asset, holder);
+    set_balance(journal, asset, holder, balance + amount);
+}
+
+pub fn debit_balance(
+    journal: &mut StateJournal,
+    asset: Address,
+    holder: Address,
+    amount: U256,
+) -> Result<(), ERC20InsufficientBalance> {
+    let balance = get_balance(journal, asset, holder);
+    let remainder =
+        balance.checked_sub(amount).ok_or(ERC20InsufficientBalance { sender: holder, balance, needed: amount })?;
+    set_balance(journal, asset, holder, remainder);
+    Ok(())
+}
+
+fn set_balance(journal: &mut StateJournal, asset: Address, holder: Address, balance: U256) {
+    if asset.is_zero() {
+        let Ok(mut account) = journal.load_account_mut(holder);
+        account.set_balance(balance);
+    } else {
+        replace_slot(journal, asset, get_balance_slot(holder), balance);
+    }
+}

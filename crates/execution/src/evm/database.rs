@@ -1,0 +1,125 @@
+//! Reads the parent state for revm, and turns revm's journal into trie changes.
+
+use std::convert::Infallible;
+use std::sync::{Arc, LazyLock};
+
+use alloy_primitives::U256;
+use interlane_primitives::{Address, Hash};
+use revm::Database;
+use revm::state::{AccountInfo, Bytecode, EvmState};
+
+use crate::layout::{self, Account, decode_balance};
+use crate::registry_view::RegistryView;
+use crate::supply::SupplyChanges;
+use crate::{ChainState, ExecutionError, StateChanges};
+
+/// The code that the gateway and the tokens appear to have, because Solidity refuses to call an empty account.
+pub static PRECOMPILE_CODE: LazyLock<Bytecode> =
+    LazyLock::new(|| Bytecode::new_legacy([revm::bytecode::opcode::INVALID].into()));
+
+/// A trie entry that revm has loaded. Keeping it saves hashing its key and reading it again at the end of the block.
+struct LoadedEntry {
+    address: Address,
+    /// Absent for the account itself.
+    slot: Option<U256>,
+    key: Hash,
+    value: Hash,
+}
+
+pub struct StateDatabase {
+    parent: ChainState,
+    registry: Arc<RegistryView>,
+    loaded: Vec<LoadedEntry>,
+}
+
+impl StateDatabase {
+    pub fn new(parent: ChainState, registry: Arc<RegistryView>) -> Self {
+        Self { parent, registry, loaded: Vec::new() }
+    }
+
+    /// Compares `accounts`, the journal's state after a block, with what was loaded.
+    pub fn collect_changes(&self, accounts: &EvmState) -> Result<(StateChanges, SupplyChanges), ExecutionError> {
+        let (mut changes, mut supply_changes) = (StateChanges::default(), SupplyChanges::default());
+        changes.values.reserve(self.loaded.len() + 1);
+        changes.values.insert(layout::derive_block_hash_key(self.parent.header().number), self.parent.block_hash());
+        for entry in &self.loaded {
+            let account = &accounts[&entry.address];
+            let value = match entry.slot {
+                Some(slot) => account.storage[&slot].present_value.into(),
+                None => self.collect_account(entry, account, &mut changes)?.encode(),
+            };
+            if value != entry.value {
+                changes.values.insert(entry.key, value);
+                if let Some(asset) = layout::find_balance_asset(&entry.key) {
+                    supply_changes.record_change(asset, decode_balance(&entry.value), decode_balance(&value));
+                }
+            }
+        }
+        Ok((changes, supply_changes))
+    }
+
+    /// Returns the account's new record. For a new contract it also writes the code and storage, which revm never loads.
+    fn collect_account(
+        &self,
+        entry: &LoadedEntry,
+        account: &revm::state::Account,
+        changes: &mut StateChanges,
+    ) -> Result<Account, ExecutionError> {
+        let mut has_code = Account::decode(&entry.value).has_code;
+        if account.is_created() {
+            if let Some(code) = account.info.code.as_ref().filter(|code| !code.is_empty()) {
+                has_code = true;
+                let hash = self.parent.0.context.insert_code(code.original_bytes().0);
+                changes.insert_code(hash, code.original_bytes().0);
+                changes.values.insert(layout::derive_code_hash_key(entry.address), hash);
+            }
+            for (&slot, value) in account.storage.iter().filter(|(_, value)| !value.present_value.is_zero()) {
+                changes.values.insert(layout::derive_storage_key(entry.address, slot), value.present_value.into());
+            }
+        }
+        let balance = account.info.balance.try_into().map_err(|_| ExecutionError::BalanceOverflow(entry.address))?;
+        Ok(Account { has_code, nonce: account.info.nonce, balance })
+    }
+
+    fn load_entry(&mut self, address: Address, slot: Option<U256>, key: Hash) -> Hash {
+        let value = self.parent.0.trie.get(&key);
+        self.loaded.push(LoadedEntry { address, slot, key, value });
+        value
+    }
+}
+
+impl Database for StateDatabase {
+    type Error = Infallible;
+
+    fn basic(&mut self, address: Address) -> Result<Option<AccountInfo>, Infallible> {
+        let account = Account::decode(&self.load_entry(address, None, layout::derive_account_key(address)));
+        let mut info = AccountInfo { balance: U256::from(account.balance), nonce: account.nonce, ..Default::default() };
+        if self.registry.is_precompile(address) {
+            (info.code_hash, info.code) = (PRECOMPILE_CODE.hash_slow(), Some(PRECOMPILE_CODE.clone()));
+        } else if account.has_code {
+            info.code_hash = self.parent.0.trie.get(&layout::derive_code_hash_key(address));
+            info.code = Some(self.code_by_hash(info.code_hash)?);
+        }
+        Ok(Some(info))
+    }
+
+    fn code_by_hash(&mut self, hash: Hash) -> Result<Bytecode, Infallible> {
+        Ok(self.parent.0.context.get_code(&hash).expect("the code store holds every code hash of the state"))
+    }
+
+    fn storage(&mut self, address: Address, slot: U256) -> Result<U256, Infallible> {
+        let key = match self.registry.find_token(address) {
+            Some(asset) => layout::derive_token_slot_key(asset, slot),
+            None => layout::derive_storage_key(address, slot),
+        };
+        Ok(self.load_entry(address, Some(slot), key).into())
+    }
+
+    /// revm asks only for the 256 blocks before the current one.
+    fn block_hash(&mut self, number: u64) -> Result<Hash, Infallible> {
+        if number == self.parent.header().number {
+            return Ok(self.parent.block_hash());
+        }
+        Ok(self.parent.0.trie.get(&layout::derive_block_hash_key(number)))
+    }
+}

@@ -1,0 +1,201 @@
+//! The gateway's functions: `send`, ERC-7786, resending and the fee for forced inclusion.
+
+use alloy_primitives::{Bytes, U256};
+use alloy_sol_types::{SolCall, SolInterface, SolValue};
+use interlane_channel::{SendError, validate_message};
+use interlane_primitives::{Address, ChainId, ChainIndex, GATEWAY_ADDRESS, Message, MessageId};
+
+use super::StateJournal;
+use super::balances::{debit_balance, read_slot, replace_slot};
+use super::precompile::{Failure, PrecompileCall};
+use crate::ForcedItem;
+use crate::abi::IAttributes::IAttributesCalls;
+use crate::abi::IGateway::{self, IGatewayCalls};
+use crate::abi::{DEFAULT_MESSAGE_GAS, IERC20, decode_interoperable_address, encode_interoperable_address};
+use crate::gas::{SEND_GAS, compute_forced_inclusion_gas};
+
+pub fn run_gateway_call(call: &mut PrecompileCall) -> Result<Vec<u8>, Failure> {
+    let function = call.decode_input()?;
+    if !matches!(function, IGatewayCalls::send(_) | IGatewayCalls::sendWithCallback(_) | IGatewayCalls::sendMessage(_))
+    {
+        call.require_value(U256::ZERO)?;
+    }
+    Ok(match function {
+        IGatewayCalls::send(arguments) => {
+            let (destination, recipient, asset, amount, deadline_ms, gas_limit, payload) = arguments.into();
+            send_asset(call, (destination, recipient, asset, amount, deadline_ms, gas_limit, payload, 0).into())?
+                .to_vec()
+        }
+        IGatewayCalls::sendWithCallback(arguments) => send_asset(call, arguments)?.to_vec(),
+        IGatewayCalls::sendMessage(arguments) => send_erc7786_message(call, arguments)?.to_vec(),
+        IGatewayCalls::resend(arguments) => resend_message(call, arguments)?.to_vec(),
+        IGatewayCalls::supportsAttribute(query) => IAttributesCalls::valid_selector(query.selector.0).abi_encode(),
+        IGatewayCalls::isResendable(query) => {
+            read_slot(call.journal, GATEWAY_ADDRESS, query.messageId.into()).abi_encode()
+        }
+        IGatewayCalls::getCurrentMessage(_) => {
+            let message = call.gateway.current_message.as_ref().ok_or(IGateway::NoCurrentMessage)?;
+            IGateway::getCurrentMessageCall::abi_encode_returns(message)
+        }
+        IGatewayCalls::forceInclude(_) | IGatewayCalls::forceTransaction(_) => {
+            charge_forced_inclusion(call)?;
+            Vec::new()
+        }
+    })
+}
+
+/// Sets whether message `id` may be resent, and returns whether it could be before.
+pub fn replace_resend_flag(journal: &mut StateJournal, id: MessageId, is_resendable: bool) -> bool {
+    !replace_slot(journal, GATEWAY_ADDRESS, id.into(), U256::from(is_resendable)).is_zero()
+}
+
+fn send_asset(call: &mut PrecompileCall, arguments: IGateway::sendWithCallbackCall) -> Result<MessageId, Failure> {
+    let message = Message {
+        source: call.gateway.chain,
+        destination: ChainId(arguments.destination),
+        sender: call.caller,
+        recipient: arguments.recipient,
+        deadline_ms: arguments.deadlineMs,
+        gas_limit: arguments.gasLimit,
+        callback_gas_limit: arguments.callbackGasLimit,
+        payload: arguments.payload.0,
+        ..Message::default()
+    };
+    send_message(call, message, arguments.asset, arguments.amount)
+}
+
+fn send_erc7786_message(call: &mut PrecompileCall, arguments: IGateway::sendMessageCall) -> Result<MessageId, Failure> {
+    let IGateway::sendMessageCall { recipient, payload, attributes } = arguments;
+    let Some((destination, recipient_address)) = decode_interoperable_address(&recipient) else {
+        return Err(IGateway::InvalidInteroperableAddress { recipient }.into());
+    };
+    let mut message = Message {
+        source: call.gateway.chain,
+        destination,
+        sender: call.caller,
+        recipient: recipient_address,
+        gas_limit: DEFAULT_MESSAGE_GAS,
+        payload: payload.0.clone(),
+        ..Message::default()
+    };
+    apply_attributes(&mut message, &attributes)?;
+    let value = call.value;
+    message.is_resendable = value.is_zero() && message.callback_gas_limit == 0;
+    let id = send_message(call, message, Address::ZERO, value)?;
+    let sender = encode_interoperable_address(call.gateway.chain, call.caller);
+    let event = IGateway::MessageSent { sendId: id, sender, recipient, payload, value, attributes };
+    call.emit_event(GATEWAY_ADDRESS, &event);
+    Ok(id)
+}
+
+fn apply_attributes(message: &mut Message, attributes: &[Bytes]) -> Result<(), Failure> {
+    for (index, attribute) in attributes.iter().enumerate() {
+        let create_error = || IGateway::InvalidAttribute { attribute: attribute.clone() };
+        let &selector = attribute.first_chunk().ok_or_else(create_error)?;
+        if !IAttributesCalls::valid_selector(selector) {
+            return Err(IGateway::UnsupportedAttribute { selector: selector.into() }.into());
+        }
+        if attribute.len() != 4 + 32 || attributes[..index].iter().any(|earlier| earlier.starts_with(&selector)) {
+            return Err(create_error().into());
+        }
+        match IAttributesCalls::abi_decode(attribute).map_err(|_| create_error())? {
+            IAttributesCalls::deliverBefore(value) => {
+                message.deadline_ms = value.timestamp.saturating_to::<u64>().saturating_mul(1000);
+            }
+            // Gas limit 0 would make a plain payment, and ERC-7786 always calls the recipient.
+            IAttributesCalls::minGasLimit(value) if value.gasLimit.is_zero() => {}
+            IAttributesCalls::minGasLimit(value) => message.gas_limit = value.gasLimit.saturating_to(),
+            IAttributesCalls::callbackGasLimit(value) => message.callback_gas_limit = value.gasLimit.saturating_to(),
+        }
+    }
+    Ok(())
+}
+
+/// The caller supplies the original message, whose id proves its sender and payload.
+fn resend_message(call: &mut PrecompileCall, arguments: IGateway::resendCall) -> Result<MessageId, Failure> {
+    call.charge_write(0)?;
+    if arguments.newGasLimit < arguments.gasLimit {
+        let (actual, minimum) = (U256::from(arguments.newGasLimit), U256::from(arguments.gasLimit));
+        return Err(IGateway::GasLimitTooLow { gasLimit: actual, minimum }.into());
+    }
+    let original = Message {
+        source: call.gateway.chain,
+        destination: ChainId(arguments.destination),
+        nonce: arguments.nonce,
+        sender: arguments.sender,
+        recipient: arguments.recipient,
+        deadline_ms: arguments.deadlineMs,
+        gas_limit: arguments.gasLimit,
+        is_resendable: true,
+        payload: arguments.payload.0,
+        ..Message::default()
+    };
+    let original_id = original.compute_id(call.gateway.network_id);
+    if !replace_resend_flag(call.journal, original_id, false) {
+        return Err(IGateway::NotResendable { messageId: original_id }.into());
+    }
+    let id = send_message(call, Message { gas_limit: arguments.newGasLimit, ..original }, Address::ZERO, U256::ZERO)?;
+    call.emit_event(GATEWAY_ADDRESS, &IGateway::MessageResent { messageId: original_id, newMessageId: id });
+    Ok(id)
+}
+
+/// Validates `message`, charges its gas, debits `amount` of `asset` from the caller and queues the message.
+fn send_message(
+    call: &mut PrecompileCall,
+    mut message: Message,
+    asset: Address,
+    amount: U256,
+) -> Result<MessageId, Failure> {
+    let registry = &call.gateway.registry;
+    let destination =
+        registry.find_chain(message.destination).ok_or(IGateway::UnknownChain { chainId: message.destination.0 })?;
+    message.asset = registry.find_asset(asset).ok_or(IGateway::UnknownAsset { asset })?;
+    validate_message(&message, call.gateway.timestamp_ms).map_err(convert_send_error)?;
+    if destination == ChainIndex::LEDGER && message.gas_limit > 0 {
+        return Err(IGateway::WithdrawalWithCall.into());
+    }
+    // Nobody could spend such a payment. A call to these addresses reverts, and so returns its value.
+    if message.gas_limit == 0 && (message.recipient.is_zero() || registry.is_precompile(message.recipient)) {
+        return Err(IGateway::InvalidRecipient { recipient: message.recipient }.into());
+    }
+    call.require_value(if asset.is_zero() { amount } else { U256::ZERO })?;
+    call.charge_write(SEND_GAS + message.gas_limit + message.callback_gas_limit)?;
+
+    if asset.is_zero() {
+        debit_balance(call.journal, asset, GATEWAY_ADDRESS, amount)?;
+    } else {
+        debit_balance(call.journal, asset, call.caller, amount)?;
+        call.emit_event(asset, &IERC20::Transfer { from: call.caller, to: Address::ZERO, value: amount });
+    }
+    // The amount was part of a balance, so it fits.
+    message.amount = amount.saturating_to();
+    Ok(call.gateway.queue_message(call.journal, destination, message))
+}
+
+fn convert_send_error(error: SendError) -> Failure {
+    match error {
+        SendError::OwnChain { chain } => IGateway::SendToOwnChain { chainId: chain.0 }.into(),
+        SendError::PastDeadline { deadline_ms, timestamp_ms } => {
+            IGateway::DeadlinePassed { deadlineMs: deadline_ms, timestampMs: timestamp_ms }.into()
+        }
+        SendError::PayloadTooLarge { maximum, actual } => {
+            IGateway::PayloadTooLarge { size: U256::from(actual), maximum: U256::from(maximum) }.into()
+        }
+        SendError::PayloadWithoutGas => IGateway::PayloadWithoutGas.into(),
+        SendError::GasLimitTooHigh { maximum, actual } | SendError::CallbackGasLimitTooHigh { maximum, actual } => {
+            IGateway::GasLimitTooHigh { gasLimit: U256::from(actual), maximum: U256::from(maximum) }.into()
+        }
+        SendError::WrongNonce { .. } => alloy_sol_types::Revert::from(error.to_string()).into(),
+    }
+}
+
+/// Only the fee is the ledger's part: the validator that admits the transaction posts the item.
+fn charge_forced_inclusion(call: &mut PrecompileCall) -> Result<(), Failure> {
+    if !call.gateway.is_ledger {
+        return Err(IGateway::LedgerOnly.into());
+    }
+    let forced = ForcedItem::decode(call.input).ok().flatten().ok_or(IGateway::InvalidForcedItem)?;
+    call.charge_write(compute_forced_inclusion_gas(forced.declared_gas))?;
+    let rollup = call.gateway.registry.find_chain(forced.chain).filter(|&index| index != ChainIndex::LEDGER);
+    rollup.map(drop).ok_or(IGateway::UnknownChain { chainId: forced.chain.0 }.into())
+}

@@ -1,0 +1,104 @@
+//! The gateway's state outside the EVM's journal: channels, totals and the sends of the running transaction.
+
+use std::sync::Arc;
+
+use alloy_primitives::{Log, U256};
+use alloy_sol_types::SolEvent;
+use interlane_channel::ChannelsUpdater;
+use interlane_primitives::{
+    Address, AssetIndex, AssetTotals, ChainId, ChainIndex, GATEWAY_ADDRESS, Message, MessageId, NetworkId,
+};
+use revm::context::JournalTr;
+
+use super::{StateJournal, encode_log};
+use crate::abi::IGateway;
+use crate::registry_view::RegistryView;
+use crate::supply::{Flow, record_flow};
+use crate::{ChainState, IdentifiedMessage};
+
+/// The gateway's transient slot that counts the pending sends. A revert restores it, which identifies reverted sends.
+const SEND_COUNT_SLOT: U256 = U256::ZERO;
+
+pub struct GatewayState {
+    pub network_id: NetworkId,
+    pub chain: ChainId,
+    pub is_ledger: bool,
+    pub timestamp_ms: u64,
+    pub registry: Arc<RegistryView>,
+    pub channels: ChannelsUpdater,
+    pub totals: Vec<AssetTotals>,
+    /// The message whose recipient is running. Its amount is credited, but not yet in `totals`.
+    pub current_message: Option<IGateway::getCurrentMessageReturn>,
+    /// They reach `channels` and `totals`, which cannot be rolled back, only when the transaction ends.
+    pending_sends: Vec<(ChainIndex, Message)>,
+}
+
+impl GatewayState {
+    pub fn new(parent: &ChainState, registry: Arc<RegistryView>, timestamp_ms: u64) -> Self {
+        Self {
+            network_id: parent.channels().network_id(),
+            chain: parent.header().chain,
+            is_ledger: parent.is_ledger(),
+            timestamp_ms,
+            registry,
+            channels: ChannelsUpdater::new(parent.channels().clone(), timestamp_ms),
+            totals: parent.totals().to_vec(),
+            current_message: None,
+            pending_sends: Vec::new(),
+        }
+    }
+
+    /// Gives a validated and debited `message` its nonce, and emits `MessageQueued`.
+    pub fn queue_message(
+        &mut self,
+        journal: &mut StateJournal,
+        destination: ChainIndex,
+        mut message: Message,
+    ) -> MessageId {
+        self.drop_reverted_sends(journal);
+        let pending_count = self.pending_sends.iter().filter(|(index, _)| *index == destination).count();
+        message.nonce = self.channels.get_next_nonce(destination) + pending_count as u64;
+        let id = message.compute_id(self.network_id);
+        let event = IGateway::MessageQueued { messageId: id, destination: message.destination.0, nonce: message.nonce };
+        journal.log(encode_log(GATEWAY_ADDRESS, &event));
+        self.pending_sends.push((destination, message));
+        journal.tstore(GATEWAY_ADDRESS, SEND_COUNT_SLOT, U256::from(self.pending_sends.len()));
+        id
+    }
+
+    /// Appends to the outbox the sends of a finished transaction whose `MessageQueued` is among its `logs`.
+    pub fn commit_sends(&mut self, logs: &[Log]) -> Vec<IdentifiedMessage> {
+        if self.pending_sends.is_empty() {
+            return Vec::new();
+        }
+        let is_send =
+            |log: &&Log| log.address == GATEWAY_ADDRESS && log.topics()[0] == IGateway::MessageQueued::SIGNATURE_HASH;
+        self.pending_sends.truncate(logs.iter().filter(is_send).count());
+        let commit_send = |(destination, message): (ChainIndex, Message)| {
+            record_flow(&mut self.totals, Flow::Sent, message.asset, message.amount);
+            let id = self.channels.send(destination, message.clone()).expect("the gateway validated the message");
+            IdentifiedMessage { id, message }
+        };
+        self.pending_sends.drain(..).map(commit_send).collect()
+    }
+
+    /// Returns the sum of the token's balances on this chain at this point of the transaction.
+    pub fn compute_token_supply(&mut self, journal: &mut StateJournal, asset: AssetIndex, token: Address) -> U256 {
+        self.drop_reverted_sends(journal);
+        let issued = self.registry.issued_amounts[usize::from(asset.0)];
+        let settled = self
+            .totals
+            .iter()
+            .find(|totals| totals.asset == asset)
+            .map_or(issued, |totals| totals.compute_supply(issued));
+        let incoming =
+            self.current_message.iter().filter(|message| message.asset == token).map(|message| message.amount);
+        let outgoing = self.pending_sends.iter().filter(|(_, message)| message.asset == asset);
+        U256::from(settled) + incoming.sum::<U256>()
+            - outgoing.map(|(_, message)| U256::from(message.amount)).sum::<U256>()
+    }
+
+    fn drop_reverted_sends(&mut self, journal: &mut StateJournal) {
+        self.pending_sends.truncate(journal.tload(GATEWAY_ADDRESS, SEND_COUNT_SLOT).to());
+    }
+}

@@ -1,0 +1,130 @@
+//! Routes calls to the gateway and the tokens, behind the guards that revm does not apply to precompiles.
+
+use alloy_primitives::U256;
+use alloy_sol_types::abi::AbiDecoderConfig;
+use alloy_sol_types::{SolError, SolEvent, SolInterface};
+use interlane_primitives::{Address, GATEWAY_ADDRESS};
+use revm::context::JournalTr;
+use revm::handler::{EthPrecompiles, PrecompileProvider};
+use revm::interpreter::{CallInputs, CallScheme, Gas, InstructionResult, InterpreterResult};
+use revm::primitives::AddressSet;
+use revm::primitives::hardfork::SpecId;
+
+use super::{EvmContext, GatewayState, StateJournal, encode_log, gateway, token};
+use crate::abi::IGateway;
+use crate::gas::{PRECOMPILE_BYTE_GAS, PRECOMPILE_CALL_GAS, SPEC};
+
+/// How a precompile fails. revm rolls back its writes and logs either way.
+pub enum Failure {
+    Revert(Vec<u8>),
+    /// Consumes all gas.
+    Halt(InstructionResult),
+}
+
+impl<E: SolError> From<E> for Failure {
+    fn from(error: E) -> Self {
+        Self::Revert(error.abi_encode())
+    }
+}
+
+/// One call to the gateway or a token.
+pub struct PrecompileCall<'a> {
+    pub journal: &'a mut StateJournal,
+    pub gateway: &'a mut GatewayState,
+    pub caller: Address,
+    /// Already moved to the precompile's account.
+    pub value: U256,
+    pub input: &'a [u8],
+    is_static: bool,
+    gas: Gas,
+}
+
+impl PrecompileCall<'_> {
+    pub fn charge_gas(&mut self, amount: u64) -> Result<(), Failure> {
+        if self.gas.record_regular_cost(amount) { Ok(()) } else { Err(Failure::Halt(InstructionResult::OutOfGas)) }
+    }
+
+    /// Charges for an operation that changes state, and refuses it under `STATICCALL`.
+    pub fn charge_write(&mut self, amount: u64) -> Result<(), Failure> {
+        if self.is_static {
+            return Err(Failure::Halt(InstructionResult::StateChangeDuringStaticCall));
+        }
+        self.charge_gas(amount)
+    }
+
+    pub fn require_value(&self, expected: U256) -> Result<(), Failure> {
+        if self.value == expected {
+            Ok(())
+        } else {
+            Err(IGateway::ValueMismatch { expected, actual: self.value }.into())
+        }
+    }
+
+    pub fn decode_input<T: SolInterface>(&self) -> Result<T, Failure> {
+        // Offsets that point at the same bytes could otherwise make the decoded size quadratic in the input's.
+        let config = AbiDecoderConfig::new().validate_words(true).memory_limit(2 * self.input.len());
+        T::abi_decode_with_config(self.input, config).map_err(|_| IGateway::InvalidCallData.into())
+    }
+
+    pub fn emit_event(&mut self, address: Address, event: &impl SolEvent) {
+        self.journal.log(encode_log(address, event));
+    }
+}
+
+/// Ethereum's precompiles, the gateway and the tokens.
+pub struct Precompiles(EthPrecompiles);
+
+impl Default for Precompiles {
+    fn default() -> Self {
+        Self(EthPrecompiles::new(SPEC))
+    }
+}
+
+impl PrecompileProvider<EvmContext> for Precompiles {
+    type Output = InterpreterResult;
+
+    fn set_spec(&mut self, spec: SpecId) -> bool {
+        PrecompileProvider::<EvmContext>::set_spec(&mut self.0, spec)
+    }
+
+    fn run(&mut self, context: &mut EvmContext, inputs: &CallInputs) -> Result<Option<InterpreterResult>, String> {
+        let address = inputs.bytecode_address;
+        let asset = context.chain.registry.find_token(address);
+        if asset.is_none() && address != GATEWAY_ADDRESS {
+            return self.0.run(context, inputs);
+        }
+        let input = inputs.input.as_bytes_local(&context.local);
+        let mut call = PrecompileCall {
+            journal: &mut context.journaled_state,
+            gateway: &mut context.chain,
+            caller: inputs.caller,
+            value: inputs.call_value(),
+            input: &input,
+            is_static: inputs.is_static,
+            gas: Gas::new_with_regular_gas_and_reservoir(inputs.gas_limit, inputs.reservoir),
+        };
+        let result = call.charge_gas(PRECOMPILE_CALL_GAS + PRECOMPILE_BYTE_GAS * input.len() as u64).and_then(|()| {
+            // A delegated call reports another account as the caller, and a value that the precompile never received.
+            if matches!(inputs.scheme, CallScheme::DelegateCall | CallScheme::CallCode) {
+                return Err(IGateway::DelegatedCall.into());
+            }
+            match asset {
+                Some(asset) => token::run_token_call(&mut call, asset, address),
+                None => gateway::run_gateway_call(&mut call),
+            }
+        });
+        let (status, output) = match result {
+            Ok(output) => (InstructionResult::Return, output),
+            Err(Failure::Revert(output)) => (InstructionResult::Revert, output),
+            Err(Failure::Halt(status)) => {
+                call.gas.spend_all();
+                (status, Vec::new())
+            }
+        };
+        Ok(Some(InterpreterResult::new(status, output.into(), call.gas)))
+    }
+
+    fn warm_addresses(&self) -> &AddressSet {
+        self.0.warm_addresses()
+    }
+}

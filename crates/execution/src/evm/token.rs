@@ -1,0 +1,70 @@
+//! The ERC-20 of a registered asset.
+
+use alloy_primitives::U256;
+use alloy_sol_types::SolValue;
+use interlane_primitives::{Address, AssetIndex};
+
+use super::balances::{credit_balance, debit_balance, get_balance, read_slot, replace_slot};
+use super::precompile::{Failure, PrecompileCall};
+use crate::abi::IERC20::{self, IERC20Calls};
+use crate::gas::TOKEN_WRITE_GAS;
+use crate::layout::derive_allowance_slot;
+
+pub fn run_token_call(call: &mut PrecompileCall, asset: AssetIndex, token: Address) -> Result<Vec<u8>, Failure> {
+    call.require_value(U256::ZERO)?;
+    let spec = &call.gateway.registry.assets[usize::from(asset.0)];
+    match call.decode_input()? {
+        IERC20Calls::name(_) => Ok(spec.name.abi_encode()),
+        IERC20Calls::symbol(_) => Ok(spec.symbol.abi_encode()),
+        IERC20Calls::decimals(_) => Ok(U256::from(spec.decimals).abi_encode()),
+        IERC20Calls::totalSupply(_) => Ok(call.gateway.compute_token_supply(call.journal, asset, token).abi_encode()),
+        IERC20Calls::balanceOf(query) => Ok(get_balance(call.journal, token, query.account).abi_encode()),
+        IERC20Calls::allowance(query) => {
+            Ok(read_slot(call.journal, token, derive_allowance_slot(query.owner, query.spender)).abi_encode())
+        }
+        IERC20Calls::approve(IERC20::approveCall { spender, value }) => {
+            call.charge_write(TOKEN_WRITE_GAS)?;
+            replace_slot(call.journal, token, derive_allowance_slot(call.caller, spender), value);
+            call.emit_event(token, &IERC20::Approval { owner: call.caller, spender, value });
+            Ok(true.abi_encode())
+        }
+        IERC20Calls::transfer(IERC20::transferCall { to, value }) => {
+            transfer_tokens(call, token, call.caller, to, value)
+        }
+        IERC20Calls::transferFrom(IERC20::transferFromCall { from, to, value }) => {
+            spend_allowance(call, token, from, value)?;
+            transfer_tokens(call, token, from, to, value)
+        }
+    }
+}
+
+fn transfer_tokens(
+    call: &mut PrecompileCall,
+    token: Address,
+    from: Address,
+    to: Address,
+    value: U256,
+) -> Result<Vec<u8>, Failure> {
+    call.charge_write(TOKEN_WRITE_GAS)?;
+    // A `Transfer` to zero means that the tokens left the chain, and a precompile could never spend them.
+    if to.is_zero() || call.gateway.registry.is_precompile(to) {
+        return Err(IERC20::ERC20InvalidReceiver { receiver: to }.into());
+    }
+    debit_balance(call.journal, token, from, value)?;
+    credit_balance(call.journal, token, to, value);
+    call.emit_event(token, &IERC20::Transfer { from, to, value });
+    Ok(true.abi_encode())
+}
+
+fn spend_allowance(call: &mut PrecompileCall, token: Address, owner: Address, value: U256) -> Result<(), Failure> {
+    call.charge_write(TOKEN_WRITE_GAS)?;
+    let slot = derive_allowance_slot(owner, call.caller);
+    let allowance = read_slot(call.journal, token, slot);
+    if allowance < value {
+        return Err(IERC20::ERC20InsufficientAllowance { spender: call.caller, allowance, needed: value }.into());
+    }
+    if allowance != U256::MAX {
+        replace_slot(call.journal, token, slot, allowance - value);
+    }
+    Ok(())
+}

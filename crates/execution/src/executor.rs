@@ -1,0 +1,179 @@
+//! Executes one block: a pure function of the parent state and the block's input.
+
+use std::sync::Arc;
+
+use interlane_channel::QueueAppend;
+use interlane_merkle::compute_list_root;
+use interlane_primitives::{AssetIndex, BlockInput, Hash, Hashable, Header, Height, InputContent, Registry};
+use revm::context::result::EVMError;
+
+use crate::evm::Machine;
+use crate::state::StateVersion;
+use crate::supply::SupplyChanges;
+use crate::{
+    BlockHeader, ChainBlock, ChainState, ExecutionError, Origin, PreparedBatch, PreparedItem, Receipt,
+    SkippedTransaction, StateChanges, Transaction, TransactionError, prepare_items,
+};
+
+/// The finalized base-layer data that a block's anchor refers to.
+pub trait BaseView {
+    /// Returns the hash and header of the finalized block at `height`, which is the anchor or in its proof window.
+    fn get_finalized_header(&self, height: Height) -> Option<(Hash, Arc<Header>)>;
+
+    /// Returns the registry of any finalized block at or after the anchor.
+    fn get_registry(&self) -> &Registry;
+
+    /// Returns the `proof_window` parameter of the genesis.
+    fn get_proof_window(&self) -> u64;
+}
+
+/// Everything that one block produces.
+#[derive(Clone, Debug)]
+pub struct ExecutedBlock {
+    pub block: Arc<ChainBlock>,
+    pub state: ChainState,
+    pub changes: Arc<StateChanges>,
+    pub outbox: Vec<QueueAppend>,
+}
+
+impl ChainState {
+    /// Executes the block after this state. It hashes no trie nodes unless hashing has fallen far behind.
+    ///
+    /// `batches` has one element for each batch of `input`, and is empty for a forced block.
+    pub fn execute_block(
+        &self,
+        input: &BlockInput,
+        batches: &[Arc<PreparedBatch>],
+        base: &dyn BaseView,
+    ) -> Result<ExecutedBlock, ExecutionError> {
+        let mut executor = BlockExecutor::new(self, input, base)?;
+        match &input.content {
+            InputContent::Batches(infos) if infos.len() != batches.len() => {
+                return Err(ExecutionError::BatchCount { expected: infos.len(), actual: batches.len() });
+            }
+            InputContent::Batches(infos) => {
+                for (info, batch) in infos.iter().zip(batches) {
+                    executor.execute_batch(batch, info.usage.gas)?;
+                }
+            }
+            InputContent::Forced(forced) => {
+                let batch = prepare_items(self.channels().network_id(), self.header().chain, &forced.items, |_| None);
+                executor.execute_batch(&batch, forced.gas)?;
+            }
+        }
+        executor.finish_block()
+    }
+}
+
+pub(crate) struct BlockExecutor<'a> {
+    parent: &'a ChainState,
+    pub input: &'a BlockInput,
+    pub base: &'a dyn BaseView,
+    pub machine: Machine,
+    pub receipts: Vec<Receipt>,
+    skipped: Vec<SkippedTransaction>,
+    expected_supply_changes: SupplyChanges,
+}
+
+impl<'a> BlockExecutor<'a> {
+    fn new(parent: &'a ChainState, input: &'a BlockInput, base: &'a dyn BaseView) -> Result<Self, ExecutionError> {
+        let expected = parent.header().input_hash;
+        if input.parent_hash != expected || input.number != parent.header().number + 1 {
+            return Err(ExecutionError::WrongParent { number: input.number, expected, actual: input.parent_hash });
+        }
+        let height = input.anchor.height;
+        let (anchor_hash, anchor) = base.get_finalized_header(height).ok_or(ExecutionError::MissingHeader(height))?;
+        if anchor_hash != input.anchor.hash {
+            return Err(ExecutionError::WrongAnchor { expected: anchor_hash, actual: input.anchor });
+        }
+        let (registry, chain_count, asset_count) =
+            (base.get_registry(), anchor.chain_count.into(), anchor.asset_count.into());
+        if registry.chains.len() < chain_count || registry.assets.len() < asset_count {
+            return Err(ExecutionError::StaleRegistry { chain_count, asset_count });
+        }
+        let machine =
+            Machine::new(parent, parent.get_registry_view(registry, chain_count, asset_count), input.timestamp_ms);
+        let (receipts, skipped, expected_supply_changes) = Default::default();
+        let mut executor = Self { parent, input, base, machine, receipts, skipped, expected_supply_changes };
+        if parent.is_ledger() {
+            executor.issue_new_assets(registry, anchor.asset_count);
+        }
+        Ok(executor)
+    }
+
+    fn issue_new_assets(&mut self, registry: &Registry, asset_count: u16) {
+        for asset in (self.parent.header().asset_count..asset_count).map(AssetIndex) {
+            let spec = &registry.assets[usize::from(asset.0)];
+            self.machine.credit_balance(spec.address, spec.issuer, spec.issued_amount);
+            self.expected_supply_changes.record_change(asset, 0, spec.issued_amount);
+        }
+    }
+
+    fn execute_batch(&mut self, batch: &PreparedBatch, mut remaining_gas: u64) -> Result<(), ExecutionError> {
+        self.receipts.reserve(batch.items.len());
+        for item in &batch.items {
+            let available_gas = remaining_gas;
+            remaining_gas = remaining_gas.saturating_sub(item.compute_declared_gas());
+            match item {
+                PreparedItem::Transaction(transaction) => {
+                    self.execute_transaction(transaction.clone(), available_gas)?
+                }
+                PreparedItem::Delivery(delivery) => self.execute_delivery(delivery, available_gas)?,
+                PreparedItem::Invalid => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn execute_transaction(&mut self, transaction: Arc<Transaction>, available_gas: u64) -> Result<(), ExecutionError> {
+        let result = if transaction.gas_limit > available_gas {
+            Err(TransactionError::ExceedsDeclaredGas { gas_limit: transaction.gas_limit, remaining: available_gas })
+        } else if transaction.to.is_none() && self.parent.is_ledger() {
+            Err(TransactionError::CreationOnLedger)
+        } else {
+            match self.machine.run_transaction(transaction.to_environment()) {
+                Ok(outcome) => Ok(outcome),
+                Err(EVMError::Transaction(error)) => Err(error.into()),
+                Err(error) => return Err(ExecutionError::Evm(error.to_string())),
+            }
+        };
+        match result {
+            Ok(outcome) => self.receipts.push(outcome.into_receipt(transaction.hash, Origin::Transaction(transaction))),
+            Err(error) => self.skipped.push(SkippedTransaction { transaction, error }),
+        }
+        Ok(())
+    }
+
+    fn finish_block(self) -> Result<ExecutedBlock, ExecutionError> {
+        let Self { parent, input, machine, receipts, skipped, mut expected_supply_changes, .. } = self;
+        let (changes, supply_changes) = machine.collect_changes()?;
+        let gateway = machine.into_gateway_state();
+        expected_supply_changes.record_flows(parent.totals(), &gateway.totals);
+        supply_changes.check_against(&expected_supply_changes)?;
+
+        let header = BlockHeader {
+            chain: parent.header().chain,
+            number: input.number,
+            parent_hash: parent.block_hash(),
+            timestamp_ms: input.timestamp_ms,
+            anchor: input.anchor,
+            input_hash: input.compute_hash(),
+            asset_count: gateway.registry.assets.len() as u16,
+            receipts_root: compute_list_root(&receipts.iter().map(Receipt::compute_leaf).collect::<Vec<_>>()),
+            receipt_count: receipts.len() as u32,
+            gas_used: receipts.iter().map(|receipt| receipt.gas_used).sum(),
+        };
+        let (hash, changes) = (header.compute_hash(), Arc::new(changes));
+        let (channels, outbox) = gateway.channels.finish();
+        let state = ChainState(Arc::new(StateVersion {
+            context: parent.0.context.clone(),
+            registry: gateway.registry,
+            header,
+            block_hash: hash,
+            trie: parent.0.trie.with_changes(changes.clone()),
+            channels,
+            totals: gateway.totals,
+        }));
+        Ok(ExecutedBlock { block: Arc::new(ChainBlock { header, hash, receipts, skipped }), state, changes, outbox })
+    }
+}

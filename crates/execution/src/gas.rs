@@ -1,0 +1,41 @@
+//! The EVM version, the gas price and the gas costs of the precompiles.
+
+use std::sync::LazyLock;
+
+use interlane_primitives::limits::DELIVERY_ENTRY_GAS;
+use revm::context_interface::cfg::GasParams;
+use revm::primitives::hardfork::SpecId;
+
+pub(crate) const SPEC: SpecId = SpecId::OSAKA;
+pub(crate) static GAS_PARAMETERS: LazyLock<GasParams> = LazyLock::new(|| GasParams::new_spec(SPEC));
+
+/// The constant base fee, and so the lowest gas price. The fee account receives it; nothing is burned.
+pub const BASE_FEE: u64 = 1;
+/// Gas limit of one transaction (EIP-7825).
+pub const MAX_TRANSACTION_GAS: u64 = revm::primitives::eip7825::TX_GAS_LIMIT_CAP;
+/// The value of `block.gaslimit`. The real bound on a block is the base layer's cap on declared gas.
+pub const BLOCK_GAS_LIMIT: u64 = 10_000_000_000;
+/// Declared gas that a transaction takes if it fails a stateless check.
+pub const INVALID_ITEM_GAS: u64 = 21_000;
+
+/// Every call to the gateway or to an asset. It covers one state read.
+pub const PRECOMPILE_CALL_GAS: u64 = 2_100;
+/// Each byte of input to the gateway or to an asset, which covers hashing, logging and relaying a payload.
+pub const PRECOMPILE_BYTE_GAS: u64 = 8;
+/// An asset's `transfer` or `approve`. A `transferFrom` costs twice this.
+pub const TOKEN_WRITE_GAS: u64 = 12_000;
+/// Queueing a message and consuming it on the destination, without its call and its callback.
+pub const SEND_GAS: u64 = 12_000 + DELIVERY_ENTRY_GAS;
+
+/// Returns the gas of a `forceInclude` or `forceTransaction` whose item declares `declared_gas`.
+pub const fn compute_forced_inclusion_gas(declared_gas: u64) -> u64 {
+    // The divisor lets the largest delivery fit in one transaction.
+    25_000 + declared_gas / 32
+}
+
+/// Returns a sufficient gas limit for a transaction that calls a precompile with `input_length` bytes, if the operation
+/// costs `operation_gas`. For a send that is [`SEND_GAS`] plus the gas limits of the message and its callback.
+pub const fn compute_precompile_gas_limit(input_length: usize, operation_gas: u64) -> u64 {
+    // 40 gas for each byte is the floor of EIP-7623. It exceeds the call data cost plus `PRECOMPILE_BYTE_GAS`.
+    21_000 + 40 * input_length as u64 + PRECOMPILE_CALL_GAS + operation_gas
+}

@@ -1,0 +1,63 @@
+//! A state trie under the changes of blocks that have not been hashed yet.
+
+use std::sync::{Arc, OnceLock};
+
+use interlane_merkle::StateTrie;
+use interlane_primitives::Hash;
+
+use crate::StateChanges;
+
+/// With this many unhashed blocks, execution hashes them itself, which bounds the cost of a read.
+const MAX_UNHASHED_LAYERS: usize = 16;
+
+struct Layer {
+    changes: Arc<StateChanges>,
+    /// The trie after this block, once any thread has computed it.
+    hashed: OnceLock<StateTrie>,
+}
+
+/// One version of a chain's keys and values. Later versions share its layers, and so see the result of hashing it.
+#[derive(Clone)]
+pub(crate) struct LayeredTrie {
+    base: StateTrie,
+    /// Oldest first.
+    layers: Vec<Arc<Layer>>,
+}
+
+impl LayeredTrie {
+    pub fn new(base: StateTrie) -> Self {
+        Self { base, layers: Vec::new() }
+    }
+
+    pub fn get(&self, key: &Hash) -> Hash {
+        let (trie, layers) = self.split_unhashed();
+        layers.iter().rev().find_map(|layer| layer.changes.values.get(key)).copied().unwrap_or_else(|| trie.get(key))
+    }
+
+    /// Returns the version after `changes`.
+    pub fn with_changes(&self, changes: Arc<StateChanges>) -> Self {
+        if self.split_unhashed().1.len() >= MAX_UNHASHED_LAYERS {
+            self.compute_trie();
+        }
+        let (base, layers) = self.split_unhashed();
+        let layer = Arc::new(Layer { changes, hashed: OnceLock::new() });
+        Self { base: base.clone(), layers: layers.iter().cloned().chain([layer]).collect() }
+    }
+
+    /// Applies all unhashed layers in one update, so a key that several of them changed is hashed once.
+    pub fn compute_trie(&self) -> &StateTrie {
+        let (trie, layers) = self.split_unhashed();
+        let Some(newest) = layers.last() else { return trie };
+        let changes = layers.iter().flat_map(|layer| &layer.changes.values).map(|(&key, &value)| (key, value));
+        // The update runs outside `get_or_init`: while it waits for rayon, this thread can steal a task that reenters.
+        let updated = trie.update(changes.collect());
+        newest.hashed.get_or_init(|| updated)
+    }
+
+    /// Returns the newest hashed trie and the layers above it.
+    fn split_unhashed(&self) -> (&StateTrie, &[Arc<Layer>]) {
+        let mut layers = self.layers.iter().enumerate().rev();
+        let newest = layers.find_map(|(index, layer)| Some((layer.hashed.get()?, &self.layers[index + 1..])));
+        newest.unwrap_or((&self.base, &self.layers))
+    }
+}

@@ -1,0 +1,120 @@
+//! Where accounts, balances and storage are in the state trie.
+
+use alloy_primitives::U256;
+use interlane_primitives::{Address, Amount, AssetIndex, Hash};
+use sha2::{Digest, Sha256};
+
+/// How many recent block hashes the state keeps for the `BLOCKHASH` instruction.
+const BLOCK_HASH_COUNT: u64 = 256;
+
+/// The kinds of trie entries. A key is `SHA-256(kind || fields)` with its last byte replaced by the kind, so that a
+/// snapshot's missing code is detected and an auditor can sum balances without knowing any address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum KeyKind {
+    Account = 1,
+    CodeHash = 2,
+    Storage = 3,
+    /// The two bytes before the kind are the asset's big-endian index.
+    TokenBalance = 4,
+    TokenAllowance = 5,
+    BlockHash = 6,
+}
+
+impl KeyKind {
+    fn derive_key(self, first_field: &[u8], second_field: &[u8]) -> Hash {
+        let hasher = Sha256::new().chain_update([self as u8]).chain_update(first_field).chain_update(second_field);
+        let mut key = Hash::new(hasher.finalize().into());
+        key[31] = self as u8;
+        key
+    }
+
+    pub(crate) fn matches(self, key: &Hash) -> bool {
+        key[31] == self as u8
+    }
+}
+
+/// Returns the key of the [`Account`] of `address`.
+pub fn derive_account_key(address: Address) -> Hash {
+    KeyKind::Account.derive_key(address.as_slice(), &[])
+}
+
+/// Returns the key of a contract's storage slot.
+pub fn derive_storage_key(address: Address, slot: U256) -> Hash {
+    KeyKind::Storage.derive_key(address.as_slice(), &slot.to_be_bytes::<32>())
+}
+
+/// Returns the key that holds a balance. [`decode_balance`] reads its value.
+pub fn derive_balance_key(asset: AssetIndex, holder: Address) -> Hash {
+    if asset == AssetIndex::NATIVE {
+        return derive_account_key(holder);
+    }
+    let mut key = KeyKind::TokenBalance.derive_key(&asset.0.to_be_bytes(), holder.as_slice());
+    key[29..31].copy_from_slice(&asset.0.to_be_bytes());
+    key
+}
+
+/// Returns the balance in the value of a [`derive_balance_key`]: its last 16 bytes, big-endian.
+pub fn decode_balance(value: &Hash) -> Amount {
+    Amount::from_be_bytes(*value.last_chunk().expect("a value has 32 bytes"))
+}
+
+/// Returns the asset whose balance `key` holds, if it holds one.
+pub(crate) fn find_balance_asset(key: &Hash) -> Option<AssetIndex> {
+    if KeyKind::Account.matches(key) {
+        return Some(AssetIndex::NATIVE);
+    }
+    KeyKind::TokenBalance.matches(key).then(|| AssetIndex(u16::from_be_bytes([key[29], key[30]])))
+}
+
+pub(crate) fn derive_code_hash_key(address: Address) -> Hash {
+    KeyKind::CodeHash.derive_key(address.as_slice(), &[])
+}
+
+pub(crate) fn derive_block_hash_key(number: u64) -> Hash {
+    KeyKind::BlockHash.derive_key(&(number % BLOCK_HASH_COUNT).to_be_bytes(), &[])
+}
+
+/// Returns the slot of an asset's account in which the EVM's journal tracks the balance of `holder`.
+pub(crate) fn get_balance_slot(holder: Address) -> U256 {
+    holder.into_word().into()
+}
+
+/// Returns the slot of an allowance. Its top bit is set, which separates it from every balance slot.
+pub(crate) fn derive_allowance_slot(owner: Address, spender: Address) -> U256 {
+    let mut slot = KeyKind::TokenAllowance.derive_key(owner.as_slice(), spender.as_slice());
+    slot[0] |= 0x80;
+    slot.into()
+}
+
+/// Returns the key of a balance slot or an allowance slot of `asset`.
+pub(crate) fn derive_token_slot_key(asset: AssetIndex, slot: U256) -> Hash {
+    if slot.bit(255) {
+        KeyKind::TokenAllowance.derive_key(&asset.0.to_be_bytes(), &slot.to_be_bytes::<32>())
+    } else {
+        derive_balance_key(asset, Address::from_word(slot.into()))
+    }
+}
+
+/// An account's nonce and native balance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Account {
+    pub has_code: bool,
+    pub nonce: u64,
+    pub balance: Amount,
+}
+
+impl Account {
+    /// Reads a trie value: seven zero bytes, `has_code`, then the big-endian nonce and balance.
+    pub fn decode(value: &Hash) -> Self {
+        let nonce = u64::from_be_bytes(*value[8..].first_chunk().expect("a value has 32 bytes"));
+        Self { has_code: value[7] != 0, nonce, balance: decode_balance(value) }
+    }
+
+    /// Returns the trie value, which is zero for an empty account.
+    pub fn encode(&self) -> Hash {
+        let mut value = Hash::left_padding_from(&self.balance.to_be_bytes());
+        value[7] = self.has_code.into();
+        value[8..16].copy_from_slice(&self.nonce.to_be_bytes());
+        value
+    }
+}

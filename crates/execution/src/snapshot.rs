@@ -1,0 +1,106 @@
+//! The stored form of a state: the entries that differ from the genesis, and one small checkpoint.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use interlane_channel::{Channel, Channels};
+use interlane_primitives::{Amount, AssetIndex, AssetTotals, Bytes, ChainIndex, Hash, Hashable, codec};
+
+use crate::layered_trie::LayeredTrie;
+use crate::layout::{KeyKind, decode_balance, find_balance_asset};
+use crate::state::StateVersion;
+use crate::{BlockHeader, ChainState, RestoreError};
+
+/// Version of the checkpoint and of the entries that go with it.
+pub const CHECKPOINT_VERSION: u8 = 1;
+
+/// The key of a bytecode entry: the code's hash and a zero byte. Every other key is a trie key.
+type CodeKey = [u8; 33];
+
+/// The entries that one block wrote.
+#[derive(Debug, Default)]
+pub struct StateChanges {
+    pub(crate) values: HashMap<Hash, Hash>,
+    codes: Vec<(CodeKey, Bytes)>,
+}
+
+impl StateChanges {
+    /// Returns keys and values in no fixed order. A store keeps the last value of each key, and deletes none: a
+    /// zero value overrides the genesis.
+    pub fn iter_entries(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let values = self.values.iter().map(|(key, value)| (&key[..], &value[..]));
+        values.chain(self.codes.iter().map(|(key, code)| (&key[..], &code[..])))
+    }
+
+    /// Returns each changed balance as its asset, its amount in `parent` and its new amount, in no fixed order.
+    pub fn iter_balance_changes(&self, parent: &ChainState) -> impl Iterator<Item = (AssetIndex, Amount, Amount)> {
+        self.values.iter().filter_map(|(key, value)| {
+            Some((find_balance_asset(key)?, decode_balance(&parent.0.trie.get(key)), decode_balance(value)))
+        })
+    }
+
+    pub(crate) fn insert_code(&mut self, hash: Hash, code: Bytes) {
+        let mut key = [0; 33];
+        key[..32].copy_from_slice(hash.as_slice());
+        self.codes.push((key, code));
+    }
+}
+
+/// Everything outside the trie. A commitment binds each field.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Checkpoint {
+    header: BlockHeader,
+    channels: Vec<(ChainIndex, Channel)>,
+    totals: Vec<AssetTotals>,
+}
+
+impl ChainState {
+    /// Encodes the header, the channels and the totals.
+    pub fn encode_checkpoint(&self) -> Vec<u8> {
+        let channels = self.0.channels.iter_channels().map(|(index, channel)| (index, channel.clone())).collect();
+        let checkpoint = Checkpoint { header: self.0.header, channels, totals: self.0.totals.clone() };
+        codec::encode_versioned(CHECKPOINT_VERSION, &checkpoint)
+    }
+
+    /// Rebuilds a later state from this genesis state, the entries of all blocks up to it, and its checkpoint.
+    ///
+    /// The input may be untrusted: the result is right if its [`Self::compute_report`] equals a finalized commitment.
+    pub fn restore(
+        &self,
+        entries: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
+        checkpoint: &[u8],
+    ) -> Result<Self, RestoreError> {
+        let Checkpoint { header, channels, totals } = codec::decode_versioned(CHECKPOINT_VERSION, checkpoint)?;
+        let genesis = &*self.0;
+        if header.chain != genesis.header.chain {
+            return Err(RestoreError::WrongChain { expected: genesis.header.chain, actual: header.chain });
+        }
+        // The hash of block 0 does not cover its header.
+        let header = if header.number == 0 { genesis.header } else { header };
+        let mut values = Vec::new();
+        for (key, value) in entries {
+            let (key, value) = (key.as_ref(), value.as_ref());
+            if let (Ok(key), Ok(value)) = (Hash::try_from(key), Hash::try_from(value)) {
+                values.push((key, value));
+            } else if key.len() != size_of::<CodeKey>()
+                || genesis.context.insert_code(Bytes::copy_from_slice(value)) != key[..32]
+            {
+                return Err(RestoreError::MalformedEntry { key_length: key.len(), value_length: value.len() });
+            }
+        }
+        let mut code_hashes = values.iter().filter(|(key, _)| KeyKind::CodeHash.matches(key)).map(|&(_, hash)| hash);
+        if let Some(hash) = code_hashes.find(|hash| genesis.context.get_code(hash).is_none()) {
+            return Err(RestoreError::MissingCode(hash));
+        }
+        Ok(Self(Arc::new(StateVersion {
+            context: genesis.context.clone(),
+            registry: genesis.registry.clone(),
+            header,
+            block_hash: header.compute_hash(),
+            trie: LayeredTrie::new(genesis.trie.compute_trie().update(values)),
+            channels: Channels::restore(genesis.channels.network_id(), header.chain, channels)?,
+            totals,
+        })))
+    }
+}

@@ -1,0 +1,201 @@
+//! The immutable state of a chain after one block, and its reads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use alloy_primitives::{U256, keccak256};
+use foldhash::HashMap;
+use interlane_channel::Channels;
+use interlane_merkle::StateProof;
+use interlane_primitives::{
+    Address, Amount, AssetIndex, AssetTotals, Bytes, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport,
+    Hash, NetworkId, Registry, hash_totals,
+};
+use parking_lot::RwLock;
+use revm::state::Bytecode;
+
+use crate::evm::PRECOMPILE_CODE;
+use crate::layered_trie::LayeredTrie;
+use crate::layout::{self, Account};
+use crate::registry_view::RegistryView;
+use crate::{Allocation, BlockHeader, GenesisError};
+
+/// What all states of one chain share.
+pub(crate) struct ChainContext {
+    pub index: ChainIndex,
+    pub fee_account: Address,
+    /// Analyzed bytecode by hash. It only grows: an entry of a dropped block is unreachable, and so harmless.
+    codes: RwLock<HashMap<Hash, Bytecode>>,
+}
+
+impl ChainContext {
+    /// Stores `code` and returns its hash.
+    pub fn insert_code(&self, code: Bytes) -> Hash {
+        let hash = keccak256(&code);
+        self.codes.write().entry(hash).or_insert_with(|| Bytecode::new_legacy(code.into()));
+        hash
+    }
+
+    pub fn get_code(&self, hash: &Hash) -> Option<Bytecode> {
+        self.codes.read().get(hash).cloned()
+    }
+}
+
+/// A chain's state after one block. It is immutable, cheap to clone and valid for as long as it is held.
+#[derive(Clone)]
+pub struct ChainState(pub(crate) Arc<StateVersion>);
+
+#[derive(Clone)]
+pub(crate) struct StateVersion {
+    pub context: Arc<ChainContext>,
+    pub registry: Arc<RegistryView>,
+    pub header: BlockHeader,
+    pub block_hash: Hash,
+    pub trie: LayeredTrie,
+    pub channels: Channels,
+    pub totals: Vec<AssetTotals>,
+}
+
+impl ChainState {
+    /// Builds block 0 of `chain`, and checks `allocation` against the chain's entry in `registry`.
+    pub fn from_genesis(
+        network_id: NetworkId,
+        registry: &Registry,
+        chain: ChainId,
+        allocation: &Allocation,
+    ) -> Result<Self, GenesisError> {
+        let (index, spec) = registry.find_chain(chain).ok_or(GenesisError::UnknownChain(chain))?;
+        let (actual, trie) = allocation.build_trie()?;
+        let expected = &spec.genesis;
+        let mut asset_indexes = 0..actual.supplies.len().max(expected.supplies.len());
+        if (actual.allocation_hash, actual.state_root) != (expected.allocation_hash, expected.state_root)
+            || asset_indexes
+                .any(|index| actual.supplies.get(index).unwrap_or(&0) != expected.supplies.get(index).unwrap_or(&0))
+        {
+            return Err(GenesisError::WrongAllocation {
+                chain,
+                expected: expected.clone().into(),
+                actual: actual.into(),
+            });
+        }
+        let context = ChainContext { index, fee_account: spec.fee_account, codes: RwLock::default() };
+        for group in allocation.groups.iter().filter(|group| !group.code.is_empty()) {
+            context.insert_code(group.code.clone());
+        }
+        let input_hash = ChainRecord::from_genesis(network_id, spec).input.hash;
+        Ok(Self(Arc::new(StateVersion {
+            context: Arc::new(context),
+            registry: Arc::new(RegistryView::new(registry, index, registry.chains.len(), registry.assets.len())),
+            header: BlockHeader { chain, input_hash, ..BlockHeader::default() },
+            block_hash: input_hash,
+            trie: LayeredTrie::new(trie),
+            channels: Channels::new(network_id, chain),
+            totals: Vec::new(),
+        })))
+    }
+
+    /// Returns the header of the block that produced this state.
+    pub fn header(&self) -> &BlockHeader {
+        &self.0.header
+    }
+
+    /// Returns the hash of that block.
+    pub fn block_hash(&self) -> Hash {
+        self.0.block_hash
+    }
+
+    /// Returns whether the chain is the base ledger.
+    pub fn is_ledger(&self) -> bool {
+        self.0.context.index == ChainIndex::LEDGER
+    }
+
+    /// Returns the chain's outbox and consumed counters.
+    pub fn channels(&self) -> &Channels {
+        &self.0.channels
+    }
+
+    /// Returns the chain's cumulative cross-chain flows, by increasing asset index.
+    pub fn totals(&self) -> &[AssetTotals] {
+        &self.0.totals
+    }
+
+    /// Returns the nonce and native balance of `address`.
+    pub fn get_account(&self, address: Address) -> Account {
+        Account::decode(&self.0.trie.get(&layout::derive_account_key(address)))
+    }
+
+    /// Returns the balance of `holder` in `asset`.
+    pub fn get_balance(&self, asset: AssetIndex, holder: Address) -> Amount {
+        layout::decode_balance(&self.0.trie.get(&layout::derive_balance_key(asset, holder)))
+    }
+
+    /// Returns the bytecode at `address`. The gateway and the tokens have one invalid instruction.
+    pub fn get_code(&self, address: Address) -> Bytes {
+        if self.0.registry.is_precompile(address) {
+            return PRECOMPILE_CODE.original_bytes().0;
+        }
+        let hash = self.0.trie.get(&layout::derive_code_hash_key(address));
+        self.0.context.get_code(&hash).map(|code| code.original_bytes().0).unwrap_or_default()
+    }
+
+    /// Returns a storage slot of the contract at `address`.
+    pub fn get_storage(&self, address: Address, slot: U256) -> Hash {
+        self.0.trie.get(&layout::derive_storage_key(address, slot))
+    }
+
+    /// Returns the state root. The first call hashes the changes since the newest hashed ancestor, on the current
+    /// rayon pool.
+    pub fn compute_state_root(&self) -> Hash {
+        self.0.trie.compute_trie().root()
+    }
+
+    /// Returns the commitment to this state. It costs as much as [`Self::compute_state_root`].
+    pub fn compute_report(&self) -> CommitmentReport {
+        let commitment = Commitment {
+            chain: self.0.header.chain,
+            block_number: self.0.header.number,
+            input_hash: self.0.header.input_hash,
+            block_hash: self.0.block_hash,
+            state_root: self.compute_state_root(),
+            outbox_root: self.0.channels.outbox_root(),
+            totals_hash: hash_totals(&self.0.totals),
+        };
+        CommitmentReport { commitment, totals: self.0.totals.clone() }
+    }
+
+    /// Proves the value of a trie key, such as a [`crate::derive_balance_key`], under the state root.
+    pub fn prove(&self, key: &Hash) -> StateProof {
+        self.0.trie.compute_trie().prove(key)
+    }
+
+    /// Sums every balance in the state, by asset. It reads the whole trie.
+    pub fn sum_balances(&self) -> BTreeMap<AssetIndex, Amount> {
+        let mut sums = BTreeMap::<AssetIndex, Amount>::new();
+        self.0.trie.compute_trie().for_each(|key, value| {
+            if let Some(asset) = layout::find_balance_asset(key) {
+                let sum = sums.entry(asset).or_default();
+                *sum = sum.saturating_add(layout::decode_balance(value));
+            }
+        });
+        sums
+    }
+
+    /// Returns the view of a prefix of `registry`, which is this state's own unless the prefix has another length.
+    pub(crate) fn get_registry_view(
+        &self,
+        registry: &Registry,
+        chain_count: usize,
+        asset_count: usize,
+    ) -> Arc<RegistryView> {
+        if self.0.registry.has_counts(chain_count, asset_count) {
+            return self.0.registry.clone();
+        }
+        Arc::new(RegistryView::new(registry, self.0.context.index, chain_count, asset_count))
+    }
+}
+
+impl std::fmt::Debug for ChainState {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("ChainState").field(&self.0.header).finish()
+    }
+}

@@ -1,0 +1,239 @@
+//! Decoding of signed Ethereum transactions, sender recovery and the checks that need no state.
+
+use alloy_consensus::{Transaction as _, TxEnvelope};
+use alloy_eips::eip2718::Decodable2718;
+use alloy_eips::eip2930::AccessList;
+use alloy_primitives::{Signature, U256, keccak256};
+use interlane_primitives::limits::MAX_TRANSACTION_BYTES;
+use interlane_primitives::{Address, Bytes, ChainId, Hash};
+use revm::context::TxEnv;
+use revm::context::result::InvalidTransaction;
+use revm::primitives::eip3860::MAX_INITCODE_SIZE;
+use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
+
+use crate::gas::{BASE_FEE, GAS_PARAMETERS, MAX_TRANSACTION_GAS};
+
+/// Why a transaction cannot run. Where Ethereum clients have a usual wording, the message starts with it, because
+/// wallet libraries match on it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransactionError {
+    #[error("oversized data: transaction has {actual} bytes, maximum {MAX_TRANSACTION_BYTES}")]
+    TooLarge { actual: usize },
+    #[error("malformed transaction: {0}")]
+    Malformed(String),
+    #[error("transaction type not supported: type {0}, expected 0, 1 or 2")]
+    UnsupportedType(u8),
+    #[error("only replay-protected (EIP-155) transactions allowed")]
+    MissingChainId,
+    #[error("invalid chain id: expected {expected}, actual {actual}")]
+    WrongChain { expected: ChainId, actual: ChainId },
+    #[error("invalid sender: the signature does not recover a key, or its s value is high")]
+    InvalidSignature,
+    #[error("intrinsic gas too low: gas limit {actual}, minimum {minimum}")]
+    GasLimitTooLow { minimum: u64, actual: u64 },
+    #[error("transaction gas limit too high: gas limit {actual}, maximum {MAX_TRANSACTION_GAS}")]
+    GasLimitTooHigh { actual: u64 },
+    #[error("max fee per gas less than block base fee: max fee {actual}, base fee {BASE_FEE}")]
+    FeeTooLow { actual: u128 },
+    #[error("max priority fee per gas higher than max fee per gas: {priority_fee} exceeds {max_fee}")]
+    PriorityFeeTooHigh { priority_fee: u128, max_fee: u128 },
+    #[error("max initcode size exceeded: {actual} bytes, maximum {MAX_INITCODE_SIZE}")]
+    InitCodeTooLarge { actual: usize },
+    #[error("the base ledger has no contracts: deploy on a rollup")]
+    CreationOnLedger,
+    #[error("invalid forced item: {0}")]
+    InvalidForcedItem(String),
+    #[error("nonce too low: next nonce {expected}, transaction nonce {actual}")]
+    NonceTooLow { expected: u64, actual: u64 },
+    #[error("nonce too high: next nonce {expected}, transaction nonce {actual}")]
+    NonceTooHigh { expected: u64, actual: u64 },
+    #[error("insufficient funds for gas * price + value: balance {balance}, cost {cost}")]
+    InsufficientFunds { balance: U256, cost: U256 },
+    #[error("gas limit {gas_limit} exceeds the {remaining} gas that remain of the batch's declared gas")]
+    ExceedsDeclaredGas { gas_limit: u64, remaining: u64 },
+    #[error("invalid transaction: {0}")]
+    Refused(InvalidTransaction),
+}
+
+impl From<InvalidTransaction> for TransactionError {
+    fn from(error: InvalidTransaction) -> Self {
+        match error {
+            InvalidTransaction::NonceTooLow { tx, state } => Self::NonceTooLow { expected: state, actual: tx },
+            InvalidTransaction::NonceTooHigh { tx, state } => Self::NonceTooHigh { expected: state, actual: tx },
+            InvalidTransaction::LackOfFundForMaxFee { fee, balance } => {
+                Self::InsufficientFunds { balance: *balance, cost: *fee }
+            }
+            InvalidTransaction::CallGasCostMoreThanGasLimit { initial_gas: minimum, gas_limit }
+            | InvalidTransaction::GasFloorMoreThanGasLimit { gas_floor: minimum, gas_limit } => {
+                Self::GasLimitTooLow { minimum, actual: gas_limit }
+            }
+            other => Self::Refused(other),
+        }
+    }
+}
+
+/// A transaction that passed every stateless check, with its recovered sender.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Transaction {
+    /// The EIP-2718 encoding.
+    pub raw: Bytes,
+    pub hash: Hash,
+    pub sender: Address,
+    pub chain: ChainId,
+    pub transaction_type: u8,
+    pub nonce: u64,
+    pub gas_limit: u64,
+    /// The gas price of a type 0 or type 1 transaction.
+    pub max_fee_per_gas: u128,
+    pub max_priority_fee_per_gas: Option<u128>,
+    /// Absent for a contract creation.
+    pub to: Option<Address>,
+    pub value: U256,
+    pub input: alloy_primitives::Bytes,
+    pub access_list: AccessList,
+}
+
+impl Transaction {
+    /// Decodes and checks `raw`, and recovers its sender.
+    pub fn recover(raw: Bytes, chain: ChainId) -> Result<Self, TransactionError> {
+        UnrecoveredTransaction::decode(raw, chain)?.recover()
+    }
+
+    /// Returns the balance that the sender needs: `gas_limit * max_fee_per_gas + value`.
+    pub fn compute_max_cost(&self) -> U256 {
+        (U256::from(self.gas_limit) * U256::from(self.max_fee_per_gas)).saturating_add(self.value)
+    }
+
+    /// Returns the price that the sender pays for each unit of gas.
+    pub fn compute_gas_price(&self) -> u128 {
+        let offered = self.max_priority_fee_per_gas.map_or(u128::MAX, |fee| fee.saturating_add(BASE_FEE.into()));
+        offered.min(self.max_fee_per_gas)
+    }
+
+    pub(crate) fn to_environment(&self) -> TxEnv {
+        TxEnv {
+            tx_type: self.transaction_type,
+            caller: self.sender,
+            gas_limit: self.gas_limit,
+            gas_price: self.max_fee_per_gas,
+            kind: self.to.into(),
+            value: self.value,
+            data: self.input.clone(),
+            nonce: self.nonce,
+            chain_id: Some(self.chain.0),
+            access_list: self.access_list.clone(),
+            gas_priority_fee: self.max_priority_fee_per_gas,
+            blob_hashes: Vec::new(),
+            max_fee_per_blob_gas: 0,
+            authorization_list: Vec::new(),
+        }
+    }
+}
+
+/// A transaction that passed every stateless check but that of its signature.
+#[derive(Clone, Debug)]
+pub struct UnrecoveredTransaction {
+    raw: Bytes,
+    chain: ChainId,
+    envelope: TxEnvelope,
+}
+
+impl UnrecoveredTransaction {
+    /// Decodes and checks `raw`, which costs about 1% of recovering its sender.
+    pub fn decode(raw: Bytes, chain: ChainId) -> Result<Self, TransactionError> {
+        if raw.len() > MAX_TRANSACTION_BYTES {
+            return Err(TransactionError::TooLarge { actual: raw.len() });
+        }
+        // alloy reads a legacy transaction after a type byte of 0, which would give it a second hash.
+        if raw.first() == Some(&0) {
+            return Err(TransactionError::Malformed("a legacy transaction has no type byte".into()));
+        }
+        let envelope =
+            TxEnvelope::decode_2718_exact(&raw).map_err(|error| TransactionError::Malformed(error.to_string()))?;
+        if !envelope.is_legacy() && raw[0] != envelope.tx_type() as u8 {
+            return Err(TransactionError::Malformed("a typed transaction starts with its type byte".into()));
+        }
+        validate_envelope(&envelope, chain)?;
+        Ok(Self { raw, chain, envelope })
+    }
+
+    /// Returns the decoded fields.
+    pub fn envelope(&self) -> &TxEnvelope {
+        &self.envelope
+    }
+
+    /// Recovers the sender.
+    pub fn recover(self) -> Result<Transaction, TransactionError> {
+        let sender = recover_sender(self.envelope.signature(), self.envelope.signature_hash());
+        Ok(self.with_sender(sender.ok_or(TransactionError::InvalidSignature)?))
+    }
+
+    /// Trusts `sender`, which this node must have recovered from the same bytes before.
+    pub fn with_sender(self, sender: Address) -> Transaction {
+        let Self { raw, chain, envelope } = self;
+        Transaction {
+            hash: keccak256(&raw),
+            raw,
+            sender,
+            chain,
+            transaction_type: envelope.tx_type() as u8,
+            nonce: envelope.nonce(),
+            gas_limit: envelope.gas_limit(),
+            max_fee_per_gas: envelope.max_fee_per_gas(),
+            max_priority_fee_per_gas: envelope.max_priority_fee_per_gas(),
+            to: envelope.to(),
+            value: envelope.value(),
+            input: envelope.input().clone(),
+            access_list: envelope.access_list().cloned().unwrap_or_default(),
+        }
+    }
+}
+
+fn validate_envelope(envelope: &TxEnvelope, chain: ChainId) -> Result<(), TransactionError> {
+    // Blob fees burn the native asset, and an EIP-7702 authorization changes the nonce of another account.
+    if envelope.is_eip4844() || envelope.is_eip7702() {
+        return Err(TransactionError::UnsupportedType(envelope.tx_type() as u8));
+    }
+    let actual = ChainId(envelope.chain_id().ok_or(TransactionError::MissingChainId)?);
+    if actual != chain {
+        return Err(TransactionError::WrongChain { expected: chain, actual });
+    }
+    let max_fee = envelope.max_fee_per_gas();
+    if max_fee < BASE_FEE.into() {
+        return Err(TransactionError::FeeTooLow { actual: max_fee });
+    }
+    if let Some(priority_fee) = envelope.max_priority_fee_per_gas().filter(|&fee| fee > max_fee) {
+        return Err(TransactionError::PriorityFeeTooHigh { priority_fee, max_fee });
+    }
+    if envelope.is_create() && envelope.input().len() > MAX_INITCODE_SIZE {
+        return Err(TransactionError::InitCodeTooLarge { actual: envelope.input().len() });
+    }
+    let access_list = envelope.access_list().map_or(&[][..], |list| &list.0);
+    let slot_count = access_list.iter().map(|item| item.storage_keys.len() as u64).sum();
+    let gas = GAS_PARAMETERS.initial_tx_gas(
+        envelope.input(),
+        envelope.is_create(),
+        access_list.len() as u64,
+        slot_count,
+        0,
+        None,
+    );
+    let minimum = gas.initial_total_gas().max(gas.floor_gas());
+    match envelope.gas_limit() {
+        actual if actual < minimum => Err(TransactionError::GasLimitTooLow { minimum, actual }),
+        actual if actual > MAX_TRANSACTION_GAS => Err(TransactionError::GasLimitTooHigh { actual }),
+        _ => Ok(()),
+    }
+}
+
+/// Returns the signer of `signing_hash`. A high `s` is refused (EIP-2).
+pub fn recover_sender(signature: &Signature, signing_hash: Hash) -> Option<Address> {
+    if signature.normalize_s().is_some() {
+        return None;
+    }
+    let recovery_id = if signature.v() { RecoveryId::One } else { RecoveryId::Zero };
+    let signature = RecoverableSignature::from_compact(&signature.as_bytes()[..64], recovery_id).ok()?;
+    let public_key = signature.recover(secp256k1::Message::from_digest(signing_hash.0)).ok()?;
+    Some(Address::from_raw_public_key(&public_key.serialize_uncompressed()[1..]))
+}

@@ -1,0 +1,77 @@
+//! An Ethereum key that signs transactions, for clients, load generators and tests.
+
+use alloy_consensus::{SignableTransaction, TxEip1559};
+use alloy_eips::eip2718::Encodable2718;
+use alloy_primitives::{Signature, U256};
+use interlane_primitives::{Address, Bytes, ChainId, Hash};
+use secp256k1::ecdsa::RecoveryId;
+use secp256k1::{SECP256K1, SecretKey};
+
+use crate::gas::BASE_FEE;
+
+/// The bytes are zero, or not below the order of the curve.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the private key is not a valid secp256k1 scalar")]
+pub struct InvalidPrivateKey;
+
+/// The fields of a transaction that pays the base fee.
+#[derive(Clone, Debug, Default)]
+pub struct UnsignedTransaction {
+    pub chain: ChainId,
+    pub nonce: u64,
+    pub gas_limit: u64,
+    /// Absent for a contract creation.
+    pub to: Option<Address>,
+    pub value: U256,
+    pub input: alloy_primitives::Bytes,
+}
+
+/// A private key and its address.
+#[derive(Clone)]
+pub struct Wallet {
+    secret_key: SecretKey,
+    address: Address,
+}
+
+impl Wallet {
+    /// Derives the address of `private_key`.
+    pub fn from_private_key(private_key: Hash) -> Result<Self, InvalidPrivateKey> {
+        let secret_key = SecretKey::from_byte_array(private_key.0).map_err(|_| InvalidPrivateKey)?;
+        let public_key = secret_key.public_key(SECP256K1).serialize_uncompressed();
+        Ok(Self { secret_key, address: Address::from_raw_public_key(&public_key[1..]) })
+    }
+
+    /// Returns the wallet's address.
+    pub fn address(&self) -> Address {
+        self.address
+    }
+
+    /// Returns the signed EIP-1559 encoding of `transaction`.
+    pub fn sign_transaction(&self, transaction: UnsignedTransaction) -> Bytes {
+        let transaction = TxEip1559 {
+            chain_id: transaction.chain.0,
+            nonce: transaction.nonce,
+            gas_limit: transaction.gas_limit,
+            max_fee_per_gas: BASE_FEE.into(),
+            to: transaction.to.into(),
+            value: transaction.value,
+            input: transaction.input,
+            ..TxEip1559::default()
+        };
+        let signature = self.sign_hash(transaction.signature_hash());
+        transaction.into_signed(signature).encoded_2718().into()
+    }
+
+    /// Signs a 32-byte digest.
+    pub fn sign_hash(&self, hash: Hash) -> Signature {
+        let message = secp256k1::Message::from_digest(hash.0);
+        let (recovery_id, bytes) = SECP256K1.sign_ecdsa_recoverable(message, &self.secret_key).serialize_compact();
+        Signature::from_bytes_and_parity(&bytes, recovery_id == RecoveryId::One)
+    }
+}
+
+impl std::fmt::Debug for Wallet {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Wallet({})", self.address)
+    }
+}
