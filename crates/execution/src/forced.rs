@@ -59,7 +59,7 @@ impl Transaction {
         if !self.value.is_zero() {
             return Err(describe_error(format!("value {}, expected 0", self.value)));
         }
-        let minimum = GAS_PARAMETERS.initial_tx_gas_for_tx(&self.to_environment(), None).initial_total_gas()
+        let minimum = GAS_PARAMETERS.initial_tx_gas_for_tx(self.to_environment(), None).initial_total_gas()
             + PRECOMPILE_CALL_GAS
             + PRECOMPILE_BYTE_GAS * self.input.len() as u64
             + compute_forced_inclusion_gas(forced.declared_gas);

@@ -1,0 +1,29 @@
+// Compiles the Solidity sources into artifacts/<Contract>.json, which are committed so that users need no compiler.
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
+import solc from "solc";
+
+const CONTRACT_NAMES = ["IGateway", "IReturnCallback", "Shop", "Rewards", "ScriptRunner", "CrosschainToken", "LoggingRecipient"];
+
+const paths = ["src", "examples", "test"].flatMap((directory) => readdirSync(directory).map((name) => `${directory}/${name}`));
+const input = {
+  language: "Solidity",
+  sources: Object.fromEntries(paths.map((path) => [path, { content: readFileSync(path, "utf8") }])),
+  settings: {
+    evmVersion: "osaka",
+    optimizer: { enabled: true, runs: 200 },
+    metadata: { appendCBOR: false },
+    outputSelection: { "*": { "*": ["abi", "evm.bytecode.object"] } },
+  },
+};
+const readImport = (path) => ({ contents: readFileSync(`node_modules/${path}`, "utf8") });
+const output = JSON.parse(solc.compile(JSON.stringify(input), { import: readImport }));
+
+const errors = (output.errors ?? []).filter((error) => error.severity === "error");
+if (errors.length > 0) throw new Error(errors.map((error) => error.formattedMessage).join("\n"));
+
+const contracts = Object.assign({}, ...paths.map((path) => output.contracts[path]));
+for (const name of CONTRACT_NAMES) {
+  const { abi, evm } = contracts[name];
+  const members = abi.map((member) => `    ${JSON.stringify(member)}`).join(",\n");
+  writeFileSync(`artifacts/${name}.json`, `{\n  "abi": [\n${members}\n  ],\n  "bytecode": "0x${evm.bytecode.object}"\n}\n`);
+}

@@ -1,0 +1,119 @@
+// SPDX-License-Identifier: MIT OR Apache-2.0
+pragma solidity ^0.8.27;
+
+// The gateway has this address on every chain.
+IGateway constant GATEWAY = IGateway(0x0000000000000000000000000000000000007786);
+
+/// @title The Interlane gateway
+/// @notice Sends payments and calls to other chains. It is also an ERC-7786 source gateway.
+interface IGateway {
+    /// @notice On the source: the message is in the outbox.
+    event MessageQueued(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce);
+    /// @notice On the destination: the message had its one execution.
+    event MessageExecuted(bytes32 indexed messageId, uint64 indexed source, uint64 nonce, bool success);
+    /// @notice On the destination: the message arrived at or after its deadline, and never runs.
+    event MessageExpired(bytes32 indexed messageId, uint64 indexed source, uint64 nonce);
+    /// @notice On the source: the sender of an expired message has its value back.
+    event MessageRefunded(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce);
+    /// @notice On the source: the sender of a reverted message has its value back.
+    event ValueReturned(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce);
+    /// @notice On the source: `resend` queued `newMessageId`.
+    event MessageResent(bytes32 indexed messageId, bytes32 indexed newMessageId);
+    /// @notice ERC-7786. Only `sendMessage` emits it.
+    event MessageSent(
+        bytes32 indexed sendId, bytes sender, bytes recipient, bytes payload, uint256 value, bytes[] attributes
+    );
+
+    error UnknownChain(uint64 chainId);
+    error UnknownAsset(address asset);
+    error SendToOwnChain(uint64 chainId);
+    error PayloadWithoutGas();
+    error ValueMismatch(uint256 expected, uint256 actual);
+    error DeadlinePassed(uint64 deadlineMs, uint64 timestampMs);
+    error PayloadTooLarge(uint256 size, uint256 maximum);
+    error GasLimitTooHigh(uint256 gasLimit, uint256 maximum);
+    error GasLimitTooLow(uint256 gasLimit, uint256 minimum);
+    error WithdrawalWithCall();
+    error InvalidRecipient(address recipient);
+    error InvalidInteroperableAddress(bytes recipient);
+    error UnsupportedAttribute(bytes4 selector);
+    error InvalidAttribute(bytes attribute);
+    error NotResendable(bytes32 messageId);
+    error NoCurrentMessage();
+    error RecipientHasNoCode(address recipient);
+    error UnexpectedReturnValue();
+    error LedgerOnly();
+    error InvalidForcedItem();
+    error InvalidCallData();
+    error DelegatedCall();
+    error ERC20InsufficientBalance(address sender, uint256 balance, uint256 needed);
+
+    /// @notice Sends `amount` of `asset` from the caller. It needs no approval.
+    /// @param destination A rollup's chain id, or the base ledger's for a withdrawal.
+    /// @param asset A registered token with `msg.value == 0`, or zero for the native asset with `msg.value == amount`.
+    /// @param deadlineMs Unix time in milliseconds at which the message expires. 0 means never.
+    /// @param gasLimit Gas for the recipient's `receiveMessage`, charged to this call. 0 makes a plain payment.
+    function send(
+        uint64 destination,
+        address recipient,
+        address asset,
+        uint256 amount,
+        uint64 deadlineMs,
+        uint64 gasLimit,
+        bytes calldata payload
+    ) external payable returns (bytes32 messageId);
+
+    /// @notice Like `send`. If the value comes back, the gateway then calls the sender's `onMessageReturned`.
+    /// @param callbackGasLimit Gas for that callback, charged to this call.
+    function sendWithCallback(
+        uint64 destination,
+        address recipient,
+        address asset,
+        uint256 amount,
+        uint64 deadlineMs,
+        uint64 gasLimit,
+        bytes calldata payload,
+        uint64 callbackGasLimit
+    ) external payable returns (bytes32 messageId);
+
+    /// @notice ERC-7786. Without attributes the message has no deadline and 500,000 gas.
+    /// @param recipient An ERC-7930 address.
+    /// @param attributes `deliverBefore(uint256)` in seconds, `minGasLimit(uint256)` and `callbackGasLimit(uint256)`.
+    function sendMessage(bytes calldata recipient, bytes calldata payload, bytes[] calldata attributes)
+        external
+        payable
+        returns (bytes32 sendId);
+
+    /// @notice ERC-7786.
+    function supportsAttribute(bytes4 selector) external view returns (bool);
+
+    /// @notice Sends a reverted and returned `sendMessage` again, if it had no value and no callback. Anyone may call
+    /// this, once for each message. All arguments but the last are the original message's fields.
+    /// @param newGasLimit At least `gasLimit`.
+    function resend(
+        uint64 destination,
+        uint64 nonce,
+        address sender,
+        address recipient,
+        uint64 deadlineMs,
+        uint64 gasLimit,
+        bytes calldata payload,
+        uint64 newGasLimit
+    ) external returns (bytes32 messageId);
+
+    /// @notice Returns whether the message was returned and has not been resent.
+    function isResendable(bytes32 messageId) external view returns (bool);
+
+    /// @notice Describes the message being executed, and reverts outside a delivery. Every contract in the delivery's
+    /// call stack gets the same answer, so act on it only when the gateway is the caller.
+    function getCurrentMessage()
+        external
+        view
+        returns (bytes32 messageId, uint64 source, address sender, address recipient, address asset, uint256 amount);
+
+    /// @notice On the base ledger: pays to include an encoded transaction or delivery on a rollup, bypassing the sequencers.
+    function forceInclude(uint64 chainId, bytes calldata item) external;
+
+    /// @notice On the base ledger: pays to include a signed transaction on a rollup, bypassing the sequencers.
+    function forceTransaction(uint64 chainId, bytes calldata transaction) external;
+}
