@@ -1,1 +1,119 @@
-//! Base-layer validator.
+//! The base-layer validator: it orders operations on the replicated log, and serves the result to followers.
+//!
+//! An operation passes through `admission` into the `pools`. In its turn the validator builds a block from them
+//! (`proposals`), with the rules of the `settlement` crate. Once the log has committed a block, `commit` makes it the
+//! head, `queries` pushes it to subscribers, and the `archiver` stores the blocks that it finalized.
+
+mod admission;
+mod archive;
+mod archiver;
+mod branch;
+mod chain;
+mod commit;
+mod config;
+mod consumed_counts;
+mod pools;
+mod proposals;
+mod queries;
+mod server;
+mod signatures;
+mod snapshot_sync;
+mod validator;
+
+use std::sync::Arc;
+
+pub use config::Config;
+use interlane_follower::BaseClient;
+use interlane_log::{Log, LogError};
+use interlane_network::Network;
+use interlane_primitives::{Block, Body, CertificateError, Genesis, Hashable, Header, NetworkId};
+use interlane_settlement::{ConfigurationError, Settlement};
+use tokio::sync::{Semaphore, mpsc};
+
+use crate::archive::Archive;
+use crate::branch::Branch;
+use crate::chain::Chain;
+use crate::pools::Pools;
+use crate::proposals::ProposalHandler;
+use crate::signatures::SignatureCache;
+use crate::validator::Validator;
+
+const ARCHIVE_READER_COUNT: usize = 4;
+
+/// Why a validator could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("invalid genesis: {0}")]
+    Genesis(#[from] ConfigurationError),
+    #[error("the data directory belongs to another network: expected {expected}, actual {actual}")]
+    WrongNetwork { expected: NetworkId, actual: NetworkId },
+    #[error("cannot open the base archive: {0}")]
+    Archive(#[from] std::io::Error),
+    #[error("the stored log floor has an invalid certificate: {0}")]
+    LogFloor(#[from] CertificateError),
+    #[error(transparent)]
+    Log(#[from] LogError),
+}
+
+/// A handle of a running validator. The validator runs until the process stops.
+#[derive(Clone)]
+pub struct Handle(Arc<Validator>);
+
+impl Handle {
+    /// Succeeds if the validator has caught up and votes. The error says what it is waiting for.
+    pub fn get_readiness(&self) -> Result<(), String> {
+        self.0.get_readiness()
+    }
+
+    /// Returns the header of the newest block that the validator has applied.
+    pub fn get_head(&self) -> Header {
+        self.0.get_head().settlement.header().clone()
+    }
+}
+
+/// Starts the validator whose key is that of `network`, from its data directory or else from `genesis`.
+pub async fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result<Handle, StartError> {
+    let runtime = network.runtime();
+    let genesis_state = Settlement::from_genesis(&genesis)?;
+    let (archive, settlement) = Archive::open(runtime, &genesis_state)?;
+    if settlement.network_id() != genesis_state.network_id() {
+        return Err(StartError::WrongNetwork { expected: genesis_state.network_id(), actual: settlement.network_id() });
+    }
+    let client = BaseClient::new(network, &genesis)?;
+    client.learn_addresses(settlement.registry());
+
+    let log_config = interlane_log::Config {
+        validators: genesis.validators.clone(),
+        genesis_block: Arc::new(Block { header: genesis_state.header().clone(), body: Body::default() }),
+        block_time: genesis.parameters.block_time(),
+        timeout_margin: config.get_timeout_margin(&genesis.parameters),
+    };
+    let proposal_handler = Arc::new(ProposalHandler::default());
+    let log = Log::start(network, log_config, proposal_handler.clone()).await?;
+    // The process may have stopped between the import of a snapshot and the log's own record of it.
+    if let Some(floor) = archive.read_log_floor()? {
+        log.skip_to_entry(floor.header.compute_hash(), &floor.certificate)?;
+    }
+
+    let (archive_writes, archive_receiver) = mpsc::channel(archiver::QUEUE_CAPACITY);
+    let validator = Arc::new(Validator {
+        network: network.clone(),
+        client,
+        log,
+        chain: Chain::new(Branch::from_snapshot(settlement, runtime.now())).into(),
+        proposals: Default::default(),
+        progress: Default::default(),
+        pools: Pools::new(&genesis.parameters),
+        signatures: SignatureCache::new(genesis_state.network_id()),
+        archive,
+        archive_writes,
+        archive_readers: Semaphore::new(ARCHIVE_READER_COUNT),
+        genesis,
+    });
+    proposal_handler.0.get_or_init(|| validator.clone());
+    server::register_handlers(&validator);
+    runtime.spawn(commit::apply_log(validator.clone()));
+    runtime.spawn(archiver::run_archiver(validator.clone(), archive_receiver));
+    runtime.spawn(consumed_counts::refresh_consumed_counts(validator.clone()));
+    Ok(Handle(validator))
+}

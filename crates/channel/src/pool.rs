@@ -19,7 +19,7 @@ const MAX_WAITING_PER_QUEUE: usize = 128;
 const MAX_IN_FLIGHT_PER_QUEUE: usize = 1024;
 
 /// Checked deliveries for any number of consumer chains.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct DeliveryPool {
     max_bytes: usize,
     retry_timeout_ms: u64,
@@ -29,26 +29,26 @@ pub struct DeliveryPool {
     consumers: BTreeMap<ChainId, ConsumerQueues>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct ConsumerQueues {
     queues: BTreeMap<QueueId, ActiveQueue>,
     /// The queues with waiting deliveries, least recently served first.
     rotation: VecDeque<QueueId>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct ActiveQueue {
     waiting: Vec<WaitingDelivery>,
     in_flight: Vec<InFlightRange>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct WaitingDelivery {
     proven: ProvenDelivery,
     byte_count: usize,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct InFlightRange {
     end: u64,
     header: BlockRef,
@@ -133,6 +133,18 @@ impl DeliveryPool {
         queues.filter(|(queue, active)| is_stale(queue, active)).map(|(queue, _)| *queue).collect()
     }
 
+    /// Returns the highest count that [`Self::set_consumed_count`] has recorded for `queue`.
+    pub fn get_consumed_count(&self, queue: QueueId) -> Option<u64> {
+        self.consumed_counts.get(&queue).copied()
+    }
+
+    /// Advances each consumer's round-robin order by `count` queues, for an owner that takes from copies of the pool.
+    pub fn rotate_queues(&mut self, count: usize) {
+        for ConsumerQueues { rotation, .. } in self.consumers.values_mut() {
+            rotation.rotate_left(count % rotation.len().max(1));
+        }
+    }
+
     /// Records how many entries of `queue` its consumer has consumed in finalized state. The count never decreases.
     pub fn set_consumed_count(&mut self, queue: QueueId, consumed_count: u64, now_ms: u64) {
         let known_count = self.consumed_counts.entry(queue).or_default();
@@ -160,6 +172,7 @@ impl DeliveryPool {
                 active.in_flight.truncate(valid_count);
                 !active.is_idle()
             });
+            consumer.rotation.retain(|queue| consumer.queues.contains_key(queue));
         }
     }
 

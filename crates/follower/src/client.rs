@@ -141,8 +141,8 @@ impl BaseClient {
         GetCheckpoint { height, chains: chains.clone(), known_registry_hash }
     }
 
-    /// A feed that replays old blocks must not bring old addresses back, hence the comparison.
-    pub(crate) fn learn_addresses(&self, registry: &Registry) {
+    /// Gives the addresses of the finalized `registry` to the network, unless it has those of a later registry.
+    pub fn learn_addresses(&self, registry: &Registry) {
         if self.0.known_change_count.fetch_max(registry.change_count, Ordering::Relaxed) < registry.change_count {
             self.network().set_addresses(&registry.addresses);
         }

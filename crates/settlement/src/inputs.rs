@@ -46,15 +46,28 @@ impl BlockBuilder<'_> {
             }
             let usage = batch.compute_usage();
             check_batch_limit(batch.chain, usage, FORCED_LIMIT)?;
-            // Slots stop at half of this cap, so a leader cannot use up the capacity for forced items.
-            let slot_cap = builder.parent.parameters().max_uncommitted;
-            builder.check_capacity(index, usage, slot_cap.saturating_add(slot_cap))?;
+            builder.check_capacity(index, usage, builder.get_forced_cap())?;
 
             let anchor = builder.parent.header().get_finalized();
             builder.append_input(index, builder.timestamp_ms, anchor, InputContent::Forced(batch.clone()));
             builder.body.forced.push(batch);
             Ok(())
         })
+    }
+
+    /// Returns the largest batch that [`Self::add_forced`] accepts for the registered chain at `index`.
+    pub fn get_forced_capacity(&self, index: ChainIndex) -> Usage {
+        if self.check_capacity(index, Usage::default(), self.get_forced_cap()).is_err() {
+            return Usage::default();
+        }
+        let free = self.get_forced_cap().saturating_sub(self.state.get_chain(index).record.uncommitted);
+        Usage { bytes: free.bytes.min(FORCED_LIMIT.bytes), gas: free.gas.min(FORCED_LIMIT.gas) }
+    }
+
+    /// Slots stop at half of this cap, so a leader cannot use up the capacity for forced items.
+    fn get_forced_cap(&self) -> Usage {
+        let slot_cap = self.parent.parameters().max_uncommitted;
+        slot_cap.saturating_add(slot_cap)
     }
 
     fn check_slot(&self, slot: &Slot) -> Result<(), SettlementError> {

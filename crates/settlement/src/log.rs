@@ -207,6 +207,11 @@ impl Settlement {
         &self.state().registry
     }
 
+    /// Returns whether the head's registry may differ from its parent's.
+    pub fn has_new_registry(&self) -> bool {
+        self.states.iter().nth_back(1).is_none_or(|parent| parent.registry_hash != self.header.registry_hash)
+    }
+
     /// Returns, by asset index, the value that the head's commitments have debited and not credited.
     pub fn escrow(&self) -> &[Amount] {
         &self.state().escrow

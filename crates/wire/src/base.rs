@@ -15,6 +15,8 @@ crate::define_methods! {
     102: GetCheckpoint => Checkpoint,
     103: GetHeaders => Vec<Header>,
     104: GetBlocks => Vec<Block>,
+    105: ListSettlementSnapshots => Vec<SnapshotInfo>,
+    106: GetSettlementSnapshot => SettlementSnapshot,
     110: PostSlots => (),
     111: PostAttestation => (),
     112: PostEpochVote => (),
@@ -122,6 +124,49 @@ pub struct GetHeaders {
 pub struct GetBlocks {
     pub start_height: Height,
     pub count: u32,
+}
+
+/// Call, from validators only: the snapshots of the settlement state that the validator holds.
+///
+/// The first is the oldest, and the log entries up to it may have been pruned. The others follow, newest first.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ListSettlementSnapshots;
+
+/// Identifies the settlement state after one finalized block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotInfo {
+    pub height: Height,
+    pub log_index: u64,
+    /// The result of [`SnapshotInfo::hash_state`].
+    pub hash: Hash,
+}
+
+impl SnapshotInfo {
+    /// Returns the hash of an encoded settlement state.
+    pub fn hash_state(state: &[u8]) -> Hash {
+        interlane_primitives::hash_value("settlement-snapshot", state)
+    }
+}
+
+/// Call, from validators only: one listed snapshot, other than the oldest.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetSettlementSnapshot {
+    pub height: Height,
+}
+
+/// The answer to [`GetSettlementSnapshot`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SettlementSnapshot {
+    pub state: Bytes,
+    /// The newest certified block at or below the snapshot, from which the caller's log continues.
+    pub log_floor: CertifiedHeader,
+}
+
+/// A header with its own log certificate.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedHeader {
+    pub header: Header,
+    pub certificate: Bytes,
 }
 
 /// Notification: consecutive slots.

@@ -1,0 +1,195 @@
+//! Checks posted operations before they enter a pool.
+
+use std::sync::Arc;
+
+use interlane_channel::{DeliveryError, ProvenDelivery, check_proof_window};
+use interlane_primitives::limits::{MAX_CHAINS, MAX_SLOT_BYTES};
+use interlane_primitives::{
+    ApprovedChange, Delivery, EpochVote, FaultRequest, Hashable, NodeId, Signed, Slot, SlotHeader, codec, hash_totals,
+};
+use interlane_settlement::SettlementError;
+use interlane_wire::Refusal;
+use interlane_wire::base::{PostAttestation, PostChange, PostFault, PostLedgerTransactions};
+
+use crate::pools::LedgerTransaction;
+use crate::validator::Validator;
+
+/// Commitments under one signature.
+const MAX_ATTESTED_COMMITMENTS: usize = 4 * MAX_CHAINS;
+
+fn refuse_invalid(error: impl ToString) -> Refusal {
+    Refusal::Invalid(error.to_string())
+}
+
+impl Validator {
+    /// Returns whether `slot` is new.
+    pub fn admit_slot(&self, peer: NodeId, slot: &Arc<Slot>) -> Result<bool, Refusal> {
+        self.check_sequencer(slot.header.signature.signer)?;
+        let byte_count = codec::get_encoded_length(slot);
+        if byte_count > MAX_SLOT_BYTES {
+            return Err(refuse_invalid(format!("slot of {byte_count} bytes exceeds the limit of {MAX_SLOT_BYTES}")));
+        }
+        if Slot::hash_entries(&slot.entries) != slot.header.value.entries_hash {
+            return Err(refuse_invalid(SettlementError::EntriesMismatch { number: slot.header.value.number }));
+        }
+        self.authenticate_signer(peer, &slot.header)?;
+        let mut slots = self.pools.slots.lock();
+        let (conflict, is_new) = (slots.find_conflict(&slot.header), slots.insert_slot(slot.clone()));
+        drop(slots);
+        if let Some(rival) = conflict.filter(|_| is_new) {
+            self.admit_equivocation(Box::new([rival, slot.header.clone()]))?;
+        }
+        Ok(is_new)
+    }
+
+    /// Reports of chains that the signer does not verify are skipped, so that a registry change drops no other.
+    pub fn admit_attestation(&self, peer: NodeId, request: PostAttestation) -> Result<(), Refusal> {
+        let PostAttestation { attestation, reports } = request;
+        let (hashes, signer) = (&attestation.value.commitment_hashes, attestation.signature.signer);
+        if hashes.len() != reports.len() || hashes.len() > MAX_ATTESTED_COMMITMENTS {
+            let (hash_count, report_count) = (hashes.len(), reports.len());
+            return Err(refuse_invalid(format!(
+                "{hash_count} hashes and {report_count} reports: expected equal counts up to {MAX_ATTESTED_COMMITMENTS}"
+            )));
+        }
+        self.authenticate_signer(peer, &attestation)?;
+        let head = self.get_head();
+        let registry = head.settlement.registry();
+        let mut accepted = Vec::new();
+        for (&hash, report) in hashes.iter().zip(reports) {
+            let commitment = report.commitment;
+            let index = head.settlement.find_chain(commitment.chain);
+            let Some(index) = index.filter(|index| registry.chains[usize::from(index.0)].verifiers.contains(&signer))
+            else {
+                continue;
+            };
+            if commitment.compute_hash() != hash {
+                return Err(refuse_invalid(format!("the report of chain {} does not match {hash}", commitment.chain)));
+            }
+            if report.totals.len() > registry.assets.len() || hash_totals(&report.totals) != commitment.totals_hash {
+                return Err(refuse_invalid(SettlementError::MalformedTotals(commitment.chain)));
+            }
+            accepted.push((index, hash, report));
+        }
+        let (mut pool, now) = (self.pools.attestations.lock(), self.runtime().now());
+        accepted
+            .into_iter()
+            .for_each(|(index, hash, report)| pool.insert_report(index, hash, report, &attestation, now));
+        Ok(())
+    }
+
+    /// Only the voter may post its vote, or anyone could keep an old one from expiring.
+    pub fn admit_vote(&self, peer: NodeId, vote: Signed<EpochVote>) -> Result<(), Refusal> {
+        self.check_sequencer(peer)?;
+        if vote.signature.signer != peer {
+            return Err(refuse_invalid(format!("the vote of {} was posted by {peer}", vote.signature.signer)));
+        }
+        vote.verify(&self.signatures).map_err(refuse_invalid)?;
+        self.pools.control.lock().insert_vote(vote, self.runtime().now());
+        Ok(())
+    }
+
+    pub fn admit_equivocation(&self, slots: Box<[Signed<SlotHeader>; 2]>) -> Result<(), Refusal> {
+        let [first, second] = &*slots;
+        let get_position = |slot: &Signed<SlotHeader>| (slot.signature.signer, slot.value.epoch_id, slot.value.number);
+        if get_position(first) != get_position(second) || first.value == second.value {
+            return Err(refuse_invalid(SettlementError::NoEquivocation));
+        }
+        self.check_sequencer(first.signature.signer)?;
+        slots.iter().try_for_each(|slot| slot.verify(&self.signatures).map(drop)).map_err(refuse_invalid)?;
+        metrics::counter!("interlane_base_equivocations_total").increment(1);
+        let is_current_epoch = first.value.epoch_id == self.get_head().settlement.header().epoch.id;
+        self.pools.control.lock().insert_equivocation(slots, is_current_epoch);
+        Ok(())
+    }
+
+    pub fn admit_ledger_transactions(&self, peer: NodeId, request: PostLedgerTransactions) -> Result<(), Refusal> {
+        self.check_validator(peer)?;
+        let admit_transaction = |raw| {
+            let transaction = LedgerTransaction::decode(raw, self.ledger_id()).map_err(refuse_invalid)?;
+            let is_pooled = self.pools.forced.lock().insert_transaction(transaction);
+            is_pooled.then_some(()).ok_or_else(|| Refusal::Unavailable("the ledger transaction pool is full".into()))
+        };
+        apply_to_all(request.0, admit_transaction)
+    }
+
+    pub fn admit_delivery(&self, delivery: Arc<Delivery>) -> Result<(), Refusal> {
+        if self.pools.forced.lock().deliveries.is_duplicate(&delivery) {
+            return Ok(());
+        }
+        let (head, height, consumer) = (self.get_head(), delivery.header.height, delivery.queue().consumer);
+        head.settlement.find_chain(consumer).ok_or_else(|| refuse_invalid(SettlementError::UnknownChain(consumer)))?;
+        let anchor_height = head.settlement.header().finalized.height.max(height);
+        check_proof_window(height, anchor_height, self.genesis.parameters.proof_window).map_err(refuse_invalid)?;
+        let header = self.get_header(height)?;
+        let proven = ProvenDelivery::new(self.network.network_id(), delivery).map_err(refuse_invalid)?;
+        // The lock keeps a reorg from dropping the header between its check and the insertion.
+        let chain = self.chain.read();
+        let hash = chain.get_block(height).map_or(header.hash, |block| block.hash);
+        proven.check_header(hash, header.header.chains_root).map_err(refuse_invalid)?;
+        self.pools.forced.lock().deliveries.insert(proven).map_err(|error| match error {
+            DeliveryError::PoolFull { .. } => Refusal::Unavailable(error.to_string()),
+            _ => refuse_invalid(error),
+        })
+    }
+
+    /// Admits the registry's next change, and passes it on to the other validators.
+    pub fn admit_change(&self, approved: ApprovedChange) -> Result<(), Refusal> {
+        if self.pools.control.lock().contains_change(&approved) {
+            return Ok(());
+        }
+        self.check_head_is_current().map_err(Refusal::Unavailable)?;
+        let head = self.get_head();
+        let builder = head.settlement.begin_block(head.settlement.get_next_interval_ms(), None, &self.signatures);
+        builder.and_then(|mut builder| builder.add_change(approved.clone())).map_err(refuse_invalid)?;
+        if self.pools.control.lock().insert_change(approved.clone())? {
+            self.network.broadcast(&self.genesis.validators, &PostChange(approved));
+        }
+        Ok(())
+    }
+
+    /// Admits a fault request, and passes it on to the other validators.
+    pub fn admit_fault(&self, request: Signed<FaultRequest>) -> Result<(), Refusal> {
+        let head = self.get_head();
+        let depths = 1..=self.genesis.parameters.finality_depth;
+        let timestamp_ms = head.settlement.get_next_interval_ms();
+        match head.settlement.begin_block(timestamp_ms, Some(request.clone()), &self.signatures) {
+            Ok(_) => {}
+            // A reorg that closely follows another waits until enough blocks are unfinalized again.
+            Err(SettlementError::ReorgDepth { actual, .. }) if depths.contains(&actual) => {}
+            Err(error) => return Err(refuse_invalid(error)),
+        }
+        if self.pools.control.lock().insert_fault(request.clone())? {
+            self.network.broadcast(&self.genesis.validators, &PostFault(request));
+        }
+        Ok(())
+    }
+
+    pub fn check_validator(&self, peer: NodeId) -> Result<(), Refusal> {
+        let is_validator = self.genesis.validators.contains(&peer);
+        is_validator.then_some(()).ok_or_else(|| refuse_invalid(format!("node {peer} is not a validator")))
+    }
+
+    fn check_sequencer(&self, node: NodeId) -> Result<(), Refusal> {
+        let may_lead = self.get_head().settlement.registry().leaders().contains(&node);
+        may_lead.then_some(()).ok_or_else(|| refuse_invalid(SettlementError::UnknownSequencer(node)))
+    }
+
+    /// Establishes whose quota `signed` uses. The connection has authenticated `peer`, so a signer that posts for
+    /// itself needs no check yet: a bad signature displaces only its own operations.
+    fn authenticate_signer<T: Hashable>(&self, peer: NodeId, signed: &Signed<T>) -> Result<(), Refusal> {
+        if signed.signature.signer != peer {
+            signed.verify(&self.signatures).map_err(refuse_invalid)?;
+        }
+        Ok(())
+    }
+}
+
+/// Calls `admit` for every item, also after a refusal, and returns the first refusal.
+pub(crate) fn apply_to_all<T>(items: Vec<T>, mut admit: impl FnMut(T) -> Result<(), Refusal>) -> Result<(), Refusal> {
+    let mut result = Ok(());
+    for item in items {
+        result = result.and(admit(item));
+    }
+    result
+}

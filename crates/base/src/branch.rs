@@ -1,0 +1,102 @@
+//! The state after a log entry that is committed or only proposed.
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use interlane_channel::{ProvenDelivery, check_proof_window};
+use interlane_primitives::{Block, Bytes, ForcedBatch, Height, Item, QueueId};
+use interlane_runtime::Instant;
+use interlane_settlement::{Settlement, Transition};
+use interlane_wire::base::ChainUpdate;
+
+use crate::validator::Validator;
+
+/// The forced items of one block, which the settlement state does not remember.
+pub(crate) struct PostedItems {
+    pub height: Height,
+    pub ledger_transactions: HashSet<Bytes>,
+    /// The ranges that are consumed if they continue their queues, in execution order.
+    pub ranges: Vec<(QueueId, Range<u64>)>,
+}
+
+/// The end of one branch of the log.
+pub(crate) struct Branch {
+    pub settlement: Settlement,
+    /// What the last block did to each chain that it changed.
+    pub chains: Arc<Vec<ChainUpdate>>,
+    pub has_new_registry: bool,
+    /// Covers at least the blocks of this branch whose items are still in the pools, oldest first.
+    pub posted: Vec<Arc<PostedItems>>,
+    pub applied_at: Instant,
+}
+
+impl Branch {
+    /// Creates the branch that ends in a finalized block.
+    pub fn from_snapshot(settlement: Settlement, now: Instant) -> Self {
+        Self { settlement, chains: Arc::default(), has_new_registry: false, posted: Vec::new(), applied_at: now }
+    }
+
+    pub fn log_index(&self) -> u64 {
+        self.settlement.header().log_index
+    }
+}
+
+impl Validator {
+    /// Returns the branch that `transition` makes of `parent`, and its last block.
+    pub fn extend_branch(&self, parent: &Branch, transition: Transition) -> (Arc<Branch>, Block) {
+        let Transition { block, settlement, mut inputs } = transition;
+        let chains = block.header.changed_chains.iter().filter_map(|index| {
+            Some(ChainUpdate {
+                chain: settlement.prove_record(index)?,
+                inputs: inputs.remove(&index).unwrap_or_default(),
+            })
+        });
+        let pooled_heights = self.chain.read().finalized.header.height + 1..block.header.height;
+        let mut posted = parent.posted.clone();
+        posted.retain(|items| pooled_heights.contains(&items.height));
+        if !block.body.forced.is_empty() {
+            posted.push(Arc::new(self.collect_posted_items(&parent.settlement, &block)));
+        }
+        let branch = Branch {
+            chains: Arc::new(chains.collect()),
+            has_new_registry: settlement.has_new_registry(),
+            posted,
+            applied_at: self.runtime().now(),
+            settlement,
+        };
+        (Arc::new(branch), block)
+    }
+
+    fn collect_posted_items(&self, parent: &Settlement, block: &Block) -> PostedItems {
+        let ledger_batch = block.body.forced.iter().find(|batch| batch.chain == self.ledger_id());
+        let ledger_transactions =
+            ledger_batch.into_iter().flat_map(|batch| &batch.items).filter_map(|item| match item {
+                Item::Transaction(bytes) => Some(bytes.clone()),
+                Item::Delivery(_) => None,
+            });
+        PostedItems {
+            height: block.header.height,
+            ledger_transactions: ledger_transactions.collect(),
+            ranges: block.body.forced.iter().flat_map(|batch| self.list_valid_ranges(parent, batch)).collect(),
+        }
+    }
+
+    /// Returns the ranges of the deliveries at the front of `batch` that have valid proofs and enough gas.
+    ///
+    /// The base layer accepts any forced bytes, so a lying proposer could otherwise make the others skip a range.
+    fn list_valid_ranges(&self, parent: &Settlement, batch: &ForcedBatch) -> Vec<(QueueId, Range<u64>)> {
+        let (anchor_height, proof_window) = (parent.header().finalized.height, parent.parameters().proof_window);
+        let mut remaining_gas = batch.gas;
+        let check_item = |item: &Item| {
+            let Item::Delivery(delivery) = item else { return None };
+            remaining_gas = remaining_gas.checked_sub(delivery.compute_declared_gas())?;
+            check_proof_window(delivery.header.height, anchor_height, proof_window).ok()?;
+            let header = self.get_header(delivery.header.height).ok()?;
+            let proven = ProvenDelivery::new(parent.network_id(), delivery.clone()).ok()?;
+            proven.check_header(header.hash, header.header.chains_root).ok()?;
+            (delivery.queue().consumer == batch.chain).then(|| (delivery.queue(), delivery.start..delivery.end()))
+        };
+        batch.items.iter().map_while(check_item).collect()
+    }
+}

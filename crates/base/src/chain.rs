@@ -1,0 +1,112 @@
+//! The newest part of the canonical chain, in the form that followers ask for.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use interlane_primitives::{Bytes, ChainIndex, ChainRecord, Hash, Header, Height, Registry};
+use interlane_settlement::Settlement;
+use interlane_wire::base::ChainUpdate;
+
+use crate::branch::Branch;
+
+/// Finalized blocks that stay in memory, so that a follower that resubscribes causes no disk read.
+const RECENT_BLOCK_COUNT: u64 = 64;
+/// Every validator snapshots the same heights, so that a joining one can compare their hashes.
+pub(crate) const SNAPSHOT_INTERVAL: u64 = 256;
+
+/// A block that the log has committed.
+pub(crate) struct CommittedBlock {
+    pub header: Header,
+    pub hash: Hash,
+    pub certificate: Option<Bytes>,
+    /// Every changed chain, by increasing index.
+    pub chains: Arc<Vec<ChainUpdate>>,
+    /// Present if the block changed the registry.
+    pub registry: Option<Arc<Registry>>,
+    /// The state after the block, at multiples of [`SNAPSHOT_INTERVAL`]. It is not read back from the archive.
+    pub snapshot: Option<Settlement>,
+}
+
+impl CommittedBlock {
+    pub fn new(branch: &Branch, certificate: Option<Bytes>) -> Self {
+        let settlement = &branch.settlement;
+        Self {
+            header: settlement.header().clone(),
+            hash: settlement.head().hash,
+            certificate,
+            chains: branch.chains.clone(),
+            registry: branch.has_new_registry.then(|| settlement.registry().clone()),
+            snapshot: settlement.head().height.is_multiple_of(SNAPSHOT_INTERVAL).then(|| settlement.clone()),
+        }
+    }
+}
+
+/// The state after the newest finalized block.
+#[derive(Clone)]
+pub(crate) struct FinalizedState {
+    pub header: Header,
+    pub registry: Arc<Registry>,
+    /// By chain index.
+    pub records: Vec<ChainRecord>,
+}
+
+impl FinalizedState {
+    fn apply_block(&mut self, block: &CommittedBlock) {
+        self.header = block.header.clone();
+        self.records.resize(block.header.chain_count.into(), ChainRecord::default());
+        for ChainUpdate { chain, .. } in block.chains.iter() {
+            self.records[usize::from(chain.proof.index.0)] = chain.record;
+        }
+        if let Some(registry) = &block.registry {
+            self.registry = registry.clone();
+        }
+    }
+}
+
+/// The head, the finalized state, and the blocks around them.
+pub(crate) struct Chain {
+    pub head: Arc<Branch>,
+    pub finalized: FinalizedState,
+    /// Consecutive canonical blocks that end in the head.
+    blocks: VecDeque<Arc<CommittedBlock>>,
+}
+
+impl Chain {
+    /// Creates a chain whose `head` is known to be finalized: the genesis, or a snapshot.
+    pub fn new(head: Branch) -> Self {
+        let settlement = &head.settlement;
+        let records = (0..).map_while(|index| settlement.get_record(ChainIndex(index)).copied()).collect();
+        let (header, registry) = (settlement.header().clone(), settlement.registry().clone());
+        Self { finalized: FinalizedState { header, registry, records }, head: Arc::new(head), blocks: VecDeque::new() }
+    }
+
+    /// Returns the canonical block at `height`, if it is in memory.
+    pub fn get_block(&self, height: Height) -> Option<&Arc<CommittedBlock>> {
+        self.blocks.get(usize::try_from(height.checked_sub(self.blocks.front()?.header.height)?).ok()?)
+    }
+
+    /// Makes `head`, the next log entry, the head. Returns the blocks that it finalizes.
+    pub fn append_entry(&mut self, head: Arc<Branch>, certificate: Option<Bytes>) -> Vec<Arc<CommittedBlock>> {
+        let block = Arc::new(CommittedBlock::new(&head, certificate));
+        let heights = self.finalized.header.height + 1..=block.header.finalized.height;
+        self.blocks.truncate(self.blocks.partition_point(|kept| kept.header.height < block.header.height));
+        self.blocks.push_back(block);
+        self.head = head;
+        let finalized: Vec<_> = heights.filter_map(|height| self.get_block(height).cloned()).collect();
+        finalized.iter().for_each(|block| self.finalized.apply_block(block));
+        finalized
+    }
+
+    /// Frees the old blocks among those up to `archived_height`.
+    pub fn evict_blocks(&mut self, archived_height: Height) {
+        let is_evicted = |block: &Arc<CommittedBlock>| block.header.height + RECENT_BLOCK_COUNT <= archived_height;
+        self.blocks.drain(..self.blocks.partition_point(is_evicted));
+    }
+
+    /// Returns the height of the first canonical block that the log committed after `sent`.
+    pub fn find_next_height(&self, sent: &Header) -> Option<Height> {
+        let index = self.blocks.partition_point(|block| block.header.log_index <= sent.log_index);
+        // Only a block in memory shows where a reorg, if any, branched off.
+        Some(self.blocks.get(index.checked_sub(1)?)?.header.height + 1)
+    }
+}

@@ -1,0 +1,75 @@
+//! Operations that wait for a block.
+//!
+//! An operation stays in its pool until it is finalized, and a proposal takes whatever is valid after its parent.
+//! So nothing is lost with a failed proposal or a reorg, and no pool records what it believes to have been posted.
+
+mod attestations;
+mod control;
+mod forced;
+mod slots;
+
+use std::sync::Arc;
+
+pub(crate) use attestations::AttestationPool;
+pub(crate) use control::ControlPool;
+pub(crate) use forced::{ForcedPool, LedgerTransaction};
+use interlane_primitives::{Parameters, SignatureVerifier};
+use interlane_runtime::Instant;
+use interlane_settlement::{SettlementError, Transition};
+use parking_lot::Mutex;
+pub(crate) use slots::SlotPool;
+
+use crate::branch::Branch;
+use crate::chain::{CommittedBlock, FinalizedState};
+
+/// Each pool has its own lock, so that a burst of one kind of operation delays no other.
+pub(crate) struct Pools {
+    pub slots: Mutex<SlotPool>,
+    pub forced: Mutex<ForcedPool>,
+    pub attestations: Mutex<AttestationPool>,
+    pub control: Mutex<ControlPool>,
+}
+
+impl Pools {
+    pub fn new(parameters: &Parameters) -> Self {
+        Self {
+            slots: Mutex::default(),
+            forced: Mutex::default(),
+            attestations: Mutex::default(),
+            control: Mutex::new(ControlPool::new(parameters)),
+        }
+    }
+
+    /// Builds the log entry that follows `parent`.
+    pub fn build_block(
+        &self,
+        parent: &Branch,
+        timestamp_ms: u64,
+        now: Instant,
+        verifier: &dyn SignatureVerifier,
+    ) -> Result<Transition, SettlementError> {
+        let settlement = &parent.settlement;
+        let fault = self.control.lock().get_next_fault(settlement);
+        // The block of a reorg must lack the contents of the blocks that it drops.
+        if let Some(Ok(builder)) = fault.map(|fault| settlement.begin_block(timestamp_ms, Some(fault), verifier)) {
+            return Ok(builder.finish());
+        }
+        let mut builder = settlement.begin_block(timestamp_ms, None, verifier)?;
+        self.slots.lock().fill_block(&mut builder);
+        self.forced.lock().fill_block(&mut builder, parent);
+        self.attestations.lock().fill_block(&mut builder, settlement.registry(), now, verifier);
+        self.control.lock().fill_block(&mut builder, settlement.registry(), now);
+        Ok(builder.finish())
+    }
+
+    /// Removes what the newly finalized `blocks`, which end in `state` and are ancestors of `head`, made obsolete.
+    pub fn remove_finalized(&self, state: &FinalizedState, blocks: &[Arc<CommittedBlock>], head: &Branch) {
+        self.slots.lock().remove_finalized(&state.header, head.settlement.parameters());
+        self.forced.lock().remove_finalized(blocks, head);
+        self.control.lock().remove_finalized(&state.registry, &head.settlement);
+        let mut attestations = self.attestations.lock();
+        for update in blocks.iter().flat_map(|block| block.chains.iter()) {
+            attestations.remove_finalized(update.chain.proof.index, &update.chain.record.commitment);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Proposes blocks to the log, and judges the proposals of other validators.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use interlane_log::{Ancestry, Application};
+use interlane_primitives::{Block, Hashable};
+
+use crate::branch::Branch;
+use crate::validator::Validator;
+
+/// The validator as the log's application. The log starts first, and its requests are declined until this is set.
+#[derive(Default)]
+pub(crate) struct ProposalHandler(pub OnceLock<Arc<Validator>>);
+
+impl Application for ProposalHandler {
+    fn propose(&self, ancestry: Ancestry) -> BoxFuture<'_, Option<Arc<Block>>> {
+        Box::pin(async { self.0.get()?.propose_block(ancestry).await })
+    }
+
+    fn verify(&self, ancestry: Ancestry) -> BoxFuture<'_, bool> {
+        Box::pin(async {
+            let Some(validator) = self.0.get() else { return false };
+            validator.apply_ancestry(ancestry).await.is_some_and(|branch| validator.check_timestamp(&branch))
+        })
+    }
+}
+
+impl Validator {
+    async fn propose_block(&self, ancestry: Ancestry) -> Option<Arc<Block>> {
+        let runtime = self.runtime();
+        let parent = self.apply_ancestry(ancestry).await?;
+        let earliest_ms = parent.settlement.get_next_interval_ms();
+        // The second bound keeps the block rate when this clock is behind the previous proposer's.
+        let delay = Duration::from_millis(earliest_ms.saturating_sub(runtime.get_unix_time_ms()))
+            .min(parent.applied_at + self.genesis.parameters.block_time() - runtime.now());
+        if !delay.is_zero() {
+            runtime.sleep(delay).await;
+        }
+        let started_at = runtime.now();
+        let timestamp_ms = runtime.get_unix_time_ms().max(earliest_ms);
+        let transition = self.pools.build_block(&parent, timestamp_ms, started_at, &self.signatures).ok()?;
+        let (branch, block) = self.extend_branch(&parent, transition);
+        self.insert_proposal(branch);
+        metrics::histogram!("interlane_base_build_seconds").record(runtime.now() - started_at);
+        Some(Arc::new(block))
+    }
+
+    /// Returns the state after the first block of `ancestry`, or `None` if that block is invalid, the log has
+    /// committed another branch, or the validator is too far behind to tell.
+    async fn apply_ancestry(&self, mut ancestry: Ancestry) -> Option<Arc<Branch>> {
+        let mut unapplied = Vec::new();
+        let mut branch = loop {
+            let block = ancestry.next().await.filter(|_| !self.is_catching_up())?;
+            let (log_index, hash) = (block.header.log_index, block.header.compute_hash());
+            if let Some(branch) = self.proposals.lock().get(&(log_index, hash)) {
+                break branch.clone();
+            }
+            let head = self.get_head();
+            if log_index <= head.log_index() {
+                // The log may have committed some of these blocks during the walk.
+                unapplied.push(block);
+                let head_hash = head.settlement.head().hash;
+                unapplied.truncate(unapplied.iter().rposition(|block| block.header.compute_hash() == head_hash)?);
+                break head;
+            }
+            unapplied.push(block);
+        };
+        for block in unapplied.iter().rev() {
+            let started_at = self.runtime().now();
+            let transition = branch.settlement.apply(block, &self.signatures).inspect_err(|error| {
+                metrics::counter!("interlane_base_invalid_proposals_total").increment(1);
+                tracing::warn!(log_index = block.header.log_index, %error, "invalid proposal");
+            });
+            branch = self.extend_branch(&branch, transition.ok()?).0;
+            self.insert_proposal(branch.clone());
+            metrics::histogram!("interlane_base_verify_seconds").record(self.runtime().now() - started_at);
+        }
+        Some(branch)
+    }
+
+    fn insert_proposal(&self, branch: Arc<Branch>) {
+        self.proposals.lock().insert((branch.log_index(), branch.settlement.head().hash), branch);
+    }
+
+    fn check_timestamp(&self, branch: &Branch) -> bool {
+        let lead_ms = branch.settlement.header().timestamp_ms.saturating_sub(self.runtime().get_unix_time_ms());
+        let is_acceptable = lead_ms <= self.genesis.parameters.max_clock_skew_ms;
+        if !is_acceptable {
+            metrics::counter!("interlane_base_future_proposals_total").increment(1);
+            tracing::warn!(
+                lead_ms,
+                "the timestamp of a proposal is ahead of this clock by more than max_clock_skew_ms"
+            );
+        }
+        is_acceptable
+    }
+}

@@ -1,0 +1,95 @@
+//! Routes the methods of `wire::base` to their handlers.
+
+use std::future::ready;
+use std::sync::Arc;
+
+use interlane_primitives::{NodeId, Slot};
+use interlane_wire::base::{
+    GetBaseStatus, ListSettlementSnapshots, PostChange, PostDeliveries, PostEpochVote, PostEquivocation, PostFault,
+    PostSlots,
+};
+use interlane_wire::{Method, Refusal};
+use tokio::sync::mpsc;
+
+use crate::admission::apply_to_all;
+use crate::validator::Validator;
+
+/// Slots that wait for an early check of their signatures. Any others are checked when they are proposed.
+const UNCHECKED_SLOT_CAPACITY: usize = 256;
+
+pub(crate) fn register_handlers(validator: &Arc<Validator>) {
+    let shared = validator.clone();
+    validator
+        .network
+        .serve_subscriptions(move |_, request, publisher| shared.clone().publish_blocks(request, publisher));
+    let shared = validator.clone();
+    validator.network.serve_calls(move |_, request| shared.clone().get_blocks(request));
+    serve_inline(validator, |validator, _, GetBaseStatus| Ok(validator.get_status()));
+    serve_on_thread(validator, |validator, _, request| validator.get_checkpoint(request));
+    serve_on_thread(validator, |validator, _, request| validator.get_headers(request));
+    serve_on_thread(validator, |validator, peer, ListSettlementSnapshots| {
+        validator.check_validator(peer).and_then(|()| validator.list_snapshots())
+    });
+    serve_on_thread(validator, |validator, peer, request| {
+        validator.check_validator(peer).and_then(|()| validator.get_snapshot(request))
+    });
+
+    let (unchecked_slots, receiver) = mpsc::channel(UNCHECKED_SLOT_CAPACITY);
+    validator.runtime().spawn(check_slot_signatures(validator.clone(), receiver));
+    serve_inline(validator, move |validator, peer, PostSlots(slots)| {
+        apply_to_all(slots, |slot| {
+            if validator.admit_slot(peer, &slot)? {
+                unchecked_slots.try_send(slot).ok();
+            }
+            Ok(())
+        })
+    });
+    serve_inline(validator, Validator::admit_attestation);
+    serve_inline(validator, Validator::admit_ledger_transactions);
+    serve_inline(validator, |validator, peer, PostEpochVote(vote)| validator.admit_vote(peer, vote));
+    serve_inline(validator, |validator, _, PostEquivocation(slots)| validator.admit_equivocation(slots));
+    serve_inline(validator, |validator, _, PostChange(change)| validator.admit_change(change));
+    serve_inline(validator, |validator, _, PostFault(request)| validator.admit_fault(request));
+    serve_on_thread(validator, |validator, _, PostDeliveries(deliveries)| {
+        apply_to_all(deliveries, |delivery| validator.admit_delivery(delivery))
+    });
+}
+
+/// Serves `M` on the connection's task, in the order of arrival.
+fn serve_inline<M: Method>(
+    validator: &Arc<Validator>,
+    handler: impl Fn(&Validator, NodeId, M) -> Result<M::Response, Refusal> + Send + Sync + 'static,
+) {
+    let shared = validator.clone();
+    validator.network.serve_calls(move |peer, request| {
+        ready(handler(&shared, peer, request).inspect_err(|refusal| record_refusal::<M>(peer, refusal)))
+    });
+}
+
+/// Serves `M`, whose handler reads the disk or hashes much data, on the bounded reader threads.
+fn serve_on_thread<M: Method>(
+    validator: &Arc<Validator>,
+    handler: fn(&Validator, NodeId, M) -> Result<M::Response, Refusal>,
+) {
+    let shared = validator.clone();
+    validator.network.serve_calls(move |peer, request| {
+        let shared = shared.clone();
+        async move {
+            let result = shared.run_query(move |validator| handler(validator, peer, request)).await;
+            result.inspect_err(|refusal| record_refusal::<M>(peer, refusal))
+        }
+    });
+}
+
+/// The sender of a notification never sees its refusal, so refusals are counted here.
+fn record_refusal<M: Method>(peer: NodeId, refusal: &Refusal) {
+    metrics::counter!("interlane_base_refused_requests_total", "method" => M::NAME).increment(1);
+    tracing::debug!(%peer, method = M::NAME, %refusal, "request refused");
+}
+
+/// Fills the signature cache between blocks, which takes most signature checks out of the consensus round.
+async fn check_slot_signatures(validator: Arc<Validator>, mut receiver: mpsc::Receiver<Arc<Slot>>) {
+    while let Some(slot) = receiver.recv().await {
+        validator.run_blocking(move |validator| validator.signatures.verify_slot(&slot).ok()).await;
+    }
+}

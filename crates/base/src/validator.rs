@@ -1,0 +1,143 @@
+//! The state that a validator's tasks and request handlers share.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_follower::BaseClient;
+use interlane_log::Log;
+use interlane_network::Network;
+use interlane_primitives::{ChainId, Genesis, Hash, Hashable, Height};
+use interlane_runtime::{Instant, Runtime};
+use interlane_wire::Refusal;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Semaphore, mpsc, watch};
+
+use crate::archive::{Archive, HeaderRecord};
+use crate::archiver::ArchiveWrite;
+use crate::branch::Branch;
+use crate::chain::Chain;
+use crate::pools::Pools;
+use crate::signatures::SignatureCache;
+
+/// With more committed entries than this to apply, the validator neither proposes nor verifies.
+const MAX_UNAPPLIED_ENTRIES: u64 = 16;
+/// After a restart the journal can replay one old proposal, so it takes two to show that the head is current.
+const REQUIRED_LIVE_ENTRIES: u64 = 2;
+
+/// How current the head is.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// The committed entries that this process saw while they were proposals.
+    pub live_entry_count: u64,
+    pub last_commit_at: Instant,
+    /// Why the validator has stopped applying the log for good.
+    pub halt_reason: Option<String>,
+}
+
+/// No lock here is held while another is taken, except that `chain` may be held while a pool is locked.
+pub(crate) struct Validator {
+    pub network: Network,
+    pub genesis: Arc<Genesis>,
+    pub client: BaseClient,
+    pub log: Log,
+    pub chain: RwLock<Chain>,
+    /// Valid proposals above the head, by log index and hash.
+    pub proposals: Mutex<BTreeMap<(u64, Hash), Arc<Branch>>>,
+    /// Signalled after each change of `chain`.
+    pub progress: watch::Sender<Progress>,
+    pub pools: Pools,
+    pub signatures: SignatureCache,
+    pub archive: Archive,
+    pub archive_writes: mpsc::Sender<ArchiveWrite>,
+    /// Bounds the threads that read the archive for peers.
+    pub archive_readers: Semaphore,
+}
+
+impl Validator {
+    pub fn runtime(&self) -> &Runtime {
+        self.network.runtime()
+    }
+
+    pub fn ledger_id(&self) -> ChainId {
+        self.genesis.registry.chains[0].id
+    }
+
+    pub fn get_head(&self) -> Arc<Branch> {
+        self.chain.read().head.clone()
+    }
+
+    pub fn is_catching_up(&self) -> bool {
+        self.log.get_tip_index() > self.get_head().log_index() + MAX_UNAPPLIED_ENTRIES
+    }
+
+    /// Checks, without trusting the wall clock, that the head is the network's head.
+    pub fn check_head_is_current(&self) -> Result<(), String> {
+        let is_catching_up = self.is_catching_up();
+        let progress = self.progress.borrow();
+        let silence = self.runtime().now() - progress.last_commit_at;
+        if let Some(reason) = &progress.halt_reason {
+            Err(format!("the validator has halted: {reason}"))
+        } else if is_catching_up || progress.live_entry_count < REQUIRED_LIVE_ENTRIES {
+            Err("the validator is catching up with the log".into())
+        } else if silence > Duration::from_secs(2) + 4 * self.genesis.parameters.block_time() {
+            Err(format!("the log has committed no block for {} ms", silence.as_millis()))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn get_readiness(&self) -> Result<(), String> {
+        if !self.log.is_voting() {
+            return Err("the validator is waiting for the other validators before it votes".into());
+        }
+        self.check_head_is_current()
+    }
+
+    /// Returns the canonical header at `height`.
+    pub fn get_header(&self, height: Height) -> Result<HeaderRecord, Refusal> {
+        if let Some(block) = self.chain.read().get_block(height) {
+            return Ok(HeaderRecord::from(&**block));
+        }
+        if height == 0 {
+            let header = self.client.light_client().genesis_header().clone();
+            return Ok(HeaderRecord { hash: header.compute_hash(), header, certificate: None });
+        }
+        self.read_archive(height, Archive::read_header)
+    }
+
+    /// Calls `read` if the archive holds `height`.
+    pub fn read_archive<T>(&self, height: Height, read: fn(&Archive, Height) -> io::Result<T>) -> Result<T, Refusal> {
+        let earliest = self.archive.get_pruned_height() + 1;
+        if height < earliest {
+            Err(Refusal::Pruned(format!("base height {height} is below the earliest retained height {earliest}")))
+        } else if height > self.archive.get_archived_height() {
+            Err(Refusal::Unavailable(format!("the validator has not reached base height {height}")))
+        } else {
+            read(&self.archive, height).map_err(convert_read_error)
+        }
+    }
+
+    /// Starts `job`, which may block on the disk, on another thread.
+    pub fn run_blocking<T, F>(self: &Arc<Self>, job: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&Self) -> T + Send + 'static,
+    {
+        let validator = self.clone();
+        self.runtime().run_blocking(move || job(&validator))
+    }
+
+    /// Runs a peer's `query`, which may block on the disk, once a reader thread is free.
+    pub async fn run_query<T: Send + 'static>(self: &Arc<Self>, query: impl FnOnce(&Self) -> T + Send + 'static) -> T {
+        let _permit = self.archive_readers.acquire().await;
+        self.run_blocking(query).await
+    }
+}
+
+/// The cause can name local paths, so it is logged and not sent.
+pub(crate) fn convert_read_error(error: io::Error) -> Refusal {
+    tracing::warn!(%error, "cannot read the base archive");
+    Refusal::Unavailable("the validator cannot read its archive".into())
+}
