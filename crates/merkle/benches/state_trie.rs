@@ -1,0 +1,61 @@
+//! Load time, memory, and single-threaded update, read and proof cost of the state trie.
+//!
+//! `cargo bench -p interlane-merkle -- [KEY_COUNT]`
+
+use std::collections::VecDeque;
+use std::hint::black_box;
+use std::time::Instant;
+
+use interlane_merkle::StateTrie;
+use interlane_primitives::Hash;
+use rand::prelude::*;
+
+const OPERATION_COUNT: usize = 200_000;
+/// About one finality wait of 10 ms blocks.
+const RETAINED_VERSIONS: usize = 30;
+
+fn read_resident_bytes() -> Option<usize> {
+    Some(std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse::<usize>().ok()? * 4096)
+}
+
+fn measure_operation(name: &str, operation_count: usize, operation: impl FnOnce()) {
+    let started_at = Instant::now();
+    operation();
+    println!("{name}: {:.2} us/key", started_at.elapsed().as_secs_f64() * 1e6 / operation_count as f64);
+}
+
+fn main() {
+    rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global().expect("first use of rayon");
+    let key_count = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(1_000_000);
+    let mut rng = StdRng::from_os_rng();
+    let keys: Vec<_> = (0..key_count).map(|_| Hash::new(rng.random())).collect();
+
+    let mut versions = VecDeque::new();
+    let bytes_before = read_resident_bytes();
+    measure_operation("load", key_count, || {
+        versions.push_front(StateTrie::from_entries(keys.iter().map(|key| (*key, *key)).collect()));
+    });
+    if let Some((before, after)) = bytes_before.zip(read_resident_bytes()) {
+        println!("resident: {} bytes/key", after.saturating_sub(before) / key_count);
+    }
+
+    let mut sample_changes = || -> Vec<_> {
+        (0..OPERATION_COUNT).map(|_| (keys[rng.random_range(0..key_count)], Hash::new(rng.random()))).collect()
+    };
+    for block_size in [20, 200, 2_000] {
+        let changes = sample_changes();
+        measure_operation(&format!("update, {block_size} uniform keys per block"), OPERATION_COUNT, || {
+            for block in changes.chunks(block_size) {
+                versions.push_front(versions[0].update(block.to_vec()));
+                versions.truncate(RETAINED_VERSIONS);
+            }
+        });
+    }
+    let probes = sample_changes();
+    measure_operation("get", OPERATION_COUNT, || {
+        probes.iter().for_each(|(key, _)| _ = black_box(versions[0].get(key)))
+    });
+    measure_operation("prove", OPERATION_COUNT, || {
+        probes.iter().for_each(|(key, _)| _ = black_box(versions[0].prove(key)))
+    });
+}
