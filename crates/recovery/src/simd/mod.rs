@@ -1,0 +1,76 @@
+//! ECDSA public key recovery in the eight lanes of AVX-512 IFMA.
+//!
+//! For a signature `(r, s)` of the hash `z`, the key is `(s / r) * R - (z / r) * G`, where `R` is the point with
+//! `x = r` and the signature's parity.
+//!
+//! A lane gives a result only if both `R` and the key are on the curve. The second check also catches faults in the
+//! field arithmetic, because a wrong coordinate at any step moves the sum off the curve.
+
+mod field;
+mod multiplication;
+mod point;
+mod scalar;
+
+use alloy_primitives::{Address, B256, Signature, U256};
+
+use self::field::{Element, LANE_COUNT, LaneMask, MODULUS, compute_square_roots, split_limbs};
+use self::multiplication::{add_generator_multiple, multiply_point};
+use self::point::{Affine, compute_y_squared};
+use self::scalar::{ORDER, invert_all};
+
+/// Returns each signer, or `None` where libsecp256k1 must decide.
+#[target_feature(enable = "avx512ifma")]
+pub fn recover_signers(requests: &[(Signature, B256)]) -> Vec<Option<Address>> {
+    let get_valid_r = |(signature, _): &(Signature, B256)| {
+        let is_in_range = signature.r() < ORDER && (U256::ONE..=ORDER >> 1).contains(&signature.s());
+        // No point has x = 0, so that lane fails the check of `R`.
+        if is_in_range { signature.r() } else { U256::ZERO }
+    };
+    let r_values: Vec<U256> = requests.iter().map(get_valid_r).collect();
+    let x_vectors = load_vectors(&r_values);
+    let y_vectors = compute_square_roots(&Vec::from_iter(x_vectors.iter().map(|x| compute_y_squared(x))));
+    let mut r_inverses = r_values;
+    invert_all(&mut r_inverses, ORDER);
+
+    let (mut keys, mut z_values) = (Vec::with_capacity(x_vectors.len()), Vec::with_capacity(requests.len()));
+    for (group_index, group) in requests.chunks(LANE_COUNT).enumerate() {
+        let point = Affine { x: x_vectors[group_index], y: y_vectors[group_index] };
+        let (mut point_scalars, mut generator_scalars) = ([U256::ZERO; LANE_COUNT], [U256::ZERO; LANE_COUNT]);
+        let mut wrong_parity_lanes = 0;
+        for (lane, (signature, signing_hash)) in group.iter().enumerate() {
+            let r_inverse = r_inverses[group_index * LANE_COUNT + lane];
+            point_scalars[lane] = signature.s().mul_mod(r_inverse, ORDER);
+            generator_scalars[lane] = U256::from_be_bytes(signing_hash.0).mul_mod(ORDER - r_inverse, ORDER);
+            wrong_parity_lanes |= LaneMask::from(point.y.extract_lane(lane).bit(0) != signature.v()) << lane;
+        }
+        let mut key = multiply_point(&point.negate_lanes(wrong_parity_lanes), point_scalars);
+        add_generator_multiple(&mut key, generator_scalars);
+        z_values.extend((0..group.len()).map(|lane| key.z.extract_lane(lane)));
+        keys.push((Affine { x: key.x, y: key.y }, point.find_on_curve()));
+    }
+
+    // A lane with z = 0 becomes (0, 0), which is not on the curve.
+    invert_all(&mut z_values, MODULUS);
+    let mut signers = Vec::with_capacity(keys.len() * LANE_COUNT);
+    for ((key, valid_input_lanes), z_inverse) in keys.iter().zip(load_vectors(&z_values)) {
+        let key = key.rescale(&z_inverse);
+        let valid_lanes = valid_input_lanes & key.find_on_curve();
+        signers.extend((0..LANE_COUNT).map(|lane| (valid_lanes >> lane & 1 == 1).then(|| derive_address(&key, lane))));
+    }
+    signers.truncate(requests.len());
+    signers
+}
+
+/// Pads the last vector with zeros.
+#[target_feature(enable = "avx512ifma")]
+fn load_vectors(values: &[U256]) -> Vec<Element> {
+    let split_lanes =
+        |group: &[U256]| std::array::from_fn(|lane| split_limbs(group.get(lane).copied().unwrap_or_default()));
+    values.chunks(LANE_COUNT).map(|group| Element::from_lanes(split_lanes(group))).collect()
+}
+
+#[target_feature(enable = "avx512ifma")]
+fn derive_address(key: &Affine, lane: usize) -> Address {
+    let coordinates = [key.x.extract_lane(lane).to_be_bytes::<32>(), key.y.extract_lane(lane).to_be_bytes()];
+    Address::from_raw_public_key(coordinates.as_flattened())
+}
