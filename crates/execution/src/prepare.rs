@@ -6,11 +6,11 @@ use interlane_channel::ProvenDelivery;
 use interlane_primitives::{Batch, Bytes, ChainId, Item, NetworkId};
 use rayon::prelude::*;
 
-use crate::Transaction;
 use crate::gas::INVALID_ITEM_GAS;
+use crate::{Transaction, UnrecoveredTransaction};
 
-/// Fewest items for one parallel task: enough recoveries to outweigh waking a thread.
-const MIN_ITEMS_PER_TASK: usize = 8;
+/// Items of one parallel task: enough to recover senders efficiently, and to outweigh waking a thread.
+const ITEMS_PER_TASK: usize = 2 * interlane_recovery::EFFICIENT_BATCH_SIZE;
 
 /// An item after decoding and sender recovery.
 #[derive(Clone, Debug)]
@@ -58,14 +58,28 @@ pub fn prepare_items(
     items: &[Item],
     find_recovered: impl Fn(&Bytes) -> Option<Arc<Transaction>> + Sync,
 ) -> PreparedBatch {
-    let prepare_item = |item: &Item| match item {
-        Item::Delivery(delivery) => ProvenDelivery::new(network_id, delivery.clone())
-            .map(Box::new)
-            .map_or(PreparedItem::Invalid, PreparedItem::Delivery),
-        Item::Transaction(raw) => find_recovered(raw)
-            .filter(|known| known.chain == chain && known.raw == *raw)
-            .or_else(|| Transaction::recover(raw.clone(), chain).ok().map(Arc::new))
-            .map_or(PreparedItem::Invalid, PreparedItem::Transaction),
+    let prepare_chunk = |items: &[Item]| {
+        let (mut unrecovered, mut unrecovered_indexes) = (Vec::new(), Vec::new());
+        let prepare_item = |(index, item): (usize, &Item)| match item {
+            Item::Delivery(delivery) => ProvenDelivery::new(network_id, delivery.clone())
+                .map(Box::new)
+                .map_or(PreparedItem::Invalid, PreparedItem::Delivery),
+            Item::Transaction(raw) => {
+                if let Some(known) = find_recovered(raw).filter(|known| known.chain == chain && known.raw == *raw) {
+                    return PreparedItem::Transaction(known);
+                }
+                if let Ok(transaction) = UnrecoveredTransaction::decode(raw.clone(), chain) {
+                    unrecovered.push(transaction);
+                    unrecovered_indexes.push(index);
+                }
+                PreparedItem::Invalid
+            }
+        };
+        let mut prepared: Vec<_> = items.iter().enumerate().map(prepare_item).collect();
+        for (index, result) in unrecovered_indexes.into_iter().zip(UnrecoveredTransaction::recover_all(unrecovered)) {
+            prepared[index] = result.map(Arc::new).map_or(PreparedItem::Invalid, PreparedItem::Transaction);
+        }
+        prepared
     };
-    PreparedBatch { items: items.par_iter().with_min_len(MIN_ITEMS_PER_TASK).map(prepare_item).collect() }
+    PreparedBatch { items: items.par_chunks(ITEMS_PER_TASK).flat_map_iter(prepare_chunk).collect() }
 }

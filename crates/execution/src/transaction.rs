@@ -3,13 +3,13 @@
 use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::eip2718::Decodable2718;
 use alloy_eips::eip2930::AccessList;
-use alloy_primitives::{Signature, U256, keccak256};
+use alloy_primitives::{U256, keccak256};
 use interlane_primitives::limits::MAX_TRANSACTION_BYTES;
 use interlane_primitives::{Address, Bytes, ChainId, Hash};
+use interlane_recovery::{recover_signer, recover_signers};
 use revm::context::TxEnv;
 use revm::context::result::InvalidTransaction;
 use revm::primitives::eip3860::MAX_INITCODE_SIZE;
-use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
 
 use crate::gas::{BASE_FEE, GAS_PARAMETERS, MAX_TRANSACTION_GAS};
 
@@ -140,7 +140,7 @@ pub struct UnrecoveredTransaction {
 }
 
 impl UnrecoveredTransaction {
-    /// Decodes and checks `raw`, which costs about 1% of recovering its sender.
+    /// Decodes and checks `raw`, which costs a small part of recovering its sender.
     pub fn decode(raw: Bytes, chain: ChainId) -> Result<Self, TransactionError> {
         if raw.len() > MAX_TRANSACTION_BYTES {
             return Err(TransactionError::TooLarge { actual: raw.len() });
@@ -165,8 +165,16 @@ impl UnrecoveredTransaction {
 
     /// Recovers the sender.
     pub fn recover(self) -> Result<Transaction, TransactionError> {
-        let sender = recover_sender(self.envelope.signature(), self.envelope.signature_hash());
+        let sender = recover_signer(self.envelope.signature(), self.envelope.signature_hash());
         Ok(self.with_sender(sender.ok_or(TransactionError::InvalidSignature)?))
+    }
+
+    /// Recovers the senders of `transactions` of any chains. With AVX-512, eight cost about as much as one.
+    pub fn recover_all(transactions: Vec<Self>) -> impl Iterator<Item = Result<Transaction, TransactionError>> {
+        let get_request = |Self { envelope, .. }: &Self| (*envelope.signature(), envelope.signature_hash());
+        let senders = recover_signers(&Vec::from_iter(transactions.iter().map(get_request)));
+        (transactions.into_iter().zip(senders))
+            .map(|(transaction, sender)| Ok(transaction.with_sender(sender.ok_or(TransactionError::InvalidSignature)?)))
     }
 
     /// Trusts `sender`, which this node must have recovered from the same bytes before.
@@ -225,15 +233,4 @@ fn validate_envelope(envelope: &TxEnvelope, chain: ChainId) -> Result<(), Transa
         actual if actual > MAX_TRANSACTION_GAS => Err(TransactionError::GasLimitTooHigh { actual }),
         _ => Ok(()),
     }
-}
-
-/// Returns the signer of `signing_hash`. A high `s` is refused (EIP-2).
-pub fn recover_sender(signature: &Signature, signing_hash: Hash) -> Option<Address> {
-    if signature.normalize_s().is_some() {
-        return None;
-    }
-    let recovery_id = if signature.v() { RecoveryId::One } else { RecoveryId::Zero };
-    let signature = RecoverableSignature::from_compact(&signature.as_bytes()[..64], recovery_id).ok()?;
-    let public_key = signature.recover(secp256k1::Message::from_digest(signing_hash.0)).ok()?;
-    Some(Address::from_raw_public_key(&public_key.serialize_uncompressed()[1..]))
 }
