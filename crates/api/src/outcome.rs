@@ -24,7 +24,7 @@ pub struct BlockOutcomes {
     pub timestamp_ms: u64,
     /// Signed transactions, in execution order.
     pub transactions: Vec<TransactionOutcome>,
-    /// In the order of their logs.
+    /// In execution order. A delivery or return comes before the messages that it sent.
     pub messages: Vec<MessageEvent>,
 }
 

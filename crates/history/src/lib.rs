@@ -1,1 +1,27 @@
-//! Finalized blocks, receipts and their indexes.
+//! The finalized past of every chain that one process hosts: blocks, receipts, their indexes, and outbox queues.
+//!
+//! [`ChainHistory::append`] only touches memory, so it can sit on the latency path. [`History::sync`] then writes
+//! everything new, for all chains at once:
+//!
+//! | Data | Location |
+//! |---|---|
+//! | Receipts and transactions | one compressed record for each block, in a segment log |
+//! | Hashes, wallets, log addresses and topics | immutable sorted runs that map each to its blocks |
+//! | Headers, outbox entries and nodes, and the list of runs | the key-value store, in one atomic batch |
+
+mod block_codec;
+mod chain;
+mod error;
+mod index;
+mod outbox;
+mod process;
+mod retention;
+mod steps;
+mod tables;
+
+pub use chain::{BlockCommitment, ChainHistory, FinalizedHeader};
+pub use error::HistoryError;
+pub use index::Term;
+pub use outbox::QueueSnapshot;
+pub use process::History;
+pub use steps::{Step, StepKind, iter_steps};

@@ -1,0 +1,104 @@
+//! The part of a queue that a snapshot carries.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_channel::{DeliveryError, OutboxStore, QueueAppend, slice_entries};
+use interlane_merkle::{MountainRange, ProofError, count_nodes, list_peak_positions};
+use interlane_primitives::{Hash, NetworkId, QueueEntries, QueueHead, QueueId};
+use interlane_runtime::WriteBatch;
+
+use super::rows::{QueueRecord, append_leaves};
+use super::{Outbox, Queue, UnsyncedQueue};
+use crate::ChainHistory;
+use crate::error::{HistoryError, Result};
+use crate::tables::{build_queue_key, encode_value};
+
+/// The entries of a queue from `start` on, with the nodes that prove them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct QueueSnapshot {
+    pub queue: QueueId,
+    pub start: u64,
+    /// The peaks of the first `start` leaves.
+    pub peaks: Vec<Hash>,
+    pub entries: QueueEntries,
+}
+
+impl QueueSnapshot {
+    /// Checks that the snapshot ends in `head`.
+    pub fn verify(&self, network_id: NetworkId, head: &QueueHead) -> Result<()> {
+        let has_leaf_count = self.start.checked_add(self.entries.len() as u64) == Some(head.leaf_count);
+        if has_leaf_count && self.compute_nodes(network_id)?.0 == *head {
+            return Ok(());
+        }
+        Err(HistoryError::InvalidSnapshot { queue: self.queue })
+    }
+
+    fn compute_nodes(&self, network_id: NetworkId) -> Result<(QueueHead, Vec<Hash>)> {
+        let mut range = MountainRange::from_peaks(self.start, self.peaks.clone())
+            .filter(|_| self.entries.kind() == self.queue.kind)
+            .ok_or(HistoryError::InvalidSnapshot { queue: self.queue })?;
+        let nodes = append_leaves(&mut range, network_id, &self.entries);
+        Ok((range.compute_head(), nodes))
+    }
+}
+
+impl ChainHistory {
+    /// Returns the retained entries of `queue` in `range`. Pruned entries were consumed, so no snapshot needs them.
+    pub fn export_queue(&self, queue: QueueId, range: Range<u64>) -> Result<QueueSnapshot> {
+        self.0.outbox.check_retained(queue, range.end)?;
+        let start = range.start.max(self.get_queue_indexes(queue).start).min(range.end);
+        let entries = self.read_entries(queue, start..range.end, usize::MAX)?;
+        let index = start + entries.len() as u64;
+        if index < range.end {
+            return Err(DeliveryError::MissingEntry { queue, index }.into());
+        }
+        let read_peak = |position| {
+            let error = DeliveryError::RangeProof(ProofError::MissingNode { position });
+            self.read_node(queue, position)?.ok_or(error.into())
+        };
+        Ok(QueueSnapshot {
+            queue,
+            start,
+            peaks: list_peak_positions(start).map(read_peak).collect::<Result<_>>()?,
+            entries,
+        })
+    }
+}
+
+impl Outbox {
+    /// Extends the fully synced queues to the end of `snapshots`, and commits `batch` atomically with that.
+    pub fn import(&self, snapshots: Vec<QueueSnapshot>, timestamp_ms: u64, mut batch: WriteBatch) -> Result<()> {
+        let mut imported = Vec::new();
+        for snapshot in snapshots {
+            let (queue, known) = (snapshot.queue, self.get_indexes(snapshot.queue));
+            let (start, end) = (snapshot.start.max(known.end), snapshot.start + snapshot.entries.len() as u64);
+            if end <= known.end {
+                continue;
+            }
+            let mut indexes = known.start..end;
+            if known.end < snapshot.start {
+                indexes.start = snapshot.start;
+                for keyspace in [&self.tables.entries, &self.tables.nodes] {
+                    for row in keyspace.scan_range(build_queue_key(queue, 0)..=build_queue_key(queue, u64::MAX)) {
+                        batch.remove(keyspace, row?.0);
+                    }
+                }
+                for (position, peak) in list_peak_positions(start).zip(&snapshot.peaks) {
+                    batch.insert(&self.tables.nodes, build_queue_key(queue, position), encode_value(peak));
+                }
+            }
+            let known_node_count = (count_nodes(start) - count_nodes(snapshot.start)) as usize;
+            let nodes = snapshot.compute_nodes(self.network_id)?.1.split_off(known_node_count);
+            let entries = slice_entries(&snapshot.entries, (start - snapshot.start) as usize..snapshot.entries.len());
+            let appends = vec![Arc::new(QueueAppend { queue, start, entries, nodes })];
+            let record = QueueRecord { queue, indexes: indexes.clone() };
+            UnsyncedQueue { record, appends }.write_rows(&self.tables, timestamp_ms, &mut batch);
+            imported.push((queue, Queue { indexes, ..Queue::default() }));
+        }
+        self.tables.store.commit(batch)?;
+        self.queues.write().extend(imported);
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! Deletes old blocks, one segment at a time.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_execution::BlockHeader;
+use interlane_primitives::{ChainId, codec};
+use interlane_runtime::WriteBatch;
+
+use crate::History;
+use crate::chain::BlockRange;
+use crate::error::Result;
+use crate::tables::{Metadata, Tables, build_block_key, decode_value, encode_value};
+
+/// The newest block that one chain has in one segment.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct SegmentUse {
+    segment: u32,
+    chain: ChainId,
+    number: u64,
+    timestamp_ms: u64,
+}
+
+impl SegmentUse {
+    pub fn new(segment: u32, header: &BlockHeader) -> Self {
+        Self { segment, chain: header.chain, number: header.number, timestamp_ms: header.timestamp_ms }
+    }
+
+    fn build_key(&self) -> Vec<u8> {
+        Metadata::Segment.build_key(&codec::encode(&(self.segment, self.chain)))
+    }
+
+    pub fn write(&self, tables: &Tables, batch: &mut WriteBatch) {
+        batch.insert(&tables.metadata, self.build_key(), encode_value(self));
+    }
+}
+
+impl History {
+    /// Deletes the segments whose blocks are all older than `before_timestamp_ms`. Outbox queues are not affected.
+    pub fn prune_blocks(&self, before_timestamp_ms: u64) -> Result<()> {
+        let mut segments = self.storage.log.list_segments();
+        segments.pop();
+        for segment in segments {
+            if !self.prune_segment(segment, before_timestamp_ms)? {
+                break;
+            }
+            self.request_compaction();
+        }
+        Ok(())
+    }
+
+    /// Returns whether `segment` was old enough to delete.
+    fn prune_segment(&self, segment: u32, before_timestamp_ms: u64) -> Result<bool> {
+        let _guard = self.storage.write_lock.lock();
+        let tables = &self.storage.tables;
+        let rows = tables.metadata.scan_prefix(Metadata::Segment.build_key(&codec::encode(&segment)));
+        let uses = rows.map(|row| decode_value(&row?.1)).collect::<Result<Vec<SegmentUse>>>()?;
+        let chains = self.chains.lock().clone();
+        // After a failed sync, a segment can hold records that no row refers to yet.
+        let mut unsynced = chains.values().filter_map(|chain| chain.collect_unsynced()).flat_map(|data| data.blocks);
+        if uses.iter().any(|newest| newest.timestamp_ms >= before_timestamp_ms)
+            || unsynced.any(|recent| recent.location.get().is_some_and(|location| location.segment == segment))
+        {
+            return Ok(false);
+        }
+        for newest in uses {
+            let (chain, mut batch) = (newest.chain, WriteBatch::new());
+            let mut range = BlockRange::read(tables, chain)?;
+            // Starting at the previous boundary skips its tombstones. Rows below it remain only from before a snapshot.
+            let first_number = if newest.number < range.earliest { 0 } else { range.earliest - 1 };
+            let keys =
+                build_block_key(chain, first_number)..build_block_key(chain, range.latest.min(newest.number + 1));
+            for row in tables.headers.scan_range(keys) {
+                batch.remove(&tables.headers, row?.0);
+            }
+            range.earliest = range.earliest.max(newest.number + 1);
+            range.write(tables, chain, &mut batch);
+            batch.remove(&tables.metadata, newest.build_key());
+            tables.store.commit(batch)?;
+            if let Some(history) = chains.get(&chain) {
+                history.set_earliest_number(range.earliest);
+            }
+        }
+        tables.store.sync()?;
+        self.storage.log.remove_segment(segment)?;
+        Ok(true)
+    }
+}

@@ -1,0 +1,126 @@
+//! Blocks and their index across syncs, merges, crashes and pruning.
+
+use std::time::Duration;
+
+use interlane_history::{HistoryError, Term};
+use interlane_primitives::Hash;
+use interlane_runtime::Runtime;
+use interlane_runtime::simulation::Simulation;
+
+use crate::fixture::{CONTRACT, TestChain, derive_topic, open_history};
+
+const COMPACTION_DELAY: Duration = Duration::from_secs(1);
+
+fn count_files(runtime: &Runtime, subdirectory: &str) -> usize {
+    runtime.open_directory("history").unwrap().open_subdirectory(subdirectory).unwrap().list_files().unwrap().len()
+}
+
+#[test]
+fn finds_blocks_in_memory_and_in_merged_runs() {
+    Simulation::run(1, |simulation| async move {
+        let runtime = simulation.start_process("node");
+        let (history, chain) = open_history(&runtime);
+        let mut source = TestChain::new();
+        for number in 1..=200 {
+            source.add_block(number % 3, 10);
+            source.append_all(&chain);
+            if number % 3 == 0 {
+                history.sync().unwrap();
+                simulation.sleep(COMPACTION_DELAY).await;
+            }
+        }
+        assert_eq!(count_files(&runtime, "index"), 3, "66 runs merge into one of 64 and two single ones");
+        source.assert_blocks(&chain, 1);
+        assert_eq!(chain.get_block(201).unwrap(), None);
+        assert_eq!(chain.find_blocks_by_hash(Hash::repeat_byte(0xee), u64::MAX).unwrap(), []);
+
+        let topic = Term::LogTopic(derive_topic(0));
+        assert_eq!(chain.search_blocks(topic, 181..=u64::MAX, 100).unwrap(), [185, 190, 195, 200]);
+        assert_eq!(chain.search_blocks(Term::LogAddress(CONTRACT), 0..=50, 3).unwrap(), [48, 49, 50]);
+        assert_eq!(chain.search_blocks(Term::Wallet(source.wallet.address()), 1..=6, 100).unwrap(), [1, 2, 4, 5]);
+    });
+}
+
+#[test]
+fn refuses_a_block_that_leaves_a_gap() {
+    Simulation::run(1, |simulation| async move {
+        let (_history, chain) = open_history(&simulation.start_process("node"));
+        let mut source = TestChain::new();
+        source.add_block(0, 0);
+        source.add_block(0, 0);
+        let result = chain.append(source.blocks[1].0.clone(), &[], None);
+        assert!(matches!(result, Err(HistoryError::BlockGap { expected: 1, actual: 2, .. })), "{result:?}");
+    });
+}
+
+#[test]
+fn keeps_synced_blocks_through_power_losses() {
+    for seed in 0..5 {
+        Simulation::run(seed, |simulation| async move {
+            let (mut source, mut synced_number) = (TestChain::new(), 0);
+            for round in 0..20 {
+                let (history, chain) = open_history(&simulation.start_process("node"));
+                assert_eq!(chain.get_latest_number(), synced_number);
+                source.add_block(7, 3);
+                source.append_all(&chain);
+                source.assert_blocks(&chain, 1);
+                source.assert_range_proof(&chain, 0..source.get_head().leaf_count - 1);
+                history.sync().unwrap();
+                synced_number = chain.get_latest_number();
+                source.add_block(2, 3);
+                source.append_all(&chain);
+                if round % 3 == seed % 3 {
+                    simulation.sleep(COMPACTION_DELAY).await;
+                }
+                simulation.cut_power("node");
+            }
+        });
+    }
+}
+
+#[test]
+fn serves_and_later_stores_blocks_that_a_full_disk_refused() {
+    Simulation::run(1, |simulation| async move {
+        let (history, chain) = open_history(&simulation.start_process("node"));
+        let mut source = TestChain::new();
+        simulation.set_disk_full("node", true);
+        for _ in 0..3 {
+            source.add_block(20, 0);
+            source.append_all(&chain);
+            assert!(matches!(history.sync(), Err(HistoryError::Io(_))));
+            source.assert_blocks(&chain, 1);
+        }
+        simulation.set_disk_full("node", false);
+        history.sync().unwrap();
+        simulation.cut_power("node");
+        let (_history, chain) = open_history(&simulation.start_process("node"));
+        source.assert_blocks(&chain, 1);
+        source.assert_all_proofs(&chain, 0);
+    });
+}
+
+#[test]
+fn pruning_bounds_files_and_keeps_unconsumed_messages() {
+    Simulation::run(1, |simulation| async move {
+        let runtime = simulation.start_process("node");
+        let (history, chain) = open_history(&runtime);
+        let mut source = TestChain::new();
+        for number in 1..=300u64 {
+            source.add_block(1, 0);
+            source.append_all(&chain);
+            history.sync().unwrap();
+            history.prune_blocks(number.saturating_sub(30) * 1000).unwrap();
+            simulation.sleep(COMPACTION_DELAY).await;
+            assert!(count_files(&runtime, "blocks") <= 5 && count_files(&runtime, "index") <= 15);
+        }
+        simulation.cut_power("node");
+        let (_history, chain) = open_history(&simulation.start_process("node"));
+        let earliest = chain.get_earliest_number();
+        assert!((240..=270).contains(&earliest), "earliest block is {earliest}");
+        source.assert_blocks(&chain, earliest);
+        assert!(matches!(chain.get_block(earliest - 1), Err(HistoryError::BlockPruned { .. })));
+        assert!(matches!(chain.get_header(1), Err(HistoryError::BlockPruned { .. })));
+        assert_eq!(chain.find_blocks_by_hash(source.blocks[earliest as usize - 2].0.hash, u64::MAX).unwrap(), []);
+        source.assert_all_proofs(&chain, 0);
+    });
+}

@@ -1,0 +1,118 @@
+//! Outbox proofs across syncs, restarts, pruning and snapshots.
+
+use interlane_channel::OutboxStore;
+use interlane_history::{HistoryError, QueueSnapshot};
+use interlane_primitives::{Hash, QueueEntries};
+use interlane_runtime::simulation::Simulation;
+use rand::Rng;
+
+use crate::fixture::{NETWORK_ID, QUEUE, TestChain, open_history};
+
+#[test]
+fn proves_unconsumed_entries_under_random_syncs_restarts_and_pruning() {
+    for seed in 0..10 {
+        Simulation::run(seed, |simulation| async move {
+            let mut rng = simulation.runtime().create_rng();
+            let (mut history, mut chain) = open_history(&simulation.start_process("node"));
+            let (mut source, mut consumed_count) = (TestChain::new(), 0);
+            for _ in 0..50 {
+                source.add_block(rng.random_range(1..40), if rng.random_bool(0.1) { 9000 } else { 4 });
+                source.append_all(&chain);
+                let leaf_count = source.get_head().leaf_count;
+                match rng.random_range(0..6) {
+                    0..=2 => history.sync().unwrap(),
+                    3 => {
+                        consumed_count = rng.random_range(consumed_count..leaf_count);
+                        chain.prune_queue(QUEUE, consumed_count, u64::MAX).unwrap();
+                    }
+                    4 => {
+                        simulation.cut_power("node");
+                        (history, chain) = open_history(&simulation.start_process("node"));
+                        source.append_all(&chain);
+                    }
+                    _ => {}
+                }
+                for start in [consumed_count, rng.random_range(consumed_count..leaf_count)] {
+                    source.assert_range_proof(&chain, start..rng.random_range(start..leaf_count) + 1);
+                }
+            }
+            source.assert_all_proofs(&chain, consumed_count);
+        });
+    }
+}
+
+#[test]
+fn prunes_only_entries_that_are_both_consumed_and_old() {
+    Simulation::run(1, |simulation| async move {
+        let (history, chain) = open_history(&simulation.start_process("node"));
+        let mut source = TestChain::new();
+        for _ in 0..10 {
+            source.add_block(32, 0);
+            source.append_all(&chain);
+            history.sync().unwrap();
+        }
+        chain.prune_queue(QUEUE, 320, 2500).unwrap();
+        assert_eq!(chain.get_queue_indexes(QUEUE), 64..320);
+        chain.prune_queue(QUEUE, 127, u64::MAX).unwrap();
+        assert_eq!(chain.get_queue_indexes(QUEUE), 96..320);
+        let result = chain.read_entries(QUEUE, 95..100, usize::MAX);
+        assert!(matches!(result, Err(HistoryError::EntryPruned { earliest: 96, .. })), "{result:?}");
+        source.assert_all_proofs(&chain, 96);
+    });
+}
+
+#[test]
+fn imported_snapshot_continues_an_empty_stale_or_overlapping_history() {
+    for known_block_count in [0, 1, 4] {
+        Simulation::run(1, |simulation| async move {
+            let (full_history, full_chain) = open_history(&simulation.start_process("full"));
+            let (_history, chain) = open_history(&simulation.start_process("joining"));
+            let mut source = TestChain::new();
+            for index in 0..6 {
+                source.add_block(25, 2);
+                if index < known_block_count {
+                    source.append_all(&chain);
+                }
+            }
+            source.append_all(&full_chain);
+            full_history.sync().unwrap();
+            let snapshot = full_chain.export_queue(QUEUE, 75..150).unwrap();
+            snapshot.verify(NETWORK_ID, &source.get_head()).unwrap();
+            chain.import_snapshot(source.get_header(), Hash::ZERO, vec![snapshot]).unwrap();
+
+            for _ in 0..2 {
+                simulation.cut_power("joining");
+                let (history, chain) = open_history(&simulation.start_process("joining"));
+                assert_eq!(chain.get_header(chain.get_latest_number()).unwrap().unwrap().header, source.get_header());
+                source.add_block(25, 2);
+                source.append_all(&chain);
+                history.sync().unwrap();
+                source.assert_blocks(&chain, 7);
+                source.assert_all_proofs(&chain, if known_block_count == 4 { 0 } else { 75 });
+            }
+        });
+    }
+}
+
+#[test]
+fn refuses_an_altered_snapshot() {
+    Simulation::run(1, |simulation| async move {
+        let (_history, chain) = open_history(&simulation.start_process("node"));
+        let mut source = TestChain::new();
+        source.add_block(10, 2);
+        source.append_all(&chain);
+        let alterations: [fn(&mut QueueSnapshot); 5] = [
+            |snapshot| snapshot.peaks[0] = Hash::ZERO,
+            |snapshot| snapshot.peaks.clear(),
+            |snapshot| snapshot.start = u64::MAX,
+            |snapshot| snapshot.entries = QueueEntries::Messages(vec![Default::default(); 7]),
+            |snapshot| snapshot.entries = QueueEntries::Returns(Vec::new()),
+        ];
+        for alter_snapshot in alterations {
+            let mut snapshot = chain.export_queue(QUEUE, 3..10).unwrap();
+            alter_snapshot(&mut snapshot);
+            let result = snapshot.verify(NETWORK_ID, &source.get_head());
+            assert!(matches!(result, Err(HistoryError::InvalidSnapshot { .. })), "{result:?}");
+        }
+    });
+}
