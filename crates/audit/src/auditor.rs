@@ -1,0 +1,54 @@
+//! Drives an audit of a running network: one page is fetched while the previous one is replayed.
+
+use interlane_network::Network;
+use interlane_primitives::{Genesis, Height};
+
+use crate::source::LogSource;
+use crate::{AllocationLoader, AuditError, AuditedHeight, Replayer};
+
+/// An audit that has found no violation up to its replayer's height. It can advance any number of times.
+pub struct Auditor {
+    network: Network,
+    source: LogSource,
+    replayer: Replayer,
+}
+
+impl Auditor {
+    /// Starts at the genesis.
+    pub async fn new(
+        network: &Network,
+        genesis: &Genesis,
+        load_allocation: AllocationLoader,
+    ) -> Result<Self, AuditError> {
+        let (source, genesis) = (LogSource::new(network, genesis)?, genesis.clone());
+        let replayer = network.runtime().compute(move || Replayer::new(&genesis, load_allocation)).await?;
+        Ok(Self { network: network.clone(), source, replayer })
+    }
+
+    /// Returns the audited state, and through it the report.
+    pub fn replayer(&self) -> &Replayer {
+        &self.replayer
+    }
+
+    /// Returns the network's newest finalized height.
+    pub fn fetch_finalized_height(&self) -> impl Future<Output = Result<Height, AuditError>> + use<> {
+        self.source.fetch_finalized_height()
+    }
+
+    /// Audits up to `target_height`, waiting until it is finalized. `observe` sees each height once it has passed.
+    pub async fn advance_to(
+        mut self,
+        target_height: Height,
+        mut observe: impl FnMut(AuditedHeight),
+    ) -> Result<Self, AuditError> {
+        let mut page = self.source.fetch_page(target_height).await?;
+        while !page.blocks.is_empty() {
+            let mut replayer = self.replayer;
+            let replay = self.network.runtime().compute(move || (replayer.replay_page(&page), replayer));
+            let ((heights, replayer), next_page) = futures::join!(replay, self.source.fetch_page(target_height));
+            heights?.into_iter().for_each(&mut observe);
+            (self.replayer, page) = (replayer, next_page?);
+        }
+        Ok(self)
+    }
+}

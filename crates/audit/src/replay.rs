@@ -1,0 +1,254 @@
+//! Re-executes the committed blocks of every chain, in parallel by chain. Nothing here performs network I/O.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
+
+use interlane_execution::{Allocation, BaseView, ChainBlock, ChainState, ExecutionError, Origin, prepare_batch};
+use interlane_follower::BaseBlock;
+use interlane_primitives::{
+    Batch, BlockInput, Body, ChainId, ChainSpec, Genesis, Hash, Hashable, Header, Height, InputContent, NetworkId,
+    Parameters, Registry, SlotTip, codec,
+};
+use interlane_settlement::Settlement;
+use interlane_wire::base::ChainUpdate;
+use rayon::prelude::*;
+
+use crate::error::ensure_promise;
+use crate::{AuditError, AuditReport, BlockEffects, Promise, PromiseChecker, Violation};
+
+/// Returns the allocation of a chain. The replay checks it against the chain's genesis.
+pub type AllocationLoader = Box<dyn Fn(&ChainSpec) -> std::io::Result<Allocation> + Send + Sync>;
+
+/// A finalized base block, with the updates of all chains.
+#[derive(Clone, Debug)]
+pub struct FinalizedBlock {
+    pub base: Arc<BaseBlock>,
+    pub body: Body,
+}
+
+/// Consecutive finalized blocks, and by digest the batches that they order.
+#[derive(Clone, Debug, Default)]
+pub struct LogPage {
+    pub blocks: Vec<FinalizedBlock>,
+    pub batches: HashMap<Hash, Batch>,
+}
+
+/// A finalized base block, and the chain blocks that its commitments made final.
+#[derive(Clone, Debug)]
+pub struct AuditedHeight {
+    pub base: Arc<BaseBlock>,
+    /// The encoded size of the base block.
+    pub log_bytes: usize,
+    /// By chain index, then by number.
+    pub blocks: Vec<Arc<ChainBlock>>,
+    /// One for each of `blocks`.
+    pub effects: Vec<BlockEffects>,
+}
+
+/// The state of every chain at its latest finalized commitment. After an error it must not be used further.
+pub struct Replayer {
+    base: FinalizedBase,
+    load_allocation: AllocationLoader,
+    /// By chain index.
+    chains: Vec<ChainReplay>,
+    checker: PromiseChecker,
+    slot_tip: SlotTip,
+    transaction_count: u64,
+}
+
+struct FinalizedBase {
+    network_id: NetworkId,
+    parameters: Parameters,
+    registry: Arc<Registry>,
+    headers: BTreeMap<Height, (Hash, Arc<Header>)>,
+}
+
+struct ChainReplay {
+    state: ChainState,
+    uncommitted: VecDeque<(BlockInput, Vec<Batch>)>,
+}
+
+impl Replayer {
+    /// Builds the genesis state of every chain.
+    pub fn new(genesis: &Genesis, load_allocation: AllocationLoader) -> Result<Self, AuditError> {
+        let settlement = Settlement::from_genesis(genesis)?;
+        let base = FinalizedBase {
+            network_id: settlement.network_id(),
+            parameters: genesis.parameters,
+            registry: settlement.registry().clone(),
+            headers: [(0, (settlement.head().hash, Arc::new(settlement.header().clone())))].into(),
+        };
+        let checker = PromiseChecker::new(base.network_id, &genesis.registry);
+        let (chains, slot_tip, transaction_count) = Default::default();
+        let mut replayer = Self { base, load_allocation, chains, checker, slot_tip, transaction_count };
+        replayer.start_new_chains()?;
+        Ok(replayer)
+    }
+
+    /// Returns the last replayed base height.
+    pub fn height(&self) -> Height {
+        self.base.headers.last_key_value().map_or(0, |(height, _)| *height)
+    }
+
+    /// Returns the state of `chain` at its latest commitment.
+    pub fn get_state(&self, chain: ChainId) -> Option<&ChainState> {
+        self.chains.iter().map(|replay| &replay.state).find(|state| state.header().chain == chain)
+    }
+
+    /// Returns the checker, which has seen every replayed height.
+    pub fn checker(&self) -> &PromiseChecker {
+        &self.checker
+    }
+
+    /// Replays the blocks after [`Self::height`], and checks the promises at each.
+    pub fn replay_page(&mut self, page: &LogPage) -> Result<Vec<AuditedHeight>, AuditError> {
+        self.prune_headers();
+        for FinalizedBlock { base, .. } in &page.blocks {
+            self.base.headers.insert(base.header.height, (base.hash, Arc::new(base.header.clone())));
+            self.base.registry = base.registry.clone();
+        }
+        self.start_new_chains()?;
+        let indexes: Vec<_> = self.base.registry.iter_chains().map(|(index, _)| index).collect();
+        let mut results: Vec<VecDeque<_>> = (self.chains.par_iter_mut().zip(indexes))
+            .map(|(chain, index)| {
+                let replay_update = |FinalizedBlock { base, .. }: &FinalizedBlock| {
+                    Some(chain.apply_update(base.header.height, base.find_chain(index)?, &page.batches, &self.base))
+                };
+                page.blocks.iter().filter_map(replay_update).collect()
+            })
+            .collect();
+
+        // Results are judged in height order, so the reported violation is the first.
+        let mut heights = Vec::new();
+        for FinalizedBlock { base, body } in &page.blocks {
+            self.check_slots(base.header.height, body)?;
+            let log_bytes = codec::get_encoded_length(&(&base.header, body));
+            let mut audited = AuditedHeight { base: base.clone(), log_bytes, blocks: Vec::new(), effects: Vec::new() };
+            for update in &base.chains {
+                let result = results[usize::from(update.chain.proof.index.0)].pop_front();
+                for (block, effects) in result.expect("every update has a result")? {
+                    let transactions =
+                        block.receipts.iter().filter(|receipt| matches!(receipt.origin, Origin::Transaction(_)));
+                    self.transaction_count += transactions.count() as u64;
+                    audited.blocks.push(block);
+                    audited.effects.push(effects);
+                }
+            }
+            self.checker.check_height(&audited)?;
+            heights.push(audited);
+        }
+        Ok(heights)
+    }
+
+    /// Sums every balance of every chain, compares the sums with the tracked supply, and summarizes the audit.
+    pub fn compute_report(&self) -> Result<AuditReport, Violation> {
+        let sums: Vec<_> = self.chains.par_iter().map(|chain| chain.state.sum_balances()).collect();
+        self.checker.supply.check_scanned_sums(self.height(), &sums)?;
+        Ok(AuditReport {
+            finalized_height: self.height(),
+            chain_count: self.chains.len(),
+            block_count: self.chains.iter().map(|chain| chain.state.header().number).sum(),
+            transaction_count: self.transaction_count,
+            messages: self.checker.count_messages(),
+            assets: self.checker.supply.list_supplies(),
+        })
+    }
+
+    fn start_new_chains(&mut self) -> Result<(), AuditError> {
+        let start_chain = |spec: &ChainSpec| {
+            let (chain, hash) = (spec.id, spec.genesis.allocation_hash);
+            let allocation =
+                (self.load_allocation)(spec).map_err(|error| AuditError::Allocation { chain, hash, error })?;
+            let state = ChainState::from_genesis(self.base.network_id, &self.base.registry, chain, &allocation)?;
+            Ok(ChainReplay { state, uncommitted: VecDeque::new() })
+        };
+        let new_specs = &self.base.registry.chains[self.chains.len()..];
+        let new_chains = new_specs.par_iter().map(start_chain).collect::<Result<Vec<_>, AuditError>>()?;
+        self.chains.extend(new_chains);
+        Ok(())
+    }
+
+    fn check_slots(&mut self, height: Height, body: &Body) -> Result<(), Violation> {
+        for slot in body.slots.iter().map(|slot| &slot.header.value) {
+            let tip = std::mem::replace(&mut self.slot_tip, slot.to_tip());
+            let extends_tip = (slot.number, slot.parent_hash) == (tip.number + 1, tip.hash);
+            ensure_promise!(
+                extends_tip,
+                OneSlotChain,
+                height,
+                "slot {} does not extend slot {}",
+                slot.number,
+                tip.number
+            );
+        }
+        Ok(())
+    }
+
+    /// Keeps the proof window below the lowest anchor that an unexecuted block can have.
+    fn prune_headers(&mut self) {
+        let Some((_, (_, newest))) = self.base.headers.last_key_value() else { return };
+        let future_anchor = newest.finalized.height.saturating_sub(self.base.parameters.max_anchor_lag);
+        let pending_anchors = self.chains.iter().filter_map(|chain| Some(chain.uncommitted.front()?.0.anchor.height));
+        let lowest_anchor = pending_anchors.fold(future_anchor, Height::min);
+        self.base.headers =
+            self.base.headers.split_off(&lowest_anchor.saturating_sub(self.base.parameters.proof_window));
+    }
+}
+
+impl ChainReplay {
+    /// Queues the inputs of `update`, executes up to its commitment, and compares the result.
+    fn apply_update(
+        &mut self,
+        height: Height,
+        update: &ChainUpdate,
+        batches: &HashMap<Hash, Batch>,
+        base: &FinalizedBase,
+    ) -> Result<Vec<(Arc<ChainBlock>, BlockEffects)>, AuditError> {
+        let get_batch = |digest| batches.get(&digest).cloned().ok_or(AuditError::MissingBatch { digest });
+        for input in &update.inputs {
+            self.uncommitted.push_back((input.clone(), list_digests(input).map(get_batch).collect::<Result<_, _>>()?));
+        }
+        let actual = update.chain.record.commitment;
+        let (chain, mut blocks) = (actual.chain, Vec::new());
+        while let Some((input, batches)) =
+            self.uncommitted.pop_front_if(|(input, _)| input.number <= actual.block_number)
+        {
+            let prepare = |batch| Arc::new(prepare_batch(base.network_id, chain, batch, |_| None));
+            let prepared: Vec<_> = batches.par_iter().map(prepare).collect();
+            let executed = self.state.execute_block(&input, &prepared, base).map_err(|error| {
+                let is_supply =
+                    matches!(error, ExecutionError::SupplyMismatch { .. } | ExecutionError::BalanceOverflow(_));
+                let promise = if is_supply { Promise::Supply } else { Promise::CorrectCommitment };
+                Violation { promise, height, detail: format!("block {} of chain {chain}: {error}", input.number) }
+            })?;
+            blocks.push((executed.block.clone(), BlockEffects::from_execution(&self.state, &executed)));
+            self.state = executed.state;
+        }
+        let expected = self.state.compute_report().commitment;
+        ensure_promise!(expected == actual, CorrectCommitment, height, "expected {expected:?}, actual {actual:?}");
+        Ok(blocks)
+    }
+}
+
+impl BaseView for FinalizedBase {
+    fn get_finalized_header(&self, height: Height) -> Option<(Hash, Arc<Header>)> {
+        self.headers.get(&height).cloned()
+    }
+
+    fn get_registry(&self) -> &Registry {
+        &self.registry
+    }
+
+    fn get_proof_window(&self) -> u64 {
+        self.parameters.proof_window
+    }
+}
+
+/// Returns the digests of the batches of `input`.
+pub(crate) fn list_digests(input: &BlockInput) -> impl Iterator<Item = Hash> {
+    let batches = match &input.content {
+        InputContent::Batches(batches) => &batches[..],
+        InputContent::Forced(_) => &[],
+    };
+    batches.iter().map(|batch| batch.digest)
+}

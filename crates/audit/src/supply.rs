@@ -1,0 +1,122 @@
+//! P5: compares real balances with the value of messages.
+//!
+//! Cumulative flows wrap, because the same funds can cross any number of times.
+
+use std::collections::BTreeMap;
+
+use interlane_primitives::{Amount, AssetIndex, ChainId, ChainIndex, Height, Registry};
+
+use crate::error::ensure_promise;
+use crate::{AssetSupply, BlockEffects, ChannelEvent, Violation};
+
+pub(crate) struct SupplyChecker {
+    ledger: ChainId,
+    assets: BTreeMap<AssetIndex, AssetSupply>,
+    issued_asset_count: u16,
+}
+
+impl SupplyChecker {
+    pub fn new(genesis_registry: &Registry) -> Self {
+        let mut assets = BTreeMap::new();
+        for (asset, spec) in (0..).map(AssetIndex).zip(&genesis_registry.assets) {
+            let get_issued = |chain| genesis_registry.get_issued_amount(chain, asset).cast_signed();
+            let issued = genesis_registry.iter_chains().map(|(chain, _)| get_issued(chain)).sum();
+            let ledger_balances = get_issued(ChainIndex::LEDGER);
+            let (symbol, deposits) = (spec.symbol.clone(), issued - ledger_balances);
+            let supply = AssetSupply {
+                symbol,
+                rollup_balances: deposits,
+                deposits,
+                ledger_balances,
+                issued,
+                ..Default::default()
+            };
+            assets.insert(asset, supply);
+        }
+        Self { ledger: genesis_registry.chains[0].id, issued_asset_count: assets.len() as u16, assets }
+    }
+
+    pub fn issue_assets(&mut self, registry: &Registry, asset_count: u16) {
+        for index in self.issued_asset_count..asset_count {
+            let (spec, supply) =
+                (&registry.assets[usize::from(index)], self.assets.entry(AssetIndex(index)).or_default());
+            (supply.symbol, supply.issued) = (spec.symbol.clone(), spec.issued_amount.cast_signed());
+        }
+        self.issued_asset_count = self.issued_asset_count.max(asset_count);
+    }
+
+    pub fn record_block(&mut self, effects: &BlockEffects) {
+        let is_ledger = effects.chain == self.ledger;
+        for (asset, change) in &effects.balance_changes {
+            let supply = self.assets.entry(*asset).or_default();
+            let balances = if is_ledger { &mut supply.ledger_balances } else { &mut supply.rollup_balances };
+            *balances = balances.saturating_add(*change);
+        }
+        for event in &effects.events {
+            let (asset, escrow_change) = match event {
+                ChannelEvent::MessageQueued(message) => (message.asset, message.amount),
+                ChannelEvent::MessageConsumed { message, return_reason: None } => {
+                    (message.asset, message.amount.wrapping_neg())
+                }
+                ChannelEvent::ReturnPaid { entry, .. } => (entry.asset, entry.amount.wrapping_neg()),
+                _ => continue,
+            };
+            let supply = self.assets.entry(asset).or_default();
+            supply.escrow = supply.escrow.wrapping_add_unsigned(escrow_change);
+            if is_ledger && matches!(event, ChannelEvent::MessageConsumed { .. }) {
+                supply.withdrawals = supply.withdrawals.wrapping_sub_unsigned(escrow_change);
+            } else if is_ledger {
+                supply.deposits = supply.deposits.wrapping_add_unsigned(escrow_change);
+            }
+        }
+    }
+
+    pub fn check_equations(&self, height: Height) -> Result<(), Violation> {
+        for supply in self.assets.values() {
+            let &AssetSupply { rollup_balances, escrow, deposits, withdrawals, ledger_balances, issued, .. } = supply;
+            let (symbol, net_deposits) = (&supply.symbol, deposits.wrapping_sub(withdrawals));
+            ensure_promise!(
+                rollup_balances.checked_add(escrow) == Some(net_deposits),
+                Supply,
+                height,
+                "{symbol}: rollups hold {rollup_balances} and escrow {escrow}, but net deposits are {net_deposits}"
+            );
+            ensure_promise!(
+                ledger_balances.checked_add(net_deposits) == Some(issued),
+                Supply,
+                height,
+                "{symbol}: the ledger holds {ledger_balances} and net deposits are {net_deposits}, of {issued} issued"
+            );
+        }
+        Ok(())
+    }
+
+    /// Compares the running sums, which come from each block's writes, with `scanned_sums` of whole tries.
+    pub fn check_scanned_sums(
+        &self,
+        height: Height,
+        scanned_sums: &[BTreeMap<AssetIndex, Amount>],
+    ) -> Result<(), Violation> {
+        let mut differences = BTreeMap::<AssetIndex, i128>::new();
+        for (asset, supply) in &self.assets {
+            differences.insert(*asset, supply.rollup_balances.saturating_add(supply.ledger_balances));
+        }
+        for (asset, sum) in scanned_sums.iter().flatten() {
+            let difference = differences.entry(*asset).or_default();
+            *difference = difference.saturating_sub_unsigned(*sum);
+        }
+        for (asset, difference) in differences {
+            ensure_promise!(
+                difference == 0,
+                Supply,
+                height,
+                "asset {asset}: written and stored balances differ by {difference}"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn list_supplies(&self) -> Vec<AssetSupply> {
+        self.assets.values().cloned().collect()
+    }
+}
