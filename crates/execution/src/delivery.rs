@@ -13,7 +13,7 @@ use crate::abi::{IERC20, IGateway, IReturnCallback, encode_interoperable_address
 use crate::evm::{CallOutcome, encode_log};
 use crate::executor::BlockExecutor;
 use crate::supply::{Flow, record_flow};
-use crate::{ExecutionError, Origin, compute_return_hash};
+use crate::{ExecutionError, Origin, Receipt, compute_return_hash};
 
 impl BlockExecutor<'_> {
     /// Consumes the entries of `proven` that are next in their queue and fit `available_gas`.
@@ -141,7 +141,6 @@ impl BlockExecutor<'_> {
             };
             outcome = self.machine.run_gateway_call(sender, 0, call.abi_encode(), entry.callback_gas_limit, None)?;
         }
-        outcome.is_success = true;
         outcome.gas_used += DELIVERY_ENTRY_GAS;
         prepend_credit_log(&mut outcome, asset, sender, amount);
         outcome.logs.push(if expired {
@@ -152,7 +151,8 @@ impl BlockExecutor<'_> {
             encode_log(GATEWAY_ADDRESS, &event)
         });
         let origin = Origin::Return { destination, index, entry: Box::new(entry.clone()) };
-        self.receipts.push(outcome.into_receipt(compute_return_hash(message_id), origin));
+        self.receipts
+            .push(Receipt { is_success: true, ..outcome.into_receipt(compute_return_hash(message_id), origin) });
         Ok(())
     }
 

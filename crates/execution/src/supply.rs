@@ -58,3 +58,26 @@ pub(crate) fn record_flow(totals: &mut Vec<AssetTotals>, flow: Flow, asset: Asse
     };
     *counter = counter.wrapping_add(amount);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn f08_one_extra_unit_fails_the_supply_check() {
+        let asset = AssetIndex(3);
+        let old_totals = vec![AssetTotals { asset, received: Amount::MAX, ..AssetTotals::default() }];
+        let mut new_totals = old_totals.clone();
+        record_flow(&mut new_totals, Flow::Received, asset, 2);
+        record_flow(&mut new_totals, Flow::Sent, asset, 7);
+        let (mut expected, mut actual) = (SupplyChanges::default(), SupplyChanges::default());
+        expected.record_flows(&old_totals, &new_totals);
+        actual.record_change(asset, 10, 5);
+        assert_eq!(actual.check_against(&expected), Ok(()));
+        actual.record_change(asset, 0, 1);
+        assert_eq!(
+            actual.check_against(&expected),
+            Err(ExecutionError::SupplyMismatch { asset, expected: -5, actual: -4 })
+        );
+    }
+}

@@ -62,7 +62,7 @@ impl PrecompileCall<'_> {
 
     pub fn decode_input<T: SolInterface>(&self) -> Result<T, Failure> {
         // Offsets that point at the same bytes could otherwise make the decoded size quadratic in the input's.
-        let config = AbiDecoderConfig::new().validate_words(true).memory_limit(2 * self.input.len());
+        let config = AbiDecoderConfig::new().validate(true).memory_limit(2 * self.input.len());
         T::abi_decode_with_config(self.input, config).map_err(|_| IGateway::InvalidCallData.into())
     }
 

@@ -1,0 +1,10 @@
+//! Executes blocks on a ledger and three rollups that exchange messages with real proofs.
+
+mod callbacks;
+mod contracts;
+mod deliveries;
+mod harness;
+mod ledger;
+mod sends;
+mod state;
+mod transactions;

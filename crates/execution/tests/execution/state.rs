@@ -1,0 +1,161 @@
+//! Allocations, determinism, snapshots and proofs.
+
+use std::collections::BTreeMap;
+
+use alloy_primitives::hex;
+
+use crate::harness::*;
+
+type Entries = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// Returns a network, and the blocks of B, which deploy, call, send, consume and return.
+fn create_history() -> (Network, Vec<RecordedBlock>) {
+    let mut network = Network::new();
+    let runner = network.deploy_runner(B);
+    for _ in 0..10 {
+        let forward = create_call_step(GATEWAY_ADDRESS, create_payment(C, TOKEN, 2));
+        network.run_script(B, runner, std::slice::from_ref(&forward));
+        network.send_message(A, attach_script(create_payment(B, TOKEN, 5), runner, &[forward]));
+        network.send_message(A, attach_script(create_payment(B, NATIVE, 5), runner, &[create_revert_step()]));
+        network.relay_messages(A, B);
+    }
+    // The constructor stores `blockhash(2)`.
+    let receipt = network.execute_transaction(network.create_transaction(B, None, 0, &hex!("6002405f55")));
+    let blocks: Vec<_> =
+        network.blocks.iter().filter(|block| block.executed.block.header.chain == B).cloned().collect();
+    assert_eq!(
+        network.states[&B].get_storage(receipt.get_contract_address().unwrap(), U256::ZERO),
+        blocks[1].executed.block.hash
+    );
+    (network, blocks)
+}
+
+fn load_genesis(network: &Network) -> ChainState {
+    ChainState::from_genesis(NETWORK_ID, &network.registry, B, &network.allocation).unwrap()
+}
+
+fn store_changes(entries: &mut Entries, executed: &ExecutedBlock) {
+    entries.extend(executed.changes.iter_entries().map(|(key, value)| (key.to_vec(), value.to_vec())));
+}
+
+#[test]
+fn f24_results_do_not_depend_on_threads_restarts_or_when_the_trie_is_hashed() {
+    let (network, blocks) = create_history();
+    for (thread_count, restart_interval) in [(1, 1), (3, 7), (2, u64::MAX)] {
+        rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap().install(|| {
+            let (mut state, mut entries) = (load_genesis(&network), Entries::new());
+            for block in &blocks {
+                let executed = network.execute_input(&state, &block.input, &block.batch).unwrap();
+                assert_eq!((&executed.block, &executed.outbox), (&block.executed.block, &block.executed.outbox));
+                store_changes(&mut entries, &executed);
+                state = executed.state;
+                if block.input.number.is_multiple_of(restart_interval) {
+                    state = load_genesis(&network).restore(&entries, &state.encode_checkpoint()).unwrap();
+                }
+            }
+            assert_eq!(state.compute_report(), network.states[&B].compute_report());
+        });
+    }
+}
+
+#[test]
+fn receipts_do_not_depend_on_block_boundaries() {
+    let (mut network, mut blocks) = create_history();
+    blocks.truncate(3 + 2 * PROOF_WINDOW as usize);
+    network.headers.split_off(&(blocks.last().unwrap().input.anchor.height + 1));
+    let items: Vec<_> = blocks.iter().flat_map(|block| block.batch.decode_items().unwrap()).collect();
+    let genesis = load_genesis(&network);
+    let content = InputContent::Forced(ForcedBatch { chain: B, gas: u64::MAX, items });
+    let input = genesis.header().input_cursor().advance(network.timestamp_ms, network.get_anchor(), content);
+    let merged = genesis.execute_block(&input, &[], &network).unwrap();
+    assert!(merged.block.receipts.iter().eq(blocks.iter().flat_map(|block| &block.executed.block.receipts)));
+    let runner = merged.block.receipts[0].get_contract_address().unwrap();
+    let read_runner =
+        |state: &ChainState| (state.get_account(runner), state.get_code(runner), state.get_storage(runner, U256::ZERO));
+    assert_eq!(read_runner(&merged.state), read_runner(&blocks.last().unwrap().executed.state));
+}
+
+#[test]
+fn f23_losing_block_leaves_no_trace() {
+    let (network, blocks) = create_history();
+    let mut state = load_genesis(&network);
+    for (block, other) in blocks.iter().zip(blocks.iter().cycle().skip(1)) {
+        let losing_items = [block.batch.decode_items().unwrap(), other.batch.decode_items().unwrap()].concat();
+        let losing = network.execute_input(&state, &block.input, &Batch::from_items(&losing_items)).unwrap();
+        losing.state.compute_report();
+        state = network.execute_input(&state, &block.input, &block.batch).unwrap().state;
+        assert_eq!(state.compute_report(), block.executed.state.compute_report());
+    }
+    let error = network.execute_input(&state, &blocks[0].input, &blocks[0].batch).unwrap_err();
+    assert!(matches!(error, ExecutionError::WrongParent { .. }));
+}
+
+#[test]
+fn incomplete_or_altered_snapshot_is_detected() {
+    let (network, blocks) = create_history();
+    let mut entries = Entries::new();
+    blocks.iter().for_each(|block| store_changes(&mut entries, &block.executed));
+    let (checkpoint, expected) = (network.states[&B].encode_checkpoint(), network.states[&B].compute_report());
+    let is_accepted = |entries: &Entries, checkpoint: &[u8]| {
+        load_genesis(&network)
+            .restore(entries, checkpoint)
+            .is_ok_and(|state| state.compute_report().commitment == expected.commitment)
+    };
+    assert!(is_accepted(&entries, &checkpoint));
+    for key in entries.keys() {
+        let mut altered = entries.clone();
+        altered.get_mut(key).unwrap()[20] ^= 1;
+        assert!(!is_accepted(&altered, &checkpoint));
+        altered.remove(key);
+        assert!(!is_accepted(&altered, &checkpoint));
+    }
+    for index in 0..checkpoint.len() {
+        let mut altered = checkpoint.clone();
+        altered[index] ^= 1;
+        assert!(!is_accepted(&entries, &altered), "byte {index} of the checkpoint is not bound");
+    }
+}
+
+#[test]
+fn proves_balances_and_receipts() {
+    let (network, blocks) = create_history();
+    let (state, owner) = (&network.states[&B], network.wallet.address());
+    let commitment = state.compute_report().commitment;
+    for (asset, holder) in [(NATIVE, owner), (TOKEN, owner), (TOKEN, RECIPIENT)] {
+        let proof = state.prove(&derive_balance_key(asset, holder));
+        assert_eq!(verify_balance(commitment.state_root, asset, holder, &proof), Ok(state.get_balance(asset, holder)));
+        assert!(verify_balance(commitment.block_hash, asset, holder, &proof).is_err());
+    }
+
+    let block = &blocks[4].executed.block;
+    let descendants = blocks[5..].iter().map(|block| block.executed.block.header).collect();
+    let proof = ReceiptProof::new(block.header, &block.receipts, 1, descendants).unwrap();
+    assert_eq!(proof.verify(commitment.block_hash).unwrap(), block.receipts[1].logs);
+    assert!(ReceiptProof { is_success: true, ..proof.clone() }.verify(commitment.block_hash).is_err());
+    assert!(
+        ReceiptProof { descendants: proof.descendants[1..].to_vec(), ..proof }.verify(commitment.block_hash).is_err()
+    );
+}
+
+#[test]
+fn allocation_is_checked_and_deploys_contracts() {
+    let mut network = Network::new();
+    let create_group = |byte, balances| AccountGroup::new(vec![Address::repeat_byte(byte)], balances);
+    let get_error = |groups| Allocation { groups }.compute_genesis().unwrap_err();
+    assert!(matches!(get_error(vec![create_group(1, vec![]); 2]), AllocationError::DuplicateAddress(_)));
+    assert!(matches!(get_error(vec![create_group(1, vec![(TOKEN, 1); 2])]), AllocationError::DuplicateAsset { .. }));
+    let overflowing = vec![create_group(1, vec![(TOKEN, Amount::MAX)]), create_group(2, vec![(TOKEN, 1)])];
+    assert_eq!(get_error(overflowing), AllocationError::SupplyOverflow(TOKEN));
+
+    // The code returns `sload(0)`.
+    let (code, storage) = (hex!("5f545f5260205ff3").to_vec().into(), vec![(Hash::ZERO, Hash::with_last_byte(9))]);
+    let allocation =
+        Allocation { groups: vec![AccountGroup { code, storage, ..create_group(0xb0, vec![(TOKEN, 4)]) }] };
+    assert_eq!(Allocation::decode(&allocation.encode()).unwrap(), allocation);
+    let error = ChainState::from_genesis(NETWORK_ID, &network.registry, A, &allocation).unwrap_err();
+    assert!(matches!(error, GenesisError::WrongAllocation { .. }));
+    network.registry.chains[1].genesis = allocation.compute_genesis().unwrap();
+    network.states.insert(A, ChainState::from_genesis(NETWORK_ID, &network.registry, A, &allocation).unwrap());
+    assert_eq!(network.get_run_count(A, RECIPIENT), 9);
+    assert_eq!(network.registry.chains[1].genesis.supplies, [0, 4]);
+}
