@@ -6,8 +6,8 @@ use std::sync::Arc;
 use interlane_execution::{Allocation, BaseView, ChainBlock, ChainState, ExecutionError, Origin, prepare_batch};
 use interlane_follower::BaseBlock;
 use interlane_primitives::{
-    Batch, BlockInput, Body, ChainId, ChainSpec, Genesis, Hash, Hashable, Header, Height, InputContent, NetworkId,
-    Parameters, Registry, SlotTip, codec,
+    Batch, BlockInput, Body, ChainId, ChainSpec, Genesis, Hash, Header, Height, InputContent, NetworkId, Parameters,
+    Registry, SlotTip, codec,
 };
 use interlane_settlement::Settlement;
 use interlane_wire::base::ChainUpdate;
@@ -16,8 +16,8 @@ use rayon::prelude::*;
 use crate::error::ensure_promise;
 use crate::{AuditError, AuditReport, BlockEffects, Promise, PromiseChecker, Violation};
 
-/// Returns the allocation of a chain. The replay checks it against the chain's genesis.
-pub type AllocationLoader = Box<dyn Fn(&ChainSpec) -> std::io::Result<Allocation> + Send + Sync>;
+/// Returns the allocation with a given hash. The replay checks it against the chain's genesis.
+pub type AllocationLoader = Arc<dyn Fn(Hash) -> std::io::Result<Allocation> + Send + Sync>;
 
 /// A finalized base block, with the updates of all chains.
 #[derive(Clone, Debug)]
@@ -158,7 +158,7 @@ impl Replayer {
         let start_chain = |spec: &ChainSpec| {
             let (chain, hash) = (spec.id, spec.genesis.allocation_hash);
             let allocation =
-                (self.load_allocation)(spec).map_err(|error| AuditError::Allocation { chain, hash, error })?;
+                (self.load_allocation)(hash).map_err(|error| AuditError::Allocation { chain, hash, error })?;
             let state = ChainState::from_genesis(self.base.network_id, &self.base.registry, chain, &allocation)?;
             Ok(ChainReplay { state, uncommitted: VecDeque::new() })
         };

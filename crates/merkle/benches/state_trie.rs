@@ -10,6 +10,9 @@ use interlane_merkle::StateTrie;
 use interlane_primitives::Hash;
 use rand::prelude::*;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const OPERATION_COUNT: usize = 200_000;
 /// About one finality wait of 10 ms blocks.
 const RETAINED_VERSIONS: usize = 30;

@@ -72,7 +72,7 @@ impl Scenario {
 
     pub fn create_replayer(&self) -> Replayer {
         let allocation = self.allocation.clone();
-        Replayer::new(&self.network.genesis, Box::new(move |_| Ok(allocation.clone()))).unwrap()
+        Replayer::new(&self.network.genesis, Arc::new(move |_| Ok(allocation.clone()))).unwrap()
     }
 
     /// Sends `amount` of the native asset. A `gas_limit` above 0 makes a call, which reverts for lack of code.
