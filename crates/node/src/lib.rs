@@ -1,1 +1,38 @@
-//! Node configuration, assembly and local networks.
+//! Turns the service crates into running nodes and networks.
+//!
+//! A [`topology::Topology`] and its members' public keys give a genesis ([`assemble_network`]). A [`HostDirectory`]
+//! derives one [`NodeConfig`] per node from them, and [`run_node`] starts that node's [`Services`]. The [`local`]
+//! module does all of this for one machine.
+
+#[macro_use]
+mod error;
+
+mod allocation;
+mod config;
+pub mod files;
+mod genesis;
+mod host;
+pub mod keys;
+pub mod local;
+pub mod monitoring;
+mod pid_file;
+mod process;
+mod services;
+mod supervisor;
+pub mod topology;
+
+pub use allocation::{
+    AllocationFile, AllocationLoader, create_allocation_loader, get_allocation_path, read_allocation,
+};
+pub use config::{CONFIG_VERSION, ListenConfig, LogFormat, NodeConfig, ProcessSettings, Settings, has_chains};
+pub use error::NodeError;
+pub use genesis::{PublicKeys, assemble_network, create_network_file, import_allocations};
+pub use host::{HostDirectory, PreparedNode};
+pub use process::{listen_for_termination, run_node, run_node_with};
+pub use services::{NodeSetup, Services};
+pub use supervisor::{LogTarget, NodeProcess, supervise_node};
+
+/// Returns the machine's wall clock as Unix time in milliseconds. Services use their runtime's clock instead.
+pub fn get_unix_time_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}

@@ -1,0 +1,154 @@
+//! `interlane change`: a change file collects operations, then the governors' signatures, and is then submitted.
+
+mod operation;
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use futures::future::join_all;
+use interlane_api::NetworkFile;
+use interlane_node::{files, keys};
+use interlane_primitives::{ApprovedChange, Genesis, Hashable, Height, RegistryChange, SignatureVerifier};
+use interlane_wire::base::{ChainFilter, GetBlocks, PostChange};
+
+use crate::registry::Validators;
+
+/// The time allowed for a change to be finalized, on top of a few finality waits.
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The network's network.json
+    #[arg(long, value_name = "FILE", env = "INTERLANE_NETWORK", default_value = "network.json", global = true)]
+    network: PathBuf,
+    /// The change file. Drafting an operation creates it or appends to it
+    #[arg(long, value_name = "FILE", default_value = "change.json", global = true)]
+    file: PathBuf,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    #[command(flatten)]
+    Draft(operation::Operation),
+    /// Print the change and add a governor's signature. Needs no connection
+    Sign {
+        /// The governor's key
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+    },
+    /// Post the signed change and wait until it is finalized
+    Submit,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let genesis = NetworkFile::read(&args.network)?.genesis;
+    match args.action {
+        Action::Draft(operation) => draft_operation(&genesis, &args.file, operation).await,
+        Action::Sign { key } => sign_change(&genesis, &args.file, &key),
+        Action::Submit => submit_change(&genesis, files::read_json(&args.file)?).await,
+    }
+}
+
+async fn draft_operation(genesis: &Genesis, path: &Path, operation: operation::Operation) -> anyhow::Result<()> {
+    let registry = Validators::new(genesis)?.fetch_state().await?.registry;
+    let mut change = RegistryChange { sequence: registry.change_count, operations: Vec::new() };
+    if path.exists() {
+        let draft: ApprovedChange = files::read_json(path)?;
+        ensure!(
+            draft.signatures.is_empty(),
+            "{} is already signed; name a new change file with --file",
+            path.display()
+        );
+        change.operations = draft.change.operations;
+    }
+    operation.append_to(&mut change.operations, &registry)?;
+    println!("{} holds change {} with {} operations.", path.display(), change.sequence, change.operations.len());
+    Ok(files::write_json(path, &ApprovedChange { change, signatures: Vec::new() })?)
+}
+
+fn sign_change(genesis: &Genesis, path: &Path, key_path: &Path) -> anyhow::Result<()> {
+    let (mut approved, key): (ApprovedChange, _) = (files::read_json(path)?, keys::read_key(key_path)?);
+    ensure!(genesis.registry.governors.contains(&key.id()), "{} is not a governor of this network", key.id());
+    approved.signatures.retain(|signature| signature.signer != key.id());
+    approved.signatures.push(key.sign_hash(genesis.compute_network_id(), approved.change.compute_hash()));
+    files::write_json(path, &approved)?;
+    println!("{}", serde_json::to_string_pretty(&approved.change)?);
+    println!("Signed: {} of {} required signatures.", approved.signatures.len(), genesis.registry.governor_threshold);
+    Ok(())
+}
+
+async fn submit_change(genesis: &Genesis, approved: ApprovedChange) -> anyhow::Result<()> {
+    let validators = Validators::new(genesis)?;
+    let state = validators.fetch_state().await?;
+    let (registry, sequence) = (state.registry.clone(), approved.change.sequence);
+    let expected = registry.change_count;
+    ensure!(
+        sequence == expected,
+        "the change has sequence {sequence}, expected {expected}: it, or another change, was already applied"
+    );
+    let (hash, threshold) = (approved.change.compute_hash(), registry.governor_threshold.max(1).into());
+    genesis.compute_network_id().verify_quorum(hash, &approved.signatures, &registry.governors, threshold)?;
+
+    let request = PostChange(approved);
+    let results =
+        join_all(genesis.validators.iter().map(|&peer| validators.network.call(peer, &request, CALL_TIMEOUT))).await;
+    // A refusal names the cause, so prefer it to the error of a validator that is down.
+    let result = results.into_iter().min_by_key(|result| {
+        result.as_ref().err().map(|error| !matches!(error, interlane_network::NetworkError::Refused(_)))
+    });
+    result.transpose().context("no validator accepted the change")?;
+
+    let mut feed = validators.client.follow(state, ChainFilter::Only(Default::default()), false);
+    let wait_for_block = async {
+        loop {
+            let finalized = feed.next().await?.finalized;
+            if let Some(block) = finalized.into_iter().find(|block| block.registry.change_count > sequence) {
+                return anyhow::Ok(block);
+            }
+        }
+    };
+    let timeout = SUBMIT_TIMEOUT + genesis.parameters.finality_wait() * 3;
+    let block = tokio::time::timeout(timeout, wait_for_block).await;
+    let block =
+        block.with_context(|| format!("the change is not finalized after {timeout:?}, and may still be applied"))??;
+    let height = block.header.height;
+    let changes = fetch_changes(&validators, height, block.header.body_hash).await?;
+    ensure!(
+        changes.iter().any(|applied| applied.change == request.0.change),
+        "another change with sequence {sequence} was applied instead"
+    );
+    println!("Change {sequence} is finalized at base height {height}.");
+    if let Some((effective_height, _)) = block.registry.scheduled.last() {
+        println!("Scheduled changes of verifiers take effect by height {effective_height}.");
+    }
+    Ok(())
+}
+
+/// Returns the changes in the finalized block at `height`.
+async fn fetch_changes(
+    validators: &Validators,
+    height: Height,
+    body_hash: interlane_primitives::Hash,
+) -> anyhow::Result<Vec<ApprovedChange>> {
+    let verify_body = |blocks: Vec<interlane_primitives::Block>| {
+        let block = blocks.into_iter().find(|block| block.body.compute_hash() == body_hash);
+        block.map(|block| block.body.changes).ok_or(interlane_follower::VerificationError::BrokenLink { height })
+    };
+    // A validator serves a block only once it has stored it.
+    let mut attempt_count = 0;
+    loop {
+        match validators.client.fetch(&GetBlocks { start_height: height, count: 1 }, verify_body).await {
+            Err(_) if attempt_count < 50 => attempt_count += 1,
+            result => {
+                return result.with_context(|| format!("cannot fetch base block {height}, which applied a change"));
+            }
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}

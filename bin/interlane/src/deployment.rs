@@ -1,0 +1,138 @@
+//! `interlane keygen`, `genesis` and `host`: the steps of a deployment on many machines.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use futures::future::join_all;
+use interlane_api::NetworkFile;
+use interlane_node::{
+    AllocationFile, HostDirectory, PublicKeys, assemble_network, files, get_allocation_path, get_unix_time_ms,
+    import_allocations, keys, listen_for_termination, monitoring, supervise_node, topology::Topology,
+};
+
+const ALLOCATION_DIRECTORY: &str = "allocations";
+
+#[derive(clap::Args)]
+pub struct KeygenArgs {
+    /// The network's topology
+    #[arg(long, value_name = "FILE", requires_all = ["host", "data_dir"], required_unless_present = "key")]
+    topology: Option<PathBuf>,
+    /// This host's name in the topology
+    #[arg(long, value_name = "NAME")]
+    host: Option<String>,
+    /// Holds the host's keys, configuration and data. Existing keys are kept
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Generate only this key file, such as a governor's. An existing file is kept
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["topology", "host", "data_dir"])]
+    key: Option<PathBuf>,
+}
+
+pub fn generate_keys(args: KeygenArgs) -> anyhow::Result<()> {
+    if let Some(path) = args.key {
+        println!("{}", keys::read_or_generate_key(&path)?.id());
+    }
+    if let (Some(topology), Some(host), Some(directory)) = (args.topology, args.host, args.data_dir) {
+        let public_keys = HostDirectory::new(&directory)?.generate_keys(&Topology::read(&topology)?, &host)?;
+        println!("{}", serde_json::to_string_pretty(&public_keys)?);
+    }
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct GenesisArgs {
+    /// The network's topology
+    #[arg(long, value_name = "FILE")]
+    topology: PathBuf,
+    /// The output of `interlane keygen` on every host
+    #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+    public_keys: Vec<PathBuf>,
+    /// Receives network.json and the encoded allocations. Every host needs a copy
+    #[arg(long, value_name = "DIR")]
+    output_dir: PathBuf,
+    /// Unix time of the genesis. Members who pass the same value get the same network id [default: now]
+    #[arg(long, value_name = "MS")]
+    timestamp_ms: Option<u64>,
+}
+
+pub fn assemble_genesis(args: GenesisArgs) -> anyhow::Result<()> {
+    let topology = Topology::read(&args.topology)?;
+    for risk in topology.describe_zone_risks(&topology.compute_placement()?) {
+        eprintln!("warning: {risk}");
+    }
+    let (network_path, now_ms) = (args.output_dir.join("network.json"), get_unix_time_ms());
+    let timestamp_ms = args.timestamp_ms.unwrap_or(now_ms);
+    ensure!(timestamp_ms <= now_ms, "--timestamp-ms is {timestamp_ms}, which is after the current time, {now_ms}");
+    ensure!(!network_path.exists(), "{} exists, and a genesis is never replaced", network_path.display());
+    let mut public_keys = PublicKeys::new();
+    for path in &args.public_keys {
+        for (name, id) in files::read_json::<PublicKeys>(path)? {
+            let first_id = *public_keys.entry(name.clone()).or_insert(id);
+            ensure!(
+                first_id == id,
+                "node {name} has the key {id} in {} and {first_id} in an earlier file",
+                path.display()
+            );
+        }
+    }
+    let chain_geneses = import_allocations(&topology, &args.output_dir.join(ALLOCATION_DIRECTORY))?;
+    let network_file = assemble_network(&topology, &public_keys, chain_geneses, timestamp_ms)?;
+    files::write_json(&network_path, &network_file)?;
+    println!(
+        "Wrote {}\nNetwork id {}\nTimestamp  {timestamp_ms}",
+        network_path.display(),
+        network_file.genesis.compute_network_id()
+    );
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct HostArgs {
+    /// The network's topology
+    #[arg(long, value_name = "FILE")]
+    topology: PathBuf,
+    /// This host's name in the topology
+    #[arg(long, value_name = "NAME")]
+    host: String,
+    /// The directory that was passed to `interlane keygen`
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// The network.json from `interlane genesis`, with its allocations beside it
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// Write each node's configuration, print its path, and start nothing
+    #[arg(long)]
+    configure_only: bool,
+}
+
+/// Links the allocations that are beside `network_path`. A host needs only those of its own chains.
+fn link_allocations(network_path: &Path, network_file: &NetworkFile, directory: &HostDirectory) -> anyhow::Result<()> {
+    for chain in &network_file.genesis.registry.chains {
+        let path =
+            get_allocation_path(&network_path.with_file_name(ALLOCATION_DIRECTORY), chain.genesis.allocation_hash);
+        if path.exists() {
+            AllocationFile { path, genesis: chain.genesis.clone() }.link_into(&directory.get_allocation_directory())?;
+        }
+    }
+    Ok(())
+}
+
+pub async fn run_host(args: HostArgs) -> anyhow::Result<()> {
+    let (topology, network_file) = (Topology::read(&args.topology)?, NetworkFile::read(&args.network)?);
+    let directory = HostDirectory::new(&args.data_dir)?;
+    link_allocations(&args.network, &network_file, &directory)?;
+    let nodes = directory.configure_nodes(&topology, &args.host, &network_file)?;
+    if args.configure_only {
+        nodes.iter().for_each(|node| println!("{}", node.config_path.display()));
+        return Ok(());
+    }
+    monitoring::initialize_logging(&topology.settings.process)?;
+    ensure!(!nodes.is_empty(), "host {} has no nodes", args.host);
+    let executable = std::env::current_exe().context("cannot find the interlane program")?;
+    tokio::select! {
+        biased;
+        () = listen_for_termination()? => {}
+        _ = join_all(nodes.iter().map(|node| supervise_node(&executable, node))) => {}
+    }
+    Ok(())
+}

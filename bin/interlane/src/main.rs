@@ -1,0 +1,61 @@
+//! The `interlane` program.
+
+mod change;
+mod deployment;
+mod devnet;
+mod registry;
+
+use std::{path::PathBuf, process::ExitCode};
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Proof-checked payments and contract calls between EVM rollups.
+#[derive(Parser)]
+#[command(name = "interlane", version)]
+enum Command {
+    /// Run a local network, with every node in its own process
+    Devnet(devnet::Args),
+    /// Run one node of any role
+    Node {
+        /// The node's configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Generate the keys of a host's nodes, or one key, and print the public keys
+    Keygen(deployment::KeygenArgs),
+    /// Assemble a genesis from a topology, public keys and allocation files
+    Genesis(deployment::GenesisArgs),
+    /// Run every node of one host of a topology
+    Host(deployment::HostArgs),
+    /// Show a running network's finalized chains, assets and nodes
+    Registry(registry::Args),
+    /// Draft, sign and submit a change of the registry
+    Change(change::Args),
+}
+
+fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let executor = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let result = executor.block_on(command);
+    executor.shutdown_background();
+    result
+}
+
+fn main() -> ExitCode {
+    let result = match Command::parse() {
+        Command::Devnet(args) => run_async(devnet::run(args)),
+        Command::Node { config } => interlane_node::run_node(&config).map_err(Into::into),
+        Command::Keygen(args) => deployment::generate_keys(args),
+        Command::Genesis(args) => deployment::assemble_genesis(args),
+        Command::Host(args) => run_async(deployment::run_host(args)),
+        Command::Registry(args) => run_async(registry::run(args)),
+        Command::Change(args) => run_async(change::run(args)),
+    };
+    if let Err(error) = result {
+        eprintln!("error: {error:#}");
+        return ExitCode::FAILURE;
+    }
+    ExitCode::SUCCESS
+}

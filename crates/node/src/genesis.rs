@@ -1,0 +1,144 @@
+//! Builds the genesis and `network.json` from a topology, public keys and the chains' initial states.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
+
+use interlane_api::{AssetEntry, ChainEntry, NETWORK_FILE_VERSION, NetworkFile, format_rpc_url};
+use interlane_primitives::{
+    ChainGenesis, ChainSpec, GATEWAY_ADDRESS, Genesis, NodeId, Registry, codec::PROTOCOL_VERSION, get_fault_tolerance,
+};
+
+use crate::{
+    AllocationFile, NodeError,
+    local::list_devnet_accounts,
+    read_allocation,
+    topology::{ChainPlacement, Port, Topology, TopologyNode},
+};
+
+/// Public keys by node name.
+pub type PublicKeys = BTreeMap<String, NodeId>;
+
+/// Returns the network file, with a validated genesis. `chain_geneses` follows [`Topology::iter_chains`].
+pub fn assemble_network(
+    topology: &Topology,
+    public_keys: &PublicKeys,
+    chain_geneses: Vec<ChainGenesis>,
+    timestamp_ms: u64,
+) -> Result<NetworkFile, NodeError> {
+    let placement = topology.compute_placement()?;
+    let chain_count = topology.iter_chains().count();
+    require!(chain_geneses.len() == chain_count, "expected {chain_count} allocations, actual {}", chain_geneses.len());
+    let mut names = BTreeMap::new();
+    for TopologyNode { name, host, .. } in &placement.nodes {
+        require!(public_keys.contains_key(*name), "node {name} of host {} has no public key", host.name);
+        let first_name = *names.entry(public_keys[*name]).or_insert(name);
+        require!(first_name == name, "nodes {first_name} and {name} have the same public key");
+    }
+    let list_ids = |nodes: &[TopologyNode<'_>]| Vec::from_iter(nodes.iter().map(|node| public_keys[node.name]));
+    let sequencers = list_ids(&placement.sequencers);
+
+    let ledger = ChainPlacement { verifiers: placement.validators.clone(), ..ChainPlacement::default() };
+    let rollups = placement.rollups.iter().map(|nodes| (nodes, topology.get_verifier_threshold(nodes.verifiers.len())));
+    let chain_nodes = std::iter::once((&ledger, get_fault_tolerance(ledger.verifiers.len()) + 1)).chain(rollups);
+    let mut specs = Vec::new();
+    for ((chain, (nodes, threshold)), genesis) in topology.iter_chains().zip(chain_nodes).zip(chain_geneses) {
+        let find_sequencer =
+            |batcher| sequencers.iter().position(|sequencer| *sequencer == batcher).map(|index| index as u16);
+        specs.push(ChainSpec {
+            id: chain.chain_id,
+            name: chain.name.clone(),
+            genesis,
+            fee_account: chain.fee_account,
+            operators: list_ids(&nodes.operators),
+            verifiers: list_ids(&nodes.verifiers),
+            threshold: threshold as u16,
+            storage_group: nodes.storage_group as u16,
+            batchers: list_ids(&nodes.batchers).into_iter().filter_map(find_sequencer).collect(),
+        });
+    }
+
+    let governor_count = topology.governors.len();
+    // A relayer has no authority. Its entry only keeps it out of the quota that anonymous peers share.
+    let addresses = placement.nodes.iter().map(|node| (public_keys[node.name], node.format_public_address(Port::Peer)));
+    let genesis = Genesis {
+        protocol_version: PROTOCOL_VERSION,
+        timestamp_ms,
+        parameters: topology.compute_parameters(),
+        validators: list_ids(&placement.validators),
+        fault_key: topology.fault_key,
+        registry: Registry {
+            chains: specs,
+            assets: topology.assets.clone(),
+            sequencers,
+            leader_count: placement.leader_count as u16,
+            storage_groups: placement.storage_groups.iter().map(|group| list_ids(group)).collect(),
+            governors: topology.governors.clone(),
+            governor_threshold: topology
+                .governor_threshold
+                .unwrap_or((governor_count * 2 / 3 + 1).min(governor_count) as u16),
+            addresses: addresses.collect(),
+            ..Registry::default()
+        },
+    };
+    interlane_settlement::validate_genesis(&genesis).map_err(NodeError::Genesis)?;
+    Ok(create_network_file(&genesis, &genesis.registry))
+}
+
+/// Returns the network file that lists the chains and assets of the valid `registry`. It assumes that each node serves
+/// RPC on the port after its peer port, as it does in a topology.
+pub fn create_network_file(genesis: &Genesis, registry: &Registry) -> NetworkFile {
+    let find_rpc_address = |node| {
+        let (host, peer_port) = registry.addresses.get(node)?.rsplit_once(':')?;
+        Some(format!("{host}:{}", peer_port.parse::<u16>().ok()?.checked_add(Port::Rpc as u16)?))
+    };
+    let mut chains = registry.chains.iter().map(|chain| {
+        let addresses = chain.operators.iter().chain(&chain.verifiers).filter_map(find_rpc_address);
+        ChainEntry {
+            name: chain.name.clone(),
+            chain_id: chain.id,
+            rpc_urls: addresses.map(|address| format_rpc_url(&address, chain.id)).collect(),
+        }
+    });
+    let assets = registry.assets.iter().map(|asset| AssetEntry {
+        symbol: asset.symbol.clone(),
+        decimals: asset.decimals,
+        address: asset.address,
+    });
+    NetworkFile {
+        version: NETWORK_FILE_VERSION,
+        gateway: GATEWAY_ADDRESS,
+        base: chains.next().expect("a valid registry has a ledger"),
+        rollups: chains.collect(),
+        assets: assets.collect(),
+        accounts: Vec::new(),
+        nodes: Vec::new(),
+        explorer_url: None,
+        genesis: genesis.clone(),
+    }
+}
+
+/// Checks the allocation of each chain, writes its encoded form to `directory`, and returns the chains' initial states.
+pub fn import_allocations(topology: &Topology, directory: &Path) -> Result<Vec<ChainGenesis>, NodeError> {
+    let public_accounts: BTreeSet<_> = list_devnet_accounts().iter().map(|account| account.address).collect();
+    let mut chain_geneses = Vec::new();
+    for chain in topology.iter_chains() {
+        let allocation = chain
+            .allocation
+            .as_ref()
+            .map(|path| read_allocation(path, &topology.assets))
+            .transpose()?
+            .unwrap_or_default();
+        let mut addresses = allocation.groups.iter().flat_map(|group| &group.addresses).chain([&chain.fee_account]);
+        if let Some(address) = addresses.find(|address| public_accounts.contains(*address)) {
+            require!(
+                topology.test_network,
+                "chain {} funds {address}, whose private key is public; that needs test_network = true",
+                chain.name
+            );
+        }
+        chain_geneses.push(AllocationFile::write(directory, &allocation)?.genesis);
+    }
+    Ok(chain_geneses)
+}

@@ -1,0 +1,89 @@
+//! A running local network with funded accounts.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use interlane_api::{NetworkFile, NodeEntry};
+
+use super::{LocalNetwork, LocalSpec, create_devnet_allocation, list_devnet_accounts};
+use crate::{AllocationFile, HostDirectory, LogTarget, NodeError, NodeProcess, files, pid_file::PidFile};
+
+/// The time that a node gets to become ready, on top of a few finality waits.
+const START_TIMEOUT: Duration = Duration::from_secs(180);
+const SPEC_FILE: &str = "devnet.toml";
+
+/// One process per node. Dropping it kills them.
+#[derive(Debug)]
+pub struct Devnet {
+    pub network: LocalNetwork,
+    /// The contents of [`Devnet::get_network_path`].
+    pub network_file: NetworkFile,
+    pub processes: Vec<NodeProcess>,
+    _pid_file: PidFile,
+}
+
+impl Devnet {
+    /// Creates or resumes the network in `directory`, and writes its `network.json` once every node is ready.
+    /// `executable` is the `interlane` program.
+    pub async fn start(executable: &Path, directory: &Path, spec: &LocalSpec) -> Result<Self, NodeError> {
+        let chain_count = spec.create_topology()?.iter_chains().count();
+        std::fs::create_dir_all(directory).map_err(NodeError::for_path(directory))?;
+        let pid_file = PidFile::acquire(&directory.join("devnet.pid"))?;
+        let allocation = AllocationFile::write(
+            &HostDirectory::new(directory)?.get_allocation_directory(),
+            &create_devnet_allocation(spec.asset_count),
+        )?;
+        let network = LocalNetwork::prepare(directory, spec, &vec![allocation; chain_count])?;
+        files::write_toml(&directory.join(SPEC_FILE), spec)?;
+        let network_file = NetworkFile { accounts: list_devnet_accounts(), ..network.network_file.clone() };
+        let mut devnet = Self { network, network_file, processes: Vec::new(), _pid_file: pid_file };
+        // Clients take the file's presence as readiness.
+        std::fs::remove_file(devnet.get_network_path()).ok();
+        // A devnet that was killed with SIGKILL leaves its nodes running.
+        devnet.stop_nodes().await;
+
+        for local_node in &devnet.network.nodes {
+            devnet.processes.push(NodeProcess::start(executable, &local_node.node, LogTarget::File)?);
+        }
+        let timeout =
+            START_TIMEOUT.saturating_add(devnet.network_file.genesis.parameters.finality_wait().saturating_mul(4));
+        futures::future::try_join_all(devnet.processes.iter_mut().map(|process| process.wait_until_ready(timeout)))
+            .await?;
+        let create_entry = |process: &NodeProcess| NodeEntry {
+            name: process.node.name.clone(),
+            role: process.node.role,
+            pid: process.pid,
+            data_dir: process.node.data_directory.clone(),
+            command: process.command.clone(),
+            metrics_url: Some(process.node.metrics_url.clone()),
+        };
+        devnet.network_file.nodes = devnet.processes.iter().map(create_entry).collect();
+        devnet.network_file.write(&devnet.get_network_path())?;
+        Ok(devnet)
+    }
+
+    /// Returns the options of the devnet in `directory`, if there is one.
+    pub fn read_spec(directory: &Path) -> Result<Option<LocalSpec>, NodeError> {
+        let path = directory.join(SPEC_FILE);
+        path.exists().then(|| files::read_toml(&path)).transpose()
+    }
+
+    /// Returns the path of `network.json`.
+    pub fn get_network_path(&self) -> PathBuf {
+        self.network.directory.path().join("network.json")
+    }
+
+    /// Stops every node, including those that were restarted by hand, and waits until they have exited.
+    pub async fn stop(mut self) {
+        self.stop_nodes().await;
+    }
+
+    async fn stop_nodes(&mut self) {
+        futures::future::join_all(self.processes.iter_mut().map(NodeProcess::kill)).await;
+        for local_node in &self.network.nodes {
+            PidFile::kill_holder(&PidFile::get_node_path(&local_node.node.key_path)).await;
+        }
+    }
+}

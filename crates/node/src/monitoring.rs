@@ -1,0 +1,114 @@
+//! Logs, and the HTTP endpoints `/metrics` and `/ready`.
+
+use std::{
+    io::IsTerminal,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use axum::{Json, Router, body::Body, http::StatusCode, routing::get};
+use hyper_util::{client::legacy::Client, rt::TokioExecutor};
+use interlane_primitives::NodeId;
+use metrics_exporter_prometheus::PrometheusBuilder;
+use serde::{Deserialize, Serialize};
+use tracing_subscriber::EnvFilter;
+
+use crate::{LogFormat, NodeError, ProcessSettings, Services};
+
+/// Upper bounds of the histogram buckets, in seconds.
+const DURATION_BUCKETS: [f64; 24] = [
+    0.0001, 0.00025, 0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.02, 0.03, 0.05, 0.075, 0.1, 0.15, 0.2,
+    0.25, 0.3, 0.5, 1.0, 2.5, 10.0, 60.0,
+];
+/// Histogram samples are buffered for at most this long when nothing scrapes them.
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_RESPONSE_BYTES: usize = 16 << 20;
+
+/// The body of `/ready`, whose status is 200 if the node is ready and 503 if not.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Readiness {
+    node_id: NodeId,
+    not_ready_reason: Option<String>,
+}
+
+/// Sends the process's logs to standard error. Only the first call has an effect.
+pub fn initialize_logging(settings: &ProcessSettings) -> Result<(), NodeError> {
+    let directives = std::env::var(EnvFilter::DEFAULT_ENV).unwrap_or_else(|_| settings.log_filter.clone());
+    let filter = EnvFilter::try_new(&directives)
+        .map_err(|error| NodeError::Configuration(format!("invalid log filter {directives:?}: {error}")))?;
+    let builder =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).log_internal_errors(false);
+    match settings.log_format {
+        LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).try_init().ok(),
+        LogFormat::Json => builder.json().flatten_event(true).try_init().ok(),
+    };
+    Ok(())
+}
+
+/// Starts to record metrics and to serve both endpoints. The node is not ready until `services` is set.
+pub(crate) async fn start_server(
+    address: &str,
+    node_id: NodeId,
+    services: Arc<OnceLock<Services>>,
+) -> Result<(), NodeError> {
+    let component = format!("the metrics server on {address}");
+    let listener = tokio::net::TcpListener::bind(address).await.map_err(NodeError::for_component(&component))?;
+    let builder = PrometheusBuilder::new()
+        .set_buckets_for_metric(metrics_exporter_prometheus::Matcher::Suffix("_seconds".into()), &DURATION_BUCKETS);
+    let recorder =
+        builder.and_then(PrometheusBuilder::install_recorder).map_err(NodeError::for_component(&component))?;
+    metrics::gauge!("interlane_node_start_time_seconds").set(crate::get_unix_time_ms() as f64 / 1000.0);
+
+    let get_reason = move || {
+        services.get().map_or(Some("the node is starting".to_owned()), |services| services.get_readiness().err())
+    };
+    let (upkeep_recorder, get_metrics_reason) = (recorder.clone(), get_reason.clone());
+    let render_metrics = async move || {
+        metrics::gauge!("interlane_node_ready").set(u8::from(get_metrics_reason().is_none()));
+        recorder.render()
+    };
+    let report_readiness = async move || {
+        let not_ready_reason = get_reason();
+        let status = if not_ready_reason.is_none() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+        (status, Json(Readiness { node_id, not_ready_reason }))
+    };
+    tokio::spawn(
+        axum::serve(
+            listener,
+            Router::new().route("/metrics", get(render_metrics)).route("/ready", get(report_readiness)),
+        )
+        .into_future(),
+    );
+    tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(UPKEEP_INTERVAL).await;
+            upkeep_recorder.run_upkeep();
+        }
+    });
+    Ok(())
+}
+
+async fn fetch_text(url: String) -> Result<String, String> {
+    let request = async {
+        let response = Client::builder(TokioExecutor::new()).build_http::<Body>().get(url.parse()?).await?;
+        let body = axum::body::to_bytes(Body::new(response.into_body()), MAX_RESPONSE_BYTES).await?;
+        Ok::<_, axum::BoxError>(String::from_utf8(body.into())?)
+    };
+    let result = tokio::time::timeout(REQUEST_TIMEOUT, request).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+    result.map_err(|error| format!("no answer from {url}: {error}"))
+}
+
+/// Returns the Prometheus text of the node at `metrics_url`.
+pub async fn fetch_metrics(metrics_url: &str) -> Result<String, String> {
+    fetch_text(format!("{metrics_url}/metrics")).await
+}
+
+/// Asks the node `node_id` at `metrics_url` whether it is ready. The error is the reason why it is not.
+pub async fn fetch_readiness(metrics_url: &str, node_id: NodeId) -> Result<(), String> {
+    match serde_json::from_str::<Readiness>(&fetch_text(format!("{metrics_url}/ready")).await?) {
+        Ok(readiness) if readiness.node_id == node_id => readiness.not_ready_reason.map_or(Ok(()), Err),
+        _ => Err(format!("{metrics_url} does not belong to node {node_id}")),
+    }
+}

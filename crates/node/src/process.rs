@@ -1,0 +1,149 @@
+//! The life of a node process: threads, files, listeners, services, and the wait for a signal.
+
+use std::{
+    num::NonZeroUsize,
+    path::Path,
+    sync::{Arc, OnceLock},
+};
+
+use interlane_api::{NetworkFile, Role};
+use interlane_network::Network;
+use interlane_runtime::{Directory, Runtime, RuntimeConfig};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{NodeConfig, NodeError, NodeSetup, Services, allocation, keys, monitoring, pid_file::PidFile};
+
+/// Names the network that a data directory belongs to.
+const IDENTITY_FILE: &str = "identity";
+
+/// Runs the node that `config_path` describes until SIGINT or SIGTERM. Call it from a synchronous `main`: it configures
+/// the process's logs, metrics and thread pools, and makes any panic abort the process.
+pub fn run_node(config_path: &Path) -> Result<(), NodeError> {
+    run_node_with(config_path, async |setup| Services::start(setup).await)
+}
+
+/// Like [`run_node`], with `start_services` in place of [`Services::start`], so that a test tool can wrap the services.
+pub fn run_node_with(
+    config_path: &Path,
+    start_services: impl AsyncFnOnce(&NodeSetup) -> Result<Services, NodeError>,
+) -> Result<(), NodeError> {
+    let config = NodeConfig::read(config_path)?;
+    monitoring::initialize_logging(&config.settings.process)?;
+    // A node that has lost one of its tasks could look healthy while it does nothing.
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        std::process::abort();
+    }));
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum }).ok();
+
+    let (io_threads, compute_threads) = count_threads(&config);
+    let compute_pool = rayon::ThreadPoolBuilder::new().num_threads(compute_threads).thread_name(|_| "compute".into());
+    compute_pool.build_global().map_err(NodeError::for_component("the compute threads"))?;
+    let executor =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(io_threads).thread_name("io").enable_all().build();
+    // The tasks run until the process exits. Dropping some of them first would make the others fail.
+    let executor = Box::leak(Box::new(executor.map_err(NodeError::for_component("the I/O threads"))?));
+    executor.block_on(async {
+        let termination = listen_for_termination()?;
+        let node = async {
+            let _resources = start_node(config, start_services).await?;
+            std::future::pending().await
+        };
+        let node = Box::leak(Box::new(Box::pin(node)));
+        tokio::select! {
+            result = node => result,
+            () = termination => Ok(()),
+        }
+    })
+}
+
+/// Returns the numbers of I/O threads and of compute threads. Idle threads cost CPU, because each wake-up spins.
+fn count_threads(config: &NodeConfig) -> (usize, usize) {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let (io_limit, compute_limit) = match config.role {
+        Role::Operator => (4, 16),
+        Role::Verifier => (2, 16),
+        Role::Base | Role::Storage | Role::Sequencer => (2, 4),
+        Role::Relayer => (1, 2),
+    };
+    let settings = &config.settings.process;
+    (
+        settings.io_threads.map_or(core_count.min(io_limit), NonZeroUsize::get),
+        settings.compute_threads.map_or(core_count.min(compute_limit), NonZeroUsize::get),
+    )
+}
+
+/// Returns the values that must live for as long as the node runs.
+async fn start_node(
+    config: NodeConfig,
+    start_services: impl AsyncFnOnce(&NodeSetup) -> Result<Services, NodeError>,
+) -> Result<impl Sized, NodeError> {
+    let NodeConfig {
+        name, role, network_file, key_file, data_directory, allocation_directory, listen, settings, ..
+    } = config;
+    let genesis = Arc::new(NetworkFile::read(&network_file)?.genesis);
+    interlane_settlement::validate_genesis(&genesis).map_err(NodeError::Genesis)?;
+    let key = keys::read_key(&key_file)?;
+    let pid_file = PidFile::acquire(&PidFile::get_node_path(&key_file))?;
+    let runtime_config =
+        RuntimeConfig { data_directory: data_directory.clone(), key_directory: key_file.with_file_name("") };
+    let runtime = Runtime::new(runtime_config).map_err(NodeError::for_component(&name))?;
+    let network = Network::from_genesis(&runtime, &genesis, Some(key));
+    claim_data_directory(&data_directory, &network)?;
+    tracing::info!(name, %role, node_id = %network.node_id(), network_id = %network.network_id(), "starting node");
+
+    let started_services = Arc::new(OnceLock::new());
+    if let Some(address) = &listen.metrics {
+        monitoring::start_server(address, network.node_id(), started_services.clone()).await?;
+    }
+    if let Some(address) = &listen.peer {
+        network.listen(address).map_err(NodeError::for_component(&name))?;
+    }
+    let setup = NodeSetup {
+        role,
+        network,
+        genesis,
+        allocations: allocation::create_allocation_loader(allocation_directory),
+        settings,
+    };
+    let services = start_services(&setup).await?;
+    started_services.get_or_init(|| services);
+    Ok((pid_file, setup, started_services))
+}
+
+/// Refuses a data directory that a node of another network has written.
+fn claim_data_directory(path: &Path, network: &Network) -> Result<(), NodeError> {
+    let expected = format!("network {}", network.network_id());
+    let claim = || -> std::io::Result<Option<Vec<u8>>> {
+        let directory = Directory::open(path)?;
+        let identity = directory.read_file(IDENTITY_FILE)?;
+        if identity.is_none() {
+            directory.write_file(IDENTITY_FILE, expected.as_bytes())?;
+        }
+        Ok(identity)
+    };
+    let actual = claim()
+        .map_err(NodeError::for_path(path))?
+        .map_or(expected.clone(), |bytes| String::from_utf8_lossy(&bytes).into());
+    require!(
+        actual == expected,
+        "data directory {} belongs to another genesis: expected {expected}, actual {actual}",
+        path.display()
+    );
+    Ok(())
+}
+
+/// Installs handlers for SIGINT and SIGTERM now, and returns a future that completes on the first such signal.
+pub fn listen_for_termination() -> Result<impl Future<Output = ()> + Send + use<>, NodeError> {
+    let listen = |kind| signal(kind).map_err(NodeError::for_component("the signal handler"));
+    let (mut interrupt, mut terminate) = (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,156 @@
+//! Refuses wrong or unsafe topologies. `interlane_settlement::validate_genesis` checks the protocol's own rules.
+
+use std::{collections::BTreeSet, net::IpAddr};
+
+use interlane_primitives::{get_fault_tolerance, get_quorum};
+
+use super::{Host, PORTS_PER_NODE, Placement, TOPOLOGY_VERSION, Topology, TopologyNode, placement::MIN_GROUP_SIZE};
+use crate::NodeError;
+
+/// Nodes that act together.
+struct Group<'a> {
+    description: String,
+    nodes: &'a [TopologyNode<'a>],
+    /// How many must be up for the group to work.
+    quorum: usize,
+    /// How many must lie to break a promise. `None` if no number can.
+    unsafe_count: Option<usize>,
+}
+
+fn is_loopback(host: &Host) -> bool {
+    host.address.eq_ignore_ascii_case("localhost") || host.address.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+}
+
+fn is_host_address(address: &str) -> bool {
+    let is_label = |label: &str| {
+        !label.is_empty() && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
+    };
+    address
+        .parse()
+        .map_or_else(|_| address.trim_end_matches('.').split('.').all(is_label), |ip: IpAddr| !ip.is_unspecified())
+}
+
+impl Topology {
+    pub(super) fn validate_structure(&self, nodes: &[TopologyNode<'_>]) -> Result<(), NodeError> {
+        require!(
+            self.version == TOPOLOGY_VERSION,
+            "unsupported topology version: expected {TOPOLOGY_VERSION}, actual {}",
+            self.version
+        );
+        require!(!self.ledger.name.is_empty(), "the topology has no [ledger] with a name");
+        require!(
+            self.ledger.operators.is_empty() && self.ledger.verifiers.is_empty(),
+            "the ledger cannot name operators or verifiers: the base nodes run it"
+        );
+        for rollup in &self.rollups {
+            let load = rollup.load.unwrap_or(1.0);
+            require!(
+                load.is_finite() && load > 0.0,
+                "load of rollup {} is {load}, expected a positive number",
+                rollup.name
+            );
+        }
+        let mut host_names = BTreeSet::new();
+        for host @ Host { name, address, .. } in &self.hosts {
+            require!(host_names.insert(name), "host name {name} appears twice");
+            require!(
+                is_host_address(address),
+                "address {address:?} of host {name} is not a reachable IP address or a DNS name without a port"
+            );
+            let first = &self.hosts[0];
+            require!(
+                is_loopback(host) == is_loopback(first),
+                "hosts {} and {name} cannot reach each other: only one has a loopback address",
+                first.name
+            );
+        }
+        for (index, node) in nodes.iter().enumerate() {
+            let (name, port, last_port) = (node.name, node.first_port, u16::MAX - PORTS_PER_NODE + 1);
+            require!((1..=last_port).contains(&port), "first port of node {name} is {port}, expected 1 to {last_port}");
+            for other in &nodes[..index] {
+                require!(other.name != name, "node {name} is on both {} and {}", other.host.name, node.host.name);
+                require!(
+                    !other.host.address.eq_ignore_ascii_case(&node.host.address)
+                        || other.first_port.abs_diff(port) >= PORTS_PER_NODE,
+                    "ports of nodes {} and {name} overlap on {}: each node takes {PORTS_PER_NODE} consecutive ports",
+                    other.name,
+                    node.host.address
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn list_groups<'a>(&self, placement: &'a Placement<'a>) -> Vec<Group<'a>> {
+        let create_byzantine_group = |description, nodes: &'a [TopologyNode<'a>]| Group {
+            description,
+            nodes,
+            quorum: get_quorum(nodes.len()),
+            unsafe_count: Some(get_fault_tolerance(nodes.len()) + 1),
+        };
+        let mut groups = vec![create_byzantine_group("the base validators".into(), &placement.validators)];
+        let storage_groups = placement.storage_groups.iter().enumerate();
+        groups.extend(
+            storage_groups.map(|(index, nodes)| create_byzantine_group(format!("storage group {index}"), nodes)),
+        );
+        let leaders = &placement.sequencers[..placement.leader_count];
+        groups.push(Group {
+            description: "the leading sequencers".into(),
+            nodes: leaders,
+            quorum: 1,
+            unsafe_count: None,
+        });
+        for (rollup, chain) in self.rollups.iter().zip(&placement.rollups) {
+            let (description, quorum) =
+                (format!("the verifiers of {}", rollup.name), self.get_verifier_threshold(chain.verifiers.len()));
+            groups.push(Group { description, nodes: &chain.verifiers, quorum, unsafe_count: Some(quorum) });
+        }
+        groups
+    }
+
+    pub(super) fn validate_safety(&self, placement: &Placement<'_>) -> Result<(), NodeError> {
+        if self.test_network {
+            return Ok(());
+        }
+        require!(self.fault_key.is_none(), "fault_key lets its holder stall finality, so it needs test_network = true");
+        for (description, nodes) in [("base", &placement.validators), ("storage", &placement.storage_groups[0])] {
+            require!(
+                nodes.len() >= MIN_GROUP_SIZE,
+                "{} {description} nodes tolerate no fault, expected at least {MIN_GROUP_SIZE}",
+                nodes.len()
+            );
+        }
+        let mut addresses = BTreeSet::new();
+        for host in &self.hosts {
+            require!(
+                addresses.insert(host.address.to_lowercase()),
+                "several hosts have the address {}, which needs test_network = true",
+                host.address
+            );
+        }
+        for Group { description, nodes, unsafe_count, .. } in self.list_groups(placement) {
+            for member in nodes.iter().map(|node| node.host.member()) {
+                let key_count = nodes.iter().filter(|node| node.host.member() == member).count();
+                require!(
+                    unsafe_count.is_none_or(|unsafe_count| key_count < unsafe_count),
+                    "member {member} holds {key_count} of the {} keys of {description}, enough to break safety alone",
+                    nodes.len()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns one line for each zone whose loss would halt a part of the network.
+    pub fn describe_zone_risks(&self, placement: &Placement<'_>) -> Vec<String> {
+        let groups = self.list_groups(placement);
+        let describe_zone = |zone| {
+            let mut halted = groups
+                .iter()
+                .filter(|group| group.nodes.iter().filter(|node| node.host.zone() != zone).count() < group.quorum);
+            let description = &halted.next()?.description;
+            Some(format!("without zone {zone}, {description} and {} other groups have no quorum", halted.count()))
+        };
+        BTreeSet::from_iter(self.hosts.iter().map(Host::zone)).into_iter().filter_map(describe_zone).collect()
+    }
+}
