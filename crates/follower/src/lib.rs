@@ -8,9 +8,11 @@ mod error;
 mod feed;
 mod light_client;
 mod view;
+mod watch;
 
 pub use client::BaseClient;
 pub use error::{FetchError, Pruned, VerificationError};
 pub use feed::BaseFeed;
 pub use light_client::{FinalizedHeader, FinalizedState, LightClient};
 pub use view::{BaseBlock, BaseEvent, BaseView};
+pub use watch::ViewWatch;

@@ -62,6 +62,11 @@ impl Parameters {
         }
     }
 
+    /// Returns the highest expiry height of a manifest that a node accepts. The uploader may be ahead of `head_height`.
+    pub fn get_max_expiry_height(&self, head_height: u64) -> u64 {
+        head_height.saturating_add(self.certificate_lifetime.saturating_mul(2))
+    }
+
     /// Returns the interval between base blocks.
     pub fn block_time(&self) -> Duration {
         Duration::from_millis(self.block_time_ms)

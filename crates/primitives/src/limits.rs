@@ -34,6 +34,8 @@ pub const MAX_TRANSACTION_BYTES: usize = 128 * 1024;
 pub const MAX_BATCH_BYTES: usize = 1024 * 1024;
 /// Declared gas of one batch.
 pub const MAX_BATCH_GAS: u64 = 1_000_000_000;
+/// Batches of one upload. Its certificate then fits half of a slot.
+pub const MAX_MANIFEST_BATCHES: usize = 2048;
 /// Encoded size of all batches of one upload.
 pub const MAX_UPLOAD_BYTES: usize = 4 * 1024 * 1024;
 

@@ -1,1 +1,78 @@
-//! Batch storage node and availability certificates.
+//! The base layer's storage of batches and rollup snapshots, and its client.
+//!
+//! A node signs a manifest only after the batches are on its disk (`uploads`). It fetches every ordered batch that it
+//! lacks (`repair`), and deletes batches only below snapshots that it holds itself (`retention`). So each correct node
+//! that has caught up can rebuild its rollups alone.
+
+mod batch_store;
+mod client;
+mod node;
+mod repair;
+mod retention;
+mod server;
+mod snapshot_store;
+mod uploads;
+
+use std::sync::Arc;
+
+pub use client::{
+    FetchError, QuorumError, certify_batches, fetch_batches, fetch_rebuild_height, fetch_snapshot_chunk,
+    list_snapshots, upload_snapshot,
+};
+use interlane_network::Network;
+use interlane_primitives::Genesis;
+use interlane_settlement::ConfigurationError;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use crate::node::StorageNode;
+
+/// A storage node's local settings.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// How long batches are kept. Batches after a rollup's snapshot are kept regardless. The default keeps everything,
+    /// which an audit from the genesis needs.
+    pub retention_ms: Option<u64>,
+    /// Size of one file of batches, which is the unit of deletion.
+    pub segment_size_bytes: u32,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { retention_ms: None, segment_size_bytes: 32 << 20 }
+    }
+}
+
+/// Why a storage node could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("invalid genesis: {0}")]
+    Genesis(#[from] ConfigurationError),
+    #[error("cannot open the batch storage: {0}")]
+    Storage(#[from] std::io::Error),
+}
+
+/// A handle of a running storage node. The node runs until the process stops.
+#[derive(Clone)]
+pub struct Handle(Arc<StorageNode>);
+
+impl Handle {
+    /// Succeeds if the node holds the batches of all but the newest finalized blocks. It takes uploads regardless.
+    pub fn get_readiness(&self) -> Result<(), String> {
+        self.0.get_readiness()
+    }
+}
+
+/// Starts a storage node for every group that lists the key of `network`.
+pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result<Handle, StartError> {
+    let (writes, write_receiver) = mpsc::channel(uploads::QUEUE_CAPACITY);
+    let node = Arc::new(StorageNode::open(network, &genesis, config, writes)?);
+    server::register_handlers(&node);
+    let runtime = network.runtime();
+    runtime.spawn(uploads::write_batches(node.clone(), write_receiver));
+    runtime.spawn(repair::repair_batches(node.clone()));
+    runtime.spawn(repair::repair_snapshots(node.clone()));
+    runtime.spawn(retention::maintain_segments(node.clone()));
+    Ok(Handle(node))
+}

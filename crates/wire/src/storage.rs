@@ -1,12 +1,26 @@
 //! What storage nodes answer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::{Batch, Hash, Manifest, NodeSignature};
+use interlane_primitives::{
+    Batch, Bytes, ChainId, Hash, Hashable, Height, Manifest, NodeSignature, Signed, hash_value,
+};
 
 crate::define_methods! {
     200: UploadBatches => NodeSignature,
     201: GetBatches => Vec<Option<Batch>>,
+    210: OfferSnapshot => Vec<Hash>,
+    211: UploadSnapshotChunk => (),
+    212: ListStoredSnapshots => Vec<Signed<SnapshotDescriptor>>,
+    213: GetStoredSnapshotChunk => Bytes,
+    214: GetRebuildHeight => Height,
 }
+
+/// Digests in one [`GetBatches`].
+pub const MAX_REQUESTED_BATCHES: usize = 4096;
+/// Size of one chunk of a snapshot.
+pub const MAX_SNAPSHOT_CHUNK_BYTES: usize = 8 << 20;
+/// Chunks of one snapshot.
+pub const MAX_SNAPSHOT_CHUNKS: usize = 4096;
 
 /// Call, from sequencers only: stores the batches durably, and then signs the manifest.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -19,3 +33,53 @@ pub struct UploadBatches {
 /// Call: the batches with these digests. The answer covers as long a prefix as fits one response.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetBatches(pub Vec<Hash>);
+
+/// Identifies one verifier's snapshot of a rollup. Storage nodes do not interpret the chunks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotDescriptor {
+    pub chain: ChainId,
+    /// A finalized height. The blocks after the snapshot have their inputs above it.
+    pub base_height: Height,
+    pub block_number: u64,
+    /// The results of [`SnapshotDescriptor::hash_chunk`].
+    pub chunk_hashes: Vec<Hash>,
+}
+
+impl Hashable for SnapshotDescriptor {
+    const DOMAIN: &'static str = "snapshot-descriptor";
+}
+
+impl SnapshotDescriptor {
+    /// Returns the hash that identifies `chunk`.
+    pub fn hash_chunk(chunk: &[u8]) -> Hash {
+        hash_value("snapshot-chunk", chunk)
+    }
+}
+
+/// Call, from the signing verifier only: returns the hashes of the chunks that the node lacks.
+///
+/// An empty answer means that the snapshot is durable, and has replaced the verifier's previous one.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct OfferSnapshot(pub Signed<SnapshotDescriptor>);
+
+/// Call: one chunk of the snapshot that the caller has offered.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct UploadSnapshotChunk {
+    pub chain: ChainId,
+    pub chunk: Bytes,
+}
+
+/// Call: the newest complete snapshot of a chain from each verifier.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ListStoredSnapshots(pub ChainId);
+
+/// Call: one chunk of a listed snapshot.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetStoredSnapshotChunk {
+    pub chain: ChainId,
+    pub hash: Hash,
+}
+
+/// Call: the lowest base height that is needed to rebuild the node's rollups from its snapshots.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetRebuildHeight;

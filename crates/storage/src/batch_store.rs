@@ -1,0 +1,174 @@
+//! Batches on disk, by digest. Every method blocks on the disk.
+//!
+//! An upload costs one append to a segment log and one sync. The newest segments are indexed in memory, and scanned
+//! again after a restart. A full segment's index moves to the key-value store, so neither memory nor restart time grows
+//! with history.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_primitives::{Batch, ChainId, Hash, Height, codec};
+use interlane_runtime::{Keyspace, RecordLocation, Runtime, SegmentLog, Store, WriteBatch};
+use parking_lot::Mutex;
+use tracing::warn;
+
+use crate::retention::Progress;
+
+/// Version of every record, value and descriptor file that this crate stores.
+const FORMAT_VERSION: u8 = 1;
+const LOCATION_PREFIX: &[u8] = b"l";
+const SUMMARY_PREFIX: &[u8] = b"s";
+const PROGRESS_KEY: &[u8] = b"p";
+/// Index entries in one commit. The store is shared with the validator, whose writes wait for a commit.
+const COMMIT_ENTRY_COUNT: usize = 512;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct BatchRecord {
+    pub chain: ChainId,
+    pub digest: Hash,
+    /// The highest base height at which this copy can have been ordered.
+    pub last_height: Height,
+    pub batch: Batch,
+}
+
+/// What decides whether a full segment can be deleted.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SegmentSummary {
+    pub segment: u32,
+    /// The highest [`BatchRecord::last_height`] of each chain.
+    pub last_heights: BTreeMap<ChainId, Height>,
+}
+
+#[derive(Clone, Default)]
+struct SegmentIndex {
+    last_heights: BTreeMap<ChainId, Height>,
+    locations: HashMap<Hash, RecordLocation>,
+}
+
+pub(crate) struct BatchStore {
+    log: SegmentLog,
+    store: Store,
+    keyspace: Keyspace,
+    /// The segments that have no summary in `keyspace`.
+    recent: Mutex<BTreeMap<u32, SegmentIndex>>,
+}
+
+impl BatchStore {
+    pub fn open(runtime: &Runtime, segment_size_bytes: u32) -> io::Result<Self> {
+        let log = SegmentLog::open(runtime.open_directory("batches")?, segment_size_bytes)?;
+        let store = runtime.open_store()?;
+        let batches = Self { log, keyspace: store.open_keyspace("batches")?, store, recent: Mutex::default() };
+        for segment in batches.log.list_segments() {
+            if batches.keyspace.get(create_summary_key(segment))?.is_none() {
+                for (location, payload) in batches.log.read_segment(segment)? {
+                    batches.index_record(location, &decode_stored(&payload)?);
+                }
+            }
+        }
+        Ok(batches)
+    }
+
+    /// Stores `records` durably. There must be only one caller at a time.
+    pub fn append_records(&self, records: &[BatchRecord]) -> io::Result<()> {
+        let locations = self.log.append_all(&records.iter().map(encode_stored).collect::<Vec<_>>())?;
+        self.log.sync()?;
+        locations.into_iter().zip(records).for_each(|(location, record)| self.index_record(location, record));
+        Ok(())
+    }
+
+    fn index_record(&self, location: RecordLocation, record: &BatchRecord) {
+        let mut recent = self.recent.lock();
+        let index = recent.entry(location.segment).or_default();
+        index.locations.insert(record.digest, location);
+        let last_height = index.last_heights.entry(record.chain).or_default();
+        *last_height = record.last_height.max(*last_height);
+    }
+
+    pub fn contains_batch(&self, digest: Hash) -> io::Result<bool> {
+        Ok(self.find_location(digest)?.is_some())
+    }
+
+    /// Returns the batch with `digest`. An unreadable copy counts as absent, so the caller asks another node.
+    pub fn read_batch(&self, digest: Hash) -> io::Result<Option<Batch>> {
+        let Some(location) = self.find_location(digest)? else { return Ok(None) };
+        let record = self.log.read(location).and_then(|payload| decode_stored::<BatchRecord>(&payload));
+        Ok(record.inspect_err(|error| warn!(%digest, %error, "cannot read a batch")).ok().map(|record| record.batch))
+    }
+
+    fn find_location(&self, digest: Hash) -> io::Result<Option<RecordLocation>> {
+        if let Some(&location) = self.recent.lock().values().rev().find_map(|index| index.locations.get(&digest)) {
+            return Ok(Some(location));
+        }
+        let newest = self.keyspace.scan_prefix([LOCATION_PREFIX, digest.as_slice()].concat()).next_back();
+        newest.map(|entry| decode_stored(&entry?.1)).transpose()
+    }
+
+    /// Moves the indexes of full segments from memory to the store.
+    pub fn flush_indexes(&self) -> io::Result<()> {
+        let full: Vec<_> =
+            self.recent.lock().iter().rev().skip(1).map(|(&segment, index)| (segment, index.clone())).collect();
+        for (segment, SegmentIndex { last_heights, locations }) in full {
+            for entries in Vec::from_iter(BTreeMap::from_iter(locations)).chunks(COMMIT_ENTRY_COUNT) {
+                let mut writes = WriteBatch::new();
+                for (digest, location) in entries {
+                    writes.insert(&self.keyspace, create_location_key(*digest, segment), encode_stored(location));
+                }
+                self.store.commit(writes)?;
+            }
+            self.write_value(&create_summary_key(segment), &SegmentSummary { segment, last_heights })?;
+            self.recent.lock().remove(&segment);
+        }
+        Ok(())
+    }
+
+    pub fn iter_summaries(&self) -> impl Iterator<Item = io::Result<SegmentSummary>> {
+        self.keyspace.scan_prefix(SUMMARY_PREFIX).map(|entry| decode_stored(&entry?.1))
+    }
+
+    /// Deletes a segment that has a summary. After a crash in between, the segment is indexed and deleted again.
+    pub fn remove_segment(&self, segment: u32) -> io::Result<()> {
+        let mut writes = WriteBatch::new();
+        writes.remove(&self.keyspace, create_summary_key(segment));
+        for (_, payload) in self.log.read_segment(segment)? {
+            writes.remove(&self.keyspace, create_location_key(decode_stored::<BatchRecord>(&payload)?.digest, segment));
+            if writes.len() >= COMMIT_ENTRY_COUNT {
+                self.store.commit(std::mem::take(&mut writes))?;
+            }
+        }
+        self.store.commit(writes)?;
+        self.store.sync()?;
+        self.log.remove_segment(segment)
+    }
+
+    pub fn read_progress(&self) -> io::Result<Progress> {
+        self.keyspace.get(PROGRESS_KEY)?.map_or_else(|| Ok(Progress::default()), |value| decode_stored(&value))
+    }
+
+    pub fn write_progress(&self, progress: &Progress) -> io::Result<()> {
+        self.write_value(PROGRESS_KEY, progress)
+    }
+
+    fn write_value(&self, key: &[u8], value: &impl BorshSerialize) -> io::Result<()> {
+        let mut writes = WriteBatch::new();
+        writes.insert(&self.keyspace, key, encode_stored(value));
+        self.store.commit(writes)
+    }
+}
+
+/// Each copy of a batch has its own entry, so deleting a copy with an earlier expiry cannot hide another.
+fn create_location_key(digest: Hash, segment: u32) -> Vec<u8> {
+    [LOCATION_PREFIX, digest.as_slice(), &segment.to_be_bytes()].concat()
+}
+
+fn create_summary_key(segment: u32) -> Vec<u8> {
+    [SUMMARY_PREFIX, &segment.to_be_bytes()].concat()
+}
+
+pub(crate) fn encode_stored(value: &impl BorshSerialize) -> Vec<u8> {
+    codec::encode_versioned(FORMAT_VERSION, value)
+}
+
+pub(crate) fn decode_stored<T: BorshDeserialize>(bytes: &[u8]) -> io::Result<T> {
+    codec::decode_versioned(FORMAT_VERSION, bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}

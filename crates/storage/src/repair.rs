@@ -1,0 +1,205 @@
+//! Fetches, from the rest of the group, the finalized batches and the snapshots that this node lacks.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use interlane_follower::{BaseBlock, FinalizedState, Pruned};
+use interlane_primitives::limits::MAX_CHAINS;
+use interlane_primitives::{BatchInfo, ChainIndex, ChainSpec, Height, InputContent, NodeId, Signed};
+use interlane_wire::Refusal;
+use interlane_wire::base::ChainFilter;
+use interlane_wire::storage::SnapshotDescriptor;
+use tracing::{debug, warn};
+
+use crate::batch_store::BatchRecord;
+use crate::node::StorageNode;
+use crate::retention::Progress;
+use crate::server::check_descriptor;
+use crate::uploads::store_records;
+use crate::{FetchError, fetch_batches, fetch_snapshot_chunk, list_snapshots};
+
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// Finalized blocks that are compared with the disk in one step.
+const MAX_STEP_BLOCKS: usize = 128;
+/// Batches that are held in memory between their fetch and their write.
+const MAX_FETCHED_BYTES: u64 = 8 << 20;
+
+#[derive(Debug, thiserror::Error)]
+enum RepairError {
+    #[error(transparent)]
+    Base(#[from] interlane_follower::FetchError),
+    #[error(transparent)]
+    Pruned(#[from] Pruned),
+    #[error(transparent)]
+    Fetch(#[from] FetchError),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
+
+struct OrderedBatch {
+    info: BatchInfo,
+    height: Height,
+    /// Whether no stored snapshot replaces the batch.
+    is_required: bool,
+}
+
+pub(crate) async fn repair_batches(node: Arc<StorageNode>) {
+    let base = node.client.watch_latest(ChainFilter::Only(Default::default())).await;
+    node.base.get_or_init(|| base);
+    loop {
+        let Err(error) = follow_blocks(&node).await;
+        warn!(%error, "repair of the batch storage was interrupted");
+        node.runtime().sleep(RETRY_DELAY).await;
+        // Peers and validators delete only what a snapshot replaces.
+        copy_snapshots(&node).await;
+        if let Ok(latest) = node.client.fetch_latest_state(&create_filter(&node)).await {
+            skip_covered_blocks(&node, &latest);
+        }
+    }
+}
+
+/// Selects the node's rollups, and every chain that may be added later.
+fn create_filter(node: &StorageNode) -> ChainFilter {
+    let registry = node.get_registry();
+    let unassigned = (registry.chains.len()..MAX_CHAINS).map(|index| ChainIndex(index as u16));
+    ChainFilter::Only(node.iter_rollups(&registry).map(|(index, _)| index).chain(unassigned).collect())
+}
+
+fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState) {
+    let records = latest.chains.iter().map(|chain| (chain.record.commitment.chain, chain.record.input.number));
+    let mut skipped = Progress { height: latest.header.block().height, block_numbers: records.collect() };
+    for (_, spec) in node.iter_rollups(&latest.registry) {
+        let coverage = node.snapshots.get_coverage(spec);
+        if skipped.block_numbers.get(&spec.id).is_none_or(|&number| number > coverage.block_number) {
+            skipped.height = skipped.height.min(coverage.base_height);
+        }
+    }
+    let mut progress = node.progress.lock();
+    if skipped.height > progress.height {
+        *progress = skipped;
+    }
+}
+
+async fn follow_blocks(node: &Arc<StorageNode>) -> Result<Infallible, RepairError> {
+    let (filter, height) = (create_filter(node), node.progress.lock().height);
+    let mut feed = node.client.follow(node.client.fetch_state_at(height, &filter).await?, filter, true);
+    loop {
+        let mut blocks = feed.next().await?.finalized;
+        while blocks.len() < MAX_STEP_BLOCKS
+            && let Some(event) = feed.next().now_or_never()
+        {
+            blocks.extend(event?.finalized);
+        }
+        let Some(last) = blocks.last() else { continue };
+        for (group, ordered) in list_ordered_batches(node, &blocks) {
+            restore_batches(node, &last.registry.storage_groups[usize::from(group)], ordered).await?;
+        }
+        let records = blocks.iter().flat_map(|block| &block.chains).map(|update| &update.chain.record);
+        let mut progress = node.progress.lock();
+        progress.block_numbers.extend(records.map(|record| (record.commitment.chain, record.input.number)));
+        progress.height = last.header.height;
+        metrics::gauge!("interlane_storage_repaired_height").set(progress.height as f64);
+    }
+}
+
+/// Returns, by storage group, the batches of `blocks` that this node must hold.
+fn list_ordered_batches(node: &StorageNode, blocks: &[Arc<BaseBlock>]) -> BTreeMap<u16, Vec<OrderedBatch>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for block in blocks {
+        for (index, spec) in node.iter_rollups(&block.registry) {
+            let Some(update) = block.find_chain(index) else { continue };
+            let covered_number = node.snapshots.get_coverage(spec).block_number;
+            for input in &update.inputs {
+                if let InputContent::Batches(batches) = &input.content {
+                    let (height, is_required) = (block.header.height, input.number > covered_number);
+                    let ordered = batches.iter().map(|&info| OrderedBatch { info, height, is_required });
+                    groups.entry(spec.storage_group).or_default().extend(ordered);
+                }
+            }
+        }
+    }
+    groups
+}
+
+async fn restore_batches(
+    node: &Arc<StorageNode>,
+    group: &[NodeId],
+    mut ordered: Vec<OrderedBatch>,
+) -> Result<(), RepairError> {
+    let find_missing = move |node: &StorageNode| {
+        ordered.retain(|batch| !node.batches.contains_batch(batch.info.digest).unwrap_or(false));
+        Ok(ordered.into_iter().partition(|batch| batch.is_required))
+    };
+    let (required, covered): (Vec<_>, Vec<_>) = node.access_disk(find_missing).await?;
+    if node.config.retention_ms.is_none()
+        && let Err(error) = copy_batches(node, group, &covered).await
+    {
+        debug!(%error, "batches below a snapshot were not restored");
+    }
+    copy_batches(node, group, &required).await
+}
+
+async fn copy_batches(node: &StorageNode, group: &[NodeId], mut missing: &[OrderedBatch]) -> Result<(), RepairError> {
+    while !missing.is_empty() {
+        let mut byte_count = 0;
+        let fitting = missing.iter().take_while(|batch| {
+            byte_count += batch.info.usage.bytes;
+            byte_count <= MAX_FETCHED_BYTES
+        });
+        let digests: Vec<_> = fitting.map(|batch| batch.info.digest).collect();
+        let batches = fetch_batches(&node.network, group, &digests).await?;
+        let records = missing.iter().zip(batches).map(|(ordered, batch)| BatchRecord {
+            chain: ordered.info.chain,
+            digest: ordered.info.digest,
+            last_height: ordered.height,
+            batch,
+        });
+        store_records(node, records.collect()).await?;
+        metrics::counter!("interlane_storage_repaired_batches_total").increment(digests.len() as u64);
+        missing = &missing[digests.len()..];
+    }
+    Ok(())
+}
+
+/// A verifier uploads a snapshot once, so a node that was down at that time gets it from its peers.
+pub(crate) async fn repair_snapshots(node: Arc<StorageNode>) {
+    loop {
+        node.runtime().sleep(SNAPSHOT_CHECK_INTERVAL).await;
+        copy_snapshots(&node).await;
+    }
+}
+
+async fn copy_snapshots(node: &Arc<StorageNode>) {
+    let registry = node.get_registry();
+    for (_, spec) in node.iter_rollups(&registry).collect::<Vec<_>>() {
+        let group = &registry.storage_groups[usize::from(spec.storage_group)];
+        for descriptor in list_snapshots(&node.network, group, spec.id).await {
+            if !node.snapshots.is_superseded(&descriptor)
+                && let Err(error) = copy_snapshot(node, spec, group, descriptor).await
+            {
+                debug!(chain = %spec.id, %error, "cannot copy a snapshot");
+            }
+        }
+    }
+}
+
+async fn copy_snapshot(
+    node: &Arc<StorageNode>,
+    spec: &ChainSpec,
+    group: &[NodeId],
+    descriptor: Signed<SnapshotDescriptor>,
+) -> Result<(), RepairError> {
+    check_descriptor(node.network.network_id(), spec, &descriptor)?;
+    let (chain, signer) = (spec.id, descriptor.signature.signer);
+    let offer_snapshot = move |node: &StorageNode| node.snapshots.offer_snapshot(descriptor);
+    for hash in node.access_disk(offer_snapshot.clone()).await? {
+        let chunk = fetch_snapshot_chunk(&node.network, group, chain, hash).await?;
+        node.access_disk(move |node| node.snapshots.write_chunk(chain, signer, &chunk)).await?;
+    }
+    node.access_disk(offer_snapshot).await?;
+    Ok(())
+}

@@ -1,0 +1,96 @@
+//! The handlers of `wire::storage`.
+
+use std::sync::Arc;
+
+use interlane_primitives::{Batch, Bytes, ChainSpec, Hash, Hashable, NetworkId, NodeId, SignatureVerifier, Signed};
+use interlane_wire::storage::{
+    GetBatches, GetRebuildHeight, GetStoredSnapshotChunk, ListStoredSnapshots, MAX_REQUESTED_BATCHES,
+    MAX_SNAPSHOT_CHUNK_BYTES, MAX_SNAPSHOT_CHUNKS, OfferSnapshot, SnapshotDescriptor, UploadSnapshotChunk,
+};
+use interlane_wire::{Method, Refusal};
+
+use crate::node::StorageNode;
+use crate::{retention, uploads};
+
+/// An answer to [`GetBatches`] ends with the batch that reaches this size.
+const BATCH_RESPONSE_BYTES: usize = 4 << 20;
+
+pub(crate) fn register_handlers(node: &Arc<StorageNode>) {
+    register_handler(node, uploads::handle_upload);
+    register_handler(node, read_batches);
+    register_handler(node, offer_snapshot);
+    register_handler(node, write_chunk);
+    register_handler(node, read_chunk);
+    register_handler(
+        node,
+        |node, _, ListStoredSnapshots(chain)| async move { Ok(node.snapshots.list_descriptors(chain)) },
+    );
+    register_handler(node, |node, _, GetRebuildHeight| async move {
+        Ok(retention::list_rebuild_heights(&node).into_values().min().unwrap_or(0))
+    });
+}
+
+fn register_handler<M: Method, F>(node: &Arc<StorageNode>, handler: fn(Arc<StorageNode>, NodeId, M) -> F)
+where
+    F: Future<Output = Result<M::Response, Refusal>> + Send + 'static,
+{
+    let shared = node.clone();
+    node.network.serve_calls(move |peer, request| handler(shared.clone(), peer, request));
+}
+
+async fn read_batches(node: Arc<StorageNode>, _: NodeId, request: GetBatches) -> Result<Vec<Option<Batch>>, Refusal> {
+    check_limit("digest count", request.0.len(), MAX_REQUESTED_BATCHES)?;
+    node.access_disk(move |node| {
+        let (mut batches, mut byte_count) = (Vec::new(), 0);
+        for digest in request.0 {
+            let batch = node.batches.read_batch(digest)?;
+            byte_count += batch.as_ref().map_or(0, |batch| batch.0.len());
+            batches.push(batch);
+            if byte_count >= BATCH_RESPONSE_BYTES {
+                break;
+            }
+        }
+        Ok(batches)
+    })
+    .await
+}
+
+async fn offer_snapshot(node: Arc<StorageNode>, peer: NodeId, request: OfferSnapshot) -> Result<Vec<Hash>, Refusal> {
+    let OfferSnapshot(descriptor) = request;
+    if descriptor.signature.signer != peer {
+        return Err(Refusal::Invalid(format!("node {peer} is not the signer of the snapshot")));
+    }
+    let registry = node.get_registry();
+    check_descriptor(node.network.network_id(), node.find_rollup(&registry, descriptor.value.chain)?, &descriptor)?;
+    node.access_disk(|node| node.snapshots.offer_snapshot(descriptor)).await
+}
+
+async fn write_chunk(node: Arc<StorageNode>, peer: NodeId, request: UploadSnapshotChunk) -> Result<(), Refusal> {
+    check_limit("chunk size", request.chunk.len(), MAX_SNAPSHOT_CHUNK_BYTES)?;
+    node.access_disk(move |node| node.snapshots.write_chunk(request.chain, peer, &request.chunk)).await
+}
+
+async fn read_chunk(node: Arc<StorageNode>, _: NodeId, request: GetStoredSnapshotChunk) -> Result<Bytes, Refusal> {
+    let GetStoredSnapshotChunk { chain, hash } = request;
+    node.find_rollup(&node.get_registry(), chain)?;
+    let chunk = node.access_disk(move |node| node.snapshots.read_chunk(chain, hash)).await?;
+    chunk.map(Bytes::from).ok_or_else(|| Refusal::NotFound(format!("snapshot chunk {hash} of chain {chain}")))
+}
+
+/// Checks that a verifier of the chain `spec` signed `descriptor`.
+pub(crate) fn check_descriptor(
+    network_id: NetworkId,
+    spec: &ChainSpec,
+    descriptor: &Signed<SnapshotDescriptor>,
+) -> Result<(), Refusal> {
+    check_limit("chunk count", descriptor.value.chunk_hashes.len(), MAX_SNAPSHOT_CHUNKS)?;
+    (network_id.verify_quorum(descriptor.value.compute_hash(), &[descriptor.signature], &spec.verifiers, 1))
+        .map_err(|error| Refusal::Invalid(format!("snapshot of chain {}: {error}", spec.id)))
+}
+
+pub(crate) fn check_limit(subject: &str, actual: usize, maximum: usize) -> Result<(), Refusal> {
+    if actual > maximum {
+        return Err(Refusal::Invalid(format!("{subject} is {actual}, the maximum is {maximum}")));
+    }
+    Ok(())
+}

@@ -1,0 +1,113 @@
+//! The newest snapshot of each rollup from each of its verifiers. Methods that change or read files block on the disk.
+//!
+//! Chunks are files named by their chain and hash, so equal snapshots share them. A descriptor is written after all of
+//! its chunks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use interlane_primitives::{ChainId, ChainSpec, Hash, Height, NodeId, Signed};
+use interlane_runtime::Directory;
+use interlane_wire::storage::SnapshotDescriptor;
+use parking_lot::Mutex;
+
+use crate::batch_store::{decode_stored, encode_stored};
+
+/// A position up to which a correct snapshot replaces a rollup's input. The default is the genesis.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Coverage {
+    pub base_height: Height,
+    pub block_number: u64,
+}
+
+pub(crate) struct SnapshotStore {
+    directory: Directory,
+    complete: Mutex<BTreeMap<ChainId, BTreeMap<NodeId, Signed<SnapshotDescriptor>>>>,
+    /// The chunk hashes of each verifier's unfinished upload. The lock also serializes all changes to the files.
+    offered: Mutex<BTreeMap<ChainId, BTreeMap<NodeId, Vec<Hash>>>>,
+}
+
+impl SnapshotStore {
+    pub fn open(directory: Directory) -> io::Result<Self> {
+        let store = Self { directory, complete: Mutex::default(), offered: Mutex::default() };
+        for name in store.directory.list_files()? {
+            store.insert_complete(decode_stored(&store.directory.read_file(&name)?.unwrap_or_default())?);
+        }
+        Ok(store)
+    }
+
+    fn insert_complete(&self, descriptor: Signed<SnapshotDescriptor>) {
+        self.complete.lock().entry(descriptor.value.chain).or_default().insert(descriptor.signature.signer, descriptor);
+    }
+
+    fn open_chunk_directory(&self, chain: ChainId) -> io::Result<Directory> {
+        self.directory.open_subdirectory(&chain.to_string())
+    }
+
+    pub fn list_descriptors(&self, chain: ChainId) -> Vec<Signed<SnapshotDescriptor>> {
+        self.complete.lock().get(&chain).into_iter().flat_map(BTreeMap::values).cloned().collect()
+    }
+
+    /// Returns whether the store holds a snapshot from the same verifier that is at least as new as `descriptor`.
+    pub fn is_superseded(&self, descriptor: &Signed<SnapshotDescriptor>) -> bool {
+        let get_position = |descriptor: &SnapshotDescriptor| (descriptor.block_number, descriptor.base_height);
+        let complete = self.complete.lock();
+        let held = complete.get(&descriptor.value.chain).and_then(|signers| signers.get(&descriptor.signature.signer));
+        held.is_some_and(|held| get_position(&held.value) >= get_position(&descriptor.value))
+    }
+
+    /// Returns the oldest of the newest `threshold` verifiers' snapshots. At least one of those verifiers is correct.
+    pub fn get_coverage(&self, spec: &ChainSpec) -> Coverage {
+        let mut descriptors = self.list_descriptors(spec.id);
+        descriptors.retain(|descriptor| spec.verifiers.contains(&descriptor.signature.signer));
+        descriptors.sort_by_key(|descriptor| std::cmp::Reverse(descriptor.value.block_number));
+        let newest = descriptors.get(..usize::from(spec.threshold)).unwrap_or_default();
+        Coverage {
+            base_height: newest.iter().map(|descriptor| descriptor.value.base_height).min().unwrap_or(0),
+            block_number: newest.last().map_or(0, |descriptor| descriptor.value.block_number),
+        }
+    }
+
+    /// Returns the missing chunks of an authenticated `descriptor`. With none missing, it stores the descriptor.
+    pub fn offer_snapshot(&self, descriptor: Signed<SnapshotDescriptor>) -> io::Result<Vec<Hash>> {
+        let (chain, signer) = (descriptor.value.chain, descriptor.signature.signer);
+        let mut offered = self.offered.lock();
+        if self.is_superseded(&descriptor) {
+            return Ok(Vec::new());
+        }
+        let chunk_directory = self.open_chunk_directory(chain)?;
+        let mut stored: BTreeSet<Hash> =
+            chunk_directory.list_files()?.iter().filter_map(|name| name.parse().ok()).collect();
+        let chunk_hashes = &descriptor.value.chunk_hashes;
+        let missing: Vec<_> = chunk_hashes.iter().copied().filter(|hash| !stored.contains(hash)).collect();
+        let offers = offered.entry(chain).or_default();
+        offers.insert(signer, chunk_hashes.clone());
+        if missing.is_empty() {
+            self.directory.write_file(&format!("{chain}-{signer}"), &encode_stored(&descriptor))?;
+            self.insert_complete(descriptor);
+            offers.remove(&signer);
+        }
+
+        let complete = self.list_descriptors(chain);
+        for hash in complete.iter().map(|descriptor| &descriptor.value.chunk_hashes).chain(offers.values()).flatten() {
+            stored.remove(hash);
+        }
+        stored.iter().try_for_each(|unreferenced| chunk_directory.remove_file(&unreferenced.to_string()))?;
+        Ok(missing)
+    }
+
+    /// Stores a chunk of the snapshot that `signer` has offered.
+    pub fn write_chunk(&self, chain: ChainId, signer: NodeId, chunk: &[u8]) -> io::Result<()> {
+        let hash = SnapshotDescriptor::hash_chunk(chunk);
+        let offered = self.offered.lock();
+        if !offered.get(&chain).and_then(|offers| offers.get(&signer)).is_some_and(|hashes| hashes.contains(&hash)) {
+            let message = format!("chunk {hash} is not in a snapshot of chain {chain} that {signer} has offered");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        self.open_chunk_directory(chain)?.write_file(&hash.to_string(), chunk)
+    }
+
+    pub fn read_chunk(&self, chain: ChainId, hash: Hash) -> io::Result<Option<Vec<u8>>> {
+        self.open_chunk_directory(chain)?.read_file(&hash.to_string())
+    }
+}

@@ -1,0 +1,95 @@
+//! Checks an upload, writes it together with the others that are waiting, and signs its manifest.
+
+use std::sync::Arc;
+
+use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_MANIFEST_BATCHES, MAX_UPLOAD_BYTES};
+use interlane_primitives::{Hashable, NodeId, NodeSignature};
+use interlane_wire::Refusal;
+use interlane_wire::storage::UploadBatches;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::batch_store::BatchRecord;
+use crate::node::{StorageNode, convert_disk_error};
+use crate::server::check_limit;
+
+/// Uploads that wait for the disk.
+pub(crate) const QUEUE_CAPACITY: usize = 256;
+
+pub(crate) struct Write {
+    records: Vec<BatchRecord>,
+    result: oneshot::Sender<Result<(), Refusal>>,
+}
+
+pub(crate) async fn handle_upload(
+    node: Arc<StorageNode>,
+    peer: NodeId,
+    upload: UploadBatches,
+) -> Result<NodeSignature, Refusal> {
+    check_upload(&node, peer, &upload)?;
+    let UploadBatches { manifest, batches } = upload;
+    let last_height = manifest.expiry_height;
+    let records = (manifest.batches.iter().zip(batches))
+        .map(|(info, batch)| BatchRecord { chain: info.chain, digest: info.digest, last_height, batch })
+        .collect();
+    store_records(&node, records).await?;
+    Ok(node.network.key().sign_hash(node.network.network_id(), manifest.compute_hash()))
+}
+
+fn check_upload(node: &StorageNode, peer: NodeId, upload: &UploadBatches) -> Result<(), Refusal> {
+    let (UploadBatches { manifest, batches }, registry) = (upload, node.get_registry());
+    if !registry.sequencers.contains(&peer) {
+        return Err(Refusal::Invalid(format!("node {peer} is not a sequencer")));
+    }
+    if manifest.batches.len() != batches.len() {
+        let (expected, actual) = (manifest.batches.len(), batches.len());
+        return Err(Refusal::Invalid(format!("wrong batch count: expected {expected}, actual {actual}")));
+    }
+    check_limit("batch count", batches.len(), MAX_MANIFEST_BATCHES)?;
+    check_limit("upload size", batches.iter().map(|batch| batch.0.len()).sum(), MAX_UPLOAD_BYTES)?;
+    // An unbounded expiry would keep the segment from ever being deleted.
+    let (expiry_height, maximum) =
+        (manifest.expiry_height, node.parameters().get_max_expiry_height(node.get_head_height()));
+    if expiry_height > maximum {
+        return Err(Refusal::Unavailable(format!("expiry_height is {expiry_height}, the maximum is {maximum}")));
+    }
+    for (info, batch) in manifest.batches.iter().zip(batches) {
+        let (chain, group) = (info.chain, manifest.storage_group);
+        if node.find_rollup(&registry, chain)?.storage_group != group {
+            return Err(Refusal::Invalid(format!("chain {chain} is not in storage group {group}")));
+        }
+        check_limit("batch size", batch.0.len(), MAX_BATCH_BYTES)?;
+        let (expected, actual) = ((info.digest, info.usage.bytes), (batch.compute_hash(), batch.0.len() as u64));
+        if expected != actual {
+            let message = format!("wrong digest or size of a batch: expected {expected:?}, actual {actual:?}");
+            return Err(Refusal::Invalid(message));
+        }
+    }
+    Ok(())
+}
+
+/// Returns once `records` are durable.
+pub(crate) async fn store_records(node: &StorageNode, records: Vec<BatchRecord>) -> Result<(), Refusal> {
+    let (result, receiver) = oneshot::channel();
+    (node.writes.try_send(Write { records, result }))
+        .map_err(|_| Refusal::Unavailable(format!("{QUEUE_CAPACITY} uploads are waiting for the disk")))?;
+    receiver.await.map_err(|_| Refusal::Unavailable("the node is stopping".into()))?
+}
+
+/// Gives all waiting writes one append and one sync.
+pub(crate) async fn write_batches(node: Arc<StorageNode>, mut receiver: mpsc::Receiver<Write>) {
+    let mut writes = Vec::new();
+    while receiver.recv_many(&mut writes, QUEUE_CAPACITY).await > 0 {
+        let records: Vec<_> = writes.iter_mut().flat_map(|write| write.records.drain(..)).collect();
+        let byte_count: usize = records.iter().map(|record| record.batch.0.len()).sum();
+        let (writer, started_at) = (node.clone(), node.runtime().now());
+        let result = node.runtime().run_blocking(move || writer.batches.append_records(&records)).await;
+        metrics::histogram!("interlane_storage_sync_seconds").record(node.runtime().now() - started_at);
+        match result {
+            Ok(()) => metrics::counter!("interlane_storage_written_bytes_total").increment(byte_count as u64),
+            Err(_) => metrics::counter!("interlane_storage_write_errors_total").increment(1),
+        }
+        for write in writes.drain(..) {
+            write.result.send(result.as_ref().copied().map_err(convert_disk_error)).ok();
+        }
+    }
+}
