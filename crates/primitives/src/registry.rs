@@ -98,6 +98,11 @@ impl Registry {
         (0..=u16::MAX).map(ChainIndex).zip(&self.chains)
     }
 
+    /// Returns the batchers of the chain `spec`, by preference.
+    pub fn iter_batchers<'a>(&'a self, spec: &'a ChainSpec) -> impl Iterator<Item = NodeId> + Clone + 'a {
+        spec.batchers.iter().filter_map(|&index| self.sequencers.get(usize::from(index)).copied())
+    }
+
     /// Returns the sequencers that lead and vote.
     pub fn leaders(&self) -> &[NodeId] {
         &self.sequencers[..self.sequencers.len().min(self.leader_count.into())]

@@ -1,1 +1,116 @@
-//! Shared sequencer: batcher and leader.
+//! The shared sequencer. It holds no durable state and decides nothing final.
+//!
+//! Transactions and deliveries pass through `admission` into the `batcher`, whose batches `uploads` has certified by
+//! their storage group. Every sequencer keeps the same `order_book` of certificates and slots. The leader signs slots
+//! from it (`leader`), and the others use it to judge the leader (`watchdog`) and to take over without losing a batch.
+
+mod admission;
+mod batcher;
+mod certificates;
+mod config;
+mod consumed_counts;
+mod leader;
+mod order_book;
+mod peers;
+mod previews;
+mod uploads;
+mod watchdog;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+pub use config::Config;
+use interlane_follower::{BaseClient, ViewWatch};
+use interlane_network::Network;
+use interlane_primitives::{Genesis, Parameters};
+use interlane_runtime::{Instant, Runtime};
+use interlane_settlement::ConfigurationError;
+use interlane_wire::base::ChainFilter;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::batcher::Batcher;
+use crate::order_book::OrderBook;
+use crate::previews::Previews;
+
+/// The state that a sequencer's tasks and handlers share. Lock `order_book` before `batcher`.
+struct Sequencer {
+    network: Network,
+    genesis: Arc<Genesis>,
+    config: Config,
+    base: ViewWatch,
+    order_book: Mutex<OrderBook>,
+    batcher: Mutex<Batcher>,
+    previews: Arc<Previews>,
+    /// The batcher may have something to cut.
+    batch_signal: Notify,
+    /// The order book has a new certificate.
+    slot_signal: Notify,
+}
+
+impl Sequencer {
+    fn runtime(&self) -> &Runtime {
+        self.network.runtime()
+    }
+
+    fn parameters(&self) -> &Parameters {
+        &self.genesis.parameters
+    }
+
+    fn record_stage(&self, stage: &'static str, started_at: Instant) {
+        metrics::histogram!("interlane_stage_seconds", "stage" => stage).record(self.runtime().now() - started_at);
+    }
+
+    fn get_readiness(&self) -> Result<(), String> {
+        let silence = self.runtime().now() - self.order_book.lock().view_received_at();
+        if silence > Duration::from_secs(1) + 4 * self.parameters().block_time() {
+            return Err(format!("the sequencer has seen no base block for {silence:?}"));
+        }
+        Ok(())
+    }
+}
+
+/// A handle of a running sequencer. The sequencer runs until the process stops.
+#[derive(Clone)]
+pub struct Handle(Arc<OnceLock<Arc<Sequencer>>>);
+
+impl Handle {
+    /// Succeeds if the sequencer follows the head of the base layer.
+    pub fn get_readiness(&self) -> Result<(), String> {
+        self.0.get().ok_or("the sequencer has not reached the head of the base layer")?.get_readiness()
+    }
+}
+
+/// Starts the sequencer whose key is that of `network`. It takes work once it has reached the head of the base layer.
+pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result<Handle, ConfigurationError> {
+    let client = BaseClient::new(network, &genesis)?;
+    let previews = Previews::serve(network);
+    let handle = Handle(Arc::default());
+    let (runtime, network, cell) = (network.runtime(), network.clone(), handle.0.clone());
+    runtime.spawn(async move {
+        let base = client.watch_latest(ChainFilter::All).await;
+        let sequencer = Arc::new(Sequencer {
+            order_book: Mutex::new(OrderBook::new(
+                network.network_id(),
+                genesis.parameters,
+                base.get_view(),
+                network.runtime().now(),
+            )),
+            batcher: Mutex::new(Batcher::new(genesis.parameters, &config)),
+            network,
+            genesis,
+            config,
+            base,
+            previews,
+            batch_signal: Notify::new(),
+            slot_signal: Notify::new(),
+        });
+        admission::register_handlers(&sequencer);
+        peers::register_handlers(&sequencer);
+        sequencer.runtime().spawn(uploads::run_uploads(sequencer.clone()));
+        sequencer.runtime().spawn(consumed_counts::refresh_consumed_counts(sequencer.clone()));
+        sequencer.runtime().spawn(leader::run_ordering(sequencer.clone()));
+        cell.get_or_init(|| sequencer);
+    });
+    Ok(handle)
+}

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::{Batch, Bytes, ChainId, Delivery, SlotInput};
+use interlane_primitives::{
+    AvailabilityCertificate, Batch, Bytes, ChainId, Delivery, Signed, Slot, SlotHeader, SlotInput,
+};
 
 use crate::Refusal;
 
@@ -11,6 +13,9 @@ crate::define_methods! {
     300: SubmitTransactions => Vec<(ChainId, Refusal)>,
     301: SubmitDeliveries => Vec<Result<(), Refusal>>,
     302: SubscribeSequencer => SequencerUpdate,
+    310: ShareCertificates => (),
+    311: ShareSlot => (),
+    312: ShareLosingSlot => (),
 }
 
 /// Call, from a chain's operators and verifiers only: admitted transactions, in order.
@@ -37,3 +42,17 @@ pub enum SequencerUpdate {
     /// The subscribed chains' parts of one slot. Several sequencers may send the same part.
     Slot(Vec<(ChainId, SlotInput)>),
 }
+
+/// Notification, from sequencers only: certified batches, in the order in which they were cut.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ShareCertificates(pub Vec<Arc<AvailabilityCertificate>>);
+
+/// Notification, from its signer only: a slot that is on its way to the base layer.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ShareSlot(pub Arc<Slot>);
+
+/// Notification, from sequencers only: a slot of the current epoch whose number another slot took on the base layer.
+///
+/// A sequencer that holds the other slot posts both as evidence of equivocation.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ShareLosingSlot(pub Signed<SlotHeader>);

@@ -1,0 +1,106 @@
+//! Accepts transactions from rollup nodes and deliveries from anyone.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_channel::ProvenDelivery;
+use interlane_follower::BaseView;
+use interlane_primitives::{Bytes, ChainId, ChainSpec, Delivery, NodeId};
+use interlane_wire::Refusal;
+use interlane_wire::sequencer::{SubmitDeliveries, SubmitTransactions};
+
+use crate::Sequencer;
+use crate::batcher::has_usable_header;
+
+const MAX_SUBMITTED_DELIVERIES: usize = 4096;
+/// A relayer can hear of a base block just before the sequencer does.
+const HEADER_TIMEOUT: Duration = Duration::from_millis(100);
+/// Proofs of more entries than this are checked on the compute pool.
+const MAX_INLINE_ENTRIES: usize = 512;
+
+pub(crate) fn register_handlers(sequencer: &Arc<Sequencer>) {
+    let shared = sequencer.clone();
+    // Transactions are queued before the handler returns, which keeps the order of the requests.
+    sequencer.network.serve_calls(move |peer, SubmitTransactions(chains)| {
+        std::future::ready(admit_transactions(&shared, peer, chains))
+    });
+    let shared = sequencer.clone();
+    sequencer.network.serve_calls(move |_, SubmitDeliveries(deliveries)| admit_deliveries(shared.clone(), deliveries));
+}
+
+fn admit_transactions(
+    sequencer: &Sequencer,
+    peer: NodeId,
+    chains: Vec<(ChainId, Vec<Bytes>)>,
+) -> Result<Vec<(ChainId, Refusal)>, Refusal> {
+    sequencer.get_readiness().map_err(Refusal::Unavailable)?;
+    let view = sequencer.base.get_view();
+    let admit_chain = |chain, transactions| {
+        let spec = find_batched_chain(sequencer, &view, chain)?;
+        if !spec.operators.contains(&peer) && !spec.verifiers.contains(&peer) {
+            return Err(Refusal::Invalid(format!("node {peer} is not an operator or verifier of chain {chain}")));
+        }
+        sequencer.order_book.lock().check_backlog(chain).map_err(Refusal::Unavailable)?;
+        sequencer.batcher.lock().queue_transactions(chain, transactions, sequencer.runtime().now())
+    };
+    let refusals: Vec<_> = (chains.into_iter())
+        .filter_map(|(chain, transactions)| Some((chain, admit_chain(chain, transactions).err()?)))
+        .collect();
+    if !refusals.is_empty() {
+        metrics::counter!("interlane_sequencer_refused_submissions_total").increment(refusals.len() as u64);
+    }
+    sequencer.batch_signal.notify_one();
+    Ok(refusals)
+}
+
+async fn admit_deliveries(
+    sequencer: Arc<Sequencer>,
+    deliveries: Vec<Arc<Delivery>>,
+) -> Result<Vec<Result<(), Refusal>>, Refusal> {
+    if deliveries.len() > MAX_SUBMITTED_DELIVERIES {
+        let message = format!("delivery count is {}, the maximum is {MAX_SUBMITTED_DELIVERIES}", deliveries.len());
+        return Err(Refusal::Invalid(message));
+    }
+    sequencer.get_readiness().map_err(Refusal::Unavailable)?;
+    let runtime = sequencer.runtime().clone();
+    let height = deliveries.iter().map(|delivery| delivery.header.height).max().unwrap_or(0);
+    runtime.timeout(HEADER_TIMEOUT, sequencer.base.wait_until(|view| view.head().header.height >= height)).await.ok();
+
+    let entry_count: usize = deliveries.iter().map(|delivery| delivery.entries.len()).sum();
+    let admit_all = move || {
+        let view = sequencer.base.get_view();
+        let results = deliveries.into_iter().map(|delivery| admit_delivery(&sequencer, &view, delivery)).collect();
+        sequencer.batch_signal.notify_one();
+        results
+    };
+    Ok(if entry_count <= MAX_INLINE_ENTRIES { admit_all() } else { runtime.compute(admit_all).await })
+}
+
+fn admit_delivery(sequencer: &Sequencer, view: &BaseView, delivery: Arc<Delivery>) -> Result<(), Refusal> {
+    find_batched_chain(sequencer, view, delivery.queue().consumer)?;
+    if sequencer.batcher.lock().deliveries.is_duplicate(&delivery) {
+        metrics::counter!("interlane_sequencer_duplicate_deliveries_total").increment(1);
+        return Ok(());
+    }
+    let header = delivery.header;
+    let refuse_proof = |error: interlane_channel::DeliveryError| {
+        metrics::counter!("interlane_sequencer_invalid_deliveries_total").increment(1);
+        Refusal::Invalid(error.to_string())
+    };
+    let chains_root = view.get_chains_root(header).filter(|_| has_usable_header(view, sequencer.parameters(), header));
+    let chains_root = chains_root.ok_or_else(|| {
+        Refusal::NotFound(format!("{} is not a recent canonical header at height {}", header.hash, header.height))
+    })?;
+    let proven = ProvenDelivery::new(sequencer.network.network_id(), delivery).map_err(refuse_proof)?;
+    proven.check_header(header.hash, chains_root).map_err(refuse_proof)?;
+    sequencer.batcher.lock().deliveries.insert(proven).map_err(|error| Refusal::Unavailable(error.to_string()))
+}
+
+fn find_batched_chain<'a>(sequencer: &Sequencer, view: &'a BaseView, chain: ChainId) -> Result<&'a ChainSpec, Refusal> {
+    let registry = view.registry();
+    let spec = (registry.find_chain(chain).map(|(_, spec)| spec))
+        .filter(|spec| registry.iter_batchers(spec).any(|batcher| batcher == sequencer.network.node_id()))
+        .ok_or_else(|| Refusal::NotFound(format!("this sequencer is not a batcher of chain {chain}")))?;
+    let upload_error = sequencer.batcher.lock().upload_errors.get(&spec.storage_group).cloned();
+    upload_error.map_or(Ok(spec), |error| Err(Refusal::Unavailable(error)))
+}

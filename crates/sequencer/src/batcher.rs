@@ -1,0 +1,147 @@
+//! Queues of transactions and deliveries, and the cutting of batches from them. Nothing here performs I/O.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use alloy_rlp::Decodable;
+use interlane_channel::DeliveryPool;
+use interlane_follower::BaseView;
+use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_BATCH_GAS, MAX_TRANSACTION_BYTES};
+use interlane_primitives::{BlockRef, Bytes, ChainId, Height, Item, Parameters, Usage, codec};
+use interlane_runtime::Instant;
+use interlane_wire::Refusal;
+
+use crate::Config;
+
+/// What the items of one batch may use. The rest is left to the batch's own framing and to item tags.
+const BATCH_BUDGET: Usage = Usage { bytes: MAX_BATCH_BYTES as u64 - 4096, gas: MAX_BATCH_GAS };
+/// A chain with more queued transactions than this takes no more.
+const MAX_QUEUED: Usage = Usage { bytes: 2 * MAX_BATCH_BYTES as u64, gas: 2 * MAX_BATCH_GAS };
+/// A range is accepted again once this many blocks, beyond its two finality waits, have not consumed it.
+const DELIVERY_RETRY_MARGIN_BLOCKS: u64 = 4;
+
+/// The items of one batch.
+pub(crate) struct CutBatch {
+    pub chain: ChainId,
+    pub items: Vec<Item>,
+    pub gas: u64,
+    /// Above 0 exactly for deliveries. They have batches of their own, so no transaction waits for their finality.
+    pub min_anchor: Height,
+}
+
+#[derive(Default)]
+struct TransactionQueue {
+    transactions: VecDeque<(Item, Usage)>,
+    usage: Usage,
+}
+
+pub(crate) struct Batcher {
+    parameters: Parameters,
+    upload_before_finality: bool,
+    transactions: BTreeMap<ChainId, TransactionQueue>,
+    /// When the first transaction since the last cut arrived.
+    pub first_arrival: Option<Instant>,
+    pub deliveries: DeliveryPool,
+    /// The `min_anchor` of each chain's last batch of deliveries.
+    min_anchors: BTreeMap<ChainId, Height>,
+    /// The storage groups to which uploads fail. Their chains' senders are sent to another batcher.
+    pub upload_errors: BTreeMap<u16, String>,
+}
+
+impl Batcher {
+    pub fn new(parameters: Parameters, config: &Config) -> Self {
+        let retry_blocks = 2 * parameters.finality_depth + DELIVERY_RETRY_MARGIN_BLOCKS;
+        Self {
+            parameters,
+            upload_before_finality: config.upload_before_finality,
+            transactions: BTreeMap::new(),
+            first_arrival: None,
+            deliveries: DeliveryPool::new(config.delivery_pool_bytes, retry_blocks * parameters.block_time_ms),
+            min_anchors: BTreeMap::new(),
+            upload_errors: BTreeMap::new(),
+        }
+    }
+
+    /// Queues all of `transactions` or none. Those that no batch could execute are left out.
+    pub fn queue_transactions(
+        &mut self,
+        chain: ChainId,
+        transactions: Vec<Bytes>,
+        now: Instant,
+    ) -> Result<(), Refusal> {
+        let queue = self.transactions.entry(chain).or_default();
+        if !queue.usage.fits_within(MAX_QUEUED) {
+            return Err(Refusal::Unavailable(format!("{:?} of chain {chain} waits for a batch", queue.usage)));
+        }
+        for raw in transactions.into_iter().filter(|raw| raw.len() <= MAX_TRANSACTION_BYTES) {
+            if let Some(gas) = read_gas_limit(&raw).filter(|&gas| gas <= BATCH_BUDGET.gas) {
+                let item = Item::Transaction(raw);
+                let usage = Usage { bytes: codec::get_encoded_length(&item) as u64, gas };
+                queue.usage = queue.usage.saturating_add(usage);
+                queue.transactions.push_back((item, usage));
+            }
+        }
+        self.first_arrival.get_or_insert(now);
+        Ok(())
+    }
+
+    /// Cuts at most one batch of transactions for each chain.
+    pub fn cut_transactions(&mut self) -> Vec<CutBatch> {
+        self.transactions.retain(|_, queue| !queue.transactions.is_empty());
+        let cut_batch = |(&chain, queue): (&ChainId, &mut TransactionQueue)| {
+            let (mut items, mut total) = (Vec::new(), Usage::default());
+            while let Some((item, usage)) =
+                queue.transactions.pop_front_if(|(_, usage)| total.saturating_add(*usage).fits_within(BATCH_BUDGET))
+            {
+                total = total.saturating_add(usage);
+                items.push(item);
+            }
+            queue.usage = queue.usage.saturating_sub(total);
+            CutBatch { chain, items, gas: total.gas, min_anchor: 0 }
+        };
+        self.transactions.iter_mut().map(cut_batch).collect()
+    }
+
+    /// Cuts at most one batch of deliveries for each chain that passes `has_capacity`.
+    pub fn cut_deliveries(&mut self, view: &BaseView, has_capacity: impl Fn(ChainId) -> bool) -> Vec<CutBatch> {
+        let usable_height = if self.upload_before_finality { view.head() } else { view.finalized() }.header.height;
+        let is_usable = |header: BlockRef| header.height <= usable_height && view.get_chains_root(header).is_some();
+        let now_ms = get_finalized_time_ms(view, &self.parameters);
+        let mut batches = Vec::new();
+        for chain in self.deliveries.list_consumers().into_iter().filter(|&chain| has_capacity(chain)) {
+            let deliveries = self.deliveries.take(chain, BATCH_BUDGET, now_ms, is_usable);
+            let Some(height) = deliveries.iter().map(|delivery| delivery.header.height).max() else { continue };
+            // A batch must not overtake its predecessor, whose ranges it may continue.
+            let min_anchor = self.min_anchors.entry(chain).or_insert(1);
+            *min_anchor = height.max(*min_anchor);
+            let gas = deliveries.iter().map(|delivery| delivery.compute_declared_gas()).sum();
+            let items = deliveries.into_iter().map(Item::Delivery).collect();
+            batches.push(CutBatch { chain, items, gas, min_anchor: *min_anchor });
+        }
+        batches
+    }
+}
+
+/// The clock of the delivery pool. It stops while finality stalls, so that ranges which wait for it do not time out.
+pub(crate) fn get_finalized_time_ms(view: &BaseView, parameters: &Parameters) -> u64 {
+    view.finalized().header.height.saturating_mul(parameters.block_time_ms)
+}
+
+/// Returns whether `header` is canonical, and will still be in the proof window when its batch is ordered.
+pub(crate) fn has_usable_header(view: &BaseView, parameters: &Parameters, header: BlockRef) -> bool {
+    let age = view.finalized().header.height.saturating_sub(header.height);
+    age <= parameters.proof_window / 2 && view.get_chains_root(header).is_some()
+}
+
+/// Reads the gas limit of an EIP-2718 transaction, without the copies and the hash of a full decoding.
+fn read_gas_limit(raw: &[u8]) -> Option<u64> {
+    let (mut fields, preceding_field_count) = match raw {
+        [1, fields @ ..] => (fields, 3),
+        [2..=4, fields @ ..] => (fields, 4),
+        legacy => (legacy, 2),
+    };
+    let mut fields = alloy_rlp::Header::decode_bytes(&mut fields, true).ok()?;
+    for _ in 0..preceding_field_count {
+        alloy_rlp::Header::decode_bytes(&mut fields, false).ok()?;
+    }
+    u64::decode(&mut fields).ok()
+}

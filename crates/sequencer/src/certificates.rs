@@ -1,0 +1,122 @@
+//! The unexpired certificates that a sequencer knows, and which of their batches no slot has ordered.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_BATCH_GAS, MAX_MANIFEST_BATCHES};
+use interlane_primitives::{
+    AvailabilityCertificate, BatchInfo, ChainId, Hash, Hashable, Height, NetworkId, NodeId, Registry,
+    SignatureVerifier, Usage, codec, get_quorum, hash_value,
+};
+use interlane_runtime::Instant;
+
+/// Encoded size of the certificates that one sequencer was the first to send.
+const MAX_SOURCE_BYTES: usize = 256 << 20;
+const BATCH_LIMIT: Usage = Usage { bytes: MAX_BATCH_BYTES as u64, gas: MAX_BATCH_GAS };
+
+/// A certificate's position in the order of arrival, and a batch's index in its manifest.
+pub(crate) type BatchKey = (u64, u16);
+
+pub(crate) struct PooledCertificate {
+    pub certificate: Arc<AvailabilityCertificate>,
+    pub sequence: u64,
+    pub arrived_at: Instant,
+    source: NodeId,
+    /// Checked on first use, so only the leader checks most certificates.
+    is_valid: OnceLock<bool>,
+}
+
+impl PooledCertificate {
+    pub fn get_batch(&self, index: u16) -> &BatchInfo {
+        &self.certificate.manifest.batches[usize::from(index)]
+    }
+
+    /// Returns whether the base layer accepts the signatures and the sizes of the batches.
+    pub fn is_valid(&self, network_id: NetworkId, registry: &Registry) -> bool {
+        *self.is_valid.get_or_init(|| {
+            let AvailabilityCertificate { manifest, signatures } = &*self.certificate;
+            let has_quorum = |members: &Vec<NodeId>| {
+                network_id
+                    .verify_quorum(manifest.compute_hash(), signatures, members, get_quorum(members.len()))
+                    .is_ok()
+            };
+            manifest.batches.iter().all(|batch| batch.usage.fits_within(BATCH_LIMIT))
+                && registry.storage_groups.get(usize::from(manifest.storage_group)).is_some_and(has_quorum)
+        })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct CertificatePool {
+    /// By expiry height and hash. The hash covers the signatures, so a forged copy cannot displace a valid one.
+    certificates: BTreeMap<(Height, Hash), Arc<PooledCertificate>>,
+    unordered: BTreeMap<ChainId, BTreeMap<BatchKey, Arc<PooledCertificate>>>,
+    source_bytes: BTreeMap<NodeId, usize>,
+    last_sequence: u64,
+}
+
+impl CertificatePool {
+    /// Returns the pooled copy of `certificate`, or `None` if it exceeds a limit. The batches of a new one are unordered.
+    pub fn insert_certificate(
+        &mut self,
+        certificate: Arc<AvailabilityCertificate>,
+        source: NodeId,
+        is_verified: bool,
+        now: Instant,
+    ) -> Option<Arc<PooledCertificate>> {
+        let key = (certificate.manifest.expiry_height, hash_value("pooled-certificate", &certificate));
+        if let Some(pooled) = self.certificates.get(&key) {
+            return Some(pooled.clone());
+        }
+        let (source_bytes, batch_count) =
+            (self.source_bytes.entry(source).or_default(), certificate.manifest.batches.len());
+        if *source_bytes > MAX_SOURCE_BYTES || batch_count > MAX_MANIFEST_BATCHES {
+            return None;
+        }
+        *source_bytes += codec::get_encoded_length(&certificate);
+        self.last_sequence += 1;
+        let is_valid = if is_verified { OnceLock::from(true) } else { OnceLock::new() };
+        let pooled = Arc::new(PooledCertificate {
+            certificate,
+            sequence: self.last_sequence,
+            arrived_at: now,
+            source,
+            is_valid,
+        });
+        self.certificates.insert(key, pooled.clone());
+        (0..batch_count as u16).for_each(|index| self.mark_unordered(&pooled, index));
+        Some(pooled)
+    }
+
+    pub fn mark_unordered(&mut self, pooled: &Arc<PooledCertificate>, index: u16) {
+        self.unordered
+            .entry(pooled.get_batch(index).chain)
+            .or_default()
+            .insert((pooled.sequence, index), pooled.clone());
+    }
+
+    pub fn mark_ordered(&mut self, pooled: &PooledCertificate, index: u16) {
+        if let Some(batches) = self.unordered.get_mut(&pooled.get_batch(index).chain) {
+            batches.remove(&(pooled.sequence, index));
+        }
+    }
+
+    /// Returns each chain's unordered batches, in order of arrival.
+    pub fn unordered(&self) -> &BTreeMap<ChainId, BTreeMap<BatchKey, Arc<PooledCertificate>>> {
+        &self.unordered
+    }
+
+    /// Forgets the certificates whose expiry height is below `height`.
+    pub fn remove_expired(&mut self, height: Height) {
+        while let Some(entry) = self.certificates.first_entry().filter(|entry| entry.key().0 < height) {
+            let pooled = entry.remove();
+            *self.source_bytes.entry(pooled.source).or_default() -= codec::get_encoded_length(&pooled.certificate);
+        }
+        self.unordered.retain(|_, batches| {
+            batches.retain(|_, pooled| {
+                pooled.certificate.manifest.expiry_height >= height && pooled.is_valid.get() != Some(&false)
+            });
+            !batches.is_empty()
+        });
+    }
+}

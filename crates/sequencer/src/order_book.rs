@@ -1,0 +1,322 @@
+//! A sequencer's model of the slot chain: the slots on the base layer, then those on their way to it.
+//!
+//! A batch is unordered exactly while no slot of that chain holds it. So a lost slot, a reorg and a new epoch need no
+//! rules of their own: their batches become unordered again, in their original order. The batches of a slot that never
+//! reached this sequencer may be ordered twice, which account and channel nonces make harmless.
+//! Nothing here performs I/O.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use interlane_follower::BaseView;
+use interlane_primitives::limits::MAX_SLOT_BYTES;
+use interlane_primitives::{
+    AvailabilityCertificate, BatchInfo, ChainId, ChainIndex, Header, NetworkId, NodeId, Parameters, Signed, Slot,
+    SlotHeader, SlotTip, Usage, codec,
+};
+use interlane_runtime::Instant;
+
+use crate::certificates::{BatchKey, CertificatePool, PooledCertificate};
+
+/// Encoded size of one sequencer's unfinalized slots.
+const MAX_SIGNER_BYTES: usize = 256 << 20;
+/// One sequencer's slots with one number, which it can sign in different epochs.
+const MAX_SLOTS_PER_NUMBER: usize = 8;
+
+/// Batches with their certificates, in order of arrival.
+pub(crate) type Selection = BTreeMap<BatchKey, Arc<PooledCertificate>>;
+
+struct KnownSlot {
+    slot: Arc<Slot>,
+    tip: SlotTip,
+    byte_count: usize,
+    batches: Vec<(Arc<PooledCertificate>, u16)>,
+}
+
+impl KnownSlot {
+    fn header(&self) -> &SlotHeader {
+        &self.slot.header.value
+    }
+
+    fn signer(&self) -> NodeId {
+        self.slot.header.signature.signer
+    }
+}
+
+pub(crate) struct OrderBook {
+    network_id: NetworkId,
+    parameters: Parameters,
+    view: Arc<BaseView>,
+    view_received_at: Instant,
+    chain_indexes: BTreeMap<ChainId, ChainIndex>,
+    certificates: CertificatePool,
+    /// Every unfinalized slot by number, whichever branch it is on.
+    known_slots: BTreeMap<u64, Vec<Arc<KnownSlot>>>,
+    signer_bytes: BTreeMap<NodeId, usize>,
+    /// The known slots of the modelled chain, by number.
+    chain: BTreeMap<u64, Arc<KnownSlot>>,
+}
+
+impl OrderBook {
+    pub fn new(network_id: NetworkId, parameters: Parameters, view: Arc<BaseView>, now: Instant) -> Self {
+        let (certificates, known_slots, signer_bytes, chain) = Default::default();
+        let chain_indexes = index_rollups(&view);
+        Self {
+            network_id,
+            parameters,
+            view,
+            view_received_at: now,
+            chain_indexes,
+            certificates,
+            known_slots,
+            signer_bytes,
+            chain,
+        }
+    }
+
+    pub fn view(&self) -> &Arc<BaseView> {
+        &self.view
+    }
+
+    pub fn head(&self) -> &Header {
+        &self.view.head().header
+    }
+
+    pub fn view_received_at(&self) -> Instant {
+        self.view_received_at
+    }
+
+    /// Returns the end of the modelled chain.
+    pub fn get_tip(&self) -> SlotTip {
+        self.iter_known_pending().next_back().map_or(self.head().slot_tip, |known| known.tip)
+    }
+
+    /// Returns the slots of the modelled chain that the base layer does not have yet.
+    pub fn iter_pending_slots(&self) -> impl Iterator<Item = &Arc<Slot>> {
+        self.iter_known_pending().map(|known| &known.slot)
+    }
+
+    fn iter_known_pending(&self) -> impl DoubleEndedIterator<Item = &Arc<KnownSlot>> {
+        self.chain.range(self.head().slot_tip.number + 1..).map(|(_, known)| known)
+    }
+
+    pub fn insert_certificate(
+        &mut self,
+        certificate: Arc<AvailabilityCertificate>,
+        source: NodeId,
+        is_verified: bool,
+        now: Instant,
+    ) -> Option<Arc<PooledCertificate>> {
+        if certificate.manifest.expiry_height > self.parameters.get_max_expiry_height(self.head().height) {
+            return None;
+        }
+        self.certificates.insert_certificate(certificate, source, is_verified, now)
+    }
+
+    /// Adds a slot that comes from its signer. Returns `false` if it is known, obsolete or beyond a limit.
+    pub fn insert_slot(&mut self, slot: Arc<Slot>, now: Instant) -> bool {
+        let (tip, signer) = (slot.header.value.to_tip(), slot.header.signature.signer);
+        let byte_count = codec::get_encoded_length(&slot);
+        if tip.number <= self.view.finalized().header.slot_tip.number
+            || self.find_slot(tip.number, |known| known.signer() == signer && known.tip == tip).is_some()
+            || byte_count > MAX_SLOT_BYTES
+            || self.signer_bytes.get(&signer).is_some_and(|&total| total > MAX_SIGNER_BYTES)
+        {
+            return false;
+        }
+        let mut batches = Vec::new();
+        for entry in &slot.entries {
+            if let Some(pooled) = self.insert_certificate(entry.certificate.clone(), signer, false, now) {
+                let batch_count = entry.certificate.manifest.batches.len();
+                let indexes = entry.batch_indexes.iter().filter(|&&index| usize::from(index) < batch_count);
+                batches.extend(indexes.map(|&index| (pooled.clone(), index)));
+            }
+        }
+        let (rivals, signer_bytes) =
+            (self.known_slots.entry(tip.number).or_default(), self.signer_bytes.entry(signer).or_default());
+        if rivals.iter().filter(|rival| rival.signer() == signer).count() >= MAX_SLOTS_PER_NUMBER {
+            let oldest = rivals.extract_if(.., |rival| rival.signer() == signer).next();
+            *signer_bytes -= oldest.map_or(0, |known| known.byte_count);
+        }
+        *signer_bytes += byte_count;
+        rivals.push(Arc::new(KnownSlot { slot, tip, byte_count, batches }));
+
+        if tip.number <= self.head().slot_tip.number {
+            // The base block arrived before the slot.
+            self.apply_included_slots(tip.number - 1);
+        }
+        self.extend_chain();
+        true
+    }
+
+    /// Returns a known header that, together with `header`, is evidence of equivocation.
+    pub fn find_conflict(&self, header: &Signed<SlotHeader>) -> Option<Signed<SlotHeader>> {
+        let is_conflict = |known: &KnownSlot| {
+            (known.signer(), known.header().epoch_id) == (header.signature.signer, header.value.epoch_id)
+                && *known.header() != header.value
+        };
+        self.find_slot(header.value.number, is_conflict).map(|known| known.slot.header.clone())
+    }
+
+    /// Returns a slot of the current leader and epoch that differs from the base layer's tip at the same number.
+    pub fn find_losing_slot(&self) -> Option<Signed<SlotHeader>> {
+        let tip = self.head().slot_tip;
+        let losing = self.find_slot(tip.number, |known| self.is_current(known) && known.tip != tip)?;
+        Some(losing.slot.header.clone())
+    }
+
+    fn find_slot(&self, number: u64, predicate: impl Fn(&KnownSlot) -> bool) -> Option<Arc<KnownSlot>> {
+        self.known_slots.get(&number)?.iter().find(|known| predicate(known)).cloned()
+    }
+
+    fn is_current(&self, known: &KnownSlot) -> bool {
+        (known.signer(), known.header().epoch_id) == (self.head().epoch.leader, self.head().epoch.id)
+    }
+
+    /// Moves to a later view, which may be any number of blocks and reorgs ahead.
+    pub fn set_view(&mut self, view: Arc<BaseView>, now: Instant) {
+        let common_block = self.view.iter_unfinalized().rfind(|block| view.get_chains_root(block.to_ref()).is_some());
+        let common_number = common_block.unwrap_or(self.view.finalized()).header.slot_tip.number;
+        if self.head().registry_hash != view.head().header.registry_hash {
+            self.chain_indexes = index_rollups(&view);
+        }
+        (self.view, self.view_received_at) = (view, now);
+
+        for known in self.chain.split_off(&(common_number + 1)).into_values() {
+            known.batches.iter().for_each(|(pooled, index)| self.certificates.mark_unordered(pooled, *index));
+        }
+        self.apply_included_slots(common_number);
+        self.extend_chain();
+
+        let first_unfinalized = self.view.finalized().header.slot_tip.number + 1;
+        self.chain = self.chain.split_off(&first_unfinalized);
+        for known in self.known_slots.extract_if(..first_unfinalized, |_, _| true).flat_map(|(_, rivals)| rivals) {
+            *self.signer_bytes.entry(known.signer()).or_default() -= known.byte_count;
+        }
+        self.certificates.remove_expired(self.head().height);
+    }
+
+    /// Adds the known ancestors of each block's slot tip to the chain, down to the slot after `lowest_number`.
+    fn apply_included_slots(&mut self, lowest_number: u64) {
+        let view = self.view.clone();
+        for block in view.iter_unfinalized().chain([view.finalized()]) {
+            let SlotTip { mut number, mut hash, .. } = block.header.slot_tip;
+            while number > lowest_number
+                && let Some(known) = self.find_slot(number, |known| known.tip.hash == hash)
+            {
+                (number, hash) = (number - 1, known.header().parent_hash);
+                self.apply_slot(known);
+            }
+        }
+    }
+
+    fn extend_chain(&mut self) {
+        let mut tip = self.get_tip();
+        while let Some(known) =
+            self.find_slot(tip.number + 1, |known| self.is_current(known) && known.header().parent_hash == tip.hash)
+        {
+            tip = known.tip;
+            self.apply_slot(known);
+        }
+    }
+
+    fn apply_slot(&mut self, known: Arc<KnownSlot>) {
+        self.chain.entry(known.tip.number).or_insert_with(|| {
+            known.batches.iter().for_each(|(pooled, index)| self.certificates.mark_ordered(pooled, *index));
+            known
+        });
+    }
+
+    /// Ordering stops well before the base layer's limit, past which a slot with a batch would block its successors.
+    fn is_finality_stalled(&self) -> bool {
+        let limit = self.parameters.finality_depth.midpoint(self.parameters.max_unfinalized_blocks);
+        self.head().height - self.head().finalized.height > limit
+    }
+
+    /// Returns the unordered batches that the base layer would accept in the next slots.
+    pub fn select_batches(&self) -> Selection {
+        let mut selection = Selection::new();
+        if self.is_finality_stalled() {
+            return selection;
+        }
+        let mut pending = BTreeMap::<ChainId, Usage>::new();
+        for batch in self.iter_pending_slots().flat_map(|slot| &slot.entries).flat_map(|entry| entry.batches()) {
+            let usage = pending.entry(batch.chain).or_default();
+            *usage = usage.saturating_add(batch.usage);
+        }
+        for (chain, batches) in self.certificates.unordered().iter().filter(|(_, batches)| !batches.is_empty()) {
+            let Some(&index) = self.chain_indexes.get(chain) else { continue };
+            let mut usage = self.get_uncommitted(index).saturating_add(pending.get(chain).copied().unwrap_or_default());
+            // Deliveries go first, and may also fill the last quarter of the cap.
+            for (is_delivery, cap) in [(true, self.get_cap_quarters(4)), (false, self.get_cap_quarters(3))] {
+                for (&key, pooled) in batches {
+                    let batch = pooled.get_batch(key.1);
+                    if holds_deliveries(batch) != is_delivery || !self.is_orderable(pooled, batch, index) {
+                        continue;
+                    }
+                    if usage != Usage::default() && !usage.saturating_add(batch.usage).fits_within(cap) {
+                        break;
+                    }
+                    usage = usage.saturating_add(batch.usage);
+                    selection.insert(key, pooled.clone());
+                }
+            }
+        }
+        selection
+    }
+
+    fn is_orderable(&self, pooled: &PooledCertificate, batch: &BatchInfo, index: ChainIndex) -> bool {
+        let (manifest, registry) = (&pooled.certificate.manifest, self.view.registry());
+        // A certificate that expired on its way to the base layer would invalidate its slot and every later one.
+        manifest.expiry_height > self.head().height + self.parameters.certificate_lifetime / 4
+            && batch.min_anchor <= self.head().finalized.height
+            && manifest.storage_group == registry.chains[usize::from(index.0)].storage_group
+            && pooled.is_valid(self.network_id, registry)
+    }
+
+    /// Succeeds if new transactions of `chain` would be ordered soon. The error names the backlog.
+    pub fn check_backlog(&self, chain: ChainId) -> Result<(), String> {
+        if self.is_finality_stalled() {
+            return Err(format!("finality has stalled at height {}", self.head().finalized.height));
+        }
+        let uncommitted = self.chain_indexes.get(&chain).map(|&index| self.get_uncommitted(index)).unwrap_or_default();
+        let backlog = uncommitted.saturating_add(self.sum_unordered(chain, false));
+        if !backlog.fits_within(self.get_cap_quarters(3)) {
+            return Err(format!("the commitments of chain {chain} are {backlog:?} behind its input"));
+        }
+        Ok(())
+    }
+
+    /// Returns whether another batch of deliveries for `chain` may be cut. Until then the pool shares among channels.
+    pub fn has_delivery_capacity(&self, chain: ChainId) -> bool {
+        !self.is_finality_stalled() && self.sum_unordered(chain, true).fits_within(self.get_cap_quarters(2))
+    }
+
+    fn sum_unordered(&self, chain: ChainId, is_delivery: bool) -> Usage {
+        let batches = self.certificates.unordered().get(&chain).into_iter().flatten();
+        (batches.map(|(key, pooled)| pooled.get_batch(key.1)))
+            .filter(|batch| holds_deliveries(batch) == is_delivery && batch.min_anchor <= self.head().height)
+            .fold(Usage::default(), |total, batch| total.saturating_add(batch.usage))
+    }
+
+    pub fn count_unordered_batches(&self) -> usize {
+        self.certificates.unordered().values().map(BTreeMap::len).sum()
+    }
+
+    fn get_uncommitted(&self, index: ChainIndex) -> Usage {
+        self.view.get_record(index).map(|record| record.uncommitted).unwrap_or_default()
+    }
+
+    fn get_cap_quarters(&self, quarter_count: u64) -> Usage {
+        let Usage { bytes, gas } = self.parameters.max_uncommitted;
+        Usage { bytes: bytes / 4 * quarter_count, gas: gas / 4 * quarter_count }
+    }
+}
+
+fn holds_deliveries(batch: &BatchInfo) -> bool {
+    batch.min_anchor > 0
+}
+
+fn index_rollups(view: &BaseView) -> BTreeMap<ChainId, ChainIndex> {
+    view.registry().iter_chains().skip(1).map(|(index, spec)| (spec.id, index)).collect()
+}

@@ -1,0 +1,88 @@
+//! Votes against a leader that is silent or leaves batches unordered.
+//!
+//! Both timeouts count base blocks, not time, so a stalled base layer or a paused voter accuses nobody. Silence is
+//! judged by what the base layer accepted, so it also covers a leader that is cut off or signs invalid slots.
+
+use std::collections::BTreeMap;
+
+use interlane_primitives::{EpochVote, Header};
+use interlane_wire::base::PostEpochVote;
+use interlane_wire::sequencer::{ShareCertificates, ShareLosingSlot};
+use tracing::debug;
+
+use crate::certificates::BatchKey;
+use crate::order_book::OrderBook;
+use crate::{Sequencer, peers};
+
+/// Certificates in one notification. The largest certificate has about 128 KiB.
+const MAX_SHARED_CERTIFICATES: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Watchdog {
+    previous_head: Header,
+    /// Epochs that have begun since the last slot. Each extends the silence timeout, so that a leader whose first slot
+    /// needs longer than the timeout is not replaced forever.
+    empty_epoch_count: u64,
+    /// For each batch that the leader could order: the base blocks of this epoch for which that has been so.
+    waiting_blocks: BTreeMap<BatchKey, u64>,
+}
+
+impl Watchdog {
+    /// Judges the leader after a base block.
+    pub fn check_leader(&mut self, sequencer: &Sequencer) {
+        let order_book = sequencer.order_book.lock();
+        let (head, registry, network) = (order_book.head(), order_book.view().registry(), &sequencer.network);
+        if head.slot_tip != self.previous_head.slot_tip {
+            self.empty_epoch_count = 0;
+        }
+        if head.epoch.id != self.previous_head.epoch.id {
+            self.empty_epoch_count += 1;
+            self.waiting_blocks.clear();
+        }
+        self.previous_head = head.clone();
+        if head.epoch.leader == network.node_id() {
+            return;
+        }
+        if let Some(header) = order_book.find_losing_slot() {
+            peers::notify_others(sequencer, &registry.sequencers, &ShareLosingSlot(header));
+        }
+
+        let silence_limit =
+            count_blocks(sequencer, sequencer.config.silence_timeout_ms).max(2) + self.empty_epoch_count;
+        let is_censoring = self.check_censorship(sequencer, &order_book);
+        let is_silent = head.height - head.epoch.last_active_height >= silence_limit;
+        if (is_silent || is_censoring) && registry.leaders().contains(&network.node_id()) {
+            let reason = if is_silent { "silence" } else { "censorship" };
+            debug!(reason, epoch = head.epoch.number, height = head.height, "voting to end the epoch");
+            metrics::counter!("interlane_sequencer_epoch_votes_total", "reason" => reason).increment(1);
+            let vote = network.key().sign(network.network_id(), EpochVote { epoch_id: head.epoch.id });
+            network.broadcast(&sequencer.genesis.validators, &PostEpochVote(vote));
+        }
+    }
+
+    /// Returns whether a batch has waited for the whole timeout.
+    ///
+    /// At each half of the timeout its certificate goes to all leaders again, so that neither a lost notification nor a
+    /// batcher that omits the leader ends an epoch.
+    fn check_censorship(&mut self, sequencer: &Sequencer, order_book: &OrderBook) -> bool {
+        let limit = count_blocks(sequencer, sequencer.config.censorship_timeout_ms).max(4);
+        let previous = std::mem::take(&mut self.waiting_blocks);
+        let mut overdue = BTreeMap::new();
+        for (key, pooled) in order_book.select_batches() {
+            let block_count = previous.get(&key).map_or(1, |count| count + 1);
+            self.waiting_blocks.insert(key, block_count);
+            if block_count.is_multiple_of(limit / 2) {
+                overdue.insert(pooled.sequence, pooled.certificate.clone());
+            }
+        }
+        for certificates in Vec::from_iter(overdue.into_values()).chunks(MAX_SHARED_CERTIFICATES) {
+            let leaders = order_book.view().registry().leaders();
+            peers::notify_others(sequencer, leaders, &ShareCertificates(certificates.to_vec()));
+        }
+        self.waiting_blocks.values().any(|&block_count| block_count >= limit)
+    }
+}
+
+fn count_blocks(sequencer: &Sequencer, duration_ms: u64) -> u64 {
+    duration_ms.div_ceil(sequencer.parameters().block_time_ms)
+}
