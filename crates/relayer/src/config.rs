@@ -1,0 +1,43 @@
+//! A relayer's settings.
+
+use interlane_primitives::{ChainId, ChainIndex, QueueId, QueueKind};
+use serde::{Deserialize, Serialize};
+
+/// Which queues a relayer serves. By default it relays everything at once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The relayer is preferred for the chains whose index modulo `count` is `index`. It relays what other chains
+    /// produce only after one of their queues has stopped moving.
+    pub index: u16,
+    pub count: u16,
+    /// If not empty, only what these chains produce is relayed.
+    pub producers: Vec<ChainId>,
+    /// If set, only this source and destination's messages, and their returns, are relayed.
+    pub channel: Option<(ChainId, ChainId)>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { index: 0, count: 1, producers: Vec::new(), channel: None }
+    }
+}
+
+impl Config {
+    pub(crate) fn is_preferred(&self, producer: ChainIndex) -> bool {
+        producer.0 % self.count == self.index
+    }
+
+    pub(crate) fn includes_chain(&self, chain: ChainId) -> bool {
+        self.channel.is_none_or(|(source, destination)| chain == source || chain == destination)
+    }
+
+    pub(crate) fn includes_queue(&self, queue: QueueId) -> bool {
+        let channel = match queue.kind {
+            QueueKind::Messages => (queue.producer, queue.consumer),
+            QueueKind::Returns => (queue.consumer, queue.producer),
+        };
+        self.channel.is_none_or(|selected| selected == channel)
+            && (self.producers.is_empty() || self.producers.contains(&queue.producer))
+    }
+}

@@ -1,0 +1,362 @@
+//! The event loop that owns a relayer's state.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use interlane_channel::ProvenDelivery;
+use interlane_follower::{BaseClient, BaseView, ViewWatch};
+use interlane_network::{Network, NetworkError};
+use interlane_primitives::{
+    ChainId, ChainIndex, ChannelRecord, Delivery, Hash, Height, NodeId, Parameters, QueueId, QueueKind,
+};
+use interlane_runtime::{Instant, Task};
+use interlane_wire::base::ChainFilter;
+use interlane_wire::rollup::QueueRange;
+use tokio::sync::{Notify, mpsc};
+use tracing::debug;
+
+use crate::outboxes::{OutboxFollower, OutboxUpdate, RootSpan, find_root};
+use crate::queue::{OpenQueue, Route};
+use crate::transfers::{MAX_FETCHED_RANGES, Transfers};
+use crate::{Config, Status};
+
+const UPDATE_QUEUE_CAPACITY: usize = 256;
+/// Finality waits for which a relayer keeps relaying a producer that it has taken over.
+const TAKEOVER_WAITS: u64 = 120;
+/// Finality waits for which a queue that stays open avoids a route that has timed out.
+const REROUTE_WAITS: u64 = 40;
+
+/// The result of a request.
+enum Completion {
+    Fetch { producer: ChainId, fetch: Fetch, range_count: usize, deliveries: Vec<ProvenDelivery> },
+    Submission { route: Route, deliveries: Vec<Arc<Delivery>>, result: Result<Vec<Arc<Delivery>>, NetworkError> },
+    Recovery { batcher: NodeId },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Fetch {
+    node: NodeId,
+    started_at: Instant,
+}
+
+struct Chain {
+    index: ChainIndex,
+    /// The node that provided `records`, and their root.
+    source: Option<(NodeId, Hash)>,
+    records: BTreeMap<ChainId, ChannelRecord>,
+    /// The open queues that the chain produces.
+    queues: BTreeMap<QueueId, OpenQueue>,
+    fetch: Option<Fetch>,
+    /// The last queue of the previous fetch. The next one starts after it, so that no queue is starved.
+    last_fetched: Option<QueueId>,
+    /// Set by a failed fetch, until the next base block.
+    is_paused: bool,
+    /// The chain's queues are relayed below this head height, and only watched from it.
+    relay_end_height: Height,
+    rotation_signal: Arc<Notify>,
+    _follower: Task,
+}
+
+pub(crate) struct Relayer {
+    config: Config,
+    parameters: Parameters,
+    transfers: Transfers,
+    base: ViewWatch,
+    pub view: Arc<BaseView>,
+    chains: BTreeMap<ChainId, Chain>,
+    update_sender: mpsc::Sender<OutboxUpdate>,
+    updates: mpsc::Receiver<OutboxUpdate>,
+    requests: FuturesUnordered<BoxFuture<'static, Completion>>,
+    /// The batchers that have failed a request, and have not answered a probe since.
+    failed_batchers: BTreeSet<NodeId>,
+    submitted_count: u64,
+    /// Messages from this nonce on are not relayed.
+    pub nonce_limit: u64,
+}
+
+impl Relayer {
+    pub async fn connect(network: Network, client: &BaseClient, config: Config) -> Self {
+        let base = client.watch_latest(ChainFilter::All).await;
+        let parameters = *client.light_client().parameters();
+        let (update_sender, updates) = mpsc::channel(UPDATE_QUEUE_CAPACITY);
+        Self {
+            config,
+            parameters,
+            transfers: Transfers {
+                network,
+                validators: client.validators().into(),
+                block_time: parameters.block_time(),
+            },
+            view: base.get_view(),
+            base,
+            chains: BTreeMap::new(),
+            update_sender,
+            updates,
+            requests: FuturesUnordered::new(),
+            failed_batchers: BTreeSet::new(),
+            submitted_count: 0,
+            nonce_limit: u64::MAX,
+        }
+    }
+
+    /// Relays until a new base block has been handled.
+    pub async fn run_until_next_block(&mut self) {
+        loop {
+            tokio::select! {
+                biased;
+                view = self.base.wait_for_change() => return self.apply_view(view),
+                Some(update) = self.updates.recv() => self.apply_update(update),
+                Some(completion) = self.requests.next() => match completion {
+                    Completion::Fetch { producer, fetch, range_count, deliveries } => {
+                        self.complete_fetch(producer, fetch, range_count, deliveries);
+                    }
+                    Completion::Submission { route, deliveries, result } => {
+                        self.complete_submission(route, deliveries, result);
+                    }
+                    Completion::Recovery { batcher } => drop(self.failed_batchers.remove(&batcher)),
+                },
+            }
+        }
+    }
+
+    /// Returns the consumed count and leaf count of `queue`, once the records of both of its chains are known.
+    pub fn get_backlog(&self, queue: QueueId) -> Option<Range<u64>> {
+        let get_record = |chain, peer| {
+            let chain = self.chains.get(&chain).filter(|chain| chain.source.is_some())?;
+            Some(chain.records.get(&peer).copied().unwrap_or_default())
+        };
+        let leaf_count = get_record(queue.producer, queue.consumer)?.get_head(queue.kind).leaf_count;
+        let limit = if queue.kind == QueueKind::Messages { self.nonce_limit } else { u64::MAX };
+        Some(get_record(queue.consumer, queue.producer)?.get_consumed_count(queue.kind)..leaf_count.min(limit))
+    }
+
+    /// Returns the blocks of the view that commit to the known records of `chain`.
+    pub fn find_records(&self, chain: ChainId) -> Option<RootSpan> {
+        let chain = self.chains.get(&chain)?;
+        find_root(&self.view, chain.index, chain.source?.1)
+    }
+
+    /// Returns the status, and updates the gauges.
+    pub fn report_status(&self) -> Status {
+        let queues = self.chains.values().flat_map(|chain| chain.queues.values());
+        let backlog_count = queues.clone().map(OpenQueue::count_backlog).fold(0, u64::saturating_add);
+        let head_height = self.view.head().header.height;
+        let stall_blocks = queues.map(|queue| head_height.saturating_sub(queue.progress_height)).max().unwrap_or(0);
+        metrics::gauge!("interlane_relayer_backlog_entries").set(backlog_count as f64);
+        metrics::gauge!("interlane_relayer_longest_stall_seconds")
+            .set(stall_blocks as f64 * self.transfers.block_time.as_secs_f64());
+        let unknown_chain_count = self.chains.values().filter(|chain| chain.source.is_none()).count();
+        Status { backlog_count, submitted_count: self.submitted_count, unknown_chain_count }
+    }
+
+    fn apply_view(&mut self, view: Arc<BaseView>) {
+        let has_new_registry = view.head().header.registry_hash != self.view.head().header.registry_hash;
+        self.view = view;
+        if has_new_registry || self.chains.is_empty() {
+            self.follow_registered_chains();
+        }
+        self.check_deadlines();
+        for producer in Vec::from_iter(self.chains.keys().copied()) {
+            self.start_fetch(producer);
+        }
+    }
+
+    fn follow_registered_chains(&mut self) {
+        let registry = self.view.registry();
+        // A reorg can drop the block that added a chain.
+        self.chains
+            .retain(|&id, chain| registry.chains.get(usize::from(chain.index.0)).is_some_and(|spec| spec.id == id));
+        for (index, spec) in registry.iter_chains().filter(|(_, spec)| self.config.includes_chain(spec.id)) {
+            self.chains.entry(spec.id).or_insert_with(|| {
+                let follower = OutboxFollower {
+                    network: self.transfers.network.clone(),
+                    base: self.base.clone(),
+                    chain: spec.id,
+                    index,
+                    updates: self.update_sender.clone(),
+                    rotation_signal: Arc::default(),
+                };
+                Chain {
+                    index,
+                    source: None,
+                    records: BTreeMap::new(),
+                    queues: BTreeMap::new(),
+                    fetch: None,
+                    last_fetched: None,
+                    is_paused: false,
+                    relay_end_height: if self.config.is_preferred(index) { Height::MAX } else { 0 },
+                    rotation_signal: follower.rotation_signal.clone(),
+                    _follower: self.transfers.network.runtime().spawn(follower.run()).abort_on_drop(),
+                }
+            });
+        }
+    }
+
+    fn check_deadlines(&mut self) {
+        let get_blocks = |(&id, chain): (&ChainId, &Chain)| {
+            Some((id, (self.view.get_record(chain.index)?.input.number, self.find_records(id)?.block_number)))
+        };
+        let consumer_blocks: BTreeMap<_, _> = self.chains.iter().filter_map(get_blocks).collect();
+        let (head_height, wait_blocks) = (self.view.head().header.height, self.parameters.finality_depth + 1);
+        for chain in self.chains.values_mut() {
+            let is_relayed = head_height < chain.relay_end_height;
+            for (id, queue) in &mut chain.queues {
+                queue.apply_view(&self.view);
+                let Some(&(input_block, committed_block)) = consumer_blocks.get(&id.consumer) else { continue };
+                if queue.check_deadline(&self.view, input_block, committed_block) {
+                    debug!(queue = %id, is_relayed, "queue has stopped moving");
+                    let action = if is_relayed { "reroute" } else { "takeover" };
+                    metrics::counter!("interlane_relayer_timeouts_total", "action" => action).increment(1);
+                    chain.relay_end_height = chain.relay_end_height.max(head_height + TAKEOVER_WAITS * wait_blocks);
+                    if is_relayed {
+                        queue.skip_route(head_height + REROUTE_WAITS * wait_blocks);
+                    }
+                }
+            }
+        }
+    }
+
+    fn apply_update(&mut self, update: OutboxUpdate) {
+        let Some(chain) = self.chains.get_mut(&update.chain) else { return };
+        chain.source = Some((update.node, update.root));
+        chain.fetch.take_if(|fetch| fetch.node != update.node);
+        if update.is_complete {
+            chain.records.clear();
+        }
+        chain.records.extend(update.records.iter().map(|record| (record.peer, *record)));
+        let peers: Vec<_> = match update.is_complete {
+            true => self.chains.keys().copied().collect(),
+            false => update.records.iter().map(|record| record.peer).collect(),
+        };
+        for peer in peers {
+            for kind in QueueKind::ALL {
+                self.refresh_queue(QueueId { producer: update.chain, consumer: peer, kind });
+                self.refresh_queue(QueueId { producer: peer, consumer: update.chain, kind });
+            }
+        }
+        self.start_fetch(update.chain);
+    }
+
+    fn refresh_queue(&mut self, id: QueueId) {
+        let backlog = self.get_backlog(id).filter(|backlog| !backlog.is_empty() && self.config.includes_queue(id));
+        let Some(Chain { queues, .. }) = self.chains.get_mut(&id.producer) else { return };
+        match backlog {
+            Some(backlog) => {
+                queues.entry(id).or_default().set_counts(backlog.end, backlog.start, self.view.head().header.height)
+            }
+            None => drop(queues.remove(&id)),
+        }
+    }
+
+    fn start_fetch(&mut self, producer: ChainId) -> Option<()> {
+        let head_height = self.view.head().header.height;
+        let chain = self.chains.get_mut(&producer).filter(|chain| {
+            !chain.queues.is_empty()
+                && chain.fetch.is_none()
+                && !chain.is_paused
+                && head_height < chain.relay_end_height
+        })?;
+        let (node, root) = chain.source?;
+        let header = find_root(&self.view, chain.index, root)?.first;
+        let mut ranges = Vec::new();
+        for (&id, queue) in &mut chain.queues {
+            queue.select_route(&list_routes(&self.view, &self.failed_batchers, id.consumer));
+            ranges.extend(queue.get_next_range().map(|Range { start, end }| QueueRange { queue: id, start, end }));
+        }
+        let served_count = ranges.partition_point(|range| Some(range.queue) <= chain.last_fetched);
+        ranges.rotate_left(served_count);
+        ranges.truncate(MAX_FETCHED_RANGES);
+        chain.last_fetched = Some(ranges.last()?.queue);
+
+        let (fetch, range_count) = (Fetch { node, started_at: self.transfers.network.runtime().now() }, ranges.len());
+        chain.fetch = Some(fetch);
+        let request = self.transfers.clone().fetch_deliveries(node, header, ranges);
+        self.requests.push(
+            request.map(move |deliveries| Completion::Fetch { producer, fetch, range_count, deliveries }).boxed(),
+        );
+        Some(())
+    }
+
+    fn complete_fetch(
+        &mut self,
+        producer: ChainId,
+        fetch: Fetch,
+        range_count: usize,
+        mut fetched: Vec<ProvenDelivery>,
+    ) {
+        let Some(chain) = self.chains.get_mut(&producer).filter(|chain| chain.fetch == Some(fetch)) else { return };
+        chain.fetch = None;
+        let elapsed = self.transfers.network.runtime().now() - fetch.started_at;
+        metrics::histogram!("interlane_stage_seconds", "stage" => "relay").record(elapsed);
+        fetched.retain(|proven| {
+            let header = proven.delivery().header;
+            self.view.get_chains_root(header).is_some_and(|root| proven.check_header(header.hash, root).is_ok())
+        });
+        if fetched.len() < range_count {
+            chain.is_paused = true;
+            chain.rotation_signal.notify_waiters();
+        }
+
+        let mut submissions = BTreeMap::<Route, Vec<Arc<Delivery>>>::new();
+        for delivery in fetched.iter().map(ProvenDelivery::delivery) {
+            let Some(queue) = chain.queues.get_mut(&delivery.queue()) else { continue };
+            let route = queue.select_route(&list_routes(&self.view, &self.failed_batchers, delivery.queue().consumer));
+            if queue.record_submission(delivery) {
+                submissions.entry(route).or_default().push(delivery.clone());
+            }
+        }
+        for (route, deliveries) in submissions {
+            let entry_count = deliveries.iter().map(|delivery| delivery.entries.len() as u64).sum();
+            self.submitted_count += entry_count;
+            let label = if route == Route::Validators { "validators" } else { "batcher" };
+            metrics::counter!("interlane_relayer_submitted_entries_total", "route" => label).increment(entry_count);
+            let request = self.transfers.clone().submit_deliveries(route, deliveries.clone());
+            self.requests.push(request.map(move |result| Completion::Submission { route, deliveries, result }).boxed());
+        }
+        self.start_fetch(producer);
+    }
+
+    fn complete_submission(
+        &mut self,
+        route: Route,
+        deliveries: Vec<Arc<Delivery>>,
+        result: Result<Vec<Arc<Delivery>>, NetworkError>,
+    ) {
+        if let Err(error) = &result {
+            debug!(?route, %error, "submission failed");
+            if let Route::Batcher(batcher) = route
+                && self.failed_batchers.insert(batcher)
+            {
+                self.requests.push(probe_batcher(self.transfers.clone(), batcher).boxed());
+            }
+        }
+        for delivery in result.unwrap_or(deliveries) {
+            let id = delivery.queue();
+            if let Some(queue) = self.chains.get_mut(&id.producer).and_then(|chain| chain.queues.get_mut(&id)) {
+                queue.record_refusal(route, delivery.start);
+            }
+        }
+    }
+}
+
+/// Returns the routes into `consumer`, by preference. The ledger has no batchers.
+fn list_routes(view: &BaseView, failed_batchers: &BTreeSet<NodeId>, consumer: ChainId) -> Vec<Route> {
+    let registry = view.registry();
+    let batchers = registry.find_chain(consumer).into_iter().flat_map(|(_, spec)| registry.iter_batchers(spec));
+    batchers
+        .filter(|batcher| !failed_batchers.contains(batcher))
+        .map(Route::Batcher)
+        .chain([Route::Validators])
+        .collect()
+}
+
+async fn probe_batcher(transfers: Transfers, batcher: NodeId) -> Completion {
+    while transfers.clone().submit_deliveries(Route::Batcher(batcher), Vec::new()).await.is_err() {
+        transfers.network.runtime().sleep(4 * transfers.block_time).await;
+    }
+    Completion::Recovery { batcher }
+}
