@@ -45,14 +45,18 @@ fn main() {
     let mut sample_changes = || -> Vec<_> {
         (0..OPERATION_COUNT).map(|_| (keys[rng.random_range(0..key_count)], Hash::new(rng.random()))).collect()
     };
+    let mut apply_blocks = |changes: Vec<(Hash, Hash)>, block_size: usize| {
+        for block in changes.chunks(block_size) {
+            versions.push_front(versions[0].update(block.to_vec()));
+            versions.truncate(RETAINED_VERSIONS);
+        }
+    };
     for block_size in [20, 200, 2_000] {
+        // The first round grows the arena to its steady size.
+        apply_blocks(sample_changes(), block_size);
         let changes = sample_changes();
-        measure_operation(&format!("update, {block_size} uniform keys per block"), OPERATION_COUNT, || {
-            for block in changes.chunks(block_size) {
-                versions.push_front(versions[0].update(block.to_vec()));
-                versions.truncate(RETAINED_VERSIONS);
-            }
-        });
+        let name = format!("update, {block_size} uniform keys per block");
+        measure_operation(&name, OPERATION_COUNT, || apply_blocks(changes, block_size));
     }
     let probes = sample_changes();
     measure_operation("get", OPERATION_COUNT, || {
@@ -60,5 +64,12 @@ fn main() {
     });
     measure_operation("prove", OPERATION_COUNT, || {
         probes.iter().for_each(|(key, _)| _ = black_box(versions[0].prove(key)))
+    });
+    let probes: Vec<_> = sample_changes().into_iter().map(|(key, _)| key).collect();
+    measure_operation("prefetch 64 keys, then get", OPERATION_COUNT, || {
+        for keys in probes.chunks(64) {
+            versions[0].prefetch(keys);
+            keys.iter().for_each(|key| _ = black_box(versions[0].get(key)));
+        }
     });
 }

@@ -7,8 +7,7 @@
 //! | [`compute_list_root`] | a fixed list, such as a block's receipts |
 //! | [`StateTrie`] | a chain's accounts and storage |
 //!
-//! Every node is `SHA-256(tag || 32 bytes || 32 bytes)`. Every empty structure has the zero root, which is not the hash
-//! of any known input, so no inclusion proof reaches it.
+//! Every empty structure has the zero root. That is not the hash of any known input, so no inclusion proof reaches it.
 
 mod error;
 mod index_tree;

@@ -1,4 +1,4 @@
-//! The hash of a tree node.
+//! The hash of a node of an index tree or a mountain range.
 
 use interlane_primitives::Hash;
 use sha2::{Digest, Sha256};
@@ -9,8 +9,6 @@ pub(crate) enum NodeTag {
     IndexBranch = 0x80,
     RangeBranch = 0x81,
     RangeRoot = 0x82,
-    StateLeaf = 0x83,
-    StateBranch = 0x84,
 }
 
 /// Returns `SHA-256(tag || left || right)`.

@@ -7,6 +7,7 @@
 //! buckets, `update` copies the changed paths, and `versions` frees the nodes that no handle can reach.
 //! `journal/state-trie.md` has the alternatives and measurements.
 
+mod hashing;
 mod node;
 mod proof;
 mod update;
@@ -71,6 +72,11 @@ impl StateTrie {
         }
     }
 
+    /// Loads the paths of `keys` into the CPU's cache together, which is faster than a miss in each later read.
+    pub fn prefetch(&self, keys: &[Hash]) {
+        self.0.arena.nodes.prefetch_paths(self.0.root.node, 0, keys.iter());
+    }
+
     /// Returns the version after `changes`, which may be in any order. The last change of a key wins.
     ///
     /// A large update is hashed in parallel on the current rayon pool.
@@ -82,7 +88,7 @@ impl StateTrie {
         update::normalize_changes(&mut changes);
         let arena = self.0.arena.clone();
         let id = arena.versions.lock().reserve_id();
-        let (root, superseded) = update::apply_changes(&arena.nodes, id, self.0.root, &changes);
+        let (root, superseded) = update::apply_changes(&arena.nodes, id, self.0.root.node, 0, &changes);
         arena.versions.lock().insert(id, Some(self.0.id), root.node, superseded);
         Self(Arc::new(Version { arena, id, root }))
     }

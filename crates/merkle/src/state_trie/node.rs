@@ -4,7 +4,6 @@ use interlane_primitives::Hash;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use super::versions::VersionId;
-use crate::node_hash::{NodeTag, hash_node};
 
 /// Levels of the binary trie in one [`Branch`].
 pub const BRANCH_BITS: usize = 3;
@@ -39,6 +38,7 @@ pub struct Subtree {
 }
 
 /// A subtree that is stored as sorted entries. Its inner hashes are recomputed when needed.
+#[derive(Default)]
 pub struct Bucket {
     pub created_in: VersionId,
     pub entries: Box<[Entry]>,
@@ -65,17 +65,9 @@ impl Branch {
         self.children[first_child..first_child + width].iter().map(get_minimum_count).sum::<usize>() > 1
     }
 
-    /// Returns the hash over the `width` children from `first_child`, from the stored hashes of its halves.
-    pub fn hash_span(&self, first_child: usize, width: usize) -> Hash {
-        let left_index = get_hash_index(first_child, width / 2);
-        let (left, right) = (&self.hashes[left_index], &self.hashes[left_index + 1]);
-        if self.has_multiple_entries(first_child, width) {
-            hash_node(NodeTag::StateBranch, left, right)
-        } else if left.is_zero() {
-            *right
-        } else {
-            *left
-        }
+    /// Returns the index of the first of the `width` children from `first_child` that is not empty.
+    pub fn find_occupied_child(&self, first_child: usize, width: usize) -> Option<usize> {
+        (first_child..first_child + width).find(|&index| self.children[index] != NodeRef::Empty)
     }
 }
 
@@ -100,18 +92,6 @@ pub fn split_entries(entries: &[Entry], depth: usize) -> (&[Entry], &[Entry]) {
     entries.split_at(entries.partition_point(|(key, _)| !get_bit(key, depth)))
 }
 
-/// Returns the hash of the subtree at `depth` that holds the sorted `entries`.
-pub fn hash_entries(entries: &[Entry], depth: usize) -> Hash {
-    match entries {
-        [] => Hash::ZERO,
-        [(key, value)] => hash_node(NodeTag::StateLeaf, key, value),
-        _ => {
-            let (left, right) = split_entries(entries, depth);
-            hash_node(NodeTag::StateBranch, &hash_entries(left, depth + 1), &hash_entries(right, depth + 1))
-        }
-    }
-}
-
 /// The nodes of all related versions.
 #[derive(Default)]
 pub struct Nodes {
@@ -120,6 +100,33 @@ pub struct Nodes {
 }
 
 impl Nodes {
+    /// Walks the paths of `keys` from `node` one level at a time, so that their cache misses overlap.
+    pub fn prefetch_paths<'a>(&self, node: NodeRef, mut depth: usize, keys: impl Iterator<Item = &'a Hash>) {
+        let mut cursors: Vec<_> = keys.map(|key| (key, node)).collect();
+        while !cursors.is_empty() {
+            cursors.retain_mut(|(key, node)| match *node {
+                NodeRef::Empty => false,
+                NodeRef::Bucket { index, .. } => {
+                    prefetch_memory(&*self.buckets.read(index).entries);
+                    false
+                }
+                NodeRef::Branch { index } => {
+                    *node = self.branches.read(index).children[get_child_index(key, depth)];
+                    true
+                }
+            });
+            // A loop of its own, because taking a lock waits for all earlier loads.
+            for (_, node) in &cursors {
+                match *node {
+                    NodeRef::Empty => {}
+                    NodeRef::Bucket { index, .. } => self.buckets.prefetch(index),
+                    NodeRef::Branch { index } => self.branches.prefetch(index),
+                }
+            }
+            depth += BRANCH_BITS;
+        }
+    }
+
     /// Makes the slots of `nodes` available for reuse.
     pub fn free(&self, nodes: impl IntoIterator<Item = NodeRef>) {
         let (mut branches, mut buckets) = (self.branches.free_indexes.lock(), self.buckets.free_indexes.lock());
@@ -145,24 +152,46 @@ impl<T> Default for Slab<T> {
     }
 }
 
-impl<T> Slab<T> {
+impl<T: Default> Slab<T> {
     /// Returns the node at `index`.
     pub fn read(&self, index: u32) -> RwLockReadGuard<'_, T> {
         self.slots[index as usize].read()
     }
 
-    /// Stores `node` and returns its index.
-    pub fn insert(&self, node: T) -> u32 {
+    /// Returns an unused index, and starts to load its slot for a later [`Self::write`].
+    pub fn allocate(&self) -> u32 {
         let Some(index) = self.free_indexes.lock().pop() else {
-            return self.slots.push(RwLock::new(node)).try_into().expect("a trie has fewer than 2^32 nodes");
+            return self.slots.push(RwLock::default()).try_into().expect("a trie has fewer than 2^32 nodes");
         };
-        *self.slots[index as usize].write() = node;
+        self.prefetch(index);
         index
+    }
+
+    /// Stores `node` at an allocated `index`.
+    pub fn write(&self, index: u32, node: T) {
+        *self.slots[index as usize].write() = node;
+    }
+
+    /// Starts to load the slot at `index`.
+    pub fn prefetch(&self, index: u32) {
+        prefetch_memory(&self.slots[index as usize]);
     }
 
     /// Returns the number of slots in use.
     pub fn count_allocated(&self) -> usize {
         let free_count = self.free_indexes.lock().len();
         self.slots.count() - free_count
+    }
+}
+
+/// Starts to load `value` into the CPU's cache, without waiting.
+#[allow(unsafe_code, unused_variables, reason = "the hint is an intrinsic of one architecture")]
+pub fn prefetch_memory<T: ?Sized>(value: &T) {
+    #[cfg(target_arch = "x86_64")]
+    for offset in (0..size_of_val(value) + 63).step_by(64) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        let address = std::ptr::from_ref(value).cast::<i8>().wrapping_add(offset.min(size_of_val(value)));
+        // SAFETY: every x86-64 CPU has SSE, and a prefetch of any address has no observable effect.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(address) };
     }
 }

@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::Hash;
 
-use super::node::{BRANCH_BITS, NodeRef, Nodes, get_bit, get_child_index, get_hash_index, hash_entries, split_entries};
+use super::hashing::{hash_branch, hash_leaf};
+use super::node::{BRANCH_BITS, Entry, NodeRef, Nodes, get_bit, get_child_index, get_hash_index, split_entries};
 use crate::error::{ProofError, check_root};
-use crate::node_hash::{NodeTag, hash_node};
 
 const KEY_BITS: usize = 256;
 
@@ -26,7 +26,7 @@ pub fn verify_state_proof(root: Hash, key: &Hash, proof: &StateProof) -> Result<
     let mut node = hash_entries(proof.leaf.as_slice(), proof.siblings.len());
     for (depth, sibling) in proof.siblings.iter().enumerate().rev() {
         let (left, right) = if get_bit(key, depth) { (sibling, &node) } else { (&node, sibling) };
-        node = hash_node(NodeTag::StateBranch, left, right);
+        node = hash_branch(left, right);
     }
     check_root(root, node)?;
     Ok(proof.leaf.filter(|(leaf_key, _)| leaf_key == key).map_or(Hash::ZERO, |(_, value)| value))
@@ -43,8 +43,7 @@ pub(super) fn build_proof(nodes: &Nodes, mut node: NodeRef, key: &Hash) -> State
             first_child += child_index & width;
             siblings.push(branch.hashes[get_hash_index(first_child ^ width, width)]);
         }
-        let span = &branch.children[first_child..first_child + width];
-        node = span.iter().copied().find(|child| *child != NodeRef::Empty).unwrap_or_default();
+        node = branch.find_occupied_child(first_child, width).map_or(NodeRef::Empty, |index| branch.children[index]);
     }
     let NodeRef::Bucket { index, .. } = node else { return StateProof { leaf: None, siblings } };
     let bucket = nodes.buckets.read(index);
@@ -57,4 +56,16 @@ pub(super) fn build_proof(nodes: &Nodes, mut node: NodeRef, key: &Hash) -> State
         entries = on_path;
     }
     StateProof { leaf: entries.first().copied(), siblings }
+}
+
+/// Returns the hash of the subtree at `depth` that holds the sorted `entries`.
+fn hash_entries(entries: &[Entry], depth: usize) -> Hash {
+    match entries {
+        [] => Hash::ZERO,
+        [(key, value)] => hash_leaf(key, value),
+        _ => {
+            let (left, right) = split_entries(entries, depth);
+            hash_branch(&hash_entries(left, depth + 1), &hash_entries(right, depth + 1))
+        }
+    }
 }

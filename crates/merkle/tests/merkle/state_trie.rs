@@ -10,7 +10,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use crate::{get_seeded_config, hash_number, hash_tagged};
+use crate::{get_seeded_config, hash_number};
 
 type Model = BTreeMap<Hash, Hash>;
 
@@ -33,7 +33,8 @@ impl SimpleHasher for TranslatingHasher {
     fn finalize(self) -> [u8; 32] {
         for (prefix, tag) in [("JMT::LeafNode", 0x83), ("JMT::IntrnalNode", 0x84)] {
             if let Some(pair) = self.0.strip_prefix(prefix.as_bytes()) {
-                return hash_tagged(tag, translate_hash(&pair[..32]), translate_hash(&pair[32..])).0;
+                let preimage = [translate_hash(&pair[..32]).0, translate_hash(&pair[32..]).0];
+                return blake3::keyed_hash(&[tag; 32], preimage.as_flattened()).into();
             }
         }
         self.0.try_into().expect("every other preimage is a 32-byte value")
