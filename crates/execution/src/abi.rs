@@ -3,6 +3,7 @@
 use alloy_primitives::{Address, Bytes};
 use alloy_sol_types::{SolInterface, sol};
 pub use interlane_primitives::GATEWAY_ADDRESS;
+pub use interlane_primitives::derive_asset_address;
 use interlane_primitives::{AssetIndex, ChainId};
 
 /// Gas limit of a `sendMessage` that has no `minGasLimit` attribute.
@@ -108,15 +109,6 @@ sol! {
         error ERC20InsufficientAllowance(address spender, uint256 allowance, uint256 needed);
         error ERC20InvalidReceiver(address receiver);
     }
-}
-
-/// Returns the conventional address of an asset: zero for the native one, and otherwise `0x…a55e70` and the index.
-pub const fn derive_asset_address(asset: AssetIndex) -> Address {
-    if asset.0 == 0 {
-        return Address::ZERO;
-    }
-    let [high, low] = asset.0.to_be_bytes();
-    Address::new([0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xa5, 0x5e, 0x70, high, low])
 }
 
 /// Returns the canonical ERC-7930 form of `address` on `chain`.

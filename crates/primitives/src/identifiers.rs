@@ -55,6 +55,17 @@ impl AssetIndex {
     pub const NATIVE: Self = Self(0);
 }
 
+/// Returns the address of an asset: zero for the native one, and otherwise `0x…a55e70` and the index.
+///
+/// Governors cannot choose it, so a new asset never shadows a wallet or a contract.
+pub const fn derive_asset_address(asset: AssetIndex) -> Address {
+    if asset.0 == 0 {
+        return Address::ZERO;
+    }
+    let [high, low] = asset.0.to_be_bytes();
+    Address::new([0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xa5, 0x5e, 0x70, high, low])
+}
+
 /// Names one base block.
 #[derive(
     Clone,

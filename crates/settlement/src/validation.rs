@@ -8,12 +8,9 @@ use interlane_primitives::limits::{
     MAX_ASSETS, MAX_BATCH_BYTES, MAX_BATCH_GAS, MAX_CHAINS, MAX_FINALITY_DEPTH, MAX_NAME_BYTES, MAX_SUPPLY,
 };
 use interlane_primitives::{
-    Address, AssetIndex, ChainIndex, ChainSpec, GATEWAY_ADDRESS, Genesis, NodeId, Parameters, Registry, Usage,
+    AssetIndex, ChainIndex, ChainSpec, Genesis, NodeId, Parameters, Registry, Usage, derive_asset_address,
     get_fault_tolerance,
 };
-
-/// The highest address of an EVM precompile, with room for more.
-const LAST_RESERVED_ADDRESS: u16 = 0x01ff;
 
 /// What is wrong with a genesis or a registry.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -132,19 +129,12 @@ fn validate_chain(registry: &Registry, index: ChainIndex, chain: &ChainSpec) -> 
 fn validate_assets(registry: &Registry) -> Result<(), ConfigurationError> {
     validate_count("the number of assets", registry.assets.len(), MAX_ASSETS)?;
     validate_unique("asset addresses", registry.assets.iter().map(|asset| asset.address))?;
-    let last_reserved = Address::left_padding_from(&LAST_RESERVED_ADDRESS.to_be_bytes());
     for (index, asset) in (0..).map(AssetIndex).zip(&registry.assets) {
         let (symbol, address) = (&asset.symbol, asset.address);
         validate_count(&format!("the length of the symbol of asset {index}"), symbol.len(), MAX_NAME_BYTES)?;
         require!(asset.name.len() <= MAX_NAME_BYTES, "the name of asset {symbol} exceeds {MAX_NAME_BYTES} bytes");
-        if index == AssetIndex::NATIVE {
-            require!(address.is_zero(), "the native asset {symbol} must have the zero address, not {address}");
-        } else {
-            require!(
-                address > last_reserved && address != GATEWAY_ADDRESS,
-                "address {address} of {symbol} is reserved"
-            );
-        }
+        let expected = derive_asset_address(index);
+        require!(address == expected, "wrong address of asset {symbol}: expected {expected}, actual {address}");
         let issued = registry.iter_chains().map(|(chain, _)| registry.get_issued_amount(chain, index));
         let supply = issued.fold(0, u128::saturating_add);
         require!(supply <= MAX_SUPPLY, "supply {supply} of asset {symbol} exceeds the limit of {MAX_SUPPLY}");
