@@ -1,1 +1,39 @@
-//! Operator and verifier node.
+//! The operator and verifier node. One process hosts every chain whose registry entry names its key.
+//!
+//! A transaction takes this path:
+//!
+//! 1. `admission` checks it and adds it to the chain's `mempool`; `submission` sends it to the chain's batcher.
+//! 2. `previews` receives its batch and slot from the sequencers, and `base` later receives the same slot from the
+//!    base layer. Both feed the chain's `inputs`, in which the base layer wins.
+//! 3. The `chain` tasks execute the inputs, roll back the blocks whose input was replaced, and hand a verifier's
+//!    commitments to `attestation`.
+//! 4. A block becomes final, and visible to clients, when a finalized commitment matches the node's own result.
+//! 5. `persistence` writes finalized blocks in the background. What a crash loses is replayed from the base layer.
+
+mod admission;
+mod attestation;
+mod base;
+mod batches;
+mod chain;
+mod config;
+mod consumption;
+mod deliveries;
+mod error;
+mod handle;
+mod headers;
+mod inputs;
+mod maintenance;
+mod mempool;
+mod node;
+mod persistence;
+mod previews;
+mod proofs;
+mod server;
+mod snapshot;
+mod submission;
+
+pub use config::{AllocationLoader, Config};
+pub use error::{AdmissionError, NotReady, Overload, StorageError};
+pub use handle::{ChainHandle, RollupHandle};
+pub use node::start;
+pub use proofs::ProvedState;

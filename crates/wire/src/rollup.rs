@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::{BlockRef, ChainId, ChainIndex, ChainRecord, ChannelRecord, Delivery, Inclusion, QueueId};
+use interlane_primitives::{
+    BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, ChannelRecord, Delivery, Inclusion, QueueId,
+};
 
 use crate::Refusal;
 
@@ -11,7 +13,11 @@ crate::define_methods! {
     400: SubscribeChannels => ChannelsUpdate,
     401: GetChannels => ChannelProofs,
     402: GetDeliveries => Vec<Result<Arc<Delivery>, Refusal>>,
+    403: SubscribeSnapshot => Bytes,
 }
+
+/// Ranges in one [`GetDeliveries`].
+pub const MAX_REQUESTED_RANGES: usize = 8192;
 
 /// Subscription: the channel records of `chains`, as soon as a base block commits them, finalized or not.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -67,3 +73,7 @@ pub struct QueueRange {
     pub start: u64,
     pub end: u64,
 }
+
+/// Subscription, from registered nodes only: the chunks of a snapshot of the chain's newest stored state.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SubscribeSnapshot(pub ChainId);

@@ -1,0 +1,86 @@
+//! Compares the node's results with finalized commitments, and publishes the blocks that they cover.
+
+use std::convert::Infallible;
+
+use interlane_execution::ChainState;
+use interlane_history::BlockCommitment;
+use interlane_primitives::{Commitment, Height};
+
+use super::execution::iter_nonces;
+use super::{FinalizedBlock, Halt, Progress};
+use crate::ChainHandle;
+
+impl ChainHandle {
+    pub(super) async fn finalize_blocks(&self) -> Result<Infallible, Halt> {
+        let find_executed = |progress: &Progress| {
+            let oldest = *progress.unchecked.front()?;
+            if oldest.commitment.block_number < progress.get_finalized_number() {
+                return Some((oldest, None));
+            }
+            Some((oldest, Some(progress.find_committed_state(&oldest.commitment)?.clone())))
+        };
+        loop {
+            let (oldest, state) = self.chain.wait_until(find_executed).await;
+            if let Some(state) = state {
+                self.finalize_state(state, oldest.commitment, oldest.commit_height).await?;
+            }
+            let mut progress = self.chain.progress.write();
+            progress.unchecked.pop_front();
+            progress.has_caught_up |= progress.unchecked.is_empty();
+        }
+    }
+
+    /// Checks `state`, which is the finalized or a pending one, against `expected`, and finalizes the blocks up to it.
+    pub(super) async fn finalize_state(
+        &self,
+        state: ChainState,
+        expected: Commitment,
+        commit_height: Height,
+    ) -> Result<(), Halt> {
+        let number = expected.block_number;
+        let blocks: Vec<_> =
+            self.chain.progress.read().pending.iter().take_while(|block| block.number() <= number).cloned().collect();
+        let actual = match blocks.last().and_then(|block| block.report.get()) {
+            Some(report) => report.commitment,
+            None => {
+                let state = state.clone();
+                self.node.runtime.compute(move || state.compute_report().commitment).await
+            }
+        };
+        if actual != expected {
+            return Err(Halt::Divergence { expected: expected.into(), actual: actual.into() });
+        }
+        let (Some(last), Some(history)) = (blocks.last(), self.chain.history.get()) else { return Ok(()) };
+
+        let commitment = BlockCommitment { state_root: expected.state_root, base_height: commit_height };
+        for block in &blocks {
+            let commitment = (block.number() == number).then_some(commitment);
+            history.append(block.executed.block.clone(), &block.executed.outbox, commitment)?;
+        }
+        let previous = self.chain.update_progress(|progress| {
+            // A block that was executed from a preview learns its base height here.
+            let resume_height = progress.inputs.get_input(number).unwrap_or(&last.input).base_height;
+            let resume_height = resume_height.or(progress.finalized.as_ref().map(|block| block.resume_height));
+            progress.pending.drain(..blocks.len());
+            progress.unpersisted.extend(blocks.iter().map(|block| block.executed.changes.clone()));
+            progress.inputs.prune(number, progress.finalized_height);
+            progress.finalized.replace(FinalizedBlock {
+                state,
+                commit_height,
+                resume_height: resume_height.unwrap_or(1),
+            })
+        });
+        self.chain.finalized_number.send_replace(number);
+
+        // Freeing trie nodes and pool entries takes about as long as creating them, so it runs in the background.
+        let handle = self.clone();
+        drop(self.node.runtime.compute(move || {
+            drop(previous);
+            for block in blocks {
+                handle.node.batches.remove_batches(&block.input.input);
+                handle.chain.mempool.write().apply_finalized(iter_nonces(&block.executed.block));
+            }
+        }));
+        Ok(())
+    }
+}

@@ -1,0 +1,157 @@
+//! One hosted chain and the task that drives it.
+//!
+//! The task loads a finalized state (`recovery`), replays old blocks until it reaches the live feed (`replay`), and
+//! then runs `execution`, `commitments` and `finalization` side by side. It returns to replay if it falls behind.
+
+mod commitments;
+mod execution;
+mod finalization;
+mod progress;
+mod recovery;
+mod replay;
+
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
+
+use interlane_execution::{ChainState, ExecutionError, GenesisError};
+use interlane_follower::BaseEvent;
+use interlane_history::{ChainHistory, HistoryError};
+use interlane_primitives::{BlockRef, ChainId, ChainIndex, ChainRecord, Commitment, Inclusion};
+use parking_lot::RwLock;
+use tokio::sync::{Notify, watch};
+use tracing::error;
+
+pub(crate) use self::progress::{BaseRecord, FinalizedBlock, PendingBlock, Progress};
+use crate::mempool::{Mempool, PoolLimits};
+use crate::{ChainHandle, Config, ProvedState};
+
+/// A chain is unready once a finalized commitment has waited this long for the node's own result.
+pub(crate) const MAX_CHAIN_LAG: Duration = Duration::from_secs(1);
+/// Pause before a failed request to other nodes is repeated.
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Why a chain has stopped on this node. It needs an administrator, and the process's other chains continue.
+#[derive(Debug, thiserror::Error)]
+enum Halt {
+    #[error("the result differs from the finalized commitment: expected {expected:?}, actual {actual:?}")]
+    Divergence { expected: Box<Commitment>, actual: Box<Commitment> },
+    #[error("cannot read the allocation file: {0}")]
+    Allocation(std::io::Error),
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+    #[error(transparent)]
+    Execution(#[from] ExecutionError),
+    #[error(transparent)]
+    History(#[from] HistoryError),
+}
+
+/// Neither of the locks `progress` and `mempool` is taken while the other is held.
+pub(crate) struct Chain {
+    pub id: ChainId,
+    pub index: ChainIndex,
+    pub progress: RwLock<Progress>,
+    pub mempool: RwLock<Mempool>,
+    pub history: OnceLock<ChainHistory>,
+    pub finalized_number: watch::Sender<u64>,
+    pub proved_state: tokio::sync::Mutex<Option<ProvedState>>,
+    /// Transactions in the admission queue.
+    pub admission_count: AtomicUsize,
+    /// Stops the chain's task.
+    pub removal: Notify,
+    progress_changed: Notify,
+}
+
+impl Chain {
+    pub fn new(id: ChainId, index: ChainIndex, config: &Config) -> Self {
+        let parameters = config.genesis.parameters;
+        let limits = PoolLimits {
+            capacity_bytes: config.pool_capacity_bytes,
+            resubmit_timeout: Duration::from_millis(750) + 3 * parameters.block_time(),
+            gap_timeout: Duration::from_secs(180) + 8 * parameters.finality_wait(),
+        };
+        Self {
+            id,
+            index,
+            progress: RwLock::new(Progress::new(parameters)),
+            mempool: RwLock::new(Mempool::new(limits)),
+            history: OnceLock::new(),
+            finalized_number: watch::Sender::new(0),
+            proved_state: Default::default(),
+            admission_count: AtomicUsize::new(0),
+            removal: Notify::new(),
+            progress_changed: Notify::new(),
+        }
+    }
+
+    /// Returns the state after the newest executed block.
+    pub fn get_tip_state(&self) -> Option<ChainState> {
+        self.progress.read().get_tip_state().cloned()
+    }
+
+    /// Changes the progress, and wakes the callers of [`Self::wait_until`] if `update` returns true.
+    pub fn update_progress_if(&self, update: impl FnOnce(&mut Progress) -> bool) {
+        let has_changed = update(&mut self.progress.write());
+        if has_changed {
+            self.progress_changed.notify_waiters();
+        }
+    }
+
+    /// Changes the progress, and wakes the callers of [`Self::wait_until`].
+    pub fn update_progress<T>(&self, update: impl FnOnce(&mut Progress) -> T) -> T {
+        let result = update(&mut self.progress.write());
+        self.progress_changed.notify_waiters();
+        result
+    }
+
+    /// Waits until `find` returns a value.
+    pub async fn wait_until<T>(&self, mut find: impl FnMut(&Progress) -> Option<T>) -> T {
+        loop {
+            let changed = self.progress_changed.notified();
+            if let Some(value) = find(&self.progress.read()) {
+                return value;
+            }
+            changed.await;
+        }
+    }
+}
+
+impl ChainHandle {
+    pub(crate) fn apply_base_checkpoint(&self, header: BlockRef, chain: Inclusion<ChainRecord>) {
+        let record = BaseRecord { header, chain, received_at: self.node.runtime.now() };
+        self.chain.update_progress(|progress| progress.apply_base_checkpoint(record));
+        self.node.commitments_changed.send_replace(());
+    }
+
+    pub(crate) fn apply_base_event(&self, event: &BaseEvent) {
+        self.chain
+            .update_progress_if(|progress| progress.apply_base_event(self.index(), event, self.node.runtime.now()));
+    }
+
+    pub(crate) async fn run_chain(self) {
+        let reason = tokio::select! {
+            biased;
+            () = self.chain.removal.notified() => "the registry no longer assigns it to this node".to_owned(),
+            Err(halt) = self.drive_chain() => {
+                error!(chain = %self.id(), error = %halt, "halted the chain");
+                metrics::gauge!("interlane_rollup_halted", "chain" => self.id().to_string()).set(1);
+                halt.to_string()
+            }
+        };
+        self.chain.update_progress(|progress| progress.halt(reason));
+        self.chain.mempool.write().clear();
+    }
+
+    async fn drive_chain(&self) -> Result<std::convert::Infallible, Halt> {
+        self.load_stored_state().await?;
+        loop {
+            self.catch_up().await?;
+            tokio::select! {
+                biased;
+                Err(halt) = self.finalize_blocks() => return Err(halt),
+                result = self.execute_inputs() => result?,
+                never = self.report_commitments() => match never {},
+            }
+        }
+    }
+}

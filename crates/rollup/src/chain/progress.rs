@@ -1,0 +1,226 @@
+//! What the base layer says of one chain, and how far this node has executed it. Nothing here performs I/O.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+
+use interlane_execution::{ChainState, ExecutedBlock, StateChanges};
+use interlane_follower::BaseEvent;
+use interlane_primitives::{
+    BlockRef, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, Height, Inclusion, InputCursor,
+    Parameters,
+};
+use interlane_runtime::Instant;
+
+use super::MAX_CHAIN_LAG;
+use crate::NotReady;
+use crate::inputs::{ChainInput, InputChain, get_window_length};
+use crate::node::record_stage;
+
+/// Finalized commitments that wait for the node's own result. They are cumulative, so any can be skipped.
+const MAX_UNCHECKED_COMMITMENTS: usize = 256;
+
+/// An executed block that is not finalized.
+pub(crate) struct PendingBlock {
+    pub input: Arc<ChainInput>,
+    pub executed: ExecutedBlock,
+    pub executed_at: Instant,
+    pub report: OnceLock<CommitmentReport>,
+}
+
+impl PendingBlock {
+    pub fn number(&self) -> u64 {
+        self.input.cursor.number
+    }
+}
+
+/// A state that matches a finalized commitment.
+#[derive(Clone)]
+pub(crate) struct FinalizedBlock {
+    pub state: ChainState,
+    /// The base block that accepted the commitment, or 0 if that is unknown.
+    pub commit_height: Height,
+    /// No input after `state` is in a base block below this height.
+    pub resume_height: Height,
+}
+
+/// The chain's record under one base header.
+#[derive(Clone)]
+pub(crate) struct BaseRecord {
+    pub header: BlockRef,
+    pub chain: Inclusion<ChainRecord>,
+    pub received_at: Instant,
+}
+
+/// A finalized commitment that has not been compared with the node's own result.
+#[derive(Clone, Copy)]
+pub(crate) struct UncheckedCommitment {
+    pub commitment: Commitment,
+    pub commit_height: Height,
+    finalized_at: Instant,
+}
+
+pub(crate) struct Progress {
+    parameters: Parameters,
+    pub inputs: InputChain,
+    /// The finalized record, then each later one. Empty until the feed has started.
+    pub records: VecDeque<BaseRecord>,
+    pub unchecked: VecDeque<UncheckedCommitment>,
+    pub finalized_height: Height,
+    /// `None` until a state has been loaded.
+    pub finalized: Option<FinalizedBlock>,
+    /// The consecutive blocks after `finalized`.
+    pub pending: VecDeque<Arc<PendingBlock>>,
+    /// The changes between the stored state and `finalized`, oldest first.
+    pub unpersisted: Vec<Arc<StateChanges>>,
+    /// Whether `unchecked` has been empty since the chain last fell behind the feed.
+    pub has_caught_up: bool,
+    halt_reason: Option<String>,
+}
+
+impl Progress {
+    pub fn new(parameters: Parameters) -> Self {
+        Self {
+            parameters,
+            inputs: InputChain::new(parameters, InputCursor::default()),
+            records: VecDeque::new(),
+            unchecked: VecDeque::new(),
+            finalized_height: 0,
+            finalized: None,
+            pending: VecDeque::new(),
+            unpersisted: Vec::new(),
+            has_caught_up: false,
+            halt_reason: None,
+        }
+    }
+
+    pub fn check_ready(&self, chain: ChainId, now: Instant) -> Result<(), NotReady> {
+        if let Some(reason) = &self.halt_reason {
+            return Err(NotReady::Halted { chain, reason: reason.clone() });
+        }
+        let (Some(finalized), Some(record)) = (&self.finalized, self.records.front()) else {
+            return Err(NotReady::Loading { chain });
+        };
+        if !self.has_caught_up || self.unchecked.front().is_some_and(|oldest| now > oldest.finalized_at + MAX_CHAIN_LAG)
+        {
+            let expected = record.chain.record.commitment.block_number;
+            return Err(NotReady::CatchingUp { chain, expected, actual: finalized.state.header().number });
+        }
+        Ok(())
+    }
+
+    pub fn halt(&mut self, reason: String) {
+        self.halt_reason = Some(reason);
+        self.has_caught_up = false;
+        self.pending.clear();
+    }
+
+    /// Starts again from a finalized record, after which the feed continues.
+    pub fn apply_base_checkpoint(&mut self, record: BaseRecord) {
+        self.finalized_height = record.header.height;
+        self.inputs.reset(record.chain.record.input);
+        self.push_unchecked(record.chain.record.commitment, 0, record.received_at);
+        self.records = [record].into();
+    }
+
+    /// Applies one log entry, and returns whether it concerned the chain.
+    pub fn apply_base_event(&mut self, index: ChainIndex, event: &BaseEvent, now: Instant) -> bool {
+        let header = &event.block.header;
+        let update = event.block.find_chain(index);
+        let before = (self.inputs.start().number, self.inputs.get_tip(), self.records.len());
+        self.inputs.apply_base_block(header, update.map_or(&[], |update| &update.inputs), now);
+        self.records.retain(|record| record.header.height < header.height);
+        if let Some(update) = update {
+            let number = update.chain.record.commitment.block_number;
+            if let Some(block) = self.get_pending_block(number).filter(|_| number > self.get_committed_number()) {
+                record_stage("inclusion", now - block.executed_at);
+            }
+            self.records.push_back(BaseRecord {
+                header: event.block.to_ref(),
+                chain: update.chain.clone(),
+                received_at: now,
+            });
+        }
+
+        self.finalized_height = self.finalized_height.max(header.finalized.height);
+        while let Some(next) = self.records.get(1).filter(|record| record.header.height <= self.finalized_height) {
+            let commitment = next.chain.record.commitment;
+            if commitment != self.records[0].chain.record.commitment {
+                record_stage("finality", now - next.received_at);
+                self.push_unchecked(commitment, next.header.height, now);
+            }
+            self.records.pop_front();
+        }
+        self.inputs.prune(u64::MAX, self.finalized_height.saturating_sub(get_window_length(&self.parameters)));
+        update.is_some() || before != (self.inputs.start().number, self.inputs.get_tip(), self.records.len())
+    }
+
+    fn push_unchecked(&mut self, commitment: Commitment, commit_height: Height, finalized_at: Instant) {
+        self.unchecked.truncate(MAX_UNCHECKED_COMMITMENTS - 1);
+        self.unchecked.push_back(UncheckedCommitment { commitment, commit_height, finalized_at });
+    }
+
+    /// Returns the block number of the newest commitment on the base layer, finalized or not.
+    pub fn get_committed_number(&self) -> u64 {
+        self.records.back().map_or(0, |record| record.chain.record.commitment.block_number)
+    }
+
+    /// Returns the record as of base block `height`, or the finalized record if that is newer.
+    pub fn find_record(&self, height: Height) -> Option<&BaseRecord> {
+        self.records.iter().rfind(|record| record.header.height <= height).or(self.records.front())
+    }
+
+    pub fn get_finalized_number(&self) -> u64 {
+        self.finalized.as_ref().map_or(0, |block| block.state.header().number)
+    }
+
+    pub fn get_tip_number(&self) -> u64 {
+        self.get_finalized_number() + self.pending.len() as u64
+    }
+
+    pub fn get_tip_state(&self) -> Option<&ChainState> {
+        self.get_state(self.get_tip_number())
+    }
+
+    pub fn get_pending_block(&self, number: u64) -> Option<&Arc<PendingBlock>> {
+        self.pending.get(usize::try_from(number.checked_sub(self.get_finalized_number() + 1)?).ok()?)
+    }
+
+    fn get_state(&self, number: u64) -> Option<&ChainState> {
+        let finalized =
+            self.finalized.as_ref().map(|block| &block.state).filter(|state| state.header().number == number);
+        finalized.or_else(|| Some(&self.get_pending_block(number)?.executed.state))
+    }
+
+    /// Returns this node's result for the input that `commitment` names.
+    pub fn find_committed_state(&self, commitment: &Commitment) -> Option<&ChainState> {
+        self.get_state(commitment.block_number).filter(|state| state.header().input_hash == commitment.input_hash)
+    }
+
+    /// Returns the number of the newest executed block whose input is still in `inputs`, or `None` if the chain must
+    /// replay inputs from before that window. A snapshot can be ahead of the feed, and then has nothing to compare.
+    pub fn find_common_number(&self) -> Option<u64> {
+        let (finalized_number, start_number) = (self.get_finalized_number(), self.inputs.start().number);
+        let highest = self.get_tip_number().min(self.inputs.get_tip().number);
+        let is_common = |&number: &u64| {
+            self.get_state(number).map(|state| state.header().input_hash) == self.inputs.get_input_hash(number)
+        };
+        let common = (finalized_number.max(start_number)..=highest).rfind(is_common);
+        common.or((finalized_number >= start_number).then_some(finalized_number))
+    }
+
+    /// Returns when the oldest input after block `number` reached this node through the base layer.
+    pub fn get_arrival_after(&self, number: u64) -> Option<Instant> {
+        self.inputs.get_input(number + 1).filter(|input| input.base_height.is_some()).map(|input| input.received_at)
+    }
+
+    /// Returns the finalized block with the highest `resume_height` that the feed supports.
+    pub fn get_resume_point(&self) -> Option<FinalizedBlock> {
+        let mut block = self.finalized.clone()?;
+        let number = self.get_finalized_number();
+        if !self.records.is_empty() && number >= self.inputs.start().number {
+            let next_height = self.inputs.get_input(number + 1).and_then(|input| input.base_height);
+            block.resume_height = next_height.unwrap_or(Height::MAX).min(self.finalized_height + 1);
+        }
+        Some(block)
+    }
+}

@@ -1,0 +1,45 @@
+//! The settings of a rollup node.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_execution::Allocation;
+use interlane_primitives::{ChainSpec, Genesis};
+
+/// Returns the allocation of a chain. It may block on the disk, and its result is checked against the genesis.
+pub type AllocationLoader = Arc<dyn Fn(&ChainSpec) -> io::Result<Allocation> + Send + Sync>;
+
+/// The settings of a rollup node. Which chains it hosts, and in which role, follows from the registry.
+#[derive(Clone)]
+pub struct Config {
+    pub genesis: Arc<Genesis>,
+    pub load_allocation: AllocationLoader,
+    /// How long blocks and resolved messages are kept. `None` keeps them forever.
+    pub retention: Option<Duration>,
+    /// Memory for one chain's admitted and unfinalized transactions.
+    pub pool_capacity_bytes: usize,
+    /// Time between writes of finalized state. A longer one merges more writes and replays more after a crash.
+    pub checkpoint_interval: Duration,
+    /// Time between a verifier's snapshots for the storage group. It is cut to half of `retention`.
+    pub snapshot_interval: Duration,
+    /// A node that is more blocks behind than this prefers a snapshot, and then lacks the skipped blocks' receipts.
+    pub max_replay_blocks: u64,
+}
+
+impl Config {
+    /// Returns the default settings.
+    pub fn new(genesis: Arc<Genesis>, load_allocation: AllocationLoader) -> Self {
+        // About 100,000 transactions per second, for one finality wait and two more seconds.
+        let buffered_seconds = genesis.parameters.finality_wait().as_secs().min(60) as usize + 2;
+        Self {
+            genesis,
+            load_allocation,
+            retention: None,
+            pool_capacity_bytes: buffered_seconds * 64 * 1024 * 1024,
+            checkpoint_interval: Duration::from_secs(2),
+            snapshot_interval: Duration::from_secs(600),
+            max_replay_blocks: 4_000,
+        }
+    }
+}

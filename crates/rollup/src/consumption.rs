@@ -1,0 +1,102 @@
+//! How many entries of a hosted chain's outbox their consumers have finalized.
+//!
+//! Pruning and snapshots leave out only what is proved consumed. Without a proof, the count stays at its last value.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use interlane_merkle::compute_index_root;
+use interlane_primitives::{ChainId, ChannelRecord, Hash, Hashable, Inclusion, NodeId, QueueHead, QueueId, QueueKind};
+use interlane_runtime::Instant;
+use interlane_wire::rollup::{ChannelProofs, GetChannels};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+
+use crate::node::Node;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_CALLS: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct ConsumedCounts {
+    counts: Mutex<BTreeMap<QueueId, u64>>,
+    refreshed_at: tokio::sync::Mutex<BTreeMap<ChainId, Instant>>,
+}
+
+impl ConsumedCounts {
+    /// Returns a lower bound of the consumer's finalized counter.
+    pub fn get_count(&self, queue: QueueId) -> u64 {
+        self.counts.lock().get(&queue).copied().unwrap_or(0)
+    }
+}
+
+/// Returns the queues of `producer` that are not empty.
+pub(crate) fn list_queues<'a>(
+    producer: ChainId,
+    records: impl Iterator<Item = &'a ChannelRecord>,
+) -> Vec<(QueueId, QueueHead)> {
+    let queues = records.flat_map(|record| {
+        QueueKind::ALL.map(|kind| (QueueId { producer, consumer: record.peer, kind }, record.get_head(kind)))
+    });
+    queues.filter(|(_, head)| head.leaf_count > 0).collect()
+}
+
+fn is_included<T: Hashable>(inclusion: &Inclusion<T>, root: Hash) -> bool {
+    compute_index_root(inclusion.record.compute_hash(), &inclusion.proof).is_ok_and(|actual| actual == root)
+}
+
+impl Node {
+    /// Returns the operators and verifiers of `chain` in random order.
+    pub fn shuffle_chain_nodes(&self, chain: ChainId) -> Vec<NodeId> {
+        let registry = self.get_registry();
+        let mut nodes =
+            registry.find_chain(chain).map_or(Vec::new(), |(_, spec)| [&spec.verifiers[..], &spec.operators].concat());
+        nodes.shuffle(&mut self.runtime.create_rng());
+        nodes
+    }
+
+    /// Updates the counters that `consumers` keep for all hosted chains, unless they were requested within `max_age`.
+    pub async fn refresh_consumed_counts(self: &Arc<Self>, mut consumers: BTreeSet<ChainId>, max_age: Duration) {
+        let called_at = self.runtime.now();
+        let mut refreshed_at = self.consumed.refreshed_at.lock().await;
+        let now = self.runtime.now();
+        consumers.retain(|consumer| refreshed_at.get(consumer).is_none_or(|&time| called_at > time + max_age));
+        let requests = futures::stream::iter(consumers.clone());
+        requests.for_each_concurrent(MAX_CONCURRENT_CALLS, |consumer| self.fetch_consumed_counts(consumer)).await;
+        refreshed_at.extend(consumers.into_iter().map(|consumer| (consumer, now)));
+    }
+
+    /// Asks the nodes of `consumer` until one proves its finalized counters.
+    async fn fetch_consumed_counts(self: &Arc<Self>, consumer: ChainId) {
+        let request =
+            GetChannels { chain: consumer, peers: self.list_chains().iter().map(|handle| handle.id()).collect() };
+        for peer in self.shuffle_chain_nodes(consumer) {
+            let Ok(proofs) = self.network.call(peer, &request, CALL_TIMEOUT).await else { continue };
+            if self.verify_channel_proofs(consumer, &proofs).await {
+                let mut counts = self.consumed.counts.lock();
+                for Inclusion { record, .. } in proofs.channels {
+                    for kind in QueueKind::ALL {
+                        let count = counts.entry(QueueId { producer: record.peer, consumer, kind }).or_default();
+                        *count = record.get_consumed_count(kind).max(*count);
+                    }
+                }
+                return;
+            }
+        }
+    }
+
+    async fn verify_channel_proofs(
+        &self,
+        consumer: ChainId,
+        ChannelProofs { header, chain, channels }: &ChannelProofs,
+    ) -> bool {
+        // If this fails, the header is missing below.
+        drop(self.runtime.timeout(CALL_TIMEOUT, self.headers.load_header(header.height)).await);
+        let commitment = &chain.record.commitment;
+        self.headers.get_header(header.height).is_some_and(|(_, header)| is_included(chain, header.chains_root))
+            && commitment.chain == consumer
+            && channels.iter().all(|channel| is_included(channel, commitment.outbox_root))
+    }
+}

@@ -1,0 +1,91 @@
+//! Why a node refuses a transaction or a query, or cannot use its disk.
+
+use std::time::Duration;
+
+use interlane_execution::{RestoreError, TransactionError};
+use interlane_history::HistoryError;
+use interlane_primitives::codec::DecodeError;
+use interlane_primitives::{Address, Amount, ChainId, Height};
+use interlane_wire::Refusal;
+
+/// Why a node does not answer for a chain. Ask another node, or retry later.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotReady {
+    #[error("the node has not caught up with the base layer")]
+    Starting,
+    #[error("the node's newest base block is {lag:?} old")]
+    BaseFeedStale { lag: Duration },
+    #[error("chain {chain} is loading its state")]
+    Loading { chain: ChainId },
+    #[error("chain {chain} is catching up: expected finalized block {expected}, actual {actual}")]
+    CatchingUp { chain: ChainId, expected: u64, actual: u64 },
+    #[error("chain {chain} is halted: {reason}")]
+    Halted { chain: ChainId, reason: String },
+}
+
+impl From<NotReady> for Refusal {
+    fn from(error: NotReady) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+/// Why a chain takes no new transactions at the moment.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Overload {
+    #[error("the transaction pool is full")]
+    PoolFull,
+    #[error("more than {limit} transactions are waiting for admission")]
+    AdmissionQueueFull { limit: usize },
+    #[error("too many transactions are waiting for a lower nonce")]
+    GapQueueFull,
+    #[error("no sequencer has accepted transactions for {lag:?}")]
+    SubmissionLag { lag: Duration },
+    #[error("execution lags by {lag:?}")]
+    ExecutionLag { lag: Duration },
+    #[error("commitments lag by {lag:?}")]
+    CommitmentLag { lag: Duration },
+    #[error("finality has stalled at base height {finalized_height}")]
+    FinalityStall { finalized_height: Height },
+}
+
+/// Why a transaction was not admitted. The messages start with the phrases that Ethereum libraries recognize.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdmissionError {
+    #[error(transparent)]
+    NotReady(#[from] NotReady),
+    #[error("overloaded, retry later: {0}")]
+    Overloaded(#[from] Overload),
+    /// The transaction is invalid in every state.
+    #[error(transparent)]
+    Invalid(#[from] TransactionError),
+    #[error("the forced item is for chain {0}, which is not a rollup")]
+    UnknownRollup(ChainId),
+    #[error("nonce too low: expected at least {expected}, actual {actual}")]
+    NonceTooLow { expected: u64, actual: u64 },
+    #[error("nonce too high: expected at most {expected}, actual {actual}")]
+    NonceTooHigh { expected: u64, actual: u64 },
+    #[error("replacement transaction underpriced: nonce {nonce} of {sender} has already been sent to a sequencer")]
+    NonceInUse { sender: Address, nonce: u64 },
+    #[error("insufficient funds for gas * price + value: expected {expected}, actual {actual}")]
+    InsufficientFunds { expected: Amount, actual: Amount },
+}
+
+impl AdmissionError {
+    /// Returns whether the refusal is about the node, so that the same bytes can succeed later or elsewhere.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::NotReady(_) | Self::Overloaded(_))
+    }
+}
+
+/// Why the node's data directory could not be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    #[error("state storage failed: {0}")]
+    Io(#[from] std::io::Error),
+    #[error("unreadable stored state: {0}")]
+    Decode(#[from] DecodeError),
+    #[error(transparent)]
+    History(#[from] HistoryError),
+    #[error("invalid stored state: {0}")]
+    Restore(#[from] RestoreError),
+}

@@ -1,0 +1,187 @@
+//! The inputs that a chain should execute: those on the base layer, then those that sequencers have announced.
+//!
+//! The base layer always wins. Announced slots are previews, which are placed after the base layer's last input and
+//! placed again whenever that changes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use interlane_primitives::{BlockInput, Hash, Header, Height, InputCursor, Parameters, SlotInput, Usage};
+use interlane_runtime::Instant;
+
+/// Previews of one chain. A leader makes about 100 per second, and each is kept while its anchor is valid.
+const MAX_PREVIEWS: usize = 16_384;
+
+/// Returns for how many base blocks after its finalization an unexecuted input is kept. A chain that is further
+/// behind reads its inputs from the validators again.
+pub(crate) fn get_window_length(parameters: &Parameters) -> u64 {
+    parameters.proof_window
+}
+
+/// The input of one block, with its position in the hash chain.
+#[derive(Debug)]
+pub(crate) struct ChainInput {
+    pub input: BlockInput,
+    /// The cursor after `input`.
+    pub cursor: InputCursor,
+    /// The base block that holds the input. `None` for a preview.
+    pub base_height: Option<Height>,
+    pub received_at: Instant,
+}
+
+impl ChainInput {
+    pub fn new(input: BlockInput, base_height: Option<Height>, now: Instant) -> Arc<Self> {
+        let cursor = input.to_cursor();
+        Arc::new(Self { input, cursor, base_height, received_at: now })
+    }
+}
+
+struct Preview {
+    slot: SlotInput,
+    received_at: Instant,
+    /// Ends a preview whose anchor is invented.
+    expiry_height: Height,
+}
+
+/// A window of one chain's inputs, which ends at the newest preview.
+pub(crate) struct InputChain {
+    parameters: Parameters,
+    /// The cursor before the window. It is finalized.
+    start: InputCursor,
+    confirmed: VecDeque<Arc<ChainInput>>,
+    speculative: Vec<Arc<ChainInput>>,
+    speculative_usage: Usage,
+    /// By slot number and epoch id. A new leader's slots can arrive before the header that opens its epoch.
+    previews: BTreeMap<(u64, Hash), Preview>,
+    epoch_id: Hash,
+    slot_tip_number: u64,
+    head_height: Height,
+}
+
+impl InputChain {
+    pub fn new(parameters: Parameters, start: InputCursor) -> Self {
+        Self {
+            parameters,
+            start,
+            confirmed: VecDeque::new(),
+            speculative: Vec::new(),
+            speculative_usage: Usage::default(),
+            previews: BTreeMap::new(),
+            epoch_id: Hash::ZERO,
+            slot_tip_number: 0,
+            head_height: 0,
+        }
+    }
+
+    /// Returns the cursor before the window.
+    pub fn start(&self) -> InputCursor {
+        self.start
+    }
+
+    /// Returns the cursor after the base layer's last input.
+    pub fn get_confirmed_tip(&self) -> InputCursor {
+        self.confirmed.back().map_or(self.start, |input| input.cursor)
+    }
+
+    /// Returns the cursor after the last input, previews included.
+    pub fn get_tip(&self) -> InputCursor {
+        self.speculative.last().map_or_else(|| self.get_confirmed_tip(), |input| input.cursor)
+    }
+
+    /// Returns the input of block `number`, if it is in the window.
+    pub fn get_input(&self, number: u64) -> Option<&Arc<ChainInput>> {
+        let index = usize::try_from(number.checked_sub(self.start.number + 1)?).ok()?;
+        self.confirmed.get(index).or_else(|| self.speculative.get(index - self.confirmed.len()))
+    }
+
+    /// Returns the input hash of block `number`, if it is in the window or at its start.
+    pub fn get_input_hash(&self, number: u64) -> Option<Hash> {
+        if number == self.start.number { Some(self.start.hash) } else { Some(self.get_input(number)?.cursor.hash) }
+    }
+
+    /// Applies a base block, which replaces every block at or above its height.
+    pub fn apply_base_block(&mut self, header: &Header, inputs: &[BlockInput], now: Instant) {
+        while self.confirmed.pop_back_if(|input| input.base_height >= Some(header.height)).is_some() {}
+        for input in inputs {
+            self.confirmed.push_back(ChainInput::new(input.clone(), Some(header.height), now));
+        }
+        self.epoch_id = header.epoch.id;
+        self.slot_tip_number = header.slot_tip.number;
+        let lowest_anchor = header.finalized.height.saturating_sub(self.parameters.max_anchor_lag);
+        // A preview outlives its inclusion, because the same slot is posted again after a reorg.
+        self.previews
+            .retain(|_, preview| preview.slot.anchor.height >= lowest_anchor && preview.expiry_height > header.height);
+        self.head_height = header.height;
+        self.rebuild_speculative();
+    }
+
+    /// Empties the window, and moves its start to the finalized cursor `start`.
+    pub fn reset(&mut self, start: InputCursor) {
+        *self = Self {
+            previews: std::mem::take(&mut self.previews),
+            head_height: self.head_height,
+            ..Self::new(self.parameters, start)
+        };
+    }
+
+    /// Adds a preview. Only the leader's version replaces an earlier one. Returns whether it was new.
+    pub fn add_preview(&mut self, slot: SlotInput, is_from_leader: bool, now: Instant) -> bool {
+        let key = (slot.slot_number, slot.epoch_id);
+        let is_accepted = match self.previews.get(&key) {
+            Some(known) => is_from_leader && known.slot != slot,
+            None => slot.slot_number > self.slot_tip_number && self.previews.len() < MAX_PREVIEWS,
+        };
+        if !is_accepted {
+            return false;
+        }
+        let is_last = self.previews.last_key_value().is_none_or(|(last, _)| *last < key);
+        self.previews.insert(
+            key,
+            Preview { slot, received_at: now, expiry_height: self.head_height + self.parameters.max_anchor_lag },
+        );
+        if is_last {
+            self.extend_speculative(key);
+        } else {
+            self.rebuild_speculative();
+        }
+        true
+    }
+
+    /// Drops the inputs up to block `number` that are at or below `finalized_height`.
+    pub fn prune(&mut self, number: u64, finalized_height: Height) {
+        let is_obsolete =
+            |input: &mut Arc<ChainInput>| input.cursor.number <= number && input.base_height <= Some(finalized_height);
+        while let Some(input) = self.confirmed.pop_front_if(is_obsolete) {
+            self.start = input.cursor;
+        }
+    }
+
+    fn rebuild_speculative(&mut self) {
+        self.speculative.clear();
+        self.speculative_usage = Usage::default();
+        for key in
+            self.previews.range((self.slot_tip_number + 1, Hash::ZERO)..).map(|(&key, _)| key).collect::<Vec<_>>()
+        {
+            self.extend_speculative(key);
+        }
+    }
+
+    fn extend_speculative(&mut self, key: (u64, Hash)) {
+        let Preview { slot, received_at, .. } = &self.previews[&key];
+        if slot.epoch_id != self.epoch_id || slot.slot_number <= self.slot_tip_number {
+            return;
+        }
+        // Previews are not checked by the base layer, so its cap on uncommitted work is applied here too.
+        let usages = slot.batches.iter().map(|batch| batch.usage);
+        self.speculative_usage = usages.fold(self.speculative_usage, Usage::saturating_add);
+        if self.speculative_usage.fits_within(self.parameters.max_uncommitted) {
+            let mut cursor = self.get_tip();
+            let input = cursor.advance_by_slot(slot.clone());
+            let input = ChainInput { input, cursor, base_height: None, received_at: *received_at };
+            self.speculative.push(Arc::new(input));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

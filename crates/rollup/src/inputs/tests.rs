@@ -1,0 +1,96 @@
+//! Tests of the merge of base inputs and previews.
+
+use interlane_primitives::{BatchInfo, BlockRef, ChainId, Epoch, ForcedBatch, InputContent, SlotTip};
+
+use super::*;
+
+const EPOCH: Hash = Hash::repeat_byte(1);
+
+fn create_slot(slot_number: u64, digest_byte: u8) -> SlotInput {
+    let usage = Usage { bytes: 100, gas: 21_000 };
+    let batch = BatchInfo { chain: ChainId(1), digest: Hash::repeat_byte(digest_byte), usage, min_anchor: 0 };
+    let anchor = BlockRef::default();
+    SlotInput { slot_number, epoch_id: EPOCH, timestamp_ms: slot_number, anchor, batches: vec![batch] }
+}
+
+fn create_header(height: Height, slot_number: u64) -> Header {
+    let epoch = Epoch { id: EPOCH, ..Epoch::default() };
+    Header { height, epoch, slot_tip: SlotTip { number: slot_number, ..SlotTip::default() }, ..Header::default() }
+}
+
+fn create_chain(previews: &[SlotInput]) -> InputChain {
+    let mut chain = InputChain::new(Parameters::default(), InputCursor::default());
+    chain.apply_base_block(&create_header(1, 0), &[], Instant::default());
+    for slot in previews {
+        assert!(chain.add_preview(slot.clone(), false, Instant::default()));
+    }
+    chain
+}
+
+fn derive_inputs(slots: &[SlotInput]) -> (Vec<BlockInput>, InputCursor) {
+    let mut cursor = InputCursor::default();
+    (slots.iter().map(|slot| cursor.advance_by_slot(slot.clone())).collect(), cursor)
+}
+
+#[test]
+fn previews_are_ordered_by_slot_number() {
+    let chain = create_chain(&[create_slot(5, 2), create_slot(3, 1)]);
+    assert_eq!(chain.get_tip(), derive_inputs(&[create_slot(3, 1), create_slot(5, 2)]).1);
+    assert_eq!(chain.get_confirmed_tip(), InputCursor::default());
+}
+
+#[test]
+fn base_input_replaces_a_preview_of_the_same_slot() {
+    let mut chain = create_chain(&[create_slot(1, 1), create_slot(2, 2)]);
+    chain.apply_base_block(&create_header(2, 1), &derive_inputs(&[create_slot(1, 9)]).0, Instant::default());
+    assert_eq!(chain.get_tip(), derive_inputs(&[create_slot(1, 9), create_slot(2, 2)]).1);
+    assert!(!chain.add_preview(create_slot(1, 1), true, Instant::default()));
+}
+
+#[test]
+fn only_the_leader_replaces_a_preview() {
+    let mut chain = create_chain(&[create_slot(1, 1)]);
+    assert!(!chain.add_preview(create_slot(1, 2), false, Instant::default()));
+    assert!(chain.add_preview(create_slot(1, 3), true, Instant::default()));
+    assert_eq!(chain.get_tip(), derive_inputs(&[create_slot(1, 3)]).1);
+}
+
+#[test]
+fn previews_follow_a_forced_block() {
+    let mut chain = create_chain(&[create_slot(1, 1)]);
+    let mut cursor = InputCursor::default();
+    let forced = InputContent::Forced(ForcedBatch { chain: ChainId(1), gas: 0, items: Vec::new() });
+    let input = cursor.advance(50, BlockRef::default(), forced);
+    chain.apply_base_block(&create_header(2, 0), &[input], Instant::default());
+    cursor.advance_by_slot(create_slot(1, 1));
+    assert_eq!(chain.get_tip(), cursor);
+}
+
+#[test]
+fn reorg_drops_inputs_and_previews_of_the_old_epoch() {
+    let mut chain = create_chain(&[create_slot(2, 2)]);
+    chain.apply_base_block(&create_header(2, 1), &derive_inputs(&[create_slot(1, 1)]).0, Instant::default());
+    assert_eq!(chain.get_tip().number, 2);
+    let mut header = create_header(2, 0);
+    header.epoch.id = Hash::repeat_byte(2);
+    chain.apply_base_block(&header, &[], Instant::default());
+    assert_eq!(chain.get_tip(), InputCursor::default());
+}
+
+#[test]
+fn previews_past_the_uncommitted_cap_are_not_executed() {
+    let mut oversized = create_slot(2, 2);
+    oversized.batches[0].usage.gas = u64::MAX;
+    assert_eq!(create_chain(&[create_slot(1, 1), oversized, create_slot(3, 3)]).get_tip().number, 1);
+}
+
+#[test]
+fn pruning_keeps_unfinalized_inputs() {
+    let mut chain = create_chain(&[]);
+    let (inputs, _) = derive_inputs(&[create_slot(1, 1), create_slot(2, 2)]);
+    chain.apply_base_block(&create_header(2, 1), &inputs[..1], Instant::default());
+    chain.apply_base_block(&create_header(3, 2), &inputs[1..], Instant::default());
+    chain.prune(u64::MAX, 2);
+    assert_eq!(chain.start().number, 1);
+    assert_eq!(chain.get_input(2).map(|input| &input.input), Some(&inputs[1]));
+}

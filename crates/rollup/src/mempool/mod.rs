@@ -1,0 +1,341 @@
+//! One chain's admitted transactions, from admission until their nonce is finalized.
+//!
+//! A transaction is *gapped* while a lower nonce of its sender is missing, and *released* once it has been queued for
+//! the batcher. Each sender has one timer. If a transaction that was released before the timer started is still not
+//! executed when it fires, the sender's transactions are released again.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::U256;
+use alloy_primitives::map::{AddressHashMap, B256HashMap};
+use interlane_execution::{Account, Transaction};
+use interlane_primitives::{Address, Amount, Bytes, Hash};
+use interlane_runtime::Instant;
+
+use crate::error::{AdmissionError, Overload};
+
+/// How far a gapped nonce may be above the sender's next nonce.
+const MAX_NONCE_GAP: u64 = 65_536;
+/// Estimated memory of one transaction beside its bytes.
+const TRANSACTION_OVERHEAD_BYTES: usize = 512;
+/// The resubmission timeout doubles at most this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+
+#[derive(Clone, Copy)]
+pub(crate) struct PoolLimits {
+    /// Gapped transactions may fill a quarter of this.
+    pub capacity_bytes: usize,
+    pub resubmit_timeout: Duration,
+    /// A sender's gapped transactions are dropped once none has been released for this long.
+    pub gap_timeout: Duration,
+}
+
+struct SenderQueue {
+    /// Hash and maximum cost by nonce.
+    transactions: BTreeMap<u64, Box<(Hash, Amount)>>,
+    /// The nonce after the last released transaction.
+    next_nonce: u64,
+    /// The nonce in the pending state when it was last read.
+    state_nonce: u64,
+    /// The maximum cost of the transactions from `state_nonce` on.
+    reserved_cost: U256,
+    released_at: Instant,
+    /// A timer with another deadline is obsolete.
+    timer_deadline: Instant,
+    /// `next_nonce` when the timer started.
+    timer_nonce: u64,
+    timeout_count: u32,
+}
+
+impl SenderQueue {
+    fn new(nonce: u64, now: Instant) -> Self {
+        Self {
+            transactions: BTreeMap::new(),
+            next_nonce: nonce,
+            state_nonce: nonce,
+            reserved_cost: U256::ZERO,
+            released_at: now,
+            timer_deadline: now,
+            timer_nonce: nonce,
+            timeout_count: 0,
+        }
+    }
+
+    fn set_state_nonce(&mut self, nonce: u64) {
+        let crossed = self.transactions.range(nonce.min(self.state_nonce)..nonce.max(self.state_nonce));
+        let cost: U256 = crossed.map(|(_, entry)| U256::from(entry.1)).sum();
+        self.reserved_cost =
+            if nonce > self.state_nonce { self.reserved_cost - cost } else { self.reserved_cost + cost };
+        self.state_nonce = nonce;
+    }
+}
+
+pub(crate) struct Mempool {
+    limits: PoolLimits,
+    by_hash: B256HashMap<Arc<Transaction>>,
+    senders: AddressHashMap<SenderQueue>,
+    timers: BinaryHeap<Reverse<(Instant, Address)>>,
+    outgoing: VecDeque<(Instant, Bytes)>,
+    used_bytes: usize,
+    gapped_bytes: usize,
+}
+
+fn get_footprint(transaction: &Transaction) -> usize {
+    transaction.raw.len() + TRANSACTION_OVERHEAD_BYTES
+}
+
+impl Mempool {
+    pub fn new(limits: PoolLimits) -> Self {
+        let (by_hash, senders, timers, outgoing) = Default::default();
+        Self { limits, by_hash, senders, timers, outgoing, used_bytes: 0, gapped_bytes: 0 }
+    }
+
+    pub fn get_transaction_count(&self) -> usize {
+        self.by_hash.len()
+    }
+
+    /// Returns whether the pool has no transaction and no timer.
+    pub fn is_idle(&self) -> bool {
+        self.timers.is_empty()
+    }
+
+    pub fn get_transaction(&self, hash: &Hash) -> Option<&Arc<Transaction>> {
+        self.by_hash.get(hash)
+    }
+
+    /// Returns the nonce after the released transactions of `sender`.
+    pub fn get_next_nonce(&self, sender: &Address) -> Option<u64> {
+        self.senders.get(sender).map(|queue| queue.next_nonce)
+    }
+
+    /// Adds a transaction. Adding the same one again succeeds and changes nothing.
+    pub fn insert(
+        &mut self,
+        transaction: Arc<Transaction>,
+        state: Account,
+        now: Instant,
+    ) -> Result<(), AdmissionError> {
+        let Transaction { hash, sender, nonce, .. } = *transaction;
+        if self.by_hash.contains_key(&hash) {
+            return Ok(());
+        }
+        self.check_insertion(&transaction, state)?;
+        self.remove_transaction(sender, nonce);
+        let max_cost: Amount = transaction.compute_max_cost().saturating_to();
+        let is_new_sender = !self.senders.contains_key(&sender);
+        let queue = self.senders.entry(sender).or_insert_with(|| SenderQueue::new(state.nonce, now));
+        queue.transactions.insert(nonce, Box::new((hash, max_cost)));
+        queue.reserved_cost += U256::from(max_cost);
+        let footprint = get_footprint(&transaction);
+        self.used_bytes += footprint;
+        if nonce >= queue.next_nonce {
+            self.gapped_bytes += footprint;
+        }
+        // `nonce` is below `next_nonce` if a rollback has reopened a gap.
+        let first_nonce = queue.next_nonce.clamp(state.nonce, nonce);
+        self.by_hash.insert(hash, transaction);
+        self.release_from(sender, first_nonce, now);
+        if is_new_sender {
+            self.start_timer(sender, now);
+        }
+        Ok(())
+    }
+
+    fn check_insertion(&mut self, transaction: &Transaction, state: Account) -> Result<(), AdmissionError> {
+        let &Transaction { sender, nonce, .. } = transaction;
+        if nonce < state.nonce {
+            return Err(AdmissionError::NonceTooLow { expected: state.nonce, actual: nonce });
+        }
+        let mut next_nonce = state.nonce;
+        let mut total_cost = transaction.compute_max_cost();
+        if let Some(queue) = self.senders.get_mut(&sender) {
+            queue.set_state_nonce(state.nonce);
+            if nonce < queue.next_nonce && queue.transactions.contains_key(&nonce) {
+                return Err(AdmissionError::NonceInUse { sender, nonce });
+            }
+            next_nonce = next_nonce.max(queue.next_nonce);
+            // Higher nonces must not keep a sender from filling the gap below them.
+            if queue.transactions.last_key_value().is_none_or(|(&last, _)| last < nonce) {
+                total_cost = total_cost.saturating_add(queue.reserved_cost);
+            }
+        }
+        if total_cost > U256::from(state.balance) {
+            return Err(AdmissionError::InsufficientFunds {
+                expected: total_cost.saturating_to(),
+                actual: state.balance,
+            });
+        }
+        if nonce.saturating_sub(next_nonce) > MAX_NONCE_GAP {
+            return Err(AdmissionError::NonceTooHigh { expected: next_nonce + MAX_NONCE_GAP, actual: nonce });
+        }
+        let footprint = get_footprint(transaction);
+        if self.used_bytes + footprint > self.limits.capacity_bytes {
+            return Err(Overload::PoolFull.into());
+        }
+        if nonce > next_nonce && self.gapped_bytes + footprint > self.limits.capacity_bytes / 4 {
+            return Err(Overload::GapQueueFull.into());
+        }
+        Ok(())
+    }
+
+    /// Releases the consecutive transactions from `first_nonce`. Those after them are gapped.
+    fn release_from(&mut self, sender: Address, first_nonce: u64, now: Instant) {
+        let Some(queue) = self.senders.get_mut(&sender) else { return };
+        let mut next_nonce = first_nonce;
+        while let Some(entry) = queue.transactions.get(&next_nonce) {
+            self.outgoing.push_back((now, self.by_hash[&entry.0].raw.clone()));
+            queue.released_at = now;
+            next_nonce += 1;
+        }
+        let crossed = queue.transactions.range(next_nonce.min(queue.next_nonce)..next_nonce.max(queue.next_nonce));
+        let crossed_bytes: usize = crossed.map(|(_, entry)| get_footprint(&self.by_hash[&entry.0])).sum();
+        if next_nonce > queue.next_nonce {
+            self.gapped_bytes -= crossed_bytes;
+        } else {
+            self.gapped_bytes += crossed_bytes;
+        }
+        queue.next_nonce = next_nonce;
+    }
+
+    fn remove_transaction(&mut self, sender: Address, nonce: u64) -> Option<()> {
+        let queue = self.senders.get_mut(&sender)?;
+        let (hash, max_cost) = *queue.transactions.remove(&nonce)?;
+        let footprint = get_footprint(&*self.by_hash.remove(&hash)?);
+        self.used_bytes -= footprint;
+        if nonce >= queue.next_nonce {
+            self.gapped_bytes -= footprint;
+        }
+        if nonce >= queue.state_nonce {
+            queue.reserved_cost -= U256::from(max_cost);
+        }
+        if queue.transactions.is_empty() {
+            self.senders.remove(&sender);
+        }
+        Some(())
+    }
+
+    fn remove_range(&mut self, sender: Address, nonces: std::ops::RangeInclusive<u64>) {
+        let find_nonce = |pool: &Self| Some(*pool.senders.get(&sender)?.transactions.range(nonces.clone()).next()?.0);
+        while let Some(nonce) = find_nonce(self) {
+            self.remove_transaction(sender, nonce);
+        }
+    }
+
+    fn start_timer(&mut self, sender: Address, now: Instant) {
+        let Some(queue) = self.senders.get_mut(&sender) else { return };
+        queue.timer_nonce = queue.next_nonce;
+        queue.timer_deadline =
+            now + self.limits.resubmit_timeout * (1 << queue.timeout_count.min(MAX_BACKOFF_EXPONENT));
+        self.timers.push(Reverse((queue.timer_deadline, sender)));
+    }
+
+    /// Releases the transactions whose gap was closed by the executed `(sender, nonce)` pairs, which may have come
+    /// through other nodes.
+    pub fn apply_executed(&mut self, executed: impl DoubleEndedIterator<Item = (Address, u64)>, now: Instant) {
+        // In reverse, so that a sender's highest nonce comes first.
+        for (sender, nonce) in executed.rev() {
+            let Some(queue) = self.senders.get_mut(&sender) else { continue };
+            queue.set_state_nonce(queue.state_nonce.max(nonce + 1));
+            if nonce >= queue.next_nonce {
+                self.release_from(sender, nonce + 1, now);
+            }
+        }
+    }
+
+    /// Removes the transactions up to each finalized `(sender, nonce)` pair.
+    pub fn apply_finalized(&mut self, finalized: impl Iterator<Item = (Address, u64)>) {
+        for (sender, nonce) in finalized {
+            self.remove_range(sender, 0..=nonce);
+        }
+    }
+
+    /// Fires the timers up to `observed_until`, the time up to which `get_state` reflects every received input.
+    /// Returns the number of senders whose transactions were released again.
+    pub fn fire_timers(
+        &mut self,
+        observed_until: Instant,
+        now: Instant,
+        get_state: impl Fn(Address) -> Account,
+    ) -> usize {
+        // A transaction that is still queued here cannot have timed out at the batcher.
+        let observed_until = self.get_oldest_outgoing_time().map_or(observed_until, |time| time.min(observed_until));
+        let mut resubmitted_count = 0;
+        while let Some(&Reverse((deadline, sender))) = self.timers.peek().filter(|timer| timer.0.0 <= observed_until) {
+            if let Some(queue) = self.senders.get_mut(&sender).filter(|queue| queue.timer_deadline == deadline) {
+                let state = get_state(sender);
+                queue.set_state_nonce(state.nonce);
+                if state.nonce < queue.timer_nonce {
+                    queue.timeout_count += 1;
+                    resubmitted_count += usize::from(self.resubmit_sender(sender, state, now));
+                } else {
+                    queue.timeout_count = 0;
+                    let next_nonce = queue.next_nonce;
+                    if state.nonce > next_nonce {
+                        self.release_from(sender, state.nonce, now);
+                    } else if now - queue.released_at > self.limits.gap_timeout {
+                        self.remove_range(sender, next_nonce..=u64::MAX);
+                    }
+                }
+                self.start_timer(sender, now);
+            }
+            self.timers.pop();
+        }
+        resubmitted_count
+    }
+
+    /// Replaces the outgoing queue by every transaction that has not been executed, for a new batcher.
+    pub fn resubmit_all(&mut self, now: Instant, get_state: impl Fn(Address) -> Account) {
+        self.outgoing.clear();
+        let unexecuted = self.senders.iter().filter(|(_, queue)| queue.state_nonce < queue.next_nonce);
+        let mut senders: Vec<Address> = unexecuted.map(|(&sender, _)| sender).collect();
+        senders.sort_unstable();
+        for sender in senders {
+            self.resubmit_sender(sender, get_state(sender), now);
+            self.start_timer(sender, now);
+        }
+    }
+
+    /// Releases the unexecuted transactions of `sender` again, and returns whether there were any.
+    fn resubmit_sender(&mut self, sender: Address, state: Account, now: Instant) -> bool {
+        let first = self.senders.get(&sender).and_then(|queue| queue.transactions.get(&state.nonce));
+        if first.is_some_and(|entry| entry.1 > state.balance) {
+            self.remove_transaction(sender, state.nonce);
+        }
+        let queued_count = self.outgoing.len();
+        self.release_from(sender, state.nonce, now);
+        self.outgoing.len() > queued_count
+    }
+
+    /// Returns when the first transaction of the outgoing queue was released.
+    pub fn get_oldest_outgoing_time(&self) -> Option<Instant> {
+        self.outgoing.front().map(|(time, _)| *time)
+    }
+
+    /// Takes released transactions in order, while they fit `remaining_bytes`.
+    pub fn take_outgoing(&mut self, mut remaining_bytes: usize) -> Vec<Bytes> {
+        let mut transactions = Vec::new();
+        while let Some((_, bytes)) = self.outgoing.pop_front_if(|(_, bytes)| bytes.len() <= remaining_bytes) {
+            remaining_bytes -= bytes.len();
+            transactions.push(bytes);
+        }
+        transactions
+    }
+
+    /// Puts transactions that a batcher refused back at the front of the outgoing queue.
+    pub fn return_outgoing(&mut self, transactions: Vec<Bytes>, released_at: Instant) {
+        for bytes in transactions.into_iter().rev() {
+            self.outgoing.push_front((released_at, bytes));
+        }
+    }
+
+    /// Removes every transaction.
+    pub fn clear(&mut self) {
+        *self = Self::new(self.limits);
+    }
+}
+
+#[cfg(test)]
+mod tests;

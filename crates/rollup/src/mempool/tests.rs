@@ -1,0 +1,132 @@
+//! Tests of nonce order, limits and resubmission.
+
+use interlane_execution::{UnsignedTransaction, Wallet};
+
+use super::*;
+
+const SENDER: Address = Address::repeat_byte(7);
+const TIMEOUT: Duration = Duration::from_secs(1);
+const FOOTPRINT: usize = TRANSACTION_OVERHEAD_BYTES + 1;
+
+fn create_pool() -> Mempool {
+    Mempool::new(PoolLimits { capacity_bytes: 8 * FOOTPRINT, resubmit_timeout: TIMEOUT, gap_timeout: 10 * TIMEOUT })
+}
+
+fn create_transaction(nonce: u64, max_cost: Amount) -> Arc<Transaction> {
+    let hash = interlane_primitives::hash_value("test", &(nonce, max_cost));
+    let unsigned = UnsignedTransaction {
+        chain: 1.into(),
+        nonce: 0,
+        gas_limit: 21_000,
+        to: Some(SENDER),
+        value: U256::from(max_cost),
+        input: Default::default(),
+    };
+    let raw = Wallet::from_private_key(hash).unwrap().sign_transaction(unsigned);
+    let mut transaction = Transaction::recover(raw, 1.into()).unwrap();
+    (transaction.raw, transaction.hash) = (vec![nonce as u8].into(), hash);
+    (transaction.sender, transaction.nonce, transaction.gas_limit) = (SENDER, nonce, 0);
+    Arc::new(transaction)
+}
+
+fn create_state(nonce: u64) -> Account {
+    Account { nonce, balance: 100, has_code: false }
+}
+
+fn insert_nonces(pool: &mut Mempool, nonces: impl IntoIterator<Item = u64>) -> Result<(), AdmissionError> {
+    let mut insert = |nonce| pool.insert(create_transaction(nonce, 1), create_state(0), Instant::default());
+    nonces.into_iter().try_for_each(&mut insert)
+}
+
+fn take_nonces(pool: &mut Mempool) -> Vec<u8> {
+    pool.take_outgoing(1000).iter().map(|bytes| bytes[0]).collect()
+}
+
+fn fire_timers(pool: &mut Mempool, seconds: u32, state: Account) -> usize {
+    let now = Instant::default() + TIMEOUT * seconds;
+    pool.fire_timers(now, now, |_| state)
+}
+
+#[test]
+fn releases_each_transaction_once_in_nonce_order() {
+    let mut pool = create_pool();
+    insert_nonces(&mut pool, [2, 1]).unwrap();
+    assert!(take_nonces(&mut pool).is_empty());
+    insert_nonces(&mut pool, [0, 1, 3]).unwrap();
+    assert_eq!(take_nonces(&mut pool), [0, 1, 2, 3]);
+    assert_eq!((pool.get_next_nonce(&SENDER), pool.gapped_bytes), (Some(4), 0));
+}
+
+#[test]
+fn execution_through_another_node_closes_a_gap() {
+    let mut pool = create_pool();
+    insert_nonces(&mut pool, [1, 2]).unwrap();
+    pool.apply_executed([(SENDER, 0), (SENDER, 1)].into_iter(), Instant::default());
+    assert_eq!(take_nonces(&mut pool), [2]);
+}
+
+#[test]
+fn refuses_used_nonces_and_overdrafts() {
+    let mut pool = create_pool();
+    let mut insert = |nonce, cost| pool.insert(create_transaction(nonce, cost), create_state(5), Instant::default());
+    assert_eq!(insert(4, 1), Err(AdmissionError::NonceTooLow { expected: 5, actual: 4 }));
+    assert!(matches!(insert(u64::MAX, 1), Err(AdmissionError::NonceTooHigh { .. })));
+    assert_eq!(insert(5, 60), Ok(()));
+    assert_eq!(insert(5, 2), Err(AdmissionError::NonceInUse { sender: SENDER, nonce: 5 }));
+    assert_eq!(insert(6, 60), Err(AdmissionError::InsufficientFunds { expected: 120, actual: 100 }));
+    assert_eq!(pool.insert(create_transaction(6, 60), create_state(6), Instant::default()), Ok(()));
+}
+
+#[test]
+fn gapped_transaction_can_be_replaced() {
+    let mut pool = create_pool();
+    insert_nonces(&mut pool, [1]).unwrap();
+    pool.insert(create_transaction(1, 2), create_state(0), Instant::default()).unwrap();
+    assert_eq!(pool.get_transaction(&create_transaction(1, 1).hash), None);
+    assert_eq!((pool.get_transaction_count(), pool.gapped_bytes), (1, FOOTPRINT));
+}
+
+#[test]
+fn f27_capacity_is_bounded_and_freed_by_finalization() {
+    let mut pool = create_pool();
+    assert_eq!(insert_nonces(&mut pool, 20..23), Err(Overload::GapQueueFull.into()));
+    assert_eq!(insert_nonces(&mut pool, 0..7), Err(Overload::PoolFull.into()));
+    assert_eq!(pool.get_transaction_count(), 8);
+    pool.apply_finalized([(SENDER, 21)].into_iter());
+    assert_eq!((pool.used_bytes, pool.gapped_bytes, pool.senders.len()), (0, 0, 0));
+}
+
+#[test]
+fn resubmits_unexecuted_transactions_with_backoff() {
+    let mut pool = create_pool();
+    insert_nonces(&mut pool, 0..3).unwrap();
+    take_nonces(&mut pool);
+    assert_eq!(fire_timers(&mut pool, 1, create_state(1)), 0);
+    assert_eq!(fire_timers(&mut pool, 2, create_state(1)), 1);
+    assert_eq!(take_nonces(&mut pool), [1, 2]);
+    assert_eq!(fire_timers(&mut pool, 3, create_state(1)), 0);
+    assert_eq!(fire_timers(&mut pool, 4, create_state(3)), 0);
+    // A rollback undoes all three.
+    assert_eq!(fire_timers(&mut pool, 5, create_state(0)), 1);
+    assert_eq!(take_nonces(&mut pool), [0, 1, 2]);
+}
+
+#[test]
+fn f26_queued_transactions_are_not_queued_again() {
+    let mut pool = create_pool();
+    insert_nonces(&mut pool, 0..2).unwrap();
+    assert_eq!(fire_timers(&mut pool, 100, create_state(0)), 0);
+    pool.resubmit_all(Instant::default(), |_| create_state(0));
+    assert_eq!(take_nonces(&mut pool), [0, 1]);
+}
+
+#[test]
+fn drops_unpayable_and_expired_gapped_transactions() {
+    let mut pool = create_pool();
+    insert_nonces(&mut pool, 0..2).unwrap();
+    take_nonces(&mut pool);
+    assert_eq!(fire_timers(&mut pool, 1, Account::default()), 0);
+    assert_eq!((pool.get_transaction_count(), pool.gapped_bytes), (1, FOOTPRINT));
+    fire_timers(&mut pool, 20, Account::default());
+    assert_eq!((pool.used_bytes, pool.senders.len()), (0, 0));
+}

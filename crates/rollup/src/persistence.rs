@@ -1,0 +1,174 @@
+//! The stored state of each chain: the entries that differ from its genesis, and one head record.
+//!
+//! A key is the chain's big-endian index followed by the entry's key, and the head record has the index alone. One
+//! atomic batch moves all chains forward, after their history has been synced. A crash therefore leaves each state at
+//! a finalized block that the history reaches.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use alloy_primitives::map::DefaultHashBuilder;
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_execution::{ChainState, StateChanges};
+use interlane_primitives::{Bytes, ChainIndex, ChannelRecord, Height, codec};
+use interlane_runtime::{Keyspace, Runtime, Store, WriteBatch};
+use tracing::error;
+
+use crate::StorageError;
+use crate::chain::FinalizedBlock;
+use crate::node::Node;
+
+/// Version of [`StoredHead`] and of the key layout.
+const STATE_VERSION: u8 = 1;
+/// The head of an idle chain, in which only the resume height changes, is written at one checkpoint in this many.
+const IDLE_CHECKPOINT_PERIOD: u64 = 16;
+
+/// The block that the stored entries belong to.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredHead {
+    pub block_number: u64,
+    pub commit_height: Height,
+    pub resume_height: Height,
+    /// Tells a snapshot which outbox entries belong to this block.
+    pub channels: Vec<ChannelRecord>,
+    /// The result of [`ChainState::encode_checkpoint`].
+    checkpoint: Vec<u8>,
+}
+
+impl StoredHead {
+    fn encode(FinalizedBlock { state, commit_height, resume_height }: &FinalizedBlock) -> Vec<u8> {
+        let head = Self {
+            block_number: state.header().number,
+            commit_height: *commit_height,
+            resume_height: *resume_height,
+            channels: state.channels().iter_records().map(|(_, record)| *record).collect(),
+            checkpoint: state.encode_checkpoint(),
+        };
+        codec::encode_versioned(STATE_VERSION, &head)
+    }
+}
+
+/// One chain's whole stored state.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredState {
+    pub head: StoredHead,
+    entries: Vec<(Bytes, Bytes)>,
+}
+
+impl StoredState {
+    /// Applies the entries to `genesis`.
+    pub fn restore(&self, genesis: &ChainState) -> Result<FinalizedBlock, StorageError> {
+        let state = genesis.restore(self.entries.iter().map(|(key, value)| (key, value)), &self.head.checkpoint)?;
+        Ok(FinalizedBlock { state, commit_height: self.head.commit_height, resume_height: self.head.resume_height })
+    }
+}
+
+/// Every method blocks on the disk.
+pub(crate) struct StateStore {
+    store: Store,
+    keyspace: Keyspace,
+    /// Held from reading a chain's progress until that is written, so that a snapshot cannot come in between.
+    pub write_lock: tokio::sync::Mutex<()>,
+}
+
+impl StateStore {
+    pub fn open(runtime: &Runtime) -> Result<Self, StorageError> {
+        let store = runtime.open_store()?;
+        Ok(Self { keyspace: store.open_keyspace("rollup-state")?, store, write_lock: Default::default() })
+    }
+
+    /// Reads one consistent version of a chain's state.
+    pub fn read_state(&self, index: ChainIndex) -> Result<Option<StoredState>, StorageError> {
+        let prefix = index.0.to_be_bytes();
+        let mut rows = self.keyspace.scan_prefix(prefix);
+        let Some((_, head)) = rows.next().transpose()? else { return Ok(None) };
+        let entries =
+            rows.map(|row| row.map(|(key, value)| (key.slice(prefix.len()..), value))).collect::<Result<_, _>>()?;
+        Ok(Some(StoredState { head: codec::decode_versioned(STATE_VERSION, &head)?, entries }))
+    }
+
+    /// Replaces a chain's state by `stored`, from which `block` was restored. The next checkpoint syncs it.
+    pub fn replace_state(
+        &self,
+        index: ChainIndex,
+        stored: &StoredState,
+        block: &FinalizedBlock,
+    ) -> Result<(), StorageError> {
+        let mut batch = WriteBatch::new();
+        for row in self.keyspace.scan_prefix(index.0.to_be_bytes()) {
+            batch.remove(&self.keyspace, row?.0);
+        }
+        self.add_writes(&mut batch, index, block, stored.entries.iter().map(|(key, value)| (&key[..], &value[..])));
+        Ok(self.store.commit(batch)?)
+    }
+
+    fn write_changes(
+        &self,
+        updates: &[(ChainIndex, FinalizedBlock, Vec<Arc<StateChanges>>)],
+    ) -> Result<(), StorageError> {
+        let mut batch = WriteBatch::new();
+        for (index, block, changes) in updates {
+            let merged: HashMap<_, _, DefaultHashBuilder> =
+                changes.iter().flat_map(|changes| changes.iter_entries()).collect();
+            // Sorted keys are inserted faster, and in an order that does not depend on the hasher's seed.
+            let mut entries = Vec::from_iter(merged);
+            entries.sort_unstable_by_key(|&(key, _)| key);
+            self.add_writes(&mut batch, *index, block, entries.into_iter());
+        }
+        self.store.commit(batch)?;
+        Ok(self.store.sync()?)
+    }
+
+    fn add_writes<'a>(
+        &self,
+        batch: &mut WriteBatch,
+        index: ChainIndex,
+        block: &FinalizedBlock,
+        entries: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+    ) {
+        let prefix = index.0.to_be_bytes();
+        batch.insert(&self.keyspace, prefix, StoredHead::encode(block));
+        for (key, value) in entries {
+            batch.insert(&self.keyspace, [&prefix, key].concat(), value);
+        }
+    }
+}
+
+/// Writes the finalized blocks of all chains at a fixed interval. After a failure, the next checkpoint covers them.
+pub(crate) async fn write_checkpoints(node: Arc<Node>) {
+    for checkpoint_index in 0u64.. {
+        node.runtime.sleep(node.config.checkpoint_interval).await;
+        let started_at = node.runtime.now();
+        if let Err(error) = write_checkpoint(&node, checkpoint_index % IDLE_CHECKPOINT_PERIOD == 0).await {
+            error!(%error, "failed to write a checkpoint");
+            metrics::counter!("interlane_rollup_checkpoint_failures_total").increment(1);
+        }
+        metrics::histogram!("interlane_rollup_checkpoint_seconds").record(node.runtime.now() - started_at);
+    }
+}
+
+async fn write_checkpoint(node: &Arc<Node>, includes_idle_chains: bool) -> Result<(), StorageError> {
+    let _guard = node.store.write_lock.lock().await;
+    let (mut updates, mut written_counts) = (Vec::new(), Vec::new());
+    for handle in node.list_chains() {
+        let progress = handle.chain.progress.read();
+        let is_due = includes_idle_chains || !progress.unpersisted.is_empty();
+        if let Some(block) = progress.get_resume_point().filter(|_| is_due) {
+            updates.push((handle.index(), block, progress.unpersisted.clone()));
+            written_counts.push((handle.clone(), progress.unpersisted.len()));
+        }
+    }
+    if updates.is_empty() {
+        return Ok(());
+    }
+    let writer = node.clone();
+    let write_all = move || {
+        writer.history.sync()?;
+        writer.store.write_changes(&updates)?;
+        for (handle, written_count) in written_counts {
+            handle.chain.progress.write().unpersisted.drain(..written_count);
+        }
+        Ok(())
+    };
+    node.runtime.run_blocking(write_all).await
+}

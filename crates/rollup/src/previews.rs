@@ -1,0 +1,72 @@
+//! Receives batches and slots from the sequencers, ahead of the base layer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use interlane_primitives::{ChainId, NodeId};
+use interlane_wire::sequencer::{SequencerUpdate, SubscribeSequencer};
+use tracing::debug;
+
+use crate::chain::RETRY_DELAY;
+use crate::node::Node;
+
+/// Keeps one subscription to each batcher of a hosted chain.
+pub(crate) async fn follow_sequencers(node: Arc<Node>) {
+    let mut registry = node.registry.subscribe();
+    let mut tasks = BTreeMap::new();
+    loop {
+        let mut subscriptions = BTreeMap::<NodeId, Vec<ChainId>>::new();
+        for handle in node.list_chains() {
+            for sequencer in handle.list_batchers() {
+                subscriptions.entry(sequencer).or_default().push(handle.id());
+            }
+        }
+        tasks.retain(|(sequencer, chains), _| subscriptions.get(sequencer) == Some(chains));
+        for (sequencer, chains) in subscriptions {
+            let entry = tasks.entry((sequencer, chains.clone()));
+            entry.or_insert_with(|| {
+                node.runtime.spawn(follow_sequencer(node.clone(), sequencer, chains)).abort_on_drop()
+            });
+        }
+        if registry.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn follow_sequencer(node: Arc<Node>, sequencer: NodeId, chains: Vec<ChainId>) {
+    let request = SubscribeSequencer { chains };
+    loop {
+        let mut subscription = node.network.subscribe(sequencer, &request);
+        let error = loop {
+            match subscription.next().await {
+                Ok(update) => apply_update(&node, sequencer, update),
+                Err(error) => break error,
+            }
+        };
+        debug!(%sequencer, %error, "sequencer subscription ended");
+        node.runtime.sleep(2 * RETRY_DELAY).await;
+    }
+}
+
+fn apply_update(node: &Arc<Node>, sequencer: NodeId, update: SequencerUpdate) {
+    match update {
+        SequencerUpdate::Batches(batches) => {
+            for (chain, batch) in batches {
+                if let Some(handle) = node.get_chain(chain).filter(|handle| handle.chain.progress.read().has_caught_up)
+                {
+                    handle.add_announced_batch(batch);
+                }
+            }
+        }
+        SequencerUpdate::Slot(slots) => {
+            let is_from_leader = node.base.read().head.header.epoch.leader == sequencer;
+            let now = node.runtime.now();
+            for (chain, slot) in slots {
+                if let Some(handle) = node.get_chain(chain) {
+                    handle.chain.update_progress_if(|progress| progress.inputs.add_preview(slot, is_from_leader, now));
+                }
+            }
+        }
+    }
+}

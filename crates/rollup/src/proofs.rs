@@ -1,0 +1,180 @@
+//! Proofs of a chain's state and outbox under a base header.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use interlane_channel::{OutboxStore, QueueAppend, build_delivery, slice_entries};
+use interlane_execution::ChainState;
+use interlane_history::{ChainHistory, HistoryError};
+use interlane_primitives::{
+    BlockRef, ChainRecord, Delivery, FinalityProof, Hash, Height, Inclusion, QueueEntries, QueueId, Registry,
+};
+use interlane_wire::Refusal;
+use interlane_wire::base::{ChainFilter, Checkpoint, GetCheckpoint};
+use interlane_wire::rollup::QueueRange;
+
+use crate::ChainHandle;
+use crate::chain::{MAX_CHAIN_LAG, PendingBlock};
+
+/// A finalized state, with everything that a light client needs to check it.
+#[derive(Clone, Debug)]
+pub struct ProvedState {
+    pub state: ChainState,
+    /// The chain's record under `header`, whose commitment is to `state`.
+    pub chain: Inclusion<ChainRecord>,
+    pub header: BlockRef,
+    pub finality: Arc<FinalityProof>,
+}
+
+/// A committed state whose header may not be finalized, with the outbox entries up to it.
+pub(crate) struct CommittedOutbox {
+    pub state: ChainState,
+    pub chain: Inclusion<ChainRecord>,
+    pub header: BlockRef,
+    history: ChainHistory,
+    pending: Vec<Arc<PendingBlock>>,
+}
+
+impl ChainHandle {
+    /// Returns a finalized state that is not older than [`Self::get_finalized_state`], under a recent header.
+    ///
+    /// It asks a validator at most once for each commitment.
+    pub async fn get_proved_state(&self) -> Result<ProvedState, Refusal> {
+        let number = self.get_finalized_state()?.header().number;
+        let mut cached = self.chain.proved_state.lock().await;
+        let is_current = |proved: &ProvedState| proved.state.header().number >= number && self.is_recent(proved.header);
+        if let Some(proved) = cached.as_ref().filter(|proved| is_current(proved)) {
+            return Ok(proved.clone());
+        }
+        *cached = None;
+        let fetch = async {
+            loop {
+                // A validator can be behind this node, or ahead of its execution.
+                let (header, chain, finality) = self.fetch_record(None).await?;
+                let state = self.chain.progress.read().find_committed_state(&chain.record.commitment).cloned();
+                match state.map(|state| ProvedState { state, chain, header, finality: finality.into() }) {
+                    Some(proved) if is_current(&proved) => return Ok::<_, Refusal>(proved),
+                    _ => self.node.runtime.sleep(std::time::Duration::from_millis(2)).await,
+                }
+            }
+        };
+        let proved = self.node.runtime.timeout(MAX_CHAIN_LAG, fetch).await;
+        let proved = proved.map_err(|_| Refusal::Unavailable("no validator proved the finalized state".into()))??;
+        Ok(cached.insert(proved).clone())
+    }
+
+    /// Returns the chain's proved record in the newest finalized block, or in the one at `height` if that changed it.
+    pub(crate) async fn fetch_record(
+        &self,
+        height: Option<Height>,
+    ) -> Result<(BlockRef, Inclusion<ChainRecord>, FinalityProof), Refusal> {
+        let light_client = self.node.base_client.light_client();
+        let request = GetCheckpoint {
+            height,
+            chains: ChainFilter::Only([self.index()].into_iter().collect()),
+            known_registry_hash: self.node.base.read().finalized.header.registry_hash,
+        };
+        let verify = |Checkpoint { finality, chains, .. }| {
+            let header = light_client.verify_finality(&finality)?;
+            let height = header.block().height;
+            let chain = chains.into_iter().find(|chain| chain.proof.index == self.index());
+            let chain = chain.ok_or(interlane_follower::VerificationError::WrongChains { height })?;
+            header.verify_record(&chain)?;
+            Ok((header.block(), chain, finality))
+        };
+        self.node.base_client.fetch(&request, verify).await.map_err(|error| Refusal::Unavailable(error.to_string()))
+    }
+
+    /// Returns whether a proof against `header` leaves a relayer nearly all of the proof window.
+    fn is_recent(&self, header: BlockRef) -> bool {
+        header.height + self.node.parameters.max_anchor_lag / 2 >= self.node.headers.get_newest_height()
+    }
+
+    /// Returns the outbox as of `header`, or as of the finalized header if that is newer.
+    pub(crate) async fn get_committed_outbox(&self, header: Option<BlockRef>) -> Result<CommittedOutbox, Refusal> {
+        self.check_ready()?;
+        let history = self.get_history()?.clone();
+        let height = header.map_or(0, |header| header.height);
+        let outbox = self.chain.wait_until(|progress| {
+            let record = progress.find_record(height)?;
+            let state = progress.find_committed_state(&record.chain.record.commitment)?.clone();
+            let pending = progress.pending.iter().filter(|block| !block.executed.outbox.is_empty());
+            let pending = pending.take_while(|block| block.number() <= state.header().number).cloned().collect();
+            Some(CommittedOutbox {
+                state,
+                chain: record.chain.clone(),
+                header: record.header,
+                history: history.clone(),
+                pending,
+            })
+        });
+        let outbox = (self.node.runtime.timeout(MAX_CHAIN_LAG, outbox).await)
+            .map_err(|_| Refusal::Unavailable(format!("chain {} has not executed its committed block", self.id())))?;
+        if self.is_recent(outbox.header) {
+            return Ok(outbox);
+        }
+        // The feed proves a record only in the block that changes it, so that of an idle chain grows old.
+        let ProvedState { state, chain, header, .. } = self.get_proved_state().await?;
+        let pending = self.chain.progress.read().pending.iter().cloned().collect();
+        Ok(CommittedOutbox { state, chain, header, history, pending })
+    }
+}
+
+impl CommittedOutbox {
+    /// Returns the longest delivery from the start of `range`. It can block on the disk.
+    pub fn build_delivery(
+        &self,
+        registry: &Registry,
+        QueueRange { queue, start, end }: QueueRange,
+    ) -> Result<Arc<Delivery>, Refusal> {
+        let channel =
+            registry.find_chain(queue.consumer).and_then(|(index, _)| self.state.channels().prove_record(index));
+        let channel =
+            channel.filter(|channel| start < channel.record.get_head(queue.kind).leaf_count).ok_or_else(|| {
+                Refusal::NotFound(format!("entry {start} of {queue} is not committed at height {}", self.header.height))
+            })?;
+        match build_delivery(self, self.header, self.chain.clone(), channel, queue.kind, start..end) {
+            Ok(delivery) => Ok(Arc::new(delivery)),
+            Err(error @ HistoryError::EntryPruned { .. }) => Err(Refusal::Pruned(error.to_string())),
+            Err(HistoryError::Delivery(error)) => Err(Refusal::Invalid(error.to_string())),
+            Err(error) => Err(Refusal::Unavailable(error.to_string())),
+        }
+    }
+
+    fn iter_appends(&self, queue: QueueId) -> impl Iterator<Item = &QueueAppend> {
+        self.pending.iter().flat_map(|block| &block.executed.outbox).filter(move |append| append.queue == queue)
+    }
+}
+
+impl OutboxStore for CommittedOutbox {
+    type Error = HistoryError;
+
+    fn read_entries(&self, queue: QueueId, range: Range<u64>, max_bytes: usize) -> Result<QueueEntries, HistoryError> {
+        let finalized_end = self.iter_appends(queue).next().map_or(range.end, |append| append.start.min(range.end));
+        let finalized = (range.start < finalized_end).then_some(range.start..finalized_end);
+        let mut entries = finalized.map(|range| self.history.read_entries(queue, range, max_bytes)).transpose()?;
+        for append in self.iter_appends(queue) {
+            let next = range.start + entries.as_ref().map_or(0, QueueEntries::len) as u64;
+            let end = range.end.min(append.start + append.entries.len() as u64);
+            if (append.start..end).contains(&next) {
+                let offsets = (next - append.start) as usize..(end - append.start) as usize;
+                match (&mut entries, slice_entries(&append.entries, offsets)) {
+                    (Some(QueueEntries::Messages(all)), QueueEntries::Messages(more)) => all.extend(more),
+                    (Some(QueueEntries::Returns(all)), QueueEntries::Returns(more)) => all.extend(more),
+                    (entries, first) => *entries = Some(first),
+                }
+            }
+        }
+        entries.map_or_else(|| self.history.read_entries(queue, range, max_bytes), Ok)
+    }
+
+    fn read_node(&self, queue: QueueId, position: u64) -> Result<Option<Hash>, HistoryError> {
+        let find_node = |append: &QueueAppend| {
+            append.nodes.get(position.checked_sub(append.get_first_position())? as usize).copied()
+        };
+        match self.iter_appends(queue).find_map(find_node) {
+            Some(node) => Ok(Some(node)),
+            None => self.history.read_node(queue, position),
+        }
+    }
+}

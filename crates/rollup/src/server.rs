@@ -1,0 +1,143 @@
+//! Answers `wire::rollup`: channel records and deliveries for relayers, and snapshots for other rollup nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::join_all;
+use interlane_channel::Channels;
+use interlane_network::Publisher;
+use interlane_primitives::limits::MAX_CHAINS;
+use interlane_primitives::{BlockRef, ChainId, Delivery, codec};
+use interlane_wire::Refusal;
+use interlane_wire::rollup::{
+    ChainChannels, ChannelProofs, ChannelsUpdate, GetChannels, GetDeliveries, MAX_REQUESTED_RANGES, QueueRange,
+    SubscribeChannels,
+};
+
+use crate::ChainHandle;
+use crate::chain::MAX_CHAIN_LAG;
+use crate::node::Node;
+
+/// Deliveries in one response. The remaining ranges are refused as retryable.
+const MAX_DELIVERIES_BYTES: usize = 16 * 1024 * 1024;
+
+pub(crate) fn register_handlers(node: &Arc<Node>) {
+    let server = node.clone();
+    node.network.serve_subscriptions(move |_, request, publisher| publish_channels(server.clone(), request, publisher));
+    let server = node.clone();
+    node.network.serve_calls(move |_, request| prove_channels(server.clone(), request));
+    let server = node.clone();
+    node.network.serve_calls(move |_, request| build_deliveries(server.clone(), request));
+    let server = node.clone();
+    node.network.serve_subscriptions(move |peer, request, publisher| {
+        crate::snapshot::publish_snapshot(server.clone(), peer, request, publisher)
+    });
+}
+
+impl Node {
+    pub fn require_chain(self: &Arc<Self>, chain: ChainId) -> Result<ChainHandle, Refusal> {
+        self.get_chain(chain).ok_or_else(|| Refusal::NotFound(format!("this node does not host chain {chain}")))
+    }
+}
+
+fn check_count(name: &str, actual: usize, maximum: usize) -> Result<(), Refusal> {
+    if actual > maximum {
+        return Err(Refusal::Invalid(format!("too many {name}: expected at most {maximum}, actual {actual}")));
+    }
+    Ok(())
+}
+
+/// A slow subscriber receives merged changes, so it holds no queue.
+async fn publish_channels(
+    node: Arc<Node>,
+    request: SubscribeChannels,
+    mut publisher: Publisher<ChannelsUpdate>,
+) -> Result<(), Refusal> {
+    check_count("chains", request.chains.len(), MAX_CHAINS)?;
+    let mut published: BTreeMap<ChainId, Option<(BlockRef, Channels)>> =
+        request.chains.into_iter().map(|chain| (chain, None)).collect();
+    let mut changes = node.commitments_changed.subscribe();
+    let mut dropped_block_count = 0;
+    loop {
+        let head = node.base.read().head.clone();
+        let count = head.header.log_index - head.header.height;
+        if std::mem::replace(&mut dropped_block_count, count) != count {
+            published.values_mut().for_each(|previous| *previous = None);
+        }
+        let mut updates = BTreeMap::<BlockRef, Vec<ChainChannels>>::new();
+        for (&chain, previous) in &mut published {
+            if let Some((header, update)) = find_channel_changes(&node.require_chain(chain)?, previous) {
+                updates.entry(header).or_default().push(update);
+            }
+        }
+        for (header, chains) in updates {
+            publisher.send(&ChannelsUpdate { header, chains }).await;
+        }
+        if changes.changed().await.is_err() {
+            return Ok(());
+        }
+    }
+}
+
+/// Returns how the newest executed commitment's outbox differs from `published`, and updates that.
+fn find_channel_changes(
+    handle: &ChainHandle,
+    published: &mut Option<(BlockRef, Channels)>,
+) -> Option<(BlockRef, ChainChannels)> {
+    let progress = handle.chain.progress.read();
+    let (record, state) = (progress.records.iter().rev())
+        .find_map(|record| Some((record, progress.find_committed_state(&record.chain.record.commitment)?)))?;
+    let current = state.channels();
+    let is_canonical = |header: &BlockRef| {
+        header.height <= progress.finalized_height || progress.records.iter().any(|record| record.header == *header)
+    };
+    let ancestor =
+        published.as_ref().filter(|(header, _)| header.height <= record.header.height && is_canonical(header));
+    let channels = match ancestor {
+        Some((_, ancestor)) if ancestor.outbox_root() == current.outbox_root() => return None,
+        Some((_, ancestor)) => current.list_changed_records(ancestor),
+        None => current.iter_records().map(|(index, record)| (index, *record)).collect(),
+    };
+    let update = ChainChannels { chain: record.chain.clone(), is_complete: ancestor.is_none(), channels };
+    *published = Some((record.header, current.clone()));
+    Some((record.header, update))
+}
+
+async fn prove_channels(node: Arc<Node>, request: GetChannels) -> Result<ChannelProofs, Refusal> {
+    check_count("peers", request.peers.len(), MAX_CHAINS)?;
+    let outbox = node.require_chain(request.chain)?.get_committed_outbox(None).await?;
+    let (peers, channels) = (BTreeSet::from_iter(request.peers), outbox.state.channels());
+    let records = channels.iter_records().filter(|(_, record)| peers.contains(&record.peer));
+    let channels = records.filter_map(|(index, _)| channels.prove_record(index)).collect();
+    Ok(ChannelProofs { header: outbox.header, chain: outbox.chain, channels })
+}
+
+async fn build_deliveries(
+    node: Arc<Node>,
+    GetDeliveries { header, ranges }: GetDeliveries,
+) -> Result<Vec<Result<Arc<Delivery>, Refusal>>, Refusal> {
+    check_count("ranges", ranges.len(), MAX_REQUESTED_RANGES)?;
+    // The caller's feed can be ahead of this node's.
+    let mut changes = node.commitments_changed.subscribe();
+    let has_header = |_: &()| header.is_none_or(|header| header.height <= node.base.read().head.header.height);
+    if node.runtime.timeout(MAX_CHAIN_LAG, async { changes.wait_for(has_header).await.is_ok() }).await.is_err() {
+        return Err(Refusal::Unavailable("this node has not reached the requested header".into()));
+    }
+    let producers = BTreeSet::from_iter(ranges.iter().map(|range| range.queue.producer));
+    let outboxes = join_all(producers.into_iter().map(|chain| {
+        let handle = node.require_chain(chain);
+        async move { (chain, async { handle?.get_committed_outbox(header).await }.await) }
+    }));
+    let (outboxes, registry) = (BTreeMap::from_iter(outboxes.await), node.get_registry());
+    let mut response_bytes = 0;
+    let build_delivery = move |range: QueueRange| {
+        if response_bytes > MAX_DELIVERIES_BYTES {
+            return Err(Refusal::Unavailable(format!("the response has reached {MAX_DELIVERIES_BYTES} bytes")));
+        }
+        let delivery =
+            outboxes[&range.queue.producer].as_ref().map_err(Refusal::clone)?.build_delivery(&registry, range)?;
+        response_bytes += codec::get_encoded_length(&delivery);
+        Ok(delivery)
+    };
+    Ok(node.runtime.run_blocking(move || ranges.into_iter().map(build_delivery).collect()).await)
+}

@@ -1,0 +1,185 @@
+//! Fetches a snapshot from an untrusted source, checks it and makes it the chain's state.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use interlane_execution::ChainState;
+use interlane_network::NetworkError;
+use interlane_primitives::{ChainIndex, Hash, NodeId, codec};
+use interlane_wire::rollup::SubscribeSnapshot;
+use tracing::{info, warn};
+
+use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, SNAPSHOT_VERSION, Snapshot, SnapshotError};
+use crate::ChainHandle;
+use crate::chain::{FinalizedBlock, MAX_CHAIN_LAG, RETRY_DELAY};
+use crate::consumption::list_queues;
+
+/// Time for a peer to make a snapshot, and then to send each further chunk.
+const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+
+enum Source {
+    Peer(NodeId),
+    /// The chunk hashes of a snapshot that the storage group holds.
+    Storage(Vec<Hash>),
+}
+
+/// A snapshot whose state and queues match a finalized commitment.
+struct VerifiedSnapshot {
+    snapshot: Snapshot,
+    block: FinalizedBlock,
+}
+
+fn append_chunk(bytes: &mut Vec<u8>, chunk: &[u8]) -> Result<(), SnapshotError> {
+    if (bytes.len() + chunk.len()) as u64 > MAX_SNAPSHOT_BYTES {
+        return Err(SnapshotError::TooLarge);
+    }
+    bytes.extend_from_slice(chunk);
+    Ok(())
+}
+
+impl ChainHandle {
+    /// Tries the chain's other nodes, then the storage group. Returns whether a snapshot has replaced `current`.
+    ///
+    /// While a consumer is unreachable, nothing proves that the entries that a snapshot omits were consumed. Such a
+    /// snapshot is taken only if `is_last_resort` is set and no source has a complete one.
+    pub(crate) async fn load_snapshot(
+        &self,
+        genesis: ChainState,
+        current: &FinalizedBlock,
+        is_last_resort: bool,
+    ) -> bool {
+        let peers = self.node.shuffle_chain_nodes(self.id()).into_iter();
+        let mut sources: Vec<_> = peers.filter(|&peer| peer != self.node.network.node_id()).map(Source::Peer).collect();
+        let mut has_listed_storage = self.index() == ChainIndex::LEDGER;
+        let mut unproved: Option<(u64, VerifiedSnapshot)> = None;
+        let verified = loop {
+            if sources.is_empty() && !std::mem::replace(&mut has_listed_storage, true) {
+                let listed =
+                    interlane_storage::list_snapshots(&self.node.network, &self.get_storage_group(), self.id()).await;
+                sources
+                    .extend(listed.into_iter().rev().map(|descriptor| Source::Storage(descriptor.value.chunk_hashes)));
+            }
+            let Some(source) = sources.pop() else {
+                break unproved.filter(|_| is_last_resort).map(|(_, verified)| verified);
+            };
+            match self.fetch_snapshot(source, &genesis, current).await {
+                Ok(verified) => match self.count_unproved_entries(&verified.snapshot).await {
+                    0 => break Some(verified),
+                    entry_count => {
+                        warn!(chain = %self.id(), entry_count, "a snapshot omits entries that are not proved consumed");
+                        unproved =
+                            unproved.filter(|(count, _)| *count <= entry_count).or(Some((entry_count, verified)));
+                    }
+                },
+                Err(error) => warn!(chain = %self.id(), %error, "skipped a source of snapshots"),
+            }
+        };
+        let Some(verified) = verified else { return false };
+        let result = self.install_snapshot(verified).await;
+        result.inspect_err(|error| warn!(chain = %self.id(), %error, "failed to store a snapshot")).is_ok()
+    }
+
+    async fn download_snapshot(&self, source: Source) -> Result<Vec<u8>, SnapshotError> {
+        let (network, mut bytes) = (&self.node.network, Vec::new());
+        match source {
+            Source::Peer(peer) => {
+                let mut chunks = network.subscribe(peer, &SubscribeSnapshot(self.id()));
+                let mut timeout = FIRST_CHUNK_TIMEOUT;
+                loop {
+                    let chunk =
+                        match self.node.runtime.timeout(timeout, chunks.next()).await.map_err(NetworkError::from)? {
+                            Err(NetworkError::Ended) => break,
+                            result => result?,
+                        };
+                    append_chunk(&mut bytes, &chunk)?;
+                    // Only the last chunk is short, so a peer cannot prolong the transfer with small ones.
+                    if chunk.len() < CHUNK_BYTES {
+                        break;
+                    }
+                    timeout = CHUNK_TIMEOUT;
+                }
+            }
+            Source::Storage(hashes) => {
+                let group = self.get_storage_group();
+                for hash in hashes {
+                    append_chunk(
+                        &mut bytes,
+                        &interlane_storage::fetch_snapshot_chunk(network, &group, self.id(), hash).await?,
+                    )?;
+                }
+            }
+        }
+        Ok(bytes)
+    }
+
+    async fn fetch_snapshot(
+        &self,
+        source: Source,
+        genesis: &ChainState,
+        current: &FinalizedBlock,
+    ) -> Result<VerifiedSnapshot, SnapshotError> {
+        let bytes = self.download_snapshot(source).await?;
+        let (handle, genesis) = (self.clone(), genesis.clone());
+        let verified = self.node.runtime.run_blocking(move || handle.verify_snapshot(&bytes, &genesis)).await?;
+        let (number, current_number) = (verified.block.state.header().number, current.state.header().number);
+        // The resume height is not proved. A wrong one fails the replay, and another snapshot then corrects it.
+        if number < current_number || (number, verified.block.resume_height) == (current_number, current.resume_height)
+        {
+            return Err(SnapshotError::Outdated { number });
+        }
+        Ok(verified)
+    }
+
+    fn verify_snapshot(&self, bytes: &[u8], genesis: &ChainState) -> Result<VerifiedSnapshot, SnapshotError> {
+        let snapshot: Snapshot = codec::decode_versioned(SNAPSHOT_VERSION, bytes)?;
+        self.node.base_client.light_client().verify_finality(&snapshot.finality)?.verify_record(&snapshot.record)?;
+        let block = snapshot.state.restore(genesis)?;
+        if block.state.compute_report().commitment != snapshot.record.record.commitment {
+            return Err(SnapshotError::WrongState { number: block.state.header().number });
+        }
+        let heads = list_queues(self.id(), block.state.channels().iter_records().map(|(_, record)| record));
+        if !heads.iter().map(|(queue, _)| queue).eq(snapshot.queues.iter().map(|queue| &queue.queue)) {
+            return Err(SnapshotError::WrongQueues);
+        }
+        for (queue, (_, head)) in snapshot.queues.iter().zip(&heads) {
+            queue.verify(self.node.network.network_id(), head)?;
+        }
+        Ok(VerifiedSnapshot { snapshot, block })
+    }
+
+    /// Returns how many entries `snapshot` omits although their consumption is not proved.
+    async fn count_unproved_entries(&self, snapshot: &Snapshot) -> u64 {
+        let count_unproved = |queue: &interlane_history::QueueSnapshot| {
+            queue.start.saturating_sub(self.node.consumed.get_count(queue.queue))
+        };
+        // The consumer's node that answers can be slightly behind the one that the snapshot's maker asked.
+        for delay in [Duration::ZERO, RETRY_DELAY, MAX_CHAIN_LAG] {
+            let unproved = snapshot.queues.iter().filter(|queue| count_unproved(queue) > 0);
+            let consumers = BTreeSet::from_iter(unproved.map(|queue| queue.queue.consumer));
+            if !consumers.is_empty() {
+                self.node.runtime.sleep(delay).await;
+                self.node.refresh_consumed_counts(consumers, Duration::ZERO).await;
+            }
+        }
+        snapshot.queues.iter().map(count_unproved).fold(0, u64::saturating_add)
+    }
+
+    async fn install_snapshot(
+        &self,
+        VerifiedSnapshot { snapshot, block }: VerifiedSnapshot,
+    ) -> Result<(), SnapshotError> {
+        let history = self.get_history().map_err(interlane_wire::Refusal::from)?.clone();
+        let _guard = self.node.store.write_lock.lock().await;
+        let handle = self.clone();
+        let write_snapshot = move || {
+            let header = *block.state.header();
+            history.import_snapshot(header, block.state.compute_state_root(), snapshot.queues)?;
+            handle.node.store.replace_state(handle.index(), &snapshot.state, &block)?;
+            handle.reset_state(block);
+            info!(chain = %handle.id(), number = header.number, "loaded a snapshot");
+            Ok(())
+        };
+        self.node.runtime.run_blocking(write_snapshot).await
+    }
+}

@@ -1,0 +1,64 @@
+//! Snapshots: a chain's stored state, its unconsumed outbox entries, and the proof that the state is finalized.
+//!
+//! A snapshot is checked from the genesis alone, so it can come from any peer or from the storage group, however much
+//! the validators have pruned.
+
+mod export;
+mod import;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_history::QueueSnapshot;
+use interlane_primitives::codec::DecodeError;
+use interlane_primitives::{ChainRecord, FinalityProof, Inclusion};
+use interlane_wire::Refusal;
+
+pub(crate) use self::export::publish_snapshot;
+use crate::StorageError;
+use crate::persistence::StoredState;
+
+/// Version of [`Snapshot`].
+const SNAPSHOT_VERSION: u8 = 1;
+const CHUNK_BYTES: usize = 2 * 1024 * 1024;
+/// About 100 million changed state entries.
+const MAX_SNAPSHOT_BYTES: u64 = 8 << 30;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Snapshot {
+    finality: FinalityProof,
+    /// The chain's record under the finalized header, whose commitment is to `state`.
+    record: Inclusion<ChainRecord>,
+    state: StoredState,
+    /// One for each queue that is not empty, in the order of the channel records.
+    queues: Vec<QueueSnapshot>,
+}
+
+/// Why a snapshot could not be made, fetched or accepted.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum SnapshotError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    History(#[from] interlane_history::HistoryError),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error(transparent)]
+    Network(#[from] interlane_network::NetworkError),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Fetch(#[from] interlane_storage::FetchError),
+    #[error(transparent)]
+    Upload(#[from] interlane_storage::QuorumError),
+    #[error(transparent)]
+    Finality(#[from] interlane_follower::VerificationError),
+    #[error("no state has been stored yet")]
+    NotStored,
+    #[error("the snapshot has more than {MAX_SNAPSHOT_BYTES} bytes")]
+    TooLarge,
+    #[error("the snapshot's block {number} does not match its finalized commitment")]
+    WrongState { number: u64 },
+    #[error("the snapshot's block {number} is not newer than this node's state")]
+    Outdated { number: u64 },
+    #[error("the snapshot's queues are not those of its state")]
+    WrongQueues,
+}

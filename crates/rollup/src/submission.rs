@@ -1,0 +1,233 @@
+//! Sends admitted transactions to each chain's batcher, and moves to another batcher when that one fails or censors.
+//!
+//! Calls are pipelined, and one call carries every chain of a batcher. The ledger has no batcher: its transactions go
+//! to all validators.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use interlane_network::NetworkError;
+use interlane_primitives::limits::MAX_BATCH_BYTES;
+use interlane_primitives::{Bytes, ChainId, ChainIndex, NodeId};
+use interlane_runtime::Instant;
+use interlane_wire::Refusal;
+use interlane_wire::base::PostLedgerTransactions;
+use interlane_wire::sequencer::SubmitTransactions;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tracing::debug;
+
+use crate::ChainHandle;
+use crate::mempool::Mempool;
+use crate::node::Node;
+
+/// Least time between two calls to one batcher.
+const SEND_INTERVAL: Duration = Duration::from_millis(1);
+/// Time between checks of the resubmission timers. Refused transactions are sent again at the next check.
+const TIMER_INTERVAL: Duration = Duration::from_millis(25);
+/// A batcher that does not answer within this time plus one block time is replaced.
+const CALL_TIMEOUT: Duration = Duration::from_millis(250);
+/// A batcher that refuses every call for this long is replaced.
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(500);
+/// A chain returns to its preferred batcher after this time, which restores the planned placement of load.
+const FALLBACK_DURATION: Duration = Duration::from_secs(30);
+/// Transaction bytes in one call, and calls that are unanswered.
+const MAX_CALL_BYTES: usize = 8 * 1024 * 1024;
+const MAX_OUTSTANDING_CALLS: usize = 2048;
+
+/// The chains whose pool has transactions to send.
+#[derive(Default)]
+pub(crate) struct SubmissionQueue {
+    chains: Mutex<BTreeSet<ChainId>>,
+    pushed: Notify,
+}
+
+impl ChainHandle {
+    /// Changes the pool, and schedules whatever that released.
+    pub(crate) fn update_mempool<T>(&self, update: impl FnOnce(&mut Mempool) -> T) -> T {
+        let mut mempool = self.chain.mempool.write();
+        let result = update(&mut mempool);
+        if mempool.get_oldest_outgoing_time().is_some() && self.node.submissions.chains.lock().insert(self.id()) {
+            self.node.submissions.pushed.notify_one();
+        }
+        result
+    }
+
+    /// Returns the chain's batchers, by preference.
+    pub(crate) fn list_batchers(&self) -> Vec<NodeId> {
+        let registry = self.node.get_registry();
+        let indexes = &registry.chains[usize::from(self.index().0)].batchers;
+        indexes.iter().filter_map(|&index| registry.sequencers.get(usize::from(index)).copied()).collect()
+    }
+}
+
+/// Where one chain's transactions go.
+#[derive(Default)]
+struct Route {
+    /// Modulo the number of batchers, the index of the current one. It only grows, so it also marks obsolete answers.
+    generation: usize,
+    changed_at: Instant,
+    outstanding_count: usize,
+    /// Refused transactions by the time of their call. Nothing is sent until they are back in the pool.
+    refused: BTreeMap<Instant, Part>,
+    refused_since: Option<Instant>,
+}
+
+/// One chain's share of a call.
+struct Part {
+    handle: ChainHandle,
+    generation: usize,
+    released_at: Instant,
+    transactions: Vec<Bytes>,
+}
+
+struct Answer {
+    sent_at: Instant,
+    parts: Vec<Part>,
+    result: Result<Vec<(ChainId, Refusal)>, NetworkError>,
+}
+
+struct Submitter {
+    node: Arc<Node>,
+    routes: BTreeMap<ChainId, Route>,
+    calls: FuturesUnordered<BoxFuture<'static, Answer>>,
+}
+
+pub(crate) async fn run_submission(node: Arc<Node>) {
+    let runtime = &node.runtime;
+    let mut submitter = Submitter { node: node.clone(), routes: BTreeMap::new(), calls: FuturesUnordered::new() };
+    let mut timer = runtime.sleep(TIMER_INTERVAL);
+    loop {
+        tokio::select! {
+            biased;
+            Some(answer) = submitter.calls.next() => submitter.apply_answer(answer),
+            () = &mut timer => {
+                submitter.check_timers();
+                timer = runtime.sleep(TIMER_INTERVAL);
+            }
+            () = node.submissions.pushed.notified(), if submitter.calls.len() < MAX_OUTSTANDING_CALLS => {
+                submitter.send_transactions();
+                runtime.sleep(SEND_INTERVAL).await;
+            }
+        }
+    }
+}
+
+impl Submitter {
+    fn send_transactions(&mut self) {
+        let chains = std::mem::take(&mut *self.node.submissions.chains.lock());
+        let mut calls = BTreeMap::<NodeId, Vec<Part>>::new();
+        let mut call_bytes = MAX_CALL_BYTES;
+        for handle in chains.into_iter().filter_map(|chain| self.node.get_chain(chain)) {
+            let route = self.routes.entry(handle.id()).or_default();
+            if !route.refused.is_empty() {
+                continue;
+            }
+            let (released_at, transactions) = handle.update_mempool(|mempool| {
+                (mempool.get_oldest_outgoing_time(), mempool.take_outgoing(call_bytes.min(MAX_BATCH_BYTES)))
+            });
+            let Some(released_at) = released_at.filter(|_| !transactions.is_empty()) else { continue };
+            call_bytes -= transactions.iter().map(Bytes::len).sum::<usize>();
+            if handle.index() == ChainIndex::LEDGER {
+                self.node.network.broadcast(self.node.base_client.validators(), &PostLedgerTransactions(transactions));
+                continue;
+            }
+            let batchers = handle.list_batchers();
+            if let Some(index) = route.generation.checked_rem(batchers.len()) {
+                route.outstanding_count += 1;
+                let part = Part { handle, generation: route.generation, released_at, transactions };
+                calls.entry(batchers[index]).or_default().push(part);
+            }
+        }
+        let sent_at = self.node.runtime.now();
+        let timeout = CALL_TIMEOUT + self.node.parameters.block_time().min(Duration::from_secs(1));
+        for (batcher, parts) in calls {
+            let request =
+                SubmitTransactions(parts.iter().map(|part| (part.handle.id(), part.transactions.clone())).collect());
+            let call = self.node.network.call(batcher, &request, timeout);
+            self.calls.push(call.map(move |result| Answer { sent_at, parts, result }).boxed());
+        }
+    }
+
+    fn apply_answer(&mut self, Answer { sent_at, parts, result }: Answer) {
+        for part in parts {
+            let chain = part.handle.id();
+            let Some(route) = self.routes.get_mut(&chain).filter(|route| route.generation == part.generation) else {
+                continue;
+            };
+            route.outstanding_count -= 1;
+            match result.as_ref().map(|refusals| refusals.iter().find(|(refused, _)| *refused == chain)) {
+                Ok(None) => route.refused_since = None,
+                Ok(Some((_, refusal))) => {
+                    debug!(%chain, %refusal, "the batcher refused transactions");
+                    route.refused_since.get_or_insert(sent_at);
+                    route.refused.insert(sent_at, part);
+                }
+                Err(error) => {
+                    debug!(%chain, %error, "the batcher failed");
+                    route.change_batcher(&part.handle, route.generation + 1);
+                }
+            }
+        }
+    }
+
+    fn check_timers(&mut self) {
+        let now = self.node.runtime.now();
+        for (&chain, route) in &mut self.routes {
+            let Some(handle) = self.node.get_chain(chain) else { continue };
+            if handle.chain.mempool.read().is_idle() {
+                continue;
+            }
+            if route.outstanding_count == 0 {
+                for part in std::mem::take(&mut route.refused).into_values().rev() {
+                    handle.update_mempool(|mempool| mempool.return_outgoing(part.transactions, part.released_at));
+                }
+            }
+            let has_timed_out = route.refused.is_empty() && fire_timers(&handle, now);
+            let batcher_count = handle.list_batchers().len();
+            if batcher_count < 2 {
+                continue;
+            }
+            if has_timed_out || route.refused_since.is_some_and(|since| now > since + REFUSAL_TIMEOUT) {
+                route.change_batcher(&handle, route.generation + 1);
+            } else if route.generation % batcher_count != 0 && now > route.changed_at + FALLBACK_DURATION {
+                route.change_batcher(&handle, route.generation.next_multiple_of(batcher_count));
+            }
+        }
+    }
+}
+
+impl Route {
+    /// Sends every unexecuted transaction to the new batcher, so that each sender's nonces reach it in order.
+    fn change_batcher(&mut self, handle: &ChainHandle, generation: usize) {
+        let now = handle.node.runtime.now();
+        let is_repeated = self.generation > 0 && now < self.changed_at + TIMER_INTERVAL;
+        *self = Self { generation, changed_at: now, ..Self::default() };
+        if is_repeated {
+            // With every batcher down, each is tried once per timer check.
+            self.refused
+                .insert(now, Part { handle: handle.clone(), generation, released_at: now, transactions: Vec::new() });
+        }
+        metrics::counter!("interlane_rollup_batcher_changes_total").increment(1);
+        if let Some(state) = handle.chain.get_tip_state() {
+            handle.update_mempool(|mempool| mempool.resubmit_all(now, |sender| state.get_account(sender)));
+        }
+    }
+}
+
+/// Returns whether a submitted transaction has timed out. Only a node that is up to date can tell.
+fn fire_timers(handle: &ChainHandle, now: Instant) -> bool {
+    let observed_until = {
+        let progress = handle.chain.progress.read();
+        progress.get_arrival_after(progress.get_tip_number()).unwrap_or(now)
+    };
+    let Ok(state) = handle.get_pending_state() else { return false };
+    let sender_count =
+        handle.update_mempool(|mempool| mempool.fire_timers(observed_until, now, |sender| state.get_account(sender)));
+    metrics::counter!("interlane_rollup_resubmitted_senders_total").increment(sender_count as u64);
+    sender_count > 0
+}
