@@ -1,10 +1,10 @@
 //! Recovers the signers of secp256k1 signatures, which is the largest CPU cost of a transaction.
 //!
-//! libsecp256k1 defines the result. On a CPU with AVX-512 IFMA, [`recover_signers`] computes eight recoveries at once
-//! and leaves every unusual case to libsecp256k1. That path handles no secrets and never refuses a signature by itself.
+//! libsecp256k1 defines the result. With the `simd-recovery` feature and a CPU with AVX-512 IFMA, [`recover_signers`]
+//! computes eight recoveries at once and leaves every unusual case to libsecp256k1.
 //! `journal/sender-recovery.md` compares it with hinted batch verification.
 
-#[cfg(target_arch = "x86_64")]
+#[cfg(all(target_arch = "x86_64", any(test, feature = "simd-recovery")))]
 mod simd;
 
 use alloy_primitives::{Address, B256, Signature};
@@ -33,18 +33,18 @@ pub fn recover_signers(requests: &[(Signature, B256)]) -> Vec<Option<Address>> {
     signers
 }
 
-/// Returns whether [`recover_signers`] is faster than repeated calls of [`recover_signer`] on this CPU.
+/// Returns whether [`recover_signers`] is faster than repeated calls of [`recover_signer`] in this build and on this CPU.
 pub fn has_simd_support() -> bool {
-    #[cfg(target_arch = "x86_64")]
+    #[cfg(all(target_arch = "x86_64", any(test, feature = "simd-recovery")))]
     return is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma");
-    #[cfg(not(target_arch = "x86_64"))]
+    #[cfg(not(all(target_arch = "x86_64", any(test, feature = "simd-recovery"))))]
     false
 }
 
 #[allow(unsafe_code, reason = "calls a function that is compiled for optional CPU features")]
 fn recover_with_simd(requests: &[(Signature, B256)]) -> Option<Vec<Option<Address>>> {
     if requests.len() > 1 && has_simd_support() {
-        #[cfg(target_arch = "x86_64")]
+        #[cfg(all(target_arch = "x86_64", any(test, feature = "simd-recovery")))]
         // SAFETY: the function is safe code that only requires the CPU features checked above.
         return Some(unsafe { simd::recover_signers(requests) });
     }
