@@ -1,5 +1,6 @@
 //! The `interlane` program.
 
+mod audit;
 mod change;
 mod deployment;
 mod devnet;
@@ -24,6 +25,8 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Replay the finalized log and check the promises
+    Audit(audit::Args),
     /// Generate the keys of a host's nodes, or one key, and print the public keys
     Keygen(deployment::KeygenArgs),
     /// Assemble a genesis from a topology, public keys and allocation files
@@ -47,6 +50,7 @@ fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Devnet(args) => run_async(devnet::run(args)),
         Command::Node { config } => interlane_node::run_node(&config).map_err(Into::into),
+        Command::Audit(args) => run_async(audit::run(args)),
         Command::Keygen(args) => deployment::generate_keys(args),
         Command::Genesis(args) => deployment::assemble_genesis(args),
         Command::Host(args) => run_async(deployment::run_host(args)),

@@ -63,6 +63,8 @@ pub enum AuditError {
     Pruned(Pruned),
     #[error("no validator has sent a block for {timeout_s} s, at finalized height {height}")]
     FeedTimeout { height: Height, timeout_s: u64 },
-    #[error("no storage node returned batch {digest}")]
+    #[error(transparent)]
+    Storage(#[from] interlane_storage::FetchError),
+    #[error("the log page lacks batch {digest}")]
     MissingBatch { digest: Hash },
 }

@@ -8,7 +8,6 @@ use interlane_follower::{BaseBlock, BaseClient, BaseFeed, VerificationError};
 use interlane_network::Network;
 use interlane_primitives::{Batch, Block, Genesis, Hash, Hashable, Height, NodeId};
 use interlane_wire::base::{ChainFilter, GetBlocks};
-use interlane_wire::storage::GetBatches;
 
 use crate::replay::list_digests;
 use crate::{AuditError, FinalizedBlock, LogPage};
@@ -18,6 +17,7 @@ const MAX_PAGE_BLOCKS: usize = 128;
 const MAX_PAGE_INPUT_BYTES: u64 = 8 * 1024 * 1024;
 /// How long, beyond a few block times, the base layer may give no answer.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 pub(crate) struct LogSource {
     network: Network,
@@ -52,9 +52,15 @@ impl LogSource {
             self.paged_height = base.header.height;
             bases.push(base);
         }
-        let (blocks, batches) =
-            futures::try_join!(fetch_bodies(&self.client, &bases), fetch_batches(&self.network, &bases))?;
-        Ok(LogPage { blocks, batches: batches.into_iter().collect() })
+        let runtime = self.network.runtime();
+        let deadline = runtime.now() + self.timeout;
+        loop {
+            match futures::try_join!(fetch_bodies(&self.client, &bases), fetch_batches(&self.network, &bases)) {
+                Ok((blocks, batches)) => return Ok(LogPage { blocks, batches: batches.into_iter().collect() }),
+                Err(error) if runtime.now() >= deadline => return Err(error),
+                Err(_) => runtime.sleep(RETRY_DELAY).await,
+            }
+        }
     }
 
     async fn receive_finalized_block(&mut self) -> Result<Arc<BaseBlock>, AuditError> {
@@ -101,28 +107,8 @@ async fn fetch_batches(network: &Network, bases: &[Arc<BaseBlock>]) -> Result<Ve
     }
     let mut batches = Vec::new();
     for (members, digests) in digests_by_group {
-        let mut remaining = &digests[..];
-        while let Some(&digest) = remaining.first() {
-            let remaining_count = remaining.len();
-            for &member in members {
-                let request = GetBatches(remaining[..remaining.len().min(1024)].to_vec());
-                for batch in network
-                    .call(member, &request, Duration::from_secs(5))
-                    .await
-                    .unwrap_or_default()
-                    .into_iter()
-                    .flatten()
-                {
-                    if remaining.first() == Some(&batch.compute_hash()) {
-                        batches.push((remaining[0], batch));
-                        remaining = &remaining[1..];
-                    }
-                }
-            }
-            if remaining.len() == remaining_count {
-                return Err(AuditError::MissingBatch { digest });
-            }
-        }
+        let fetched = interlane_storage::fetch_batches(network, members, &digests).await?;
+        batches.extend(digests.into_iter().zip(fetched));
     }
     Ok(batches)
 }
