@@ -1,0 +1,113 @@
+//! Four validators that are also the storage group, and a driver that acts as the sequencer and the verifiers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_follower::{BaseClient, ViewWatch};
+use interlane_network::Network;
+use interlane_primitives::{
+    Batch, BatchInfo, Bytes, ChainId, Hashable, Height, Manifest, NodeId, NodeKey, Slot, SlotEntry, Usage,
+};
+use interlane_runtime::simulation::Simulation;
+use interlane_settlement::testing::TestNetwork;
+use interlane_storage::{Config, Handle, QuorumError, certify_batches, upload_snapshot};
+use interlane_wire::base::{ChainFilter, PostSlots};
+use interlane_wire::storage::{GetBatches, UploadBatches};
+
+pub const CHAIN: ChainId = ChainId(TestNetwork::LEDGER.0 + 1);
+pub const TIMEOUT: Duration = Duration::from_secs(20);
+
+pub struct Group {
+    pub simulation: Simulation,
+    pub keys: TestNetwork,
+    pub sequencer: Network,
+    pub members: Vec<NodeId>,
+    config: Config,
+    base: Option<ViewWatch>,
+}
+
+impl Group {
+    /// Each segment holds one write, so every test crosses segment boundaries. The second rollup stays idle.
+    pub async fn start(simulation: Simulation, retention_ms: Option<u64>) -> Self {
+        let mut keys = TestNetwork::new(2);
+        keys.genesis.parameters.leader_timeout = u64::MAX;
+        keys.genesis.parameters.certificate_lifetime = 20;
+        let mut group = Self {
+            sequencer: Network::from_genesis(simulation.runtime(), &keys.genesis, Some(keys.sequencers[0].clone())),
+            members: keys.genesis.validators.clone(),
+            simulation,
+            keys,
+            config: Config { retention_ms, segment_size_bytes: 1 },
+            base: None,
+        };
+        for index in 0..group.members.len() {
+            group.start_member(index).await;
+        }
+        let client = BaseClient::new(&group.sequencer, &group.keys.genesis).unwrap();
+        group.base = Some(client.watch_latest(ChainFilter::All).await);
+        group
+    }
+
+    pub async fn start_member(&self, index: usize) -> Handle {
+        let (runtime, genesis) =
+            (self.simulation.start_process(&format!("base-{index}")), Arc::new(self.keys.genesis.clone()));
+        let network = Network::from_genesis(&runtime, &genesis, Some(self.keys.validators[index].clone()));
+        network.listen(&format!("base-{index}:1")).unwrap();
+        interlane_base::start(&network, genesis.clone(), Default::default()).await.unwrap();
+        interlane_storage::start(&network, genesis, self.config.clone()).unwrap()
+    }
+
+    pub async fn restart_member(&self, index: usize) {
+        let handle = self.start_member(index).await;
+        self.simulation.wait_until(TIMEOUT, || handle.get_readiness().is_ok()).await;
+    }
+
+    pub fn connect_as(&self, key: &NodeKey) -> Network {
+        Network::from_genesis(self.simulation.runtime(), &self.keys.genesis, Some(key.clone()))
+    }
+
+    pub fn create_upload(&self, batch: &Batch) -> UploadBatches {
+        let usage = Usage { bytes: batch.0.len() as u64, gas: 1 };
+        let batches = vec![BatchInfo { chain: CHAIN, digest: batch.compute_hash(), usage, min_anchor: 0 }];
+        let expiry_height = self.base.as_ref().unwrap().get_view().head().header.height + 20;
+        UploadBatches { manifest: Manifest { storage_group: 0, expiry_height, batches }, batches: vec![batch.clone()] }
+    }
+
+    /// Makes `batch` the next block of [`CHAIN`], and returns the finalized height that holds it.
+    pub async fn order_batch(&self, batch: &Batch) -> Height {
+        let (network, base) = (&self.sequencer, self.base.as_ref().unwrap());
+        let certificate = certify_batches(network, &self.members, &self.create_upload(batch)).await.unwrap();
+        let entries = vec![SlotEntry { certificate: Arc::new(certificate), batch_indexes: vec![0] }];
+        let head = base.get_view().head().header.clone();
+        let slot = Slot::sign(
+            network.key(),
+            network.network_id(),
+            head.epoch.id,
+            &head.slot_tip,
+            head.timestamp_ms,
+            head.get_finalized(),
+            entries,
+        );
+        network.broadcast(&self.members, &PostSlots(vec![Arc::new(slot)]));
+        let finality = base.wait_until(|view| view.finalized().header.slot_tip.number > head.slot_tip.number);
+        network.runtime().timeout(TIMEOUT, finality).await.unwrap().finalized().header.height
+    }
+
+    pub async fn has_batch(&self, member_index: usize, batch: &Batch) -> bool {
+        let request = GetBatches(vec![batch.compute_hash()]);
+        self.sequencer.call(self.members[member_index], &request, TIMEOUT).await.unwrap() == [Some(batch.clone())]
+    }
+
+    pub async fn upload_snapshot(&self, key: &NodeKey, height: Height, block_number: u64) -> Result<(), QuorumError> {
+        upload_snapshot(&self.connect_as(key), &self.members, CHAIN, height, block_number, create_chunks(block_number))
+            .await
+    }
+}
+
+pub fn create_batch(seed: u8) -> Batch {
+    Batch(vec![seed; 100].into())
+}
+
+pub fn create_chunks(block_number: u64) -> Vec<Bytes> {
+    vec![Bytes::from_static(b"unchanged"), format!("state {block_number}").into()]
+}

@@ -1,0 +1,5 @@
+//! A storage group beside real validators, in simulation.
+
+mod batches;
+mod harness;
+mod snapshots;

@@ -1,0 +1,67 @@
+//! Stored snapshots, and the pruning that they allow.
+
+use std::time::Duration;
+
+use interlane_runtime::simulation::Simulation;
+use interlane_storage::{fetch_rebuild_height, fetch_snapshot_chunk, list_snapshots};
+use interlane_wire::storage::SnapshotDescriptor;
+
+use crate::harness::{CHAIN, Group, create_batch, create_chunks};
+
+/// Exceeds a certificate's lifetime plus the interval of pruning.
+const PRUNING_DELAY: Duration = Duration::from_secs(3);
+
+#[test]
+fn keeps_only_the_newest_snapshot_of_a_verifier() {
+    Simulation::run(1, |simulation| async move {
+        let group = Group::start(simulation.clone(), None).await;
+        let error = group.upload_snapshot(&group.keys.operator, 1, 1).await.unwrap_err();
+        assert!(error.last_error.contains("not authorized"), "{error}");
+        for block_number in [1, 3, 2] {
+            group.upload_snapshot(&group.keys.verifiers[0], block_number, block_number).await.unwrap();
+        }
+        simulation.cut_power("base-0");
+        group.restart_member(0).await;
+
+        let (network, restarted) = (&group.sequencer, &group.members[..1]);
+        let [descriptor] = list_snapshots(network, restarted, CHAIN).await.try_into().unwrap();
+        assert_eq!(descriptor.value.block_number, 3);
+        for (hash, expected) in descriptor.value.chunk_hashes.into_iter().zip(create_chunks(3)) {
+            assert_eq!(fetch_snapshot_chunk(network, restarted, CHAIN, hash).await, Ok(expected));
+        }
+        let replaced = SnapshotDescriptor::hash_chunk(&create_chunks(1)[1]);
+        assert!(fetch_snapshot_chunk(network, &group.members, CHAIN, replaced).await.is_err());
+    });
+}
+
+#[test]
+fn prunes_only_below_the_snapshots_of_a_threshold_of_verifiers() {
+    Simulation::run(2, |simulation| async move {
+        let group = Group::start(simulation.clone(), Some(0)).await;
+        let registry = &group.keys.genesis.registry;
+        group.order_batch(&create_batch(1)).await;
+        simulation.sleep(PRUNING_DELAY).await;
+        let snapshot_height = group.order_batch(&create_batch(2)).await;
+        group.order_batch(&create_batch(3)).await;
+        group.order_batch(&create_batch(4)).await;
+
+        group.upload_snapshot(&group.keys.verifiers[0], u64::MAX, u64::MAX).await.unwrap();
+        simulation.sleep(PRUNING_DELAY).await;
+        assert!(group.has_batch(0, &create_batch(1)).await, "one lying verifier caused pruning");
+        assert_eq!(fetch_rebuild_height(&group.sequencer, registry).await, 0);
+
+        group.upload_snapshot(&group.keys.verifiers[1], snapshot_height, 2).await.unwrap();
+        simulation.sleep(PRUNING_DELAY).await;
+        assert_eq!(fetch_rebuild_height(&group.sequencer, registry).await, snapshot_height);
+        for index in 0..4 {
+            assert!(!group.has_batch(index, &create_batch(1)).await);
+            assert!(group.has_batch(index, &create_batch(3)).await);
+        }
+
+        // A member with an empty disk joins although no peer has the first batch.
+        simulation.wipe_disk("base-3");
+        group.restart_member(3).await;
+        assert!(group.has_batch(3, &create_batch(3)).await);
+        assert_eq!(list_snapshots(&group.sequencer, &group.members[3..], CHAIN).await.len(), 2);
+    });
+}
