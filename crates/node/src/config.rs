@@ -42,8 +42,25 @@ pub struct ListenConfig {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    /// The default of each section's `retention_ms`. Without either, everything is kept.
+    pub retention_ms: Option<u64>,
     pub process: ProcessSettings,
     pub base: interlane_base::Config,
+    pub storage: interlane_storage::Config,
+    pub sequencer: interlane_sequencer::Config,
+    pub rollup: RollupSettings,
+    pub relayer: interlane_relayer::Config,
+}
+
+/// Overrides of [`interlane_rollup::Config`], whose defaults depend on the genesis.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RollupSettings {
+    pub retention_ms: Option<u64>,
+    pub pool_capacity_bytes: Option<usize>,
+    pub checkpoint_interval_ms: Option<u64>,
+    pub snapshot_interval_ms: Option<u64>,
+    pub max_replay_blocks: Option<u64>,
 }
 
 /// Threads and logs.

@@ -70,7 +70,7 @@ pub fn assemble_network(
         fault_key: topology.fault_key,
         registry: Registry {
             chains: specs,
-            assets: topology.assets.clone(),
+            assets: topology.list_assets(),
             sequencers,
             leader_count: placement.leader_count as u16,
             storage_groups: placement.storage_groups.iter().map(|group| list_ids(group)).collect(),
@@ -127,7 +127,7 @@ pub fn import_allocations(topology: &Topology, directory: &Path) -> Result<Vec<C
         let allocation = chain
             .allocation
             .as_ref()
-            .map(|path| read_allocation(path, &topology.assets))
+            .map(|path| read_allocation(path, &topology.list_assets()))
             .transpose()?
             .unwrap_or_default();
         let mut addresses = allocation.groups.iter().flat_map(|group| &group.addresses).chain([&chain.fee_account]);

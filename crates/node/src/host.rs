@@ -101,7 +101,7 @@ impl HostDirectory {
                     rpc: has_chains(role).then(|| node.format_address(interface, Port::Rpc)),
                     metrics: Some(metrics_address.clone()),
                 },
-                settings: topology.settings.clone(),
+                settings: topology.create_node_settings(name)?,
             };
             let config_path = self.0.join("config").join(format!("{name}.toml"));
             files::write_toml(&config_path, &config)?;

@@ -24,7 +24,9 @@ pub mod topology;
 pub use allocation::{
     AllocationFile, AllocationLoader, create_allocation_loader, get_allocation_path, read_allocation,
 };
-pub use config::{CONFIG_VERSION, ListenConfig, LogFormat, NodeConfig, ProcessSettings, Settings, has_chains};
+pub use config::{
+    CONFIG_VERSION, ListenConfig, LogFormat, NodeConfig, ProcessSettings, RollupSettings, Settings, has_chains,
+};
 pub use error::NodeError;
 pub use genesis::{PublicKeys, assemble_network, create_network_file, import_allocations};
 pub use host::{HostDirectory, PreparedNode};

@@ -1,12 +1,14 @@
 //! Which services make up each role. Processes and simulations both start nodes here.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use interlane_api::Role;
+use interlane_follower::BaseClient;
 use interlane_network::Network;
 use interlane_primitives::Genesis;
+use interlane_rollup::RollupHandle;
 
-use crate::{AllocationLoader, NodeError, Settings};
+use crate::{AllocationLoader, NodeError, Settings, has_chains};
 
 /// What a node's services are started from.
 #[derive(Clone)]
@@ -20,25 +22,76 @@ pub struct NodeSetup {
 }
 
 /// The running services of one node.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Services {
     pub validator: Option<interlane_base::Handle>,
+    pub storage: Option<interlane_storage::Handle>,
+    pub sequencer: Option<interlane_sequencer::Handle>,
+    /// On a validator, it runs the ledger.
+    pub rollup: Option<RollupHandle>,
+    pub relayer: Option<interlane_relayer::Handle>,
 }
 
 impl Services {
     /// Starts the services of `setup.role`.
     pub async fn start(setup: &NodeSetup) -> Result<Self, NodeError> {
-        let NodeSetup { role, network, genesis, settings, .. } = setup.clone();
+        let NodeSetup { role, network, genesis, mut settings, .. } = setup.clone();
+        settings.base.retention_ms = settings.base.retention_ms.or(settings.retention_ms);
+        settings.storage.retention_ms = settings.storage.retention_ms.or(settings.retention_ms);
+        let stores_batches = genesis.registry.storage_groups.iter().any(|group| group.contains(&network.node_id()));
+        require!(
+            stores_batches || role != Role::Storage,
+            "key {} is in no storage group of the genesis",
+            network.node_id()
+        );
+
         let mut services = Self::default();
         if role == Role::Base {
             let validator = interlane_base::start(&network, genesis.clone(), settings.base).await;
             services.validator = Some(validator.map_err(NodeError::for_component("the validator"))?);
+        }
+        if stores_batches {
+            let storage = interlane_storage::start(&network, genesis.clone(), settings.storage);
+            services.storage = Some(storage.map_err(NodeError::for_component("the batch storage"))?);
+        }
+        if role == Role::Sequencer {
+            let sequencer = interlane_sequencer::start(&network, genesis.clone(), settings.sequencer);
+            services.sequencer = Some(sequencer.map_err(NodeError::for_component("the sequencer"))?);
+        }
+        if has_chains(role) {
+            services.rollup = Some(start_chains(setup)?);
+        }
+        if role == Role::Relayer {
+            let relayer = interlane_relayer::start(&network, genesis, settings.relayer);
+            services.relayer = Some(relayer.map_err(NodeError::for_component("the relayer"))?);
         }
         Ok(services)
     }
 
     /// Succeeds if every service has caught up and does its job. The error says what one of them is waiting for.
     pub fn get_readiness(&self) -> Result<(), String> {
-        [self.validator.as_ref().map(|handle| handle.get_readiness())].into_iter().flatten().collect()
+        let results = [
+            self.validator.as_ref().map(|handle| handle.get_readiness()),
+            self.storage.as_ref().map(|handle| handle.get_readiness()),
+            self.sequencer.as_ref().map(|handle| handle.get_readiness()),
+            self.rollup.as_ref().map(|handle| handle.check_ready().map_err(|reason| reason.to_string())),
+            self.relayer.as_ref().map(|handle| handle.get_readiness()),
+        ];
+        results.into_iter().flatten().collect()
     }
+}
+
+fn start_chains(setup: &NodeSetup) -> Result<RollupHandle, NodeError> {
+    let NodeSetup { network, genesis, allocations, settings: Settings { retention_ms, rollup, .. }, .. } =
+        setup.clone();
+    let base_client = BaseClient::new(&network, &genesis).map_err(NodeError::Genesis)?;
+    let mut config =
+        interlane_rollup::Config::new(genesis, Arc::new(move |chain| allocations(chain.genesis.allocation_hash)));
+    config.retention = rollup.retention_ms.or(retention_ms).map(Duration::from_millis);
+    config.pool_capacity_bytes = rollup.pool_capacity_bytes.unwrap_or(config.pool_capacity_bytes);
+    config.checkpoint_interval =
+        rollup.checkpoint_interval_ms.map_or(config.checkpoint_interval, Duration::from_millis);
+    config.snapshot_interval = rollup.snapshot_interval_ms.map_or(config.snapshot_interval, Duration::from_millis);
+    config.max_replay_blocks = rollup.max_replay_blocks.unwrap_or(config.max_replay_blocks);
+    interlane_rollup::start(&network, base_client, config).map_err(NodeError::for_component("the node's chains"))
 }

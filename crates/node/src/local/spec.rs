@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     NodeError, Settings,
     host::LOOPBACK_ADDRESS,
-    topology::{Chain, Host, PORTS_PER_NODE, Topology},
+    topology::{Asset, Chain, Host, PORTS_PER_NODE, Topology},
 };
 
 /// The chain id of a local network's ledger. Rollup `r` has this id plus `r + 1`.
@@ -170,7 +170,10 @@ impl LocalSpec {
             operators_per_rollup: self.operators_per_rollup,
             verifiers_per_rollup: self.verifiers_per_rollup,
             settings: self.settings.clone(),
-            assets: (0..self.asset_count).map(create_asset).collect(),
+            assets: (0..self.asset_count)
+                .map(create_asset)
+                .map(|AssetSpec { symbol, name, decimals, .. }| Asset { symbol, name, decimals })
+                .collect(),
             ledger: create_chain(0),
             rollups: rollups.collect(),
             hosts,

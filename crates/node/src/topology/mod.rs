@@ -9,7 +9,8 @@ use std::{
 };
 
 use interlane_api::Role;
-use interlane_primitives::{Address, AssetSpec, ChainId, NodeId, Parameters};
+use interlane_execution::abi::derive_asset_address;
+use interlane_primitives::{Address, AssetIndex, AssetSpec, ChainId, NodeId, Parameters};
 pub use placement::{ChainPlacement, Placement};
 use serde::{Deserialize, Serialize, de::IntoDeserializer};
 
@@ -52,7 +53,7 @@ pub struct Topology {
     /// Copied into the configuration of every node.
     pub settings: Settings,
     /// The native asset first.
-    pub assets: Vec<AssetSpec>,
+    pub assets: Vec<Asset>,
     pub ledger: Chain,
     pub rollups: Vec<Chain>,
     pub hosts: Vec<Host>,
@@ -81,6 +82,15 @@ impl Default for Topology {
             hosts: Vec::new(),
         }
     }
+}
+
+/// An asset of the genesis.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Asset {
+    pub symbol: String,
+    pub name: String,
+    pub decimals: u8,
 }
 
 /// A rollup, or the base ledger.
@@ -171,6 +181,18 @@ impl Topology {
         std::iter::once(&self.ledger).chain(&self.rollups)
     }
 
+    /// Returns the assets with their addresses, which follow from their order.
+    pub fn list_assets(&self) -> Vec<AssetSpec> {
+        let create_spec = |(index, Asset { symbol, name, decimals })| AssetSpec {
+            symbol,
+            name,
+            decimals,
+            address: derive_asset_address(AssetIndex(index)),
+            ..AssetSpec::default()
+        };
+        (0..=u16::MAX).zip(self.assets.clone()).map(create_spec).collect()
+    }
+
     /// Returns every node, by host and then by name.
     pub fn list_nodes(&self) -> Result<Vec<TopologyNode<'_>>, NodeError> {
         let entries = self.hosts.iter().flat_map(|host| host.nodes.iter().map(move |entry| (host, entry)));
@@ -190,6 +212,16 @@ impl Topology {
         let nodes = self.list_nodes()?;
         self.validate_structure(&nodes)?;
         Ok(nodes.into_iter().filter(|node| node.host.name == host_name).collect())
+    }
+
+    /// Returns the settings of the node `name`. The relayers share the chains among themselves.
+    pub fn create_node_settings(&self, name: &str) -> Result<Settings, NodeError> {
+        let mut settings = self.settings.clone();
+        let relayers = Vec::from_iter(self.list_nodes()?.into_iter().filter(|node| node.role == Role::Relayer));
+        if let Some(index) = relayers.iter().position(|node| node.name == name) {
+            (settings.relayer.index, settings.relayer.count) = (index as u16, relayers.len() as u16);
+        }
+        Ok(settings)
     }
 
     /// Returns the protocol parameters.

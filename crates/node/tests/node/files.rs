@@ -1,0 +1,76 @@
+//! Allocation, key and configuration files as users write them.
+
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use interlane_node::{NodeConfig, keys, read_allocation};
+
+use crate::{assert_error, read_example};
+
+const ADDRESS: &str = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed";
+
+#[test]
+fn balances_from_a_spreadsheet_equal_clean_ones_and_bad_rows_are_named() {
+    let directory = tempfile::tempdir().unwrap();
+    let read_rows = |text: String| {
+        let path = directory.path().join("Balances.CSV");
+        fs::write(&path, text).unwrap();
+        read_allocation(&path, &read_example().list_assets())
+    };
+    let clean = read_rows(format!("{ADDRESS},ETH,1\n{ADDRESS},USD,2\n")).unwrap();
+    let exported = format!(
+        "\u{feff}Address,Asset,Amount\r\n\r\n {} , usd ,\"2\"\r\n,,\r\n{ADDRESS},Eth,1",
+        ADDRESS.to_lowercase()
+    );
+    assert_eq!(read_rows(exported).unwrap(), clean);
+    assert_eq!(clean.compute_genesis().unwrap().supplies, [1, 2]);
+    for (text, expected) in [
+        (format!("{ADDRESS},ETH,1E+18"), "not a whole number"),
+        (format!("{ADDRESS},ETH,1,000"), "expected 3 fields"),
+        (format!("{ADDRESS},BTC,1"), "unknown asset"),
+        (format!("{ADDRESS},ETH,1\n{ADDRESS},eth,1"), "same address and asset"),
+        (format!("{},ETH,1", ADDRESS.replace("Aed", "Aee")), "wrong checksum"),
+        ("0x12,ETH,1".into(), "row \"0x12,ETH,1\""),
+    ] {
+        assert_error(read_rows(text), expected);
+    }
+}
+
+#[test]
+fn key_files_are_random_private_and_never_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("keys/first.key");
+    let id = keys::read_or_generate_key(&path).unwrap().id();
+    assert_eq!(keys::read_or_generate_key(&path).unwrap().id(), id);
+    assert_ne!(keys::read_or_generate_key(&directory.path().join("second.key")).unwrap().id(), id);
+    fs::write(&path, "0x1234").unwrap();
+    assert_error(keys::read_or_generate_key(&path), "expected 64 hexadecimal digits");
+    fs::set_permissions(&path, PermissionsExt::from_mode(0o644)).unwrap();
+    assert_error(keys::read_key(&path), "expected mode 600, actual 644");
+}
+
+#[test]
+fn documented_node_configuration_parses_and_wrong_ones_are_refused() {
+    let manual = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/configuration.md")).unwrap();
+    let example = manual
+        .split("```")
+        .filter_map(|block| block.strip_prefix("toml"))
+        .find(|block| block.contains("key_file"))
+        .unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let read_config = |text: &str| {
+        let path = directory.path().join("node.toml");
+        fs::write(&path, text).unwrap();
+        NodeConfig::read(&path)
+    };
+    let config = read_config(&format!("\u{feff}{}", example.replace('\n', "\r\n"))).unwrap();
+    assert_eq!(config.data_directory, directory.path().join("data/verifier-0"));
+    for (old, new, expected) in [
+        ("version = 1", "version = 7", "expected 1, actual 7"),
+        ("role = \"verifier\"", "role = \"sequencer\"", "serves no JSON-RPC"),
+        ("peer =", "# peer =", "needs listen.peer"),
+        ("keys/verifier-0", "data/verifier-0", "inside data_directory"),
+        ("retention_ms", "retention", "unknown field `retention`"),
+    ] {
+        assert_error(read_config(&example.replace(old, new)), expected);
+    }
+}
