@@ -19,9 +19,9 @@ pub enum ErrorCode {
     /// The node or chain is overloaded. Retry.
     Overloaded = -32005,
     /// The node already holds this transaction.
-    AlreadyKnown = -32010,
+    AlreadyKnown = -32020,
     /// The sender has already used the transaction's nonce.
-    NonceTooLow = -32011,
+    NonceTooLow = -32021,
     InvalidParameters = -32602,
     Internal = -32603,
 }

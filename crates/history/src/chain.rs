@@ -210,6 +210,11 @@ impl ChainHistory {
         Ok(Some(block))
     }
 
+    /// Returns block `number` without I/O, if it is still in memory.
+    pub fn get_unsynced_block(&self, number: u64) -> Option<(FinalizedHeader, Arc<ChainBlock>)> {
+        self.0.blocks.read().get_unsynced(number).map(|recent| (recent.to_header(), recent.block.clone()))
+    }
+
     fn locate_block(&self, number: u64) -> Result<Located> {
         let blocks = self.0.blocks.read();
         if number > blocks.range.latest {

@@ -1,1 +1,16 @@
-//! Ethereum and interlane JSON-RPC server.
+//! Ethereum and `interlane_` JSON-RPC over HTTP and WebSocket, for every chain that a rollup node hosts.
+//!
+//! One listener serves all chains, and the URL's path selects one. Answers come from finalized state unless a request
+//! names the `pending` tag. `docs/rpc.md` is the reference.
+
+mod chain;
+mod config;
+mod error;
+mod eth;
+mod interlane;
+mod server;
+mod subscription;
+mod view;
+
+pub use config::Config;
+pub use server::{RpcHandle, start};

@@ -1,0 +1,56 @@
+//! The listener's address and limits.
+
+use std::num::NonZeroUsize;
+
+use serde::{Deserialize, Serialize};
+
+/// Settings of the RPC server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The `host:port` for both HTTP and WebSocket.
+    pub listen_address: String,
+    /// Web origins that may read answers, or `*` for all. The server holds no keys and has no privileged method.
+    pub cors_origins: Vec<String>,
+    pub max_connections: u32,
+    pub max_request_bytes: u32,
+    pub max_response_bytes: u32,
+    pub max_batch_entries: u32,
+    pub max_subscriptions_per_connection: u32,
+    pub max_subscriptions_per_chain: u32,
+    pub max_filters_per_chain: usize,
+    /// Threads that run calls and read history at one time. One chain can occupy half of them.
+    pub query_threads: NonZeroUsize,
+    /// Queries of one chain that may wait for a thread. Further ones get a retryable error.
+    pub max_queued_queries: u32,
+    /// Logs in one answer.
+    pub max_logs: usize,
+    /// Blocks that one log query may read. Blocks that the index rules out do not count.
+    pub max_log_blocks: usize,
+    /// How long a state that was served as `latest` stays readable by its block number.
+    pub state_retention_ms: u64,
+    /// A connection that accepts no bytes of a pending answer for this long is closed.
+    pub write_timeout_ms: u64,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            listen_address: "127.0.0.1:8545".into(),
+            cors_origins: vec!["*".into()],
+            max_connections: 4096,
+            max_request_bytes: 16 << 20,
+            max_response_bytes: 64 << 20,
+            max_batch_entries: 4096,
+            max_subscriptions_per_connection: 1024,
+            max_subscriptions_per_chain: 4096,
+            max_filters_per_chain: 4096,
+            query_threads: const { NonZeroUsize::new(4).unwrap() },
+            max_queued_queries: 1024,
+            max_logs: 10_000,
+            max_log_blocks: 2_000,
+            state_retention_ms: 10_000,
+            write_timeout_ms: 30_000,
+        }
+    }
+}

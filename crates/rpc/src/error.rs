@@ -1,0 +1,96 @@
+//! Gives each failure its JSON-RPC error code.
+
+use alloy_primitives::Bytes;
+use interlane_api::ErrorCode;
+use interlane_execution::{CallError, TransactionError};
+use interlane_history::HistoryError;
+use interlane_rollup::{AdmissionError, NotReady};
+use interlane_wire::Refusal;
+use jsonrpsee::types::ErrorObjectOwned;
+
+pub(crate) type Result<T> = std::result::Result<T, RpcError>;
+
+/// A JSON-RPC error, with conversions from the errors of other crates.
+#[derive(Debug, thiserror::Error)]
+#[error("{}", .0.message())]
+pub(crate) struct RpcError(#[from] pub ErrorObjectOwned);
+
+impl RpcError {
+    pub fn new(code: ErrorCode, message: impl ToString) -> Self {
+        Self(code.with_message(message))
+    }
+}
+
+impl From<RpcError> for ErrorObjectOwned {
+    fn from(error: RpcError) -> Self {
+        error.0
+    }
+}
+
+impl From<NotReady> for RpcError {
+    fn from(error: NotReady) -> Self {
+        Self::new(ErrorCode::NotReady, error)
+    }
+}
+
+impl From<serde_json::Error> for RpcError {
+    fn from(error: serde_json::Error) -> Self {
+        Self::new(ErrorCode::Internal, error)
+    }
+}
+
+impl From<TransactionError> for RpcError {
+    fn from(error: TransactionError) -> Self {
+        Self::new(ErrorCode::InvalidInput, error)
+    }
+}
+
+impl From<HistoryError> for RpcError {
+    fn from(error: HistoryError) -> Self {
+        let code = match error {
+            HistoryError::BlockPruned { .. } | HistoryError::EntryPruned { .. } => ErrorCode::PrunedHistory,
+            HistoryError::Delivery(_) => ErrorCode::NotFound,
+            _ => {
+                tracing::error!(%error, "a query could not read history");
+                ErrorCode::Internal
+            }
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<AdmissionError> for RpcError {
+    fn from(error: AdmissionError) -> Self {
+        let code = match error {
+            AdmissionError::NotReady(_) => ErrorCode::NotReady,
+            AdmissionError::Overloaded(_) => ErrorCode::Overloaded,
+            AdmissionError::NonceTooLow { .. } => ErrorCode::NonceTooLow,
+            _ => ErrorCode::InvalidInput,
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<Refusal> for RpcError {
+    fn from(refusal: Refusal) -> Self {
+        let code = match refusal {
+            Refusal::Invalid(_) => ErrorCode::InvalidInput,
+            Refusal::Unavailable(_) => ErrorCode::NotReady,
+            Refusal::NotFound(_) => ErrorCode::NotFound,
+            Refusal::Pruned(_) => ErrorCode::PrunedHistory,
+        };
+        Self::new(code, refusal)
+    }
+}
+
+impl From<CallError> for RpcError {
+    fn from(error: CallError) -> Self {
+        let message = error.to_string();
+        match error {
+            CallError::Reverted(data) => {
+                Self(ErrorObjectOwned::owned(ErrorCode::ExecutionReverted as i32, message, Some(Bytes::from(data))))
+            }
+            _ => Self::new(ErrorCode::InvalidInput, message),
+        }
+    }
+}

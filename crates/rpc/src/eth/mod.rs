@@ -1,0 +1,239 @@
+//! The `eth_`, `net_` and `web3_` namespaces.
+
+mod api;
+mod blocks;
+mod calls;
+mod fees;
+mod filters;
+mod format;
+mod logs;
+mod streams;
+
+use std::time::Duration;
+
+use alloy_eips::{BlockId, BlockNumberOrTag};
+use alloy_primitives::{Address, B256, Bytes, U64, U128, U256, keccak256};
+use alloy_rpc_types_eth::{
+    Block, FeeHistory, Filter, FilterChanges, Index, Log, SyncInfo, SyncStatus, Transaction, TransactionReceipt,
+    TransactionRequest,
+};
+use interlane_api::ErrorCode;
+use interlane_execution::gas::BASE_FEE;
+use interlane_execution::{ChainBlock, ChainState};
+use interlane_rollup::NotReady;
+use jsonrpsee::PendingSubscriptionSink;
+use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
+
+pub(crate) use self::api::EthApiServer;
+use self::api::{Overrides, SubscriptionKind};
+pub(crate) use self::filters::Filters;
+use self::format::{format_pending_transaction, format_receipts, format_transaction};
+use crate::chain::Chain;
+use crate::error::RpcError;
+use crate::view::View;
+
+const MAX_RECEIPT_TIMEOUT: Duration = Duration::from_secs(60);
+
+impl Chain {
+    /// Returns what `read` makes of the block with `id`, or `None` if there is no such block.
+    async fn read_block<T: Send + 'static>(
+        &self,
+        id: BlockId,
+        read: impl FnOnce(&ChainBlock) -> Option<T> + Send + 'static,
+    ) -> RpcResult<Option<T>> {
+        Ok(self.query(move |view| Ok(view.find_block(id)?.and_then(|block| read(&block)))).await?)
+    }
+}
+
+#[async_trait]
+impl EthApiServer for Chain {
+    fn get_client_version(&self) -> RpcResult<&'static str> {
+        Ok(concat!("interlane/v", env!("CARGO_PKG_VERSION")))
+    }
+
+    fn compute_keccak(&self, data: Bytes) -> RpcResult<B256> {
+        Ok(keccak256(data))
+    }
+
+    fn get_network_version(&self) -> RpcResult<String> {
+        Ok(self.id().to_string())
+    }
+
+    fn is_listening(&self) -> RpcResult<bool> {
+        Ok(true)
+    }
+
+    fn get_chain_id(&self) -> RpcResult<U64> {
+        Ok(U64::from(self.id().0))
+    }
+
+    fn list_accounts(&self) -> RpcResult<Vec<Address>> {
+        Ok(Vec::new())
+    }
+
+    fn get_sync_status(&self) -> RpcResult<SyncStatus> {
+        let handle = self.get_handle()?;
+        let current_block = U256::from(*handle.subscribe_finalized().borrow());
+        let highest_block = match handle.check_ready() {
+            Ok(_) => return Ok(SyncStatus::None),
+            Err(NotReady::CatchingUp { expected, .. }) => U256::from(expected),
+            Err(_) => current_block,
+        };
+        Ok(SyncStatus::Info(Box::new(SyncInfo { current_block, highest_block, ..SyncInfo::default() })))
+    }
+
+    fn get_gas_price(&self) -> RpcResult<U64> {
+        Ok(U64::from(BASE_FEE))
+    }
+
+    fn get_priority_fee(&self) -> RpcResult<U64> {
+        Ok(U64::ZERO)
+    }
+
+    async fn get_fee_history(
+        &self,
+        count: U64,
+        newest: BlockNumberOrTag,
+        percentiles: Option<Vec<f64>>,
+    ) -> RpcResult<FeeHistory> {
+        let percentiles = percentiles.unwrap_or_default();
+        Ok(self.query(move |view| fees::build_fee_history(view, count.to(), newest, &percentiles)).await?)
+    }
+
+    fn get_block_number(&self) -> RpcResult<U64> {
+        Ok(U64::from(self.get_retained_view()?.number()))
+    }
+
+    async fn get_block(&self, block: BlockId, has_full_transactions: Option<bool>) -> RpcResult<Option<Block>> {
+        let view = self.get_retained_view()?;
+        Ok(self.query(move |_| view.get_formatted_block(block, has_full_transactions.unwrap_or(false))).await?)
+    }
+
+    async fn count_block_transactions(&self, block: BlockId) -> RpcResult<Option<U64>> {
+        self.read_block(block, |block| Some(U64::from(block.receipts.len()))).await
+    }
+
+    async fn count_uncles(&self, block: BlockId) -> RpcResult<Option<U64>> {
+        self.read_block(block, |_| Some(U64::ZERO)).await
+    }
+
+    async fn get_block_receipts(&self, block: BlockId) -> RpcResult<Option<Vec<TransactionReceipt>>> {
+        self.read_block(block, |block| Some(format_receipts(block, 0).collect())).await
+    }
+
+    async fn get_transaction_by_index(&self, block: BlockId, Index(index): Index) -> RpcResult<Option<Transaction>> {
+        self.read_block(block, move |block| (index < block.receipts.len()).then(|| format_transaction(block, index)))
+            .await
+    }
+
+    async fn get_transaction(&self, hash: B256) -> RpcResult<Option<Transaction>> {
+        // Read before the history, so that a transaction that is finalized meanwhile is found in one of the two.
+        let pending = self.get_view()?.find_pending_transaction(hash);
+        let find_transaction = move |view: &View| match view.find_receipt(hash)? {
+            Some((block, index)) => Ok(Some(format_transaction(&block, index))),
+            None => Ok(pending.as_deref().map(format_pending_transaction)),
+        };
+        Ok(self.query(find_transaction).await?)
+    }
+
+    async fn get_receipt(&self, hash: B256) -> RpcResult<Option<TransactionReceipt>> {
+        let find_receipt = move |view: &View| {
+            Ok(view.find_receipt(hash)?.and_then(|(block, index)| format_receipts(&block, index).next()))
+        };
+        Ok(self.query(find_receipt).await?)
+    }
+
+    async fn get_balance(&self, address: Address, block: Option<BlockId>) -> RpcResult<U128> {
+        Ok(U128::from(self.find_state(block).await?.get_account(address).balance))
+    }
+
+    async fn get_nonce(&self, address: Address, block: Option<BlockId>) -> RpcResult<U64> {
+        Ok(U64::from(match block {
+            Some(block) if block.is_pending() => {
+                self.get_handle()?.get_pending_nonce(address).map_err(RpcError::from)?
+            }
+            _ => self.find_state(block).await?.get_account(address).nonce,
+        }))
+    }
+
+    async fn get_code(&self, address: Address, block: Option<BlockId>) -> RpcResult<Bytes> {
+        Ok(self.find_state(block).await?.get_code(address).into())
+    }
+
+    async fn get_storage(&self, address: Address, slot: U256, block: Option<BlockId>) -> RpcResult<B256> {
+        Ok(self.find_state(block).await?.get_storage(address, slot))
+    }
+
+    async fn simulate_call(
+        &self,
+        request: TransactionRequest,
+        block: Option<BlockId>,
+        state_overrides: Option<Overrides>,
+        block_overrides: Option<Overrides>,
+    ) -> RpcResult<Bytes> {
+        let (block, overrides) = (block.unwrap_or(BlockId::latest()), [state_overrides, block_overrides]);
+        Ok(self.run_simulation(request, block, overrides, ChainState::call).await?.into())
+    }
+
+    async fn estimate_gas(
+        &self,
+        request: TransactionRequest,
+        block: Option<BlockId>,
+        state_overrides: Option<Overrides>,
+        block_overrides: Option<Overrides>,
+    ) -> RpcResult<U64> {
+        // The transaction will run after the speculative blocks.
+        let (block, overrides) = (block.unwrap_or(BlockId::pending()), [state_overrides, block_overrides]);
+        Ok(U64::from(self.run_simulation(request, block, overrides, ChainState::estimate_gas).await?))
+    }
+
+    async fn send_transaction(&self, transaction: Bytes) -> RpcResult<B256> {
+        Ok(self.submit_transactions(vec![transaction.0]).await.pop().expect("each transaction has a result")?)
+    }
+
+    async fn send_transaction_and_wait(
+        &self,
+        transaction: Bytes,
+        timeout_ms: Option<U64>,
+    ) -> RpcResult<TransactionReceipt> {
+        let _permit = self.reserve_subscription()?;
+        let timeout = timeout_ms.map_or(MAX_RECEIPT_TIMEOUT, |timeout_ms| Duration::from_millis(timeout_ms.to()));
+        let hash = self.send_transaction(transaction).await?;
+        streams::wait_for_receipt(self, hash, timeout.min(MAX_RECEIPT_TIMEOUT)).await
+    }
+
+    async fn get_logs(&self, filter: Filter) -> RpcResult<Vec<Log>> {
+        Ok(self.query(move |view| logs::find_logs(view, &filter)).await?)
+    }
+
+    fn install_log_filter(&self, filter: Filter) -> RpcResult<U128> {
+        Ok(self.filters().install(&self.get_view()?, Some(filter))?)
+    }
+
+    fn install_block_filter(&self) -> RpcResult<U128> {
+        Ok(self.filters().install(&self.get_view()?, None)?)
+    }
+
+    async fn get_filter_changes(&self, id: U128) -> RpcResult<FilterChanges> {
+        let installed = self.filters().access(id)?;
+        Ok(self.query(move |view| installed.poll_changes(view)).await?)
+    }
+
+    async fn get_filter_logs(&self, id: U128) -> RpcResult<Vec<Log>> {
+        let filter = self.filters().access(id)?.log_filter.clone();
+        self.get_logs(filter.ok_or_else(|| RpcError::new(ErrorCode::InvalidInput, "not a log filter"))?).await
+    }
+
+    fn uninstall_filter(&self, id: U128) -> RpcResult<bool> {
+        Ok(self.filters().uninstall(id))
+    }
+
+    async fn subscribe(
+        &self,
+        pending: PendingSubscriptionSink,
+        kind: SubscriptionKind,
+        argument: Option<serde_json::Value>,
+    ) -> SubscriptionResult {
+        streams::run_subscription(self, pending, kind, argument.unwrap_or_default()).await
+    }
+}

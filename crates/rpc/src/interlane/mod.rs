@@ -1,0 +1,171 @@
+//! The `interlane_` namespace. [`InterlaneApiServer`] documents each method.
+
+mod outcomes;
+mod proofs;
+mod status;
+
+use std::ops::ControlFlow;
+
+use alloy_primitives::Bytes;
+use alloy_sol_types::SolCall;
+use interlane_api::{
+    AssetSupply, BalanceProof, ChainProof, ChannelCounters, ChannelProof, DeliveryProof, Encoded, InterlaneApiServer,
+    MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeProof, PageRequest, RegistryProof, TransactionProof,
+};
+use interlane_execution::Transaction;
+use interlane_execution::abi::IGateway;
+use interlane_primitives::{
+    Address, AssetIndex, AssetSpec, AssetTotals, ChainId, Delivery, Hash, MessageId, QueueKind,
+};
+use jsonrpsee::PendingSubscriptionSink;
+use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
+
+use crate::chain::Chain;
+use crate::error::RpcError;
+use crate::subscription::{Blocks, Items, Start, stream_blocks};
+
+/// Sends `status`, and ends the subscription if it is terminal.
+fn list_status_items(status: Option<MessageStatus>) -> Items<MessageStatus> {
+    match status {
+        Some(status) if status.status.is_terminal() => ControlFlow::Break(vec![status]),
+        status => ControlFlow::Continue(Vec::from_iter(status)),
+    }
+}
+
+#[async_trait]
+impl InterlaneApiServer for Chain {
+    async fn get_node_status(&self) -> RpcResult<NodeStatus> {
+        let handle = self.get_handle()?;
+        let (readiness, finalized_block) = (handle.check_ready(), *handle.subscribe_finalized().borrow());
+        Ok(NodeStatus {
+            network_id: self.node().rollup.base_client().light_client().network_id(),
+            chain_id: self.id(),
+            is_ready: readiness.is_ok(),
+            not_ready_reason: readiness.err().map(|reason| reason.to_string()),
+            earliest_block: handle.get_history().map_or(1, |history| history.get_earliest_number()),
+            finalized_block,
+            pending_block: handle.list_pending_blocks().last().map_or(finalized_block, |block| block.header.number),
+            base: self.node().get_base_progress(),
+        })
+    }
+
+    async fn get_channels(&self) -> RpcResult<Vec<ChannelCounters>> {
+        let view = self.get_view()?;
+        let counters = view.state.channels().iter_records().map(|(_, record)| ChannelCounters {
+            peer: record.peer,
+            sent_messages: record.messages.leaf_count,
+            sent_returns: record.returns.leaf_count,
+            consumed_messages: record.consumed_messages,
+            consumed_returns: record.consumed_returns,
+        });
+        Ok(counters.collect())
+    }
+
+    async fn get_supply(&self) -> RpcResult<Vec<AssetSupply>> {
+        let (view, registry) = (self.get_view()?, self.node().get_registry());
+        let describe_asset = |(index, spec): (u16, &AssetSpec)| {
+            let asset = AssetIndex(index);
+            // The ledger issues an added asset in its first block whose anchor counts it.
+            let is_issued = spec.issued_amount == 0 || index < view.state.header().asset_count;
+            let issued = if is_issued { registry.get_issued_amount(view.handle.index(), asset) } else { 0 };
+            let totals = view.state.totals().iter().find(|totals| totals.asset == asset).copied().unwrap_or_default();
+            let AssetTotals { sent, received, returned, .. } = totals;
+            AssetSupply { asset, issued, sent, received, returned, supply: totals.compute_supply(issued) }
+        };
+        Ok((0..).zip(&registry.assets).map(describe_asset).collect())
+    }
+
+    async fn get_message_status(&self, id: MessageId) -> RpcResult<Option<MessageStatus>> {
+        Ok(self.query(move |view| view.find_status(id)).await?)
+    }
+
+    async fn get_message_by_nonce(&self, destination: ChainId, nonce: u64) -> RpcResult<Option<MessageStatus>> {
+        Ok(self.query(move |view| view.find_status_by_nonce(destination, nonce)).await?)
+    }
+
+    async fn get_messages_by_transaction(&self, hash: Hash) -> RpcResult<Option<Vec<MessageStatus>>> {
+        Ok(self.query(move |view| view.find_statuses_by_transaction(hash)).await?)
+    }
+
+    async fn get_messages_by_wallet(&self, wallet: Address, page: Option<PageRequest>) -> RpcResult<MessagePage> {
+        Ok(self.query(move |view| view.find_statuses_by_wallet(wallet, page.unwrap_or_default())).await?)
+    }
+
+    async fn get_chain_proof(&self) -> RpcResult<Encoded<ChainProof>> {
+        Ok(Encoded(self.get_proved_state().await?.1))
+    }
+
+    async fn get_registry_proof(&self) -> RpcResult<Encoded<RegistryProof>> {
+        Ok(Encoded(self.prove_registry().await?))
+    }
+
+    async fn get_delivery_proof(
+        &self,
+        consumer: ChainId,
+        kind: QueueKind,
+        start: u64,
+        count: u64,
+    ) -> RpcResult<Encoded<DeliveryProof>> {
+        self.prove(move |prover| prover.prove_range(consumer, kind, start..start.saturating_add(count)))
+            .await
+            .map(Encoded)
+    }
+
+    async fn get_channel_proof(&self, peer: ChainId) -> RpcResult<Option<Encoded<ChannelProof>>> {
+        Ok(self.prove(move |prover| prover.prove_channel(peer)).await?.map(Encoded))
+    }
+
+    async fn get_outcome_proof(&self, source: ChainId, nonce: u64) -> RpcResult<Option<Encoded<OutcomeProof>>> {
+        Ok(self.prove(move |prover| prover.prove_outcome(source, nonce)).await?.map(Encoded))
+    }
+
+    async fn get_balance_proof(&self, wallet: Address, asset: Address) -> RpcResult<Encoded<BalanceProof>> {
+        self.prove(move |prover| prover.prove_balance(wallet, asset)).await.map(Encoded)
+    }
+
+    async fn get_transaction_proof(&self, hash: Hash) -> RpcResult<Option<Encoded<TransactionProof>>> {
+        Ok(proofs::prove_transaction(self, hash).await?.map(Encoded))
+    }
+
+    async fn submit_delivery(&self, Encoded(delivery): Encoded<Delivery>) -> RpcResult<()> {
+        Ok(self.get_handle()?.submit_delivery(delivery.into()).await.map_err(RpcError::from)?)
+    }
+
+    async fn force_delivery(&self, Encoded(delivery): Encoded<Delivery>) -> RpcResult<()> {
+        Ok(self.get_handle()?.force_delivery(delivery.into()).await.map_err(RpcError::from)?)
+    }
+
+    async fn encode_forced_transaction(&self, transaction: Bytes) -> RpcResult<Bytes> {
+        Transaction::recover(transaction.0.clone(), self.id()).map_err(RpcError::from)?;
+        Ok(IGateway::forceTransactionCall { chainId: self.id().0, transaction }.abi_encode().into())
+    }
+
+    async fn subscribe_outcomes(
+        &self,
+        pending: PendingSubscriptionSink,
+        filter: Option<OutcomeFilter>,
+    ) -> SubscriptionResult {
+        let OutcomeFilter { from_block, messages_only } = filter.unwrap_or_default();
+        let list_items = |blocks: Blocks| {
+            let item: Vec<_> =
+                blocks.iter().filter_map(|(_, block)| outcomes::list_outcomes(block, messages_only)).collect();
+            ControlFlow::Continue(if item.is_empty() { Vec::new() } else { vec![item] })
+        };
+        stream_blocks(self, pending, Start::at_block(self, from_block), list_items).await
+    }
+
+    async fn subscribe_message(&self, pending: PendingSubscriptionSink, id: MessageId) -> SubscriptionResult {
+        let mut known = None;
+        let start = self.query(move |view| Ok((view.number(), view.find_status(id)?))).await.map(|(number, status)| {
+            known = status;
+            Start { next_number: number + 1, initial_items: list_status_items(known.clone()) }
+        });
+        let list_items = |blocks: Blocks| {
+            let steps = blocks.iter().filter_map(|(_, block)| status::describe_message(block, id));
+            let Some(update) = steps.reduce(MessageStatus::merge) else { return list_status_items(None) };
+            known = Some(known.take().into_iter().fold(update, MessageStatus::merge));
+            list_status_items(known.clone())
+        };
+        stream_blocks(self, pending, start, list_items).await
+    }
+}

@@ -1,0 +1,199 @@
+//! Builds the proofs that light clients and relayers ask for.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use interlane_api::{
+    BalanceProof, ChainProof, ChannelProof, DeliveryProof, ErrorCode, OutcomeProof, RegistryProof, TransactionProof,
+};
+use interlane_channel::{OutboxStore, build_delivery};
+use interlane_execution::{BlockHeader, ChainState, ReceiptProof, derive_balance_key};
+use interlane_follower::VerificationError;
+use interlane_history::{ChainHistory, HistoryError};
+use interlane_primitives::{
+    Address, AssetIndex, ChainId, ChainIndex, Hash, Hashable, Height, QueueEntries, QueueId, QueueKind, codec,
+};
+use interlane_rollup::ProvedState;
+use interlane_wire::base::{ChainFilter, Checkpoint, GetCheckpoint};
+use jsonrpsee::core::RpcResult;
+
+use crate::chain::Chain;
+use crate::error::{Result, RpcError};
+use crate::view::View;
+
+/// A receipt at most this many blocks old is proved against the newest commitment.
+const RECENT_RECEIPT_BLOCKS: u64 = 64;
+/// Headers between a receipt's block and the commitment that proves it.
+const MAX_DESCENDANTS: u64 = 8192;
+const FINALIZATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A finalized state with the proof of its commitment.
+pub(super) struct Prover<'a> {
+    view: &'a View,
+    state: ChainState,
+    proof: ChainProof,
+}
+
+impl Chain {
+    /// Returns the newest finalized state with the proof of its commitment.
+    pub(super) async fn get_proved_state(&self) -> Result<(ChainState, ChainProof)> {
+        let ProvedState { state, chain, finality, .. } = self.get_handle()?.get_proved_state().await?;
+        // A validator can prove a block just before this node has added it to its history.
+        let number = state.header().number;
+        let describe_timeout =
+            |_| RpcError::new(ErrorCode::NotReady, format!("this node has not finalized block {number}"));
+        self.node()
+            .runtime
+            .timeout(FINALIZATION_TIMEOUT, self.wait_for_block(number))
+            .await
+            .map_err(describe_timeout)??;
+        Ok((state, ChainProof { finality: (*finality).clone(), chain }))
+    }
+
+    /// Runs `build` on a query thread.
+    pub(super) async fn prove<T: Send + 'static>(
+        &self,
+        build: impl FnOnce(Prover) -> Result<T> + Send + 'static,
+    ) -> RpcResult<T> {
+        let _permit = self.reserve_query()?;
+        let ((state, proof), view) = (self.get_proved_state().await?, self.get_view()?);
+        Ok(self.run_on_query_thread(move || build(Prover { view: &view, state, proof })).await?)
+    }
+
+    /// Fetches and checks the validators' proof of this chain's record in the base block at `height`.
+    async fn fetch_checkpoint(&self, height: Height) -> Result<ChainProof> {
+        let _permit = self.reserve_query()?;
+        let (rollup, index) = (&self.node().rollup, self.get_handle()?.index());
+        let request = GetCheckpoint {
+            height: Some(height),
+            chains: ChainFilter::Only([index].into_iter().collect()),
+            known_registry_hash: rollup.get_base_finalized().header.registry_hash,
+        };
+        let verify_checkpoint = |Checkpoint { finality, mut chains, .. }| {
+            let header = rollup.base_client().light_client().verify_finality(&finality)?;
+            let chain = chains.pop().filter(|chain| chain.proof.index == index && header.block().height == height);
+            let chain = chain.ok_or(VerificationError::WrongChains { height })?;
+            header.verify_record(&chain)?;
+            Ok(ChainProof { finality, chain })
+        };
+        rollup
+            .base_client()
+            .fetch(&request, verify_checkpoint)
+            .await
+            .map_err(|error| RpcError::new(ErrorCode::NotReady, error))
+    }
+
+    pub(super) async fn prove_registry(&self) -> Result<RegistryProof> {
+        let (ChainProof { finality, .. }, registry) = (self.get_proved_state().await?.1, self.node().get_registry());
+        if registry.compute_hash() != finality.headers[0].registry_hash {
+            return Err(RpcError::new(ErrorCode::NotReady, "the registry has just changed; retry"));
+        }
+        Ok(RegistryProof { finality, registry: (*registry).clone() })
+    }
+}
+
+impl Prover<'_> {
+    fn find_peer_index(&self, peer: ChainId) -> Result<ChainIndex> {
+        let index = self.view.node.get_registry().find_chain(peer).map(|(index, _)| index);
+        index.ok_or_else(|| RpcError::new(ErrorCode::InvalidInput, format!("unknown chain {peer}")))
+    }
+
+    pub(super) fn prove_channel(self, peer: ChainId) -> Result<Option<ChannelProof>> {
+        let channel = self.state.channels().prove_record(self.find_peer_index(peer)?);
+        Ok(channel.map(|channel| ChannelProof { chain: self.proof, channel }))
+    }
+
+    pub(super) fn prove_range(self, consumer: ChainId, kind: QueueKind, range: Range<u64>) -> Result<DeliveryProof> {
+        let history = &self.view.history;
+        let Some(ChannelProof { chain: ChainProof { finality, chain }, channel }) = self.prove_channel(consumer)?
+        else {
+            let message = format!("chain {} has no finalized {kind} for chain {consumer}", history.chain_id());
+            return Err(RpcError::new(ErrorCode::NotFound, message));
+        };
+        let delivery = build_delivery(history, finality.headers[0].compute_ref(), chain, channel, kind, range)?;
+        Ok(DeliveryProof { finality, delivery })
+    }
+
+    pub(super) fn prove_outcome(self, source: ChainId, nonce: u64) -> Result<Option<OutcomeProof>> {
+        let record = self.state.channels().get_record(self.find_peer_index(source)?).copied().unwrap_or_default();
+        if nonce >= record.consumed_messages {
+            return Ok(None);
+        } else if record.returns.leaf_count == 0 {
+            return Ok(self.prove_channel(source)?.map(|proof| OutcomeProof::NoReturns(Box::new(proof))));
+        }
+        let queue = QueueId { producer: self.view.chain_id(), consumer: source, kind: QueueKind::Returns };
+        let range = find_enclosing_returns(&self.view.history, queue, record.returns.leaf_count, nonce)?;
+        Ok(Some(OutcomeProof::Returns(Box::new(self.prove_range(source, QueueKind::Returns, range)?))))
+    }
+
+    pub(super) fn prove_balance(self, wallet: Address, asset: Address) -> Result<BalanceProof> {
+        let index = self.view.node.get_registry().assets.iter().position(|spec| spec.address == asset);
+        let index = index.ok_or_else(|| RpcError::new(ErrorCode::InvalidInput, format!("unknown asset {asset}")))?;
+        let state_proof = self.state.prove(&derive_balance_key(AssetIndex(index as u16), wallet));
+        Ok(BalanceProof { chain: self.proof, state_proof: codec::encode(&state_proof).into() })
+    }
+}
+
+/// Returns the index of the return of `nonce`, or else those of the returns on either side of it.
+fn find_enclosing_returns(history: &ChainHistory, queue: QueueId, leaf_count: u64, nonce: u64) -> Result<Range<u64>> {
+    let (mut low, mut high) = (history.get_queue_indexes(queue).start.min(leaf_count), leaf_count);
+    while low < high {
+        let index = low.midpoint(high);
+        let entry = match history.read_entries(queue, index..index + 1, usize::MAX)? {
+            QueueEntries::Returns(mut returns) => returns.pop(),
+            QueueEntries::Messages(_) => None,
+        };
+        let entry = entry.ok_or_else(|| HistoryError::Corrupt(format!("entry {index} of {queue} is missing")))?;
+        match entry.nonce.cmp(&nonce) {
+            std::cmp::Ordering::Less => low = index + 1,
+            std::cmp::Ordering::Equal => return Ok(index..index + 1),
+            std::cmp::Ordering::Greater => high = index,
+        }
+    }
+    Ok(low.saturating_sub(1)..leaf_count.min(low + 1))
+}
+
+/// Returns the height of the base block that first committed to block `number` or a descendant.
+fn find_commitment_height(view: &View, number: u64) -> Result<Option<Height>> {
+    for number in number..=view.number().min(number + MAX_DESCENDANTS) {
+        let commitment = view.history.get_header(number)?.and_then(|stored| stored.commitment);
+        if let Some(commitment) = commitment.filter(|commitment| commitment.base_height > 0) {
+            return Ok(Some(commitment.base_height));
+        }
+    }
+    Ok(None)
+}
+
+fn read_descendants(view: &View, number: u64, committed_number: u64) -> Result<Vec<BlockHeader>> {
+    if !(number..=number + MAX_DESCENDANTS).contains(&committed_number) {
+        let message = format!("no validator serves the commitment of block {number}");
+        return Err(RpcError::new(ErrorCode::PrunedHistory, message));
+    }
+    let stored = (number + 1..=committed_number).filter_map(|number| view.history.get_header(number).transpose());
+    stored.map(|stored| Ok(stored?.header)).collect()
+}
+
+/// Proves the receipt with `hash`. For an old block it fetches the commitment's proof from the base validators.
+pub(super) async fn prove_transaction(chain: &Chain, hash: Hash) -> Result<Option<TransactionProof>> {
+    let locate_receipt = move |view: &View| {
+        let Some((block, index)) = view.find_receipt(hash)? else { return Ok(None) };
+        let is_recent = view.number() - block.header.number <= RECENT_RECEIPT_BLOCKS;
+        let height = if is_recent { None } else { find_commitment_height(view, block.header.number)? };
+        Ok(Some((block, index, height)))
+    };
+    let Some((block, index, height)) = chain.query(locate_receipt).await? else { return Ok(None) };
+    let proof = if let Some(height) = height
+        && let Ok(proof) = chain.fetch_checkpoint(height).await
+    {
+        proof
+    } else {
+        chain.get_proved_state().await?.1
+    };
+    let build_proof = move |view: &View| {
+        let descendants = read_descendants(view, block.header.number, proof.chain.record.commitment.block_number)?;
+        let receipt_proof = ReceiptProof::new(block.header, &block.receipts, index, descendants)
+            .map_err(|error| RpcError::new(ErrorCode::Internal, error))?;
+        Ok(Some(TransactionProof { chain: proof, receipt_proof: codec::encode(&receipt_proof).into() }))
+    };
+    chain.query(build_proof).await
+}

@@ -1,0 +1,187 @@
+//! The status of messages, by id, nonce, transaction or wallet.
+
+use std::sync::Arc;
+
+use interlane_api::{ErrorCode, MessagePage, MessageStatus, MessageStep, PageCursor, PageRequest, Status};
+use interlane_channel::OutboxStore;
+use interlane_execution::abi::describe_revert;
+use interlane_execution::{BlockHeader, ChainBlock, ChainState};
+use interlane_history::{HistoryError, Step, StepKind, Term, iter_steps};
+use interlane_primitives::{Address, ChainId, Hash, MessageId, QueueEntries, QueueId, QueueKind};
+
+use super::outcomes::get_status_after;
+use crate::error::{Result, RpcError};
+use crate::view::View;
+
+const DEFAULT_PAGE_SIZE: usize = 25;
+const MAX_PAGE_SIZE: usize = 100;
+
+fn create_status(id: MessageId, source: ChainId, destination: ChainId, nonce: u64, status: Status) -> MessageStatus {
+    let waiting_for = match status {
+        Status::Pending => Some(format!("the base layer to finalize its block on chain {source}")),
+        Status::Sent => Some(format!("a relayer to deliver it to chain {destination}, and finality there")),
+        Status::Reverted | Status::Expired => {
+            Some(format!("a relayer to deliver its return to chain {source}, and finality there"))
+        }
+        Status::Executed | Status::Returned | Status::Refunded => None,
+    };
+    MessageStatus {
+        id,
+        source,
+        destination,
+        nonce,
+        status,
+        waiting_for,
+        content: None,
+        parent_message: None,
+        queued: None,
+        delivered: None,
+        returned: None,
+        revert_data: None,
+        revert_reason: None,
+    }
+}
+
+/// Returns what `step`, in the block with `header`, says about its message.
+fn describe_step(header: &BlockHeader, step: Step, status: Status) -> MessageStatus {
+    let Step { id, peer, nonce, receipt, .. } = step;
+    let mut location = MessageStep {
+        block_number: header.number,
+        timestamp_ms: header.timestamp_ms,
+        transaction_hash: receipt.hash,
+        follow_on_messages: Vec::new(),
+    };
+    if !matches!(step.kind, StepKind::Queued(_)) {
+        location.follow_on_messages.extend(receipt.sent_messages.iter().map(|sent| sent.id));
+    }
+    match step.kind {
+        StepKind::Queued(message) => MessageStatus {
+            content: Some(message.clone().into()),
+            parent_message: Step::from_origin(receipt).map(|parent| parent.id),
+            queued: Some(location),
+            ..create_status(id, header.chain, peer, nonce, status)
+        },
+        StepKind::Delivered(..) => MessageStatus {
+            delivered: Some(location),
+            revert_data: (status == Status::Reverted).then(|| receipt.revert_data.clone().into()),
+            revert_reason: describe_revert(&receipt.revert_data).filter(|_| status == Status::Reverted),
+            ..create_status(id, peer, header.chain, nonce, status)
+        },
+        StepKind::Returned(_) => {
+            MessageStatus { returned: Some(location), ..create_status(id, header.chain, peer, nonce, status) }
+        }
+    }
+}
+
+/// Returns what the finalized `block` says about the message with `id`.
+pub(super) fn describe_message(block: &ChainBlock, id: MessageId) -> Option<MessageStatus> {
+    let step = iter_steps(block).find(|step| step.id == id)?;
+    Some(describe_step(&block.header, step, get_status_after(step.kind)))
+}
+
+impl View {
+    /// Returns the message's finalized steps on this chain alone.
+    fn find_local_status(&self, id: MessageId) -> Result<Option<MessageStatus>> {
+        let blocks = self.history.find_blocks_by_hash(id, self.number())?;
+        Ok(blocks.iter().filter_map(|block| describe_message(block, id)).reduce(MessageStatus::merge))
+    }
+
+    /// Adds the steps on the channel's other chain, if this node hosts it and is ready for it.
+    fn add_peer_steps(&self, mut status: MessageStatus) -> Result<MessageStatus> {
+        let peer_id = if status.source == self.chain_id() { status.destination } else { status.source };
+        let Ok(peer) = self.node.get_view(peer_id) else {
+            if !status.status.is_terminal() && status.status != Status::Pending {
+                status.waiting_for = Some(format!("chain {peer_id}, which this node cannot see; ask one of its nodes"));
+            }
+            return Ok(status);
+        };
+        if let Some(peer_status) = peer.find_local_status(status.id)? {
+            return Ok(status.merge(peer_status));
+        }
+        if status.status == Status::Sent {
+            let count_consumed = |state: &ChainState| {
+                state.channels().get_record(self.handle.index()).map_or(0, |record| record.consumed_messages)
+            };
+            let next_nonce = count_consumed(peer.handle.get_pending_state().as_ref().unwrap_or(&peer.state));
+            if status.nonce < count_consumed(&peer.state) {
+                status.waiting_for = Some(format!("nothing on chain {peer_id}, which consumed it in a pruned block"));
+            } else if status.nonce < next_nonce {
+                status.waiting_for = Some(format!("the base layer to finalize its delivery on chain {peer_id}"));
+            } else if status.nonce > next_nonce {
+                let count = status.nonce - next_nonce;
+                status.waiting_for =
+                    Some(format!("a relayer to deliver {count} earlier on its channel, from nonce {next_nonce}"));
+            }
+        }
+        Ok(status)
+    }
+
+    /// Returns the status of a message that this chain queued, even speculatively, or consumed.
+    pub(super) fn find_status(&self, id: MessageId) -> Result<Option<MessageStatus>> {
+        let find_pending = |block: &Arc<ChainBlock>| {
+            let step = block.receipts.iter().flat_map(Step::iter_queued).find(|step| step.id == id)?;
+            Some(describe_step(&block.header, step, Status::Pending))
+        };
+        let status =
+            self.find_local_status(id)?.or_else(|| self.handle.list_pending_blocks().iter().find_map(find_pending));
+        status.map(|status| self.add_peer_steps(status)).transpose()
+    }
+
+    pub(super) fn find_status_by_nonce(&self, destination: ChainId, nonce: u64) -> Result<Option<MessageStatus>> {
+        let queue = QueueId { producer: self.chain_id(), consumer: destination, kind: QueueKind::Messages };
+        let entries = self.history.read_entries(queue, nonce..nonce.saturating_add(1), usize::MAX)?;
+        let QueueEntries::Messages(mut messages) = entries else { return Ok(None) };
+        let Some(message) = messages.pop() else { return Ok(None) };
+        // The outbox keeps an unresolved message after its block is pruned.
+        let id = message.compute_id(self.state.channels().network_id());
+        let sent = create_status(id, self.chain_id(), destination, nonce, Status::Sent);
+        let sent = MessageStatus { content: Some(message.into()), ..sent };
+        self.add_peer_steps(self.find_local_status(id)?.into_iter().fold(sent, MessageStatus::merge)).map(Some)
+    }
+
+    pub(super) fn find_statuses_by_transaction(&self, hash: Hash) -> Result<Option<Vec<MessageStatus>>> {
+        if let Some((block, index)) = self.find_receipt(hash)? {
+            let sent_messages = block.receipts[index].sent_messages.iter();
+            return sent_messages
+                .filter_map(|sent| self.find_status(sent.id).transpose())
+                .collect::<Result<_>>()
+                .map(Some);
+        }
+        Ok(self.handle.list_pending_blocks().iter().find_map(|block| {
+            let steps = Step::iter_queued(block.receipts.iter().find(|receipt| receipt.hash == hash)?);
+            Some(steps.map(|step| describe_step(&block.header, step, Status::Pending)).collect())
+        }))
+    }
+
+    pub(super) fn find_statuses_by_wallet(&self, wallet: Address, page: PageRequest) -> Result<MessagePage> {
+        let limit = page.limit.unwrap_or(DEFAULT_PAGE_SIZE);
+        if !(1..=MAX_PAGE_SIZE).contains(&limit) {
+            let message = format!("limit is {limit}, expected 1 to {MAX_PAGE_SIZE}");
+            return Err(RpcError::new(ErrorCode::InvalidParameters, message));
+        }
+        // A page holds the steps before its cursor.
+        let end = page.cursor.unwrap_or(PageCursor { block_number: u64::MAX, event_index: 0 });
+        let last_number = end.block_number.min(self.number());
+        let numbers = self.history.search_blocks(Term::Wallet(wallet), 0..=last_number, limit + 2)?;
+        let mut messages = Vec::new();
+        for &block_number in numbers.iter().rev() {
+            let block = match self.history.get_block(block_number) {
+                Err(HistoryError::BlockPruned { .. }) => return Ok(MessagePage { messages, next_cursor: None }),
+                result => result?,
+            };
+            let steps: Vec<_> = (0..).zip(block.iter().flat_map(|block| iter_steps(block))).collect();
+            for (event_index, step) in steps.into_iter().rev() {
+                let is_listed = step.wallet == wallet && !matches!(step.kind, StepKind::Returned(_));
+                if !is_listed || (PageCursor { block_number, event_index }) >= end {
+                    continue;
+                } else if messages.len() == limit {
+                    let next_cursor = Some(PageCursor { block_number, event_index: event_index + 1 });
+                    return Ok(MessagePage { messages, next_cursor });
+                }
+                messages.extend(self.find_status(step.id)?);
+            }
+        }
+        let next_cursor = (numbers.len() == limit + 2).then(|| PageCursor { block_number: numbers[0], event_index: 0 });
+        Ok(MessagePage { messages, next_cursor })
+    }
+}

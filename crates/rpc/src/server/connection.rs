@@ -1,0 +1,119 @@
+//! Backpressure for one TCP connection.
+//!
+//! jsonrpsee starts a task for every WebSocket message, even while the peer reads none of the answers. This wrapper
+//! stops reading while a write is blocked, and closes the connection if that lasts.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Sleep, sleep};
+
+pub(super) struct Connection<S> {
+    stream: S,
+    write_timeout: Duration,
+    /// Present while a write is blocked.
+    write_deadline: Option<Pin<Box<Sleep>>>,
+    has_timed_out: bool,
+    blocked_reader: Option<Waker>,
+    /// Counts the connection until it closes, including after an upgrade to WebSocket.
+    _permit: OwnedSemaphorePermit,
+}
+
+impl<S> Connection<S> {
+    pub fn new(stream: S, write_timeout: Duration, permit: OwnedSemaphorePermit) -> Self {
+        Self {
+            stream,
+            write_timeout,
+            write_deadline: None,
+            has_timed_out: false,
+            blocked_reader: None,
+            _permit: permit,
+        }
+    }
+
+    fn check_timeout(&self) -> io::Result<()> {
+        if self.has_timed_out { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Connection<S> {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        self.check_timeout()?;
+        if self.write_deadline.is_some() {
+            self.blocked_reader = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Connection<S> {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.check_timeout()?;
+        let result = match Pin::new(&mut self.stream).poll_write(context, bytes) {
+            Poll::Ready(result) => result,
+            Poll::Pending => {
+                let timeout = self.write_timeout;
+                ready!(self.write_deadline.get_or_insert_with(|| Box::pin(sleep(timeout))).as_mut().poll(context));
+                metrics::counter!("interlane_rpc_write_timeouts_total").increment(1);
+                self.has_timed_out = true;
+                Err(io::ErrorKind::TimedOut.into())
+            }
+        };
+        self.write_deadline = None;
+        if let Some(reader) = self.blocked_reader.take() {
+            reader.wake();
+        }
+        Poll::Ready(result)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use futures::FutureExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+    use tokio::sync::Semaphore;
+
+    use super::*;
+
+    /// Returns a connection with a blocked write and one unread byte, and its peer.
+    async fn create_blocked_connection(write_timeout: Duration) -> (Connection<DuplexStream>, DuplexStream) {
+        let (stream, mut peer) = duplex(4);
+        let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+        let mut connection = Connection::new(stream, write_timeout, permit);
+        peer.write_u8(7).await.unwrap();
+        connection.write_u32(0).await.unwrap();
+        assert!(!matches!(connection.write_u8(0).now_or_never(), Some(Ok(()))));
+        (connection, peer)
+    }
+
+    #[tokio::test]
+    async fn reads_no_request_until_the_peer_reads_its_answers() {
+        let (mut connection, mut peer) = create_blocked_connection(Duration::from_secs(600)).await;
+        assert!(connection.read_u8().now_or_never().is_none());
+        peer.read_u32().await.unwrap();
+        connection.write_u8(0).await.unwrap();
+        assert_eq!(connection.read_u8().await.unwrap(), 7);
+    }
+
+    #[tokio::test]
+    async fn fails_both_directions_after_the_write_timeout() {
+        let (mut connection, _peer) = create_blocked_connection(Duration::from_millis(10)).await;
+        assert_eq!(connection.write_u8(0).await.unwrap_err().kind(), io::ErrorKind::TimedOut);
+        assert_eq!(connection.read_u8().await.unwrap_err().kind(), io::ErrorKind::TimedOut);
+    }
+}

@@ -1,0 +1,62 @@
+//! One finalized state of a chain, with the history up to it.
+
+use std::sync::Arc;
+
+use interlane_execution::{ChainBlock, ChainState, Origin, Transaction};
+use interlane_history::{ChainHistory, HistoryError};
+use interlane_primitives::{ChainId, Hash};
+use interlane_rollup::ChainHandle;
+
+use crate::Config;
+use crate::chain::Node;
+use crate::error::Result;
+
+/// What one query reads. History can be ahead of `state`, and a view ignores those blocks, so a client that has seen a
+/// receipt also sees its effects under `latest`.
+pub(crate) struct View {
+    pub node: Arc<Node>,
+    pub handle: ChainHandle,
+    pub state: ChainState,
+    pub history: ChainHistory,
+}
+
+impl View {
+    pub fn chain_id(&self) -> ChainId {
+        self.handle.id()
+    }
+
+    pub fn number(&self) -> u64 {
+        self.state.header().number
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.node.config
+    }
+
+    /// Checks that no block from `number` on is missing. Block 0 has no receipts, so it does not count.
+    pub fn check_retained(&self, number: u64) -> Result<()> {
+        match self.history.get_earliest_number() {
+            earliest if number.max(1) < earliest => Err(HistoryError::BlockPruned { number, earliest }.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the block and index of the finalized receipt with `hash`.
+    pub fn find_receipt(&self, hash: Hash) -> Result<Option<(Arc<ChainBlock>, usize)>> {
+        Ok(self.history.find_blocks_by_hash(hash, self.number())?.into_iter().find_map(|block| {
+            let index = block.receipts.iter().position(|receipt| receipt.hash == hash)?;
+            Some((block, index))
+        }))
+    }
+
+    /// Returns the transaction with `hash` from the node's pool or from a speculative block.
+    pub fn find_pending_transaction(&self, hash: Hash) -> Option<Arc<Transaction>> {
+        self.handle.get_pool_transaction(&hash).or_else(|| {
+            let blocks = self.handle.list_pending_blocks();
+            match &blocks.iter().flat_map(|block| &block.receipts).find(|receipt| receipt.hash == hash)?.origin {
+                Origin::Transaction(transaction) => Some(transaction.clone()),
+                _ => None,
+            }
+        })
+    }
+}
