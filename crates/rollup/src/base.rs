@@ -90,7 +90,7 @@ pub(crate) async fn follow_base(node: Arc<Node>) {
                 handle.apply_base_event(&event);
             }
             node.base.write().apply_view(feed.view(), feed.has_caught_up(), node.runtime.now());
-            node.commitments_changed.send_replace(());
+            node.head_changed.notify_waiters();
             let registry = &feed.view().finalized().registry;
             if !Arc::ptr_eq(registry, &node.get_registry()) {
                 node.apply_registry(registry);

@@ -5,25 +5,29 @@ use std::sync::Arc;
 
 use interlane_follower::{BaseClient, FetchError};
 use interlane_primitives::{BlockRef, Hash, Hashable, Header, Height, Registry};
-use tokio::sync::watch;
+use parking_lot::RwLock;
+use tokio::sync::Notify;
+
+use crate::node::wait_until;
 
 /// A window of finalized headers, which one feed extends upwards and which extends itself downwards on demand.
 pub(crate) struct FinalizedHeaders {
     client: BaseClient,
-    headers: watch::Sender<BTreeMap<Height, (Hash, Arc<Header>)>>,
+    headers: RwLock<BTreeMap<Height, (Hash, Arc<Header>)>>,
+    inserted: Notify,
 }
 
 impl FinalizedHeaders {
     pub fn new(client: BaseClient) -> Self {
-        Self { client, headers: watch::Sender::default() }
+        Self { client, headers: RwLock::default(), inserted: Notify::new() }
     }
 
     pub fn get_header(&self, height: Height) -> Option<(Hash, Arc<Header>)> {
-        self.headers.borrow().get(&height).cloned()
+        self.headers.read().get(&height).cloned()
     }
 
     pub fn get_newest_height(&self) -> Height {
-        self.headers.borrow().last_key_value().map_or(0, |(&height, _)| height)
+        self.headers.read().last_key_value().map_or(0, |(&height, _)| height)
     }
 
     /// Adds a feed's newest finalized header, and drops those that no input of the feed's window can refer to.
@@ -33,26 +37,23 @@ impl FinalizedHeaders {
             + parameters.max_unfinalized_blocks
             + parameters.max_anchor_lag
             + parameters.proof_window;
-        self.headers.send_modify(|headers| {
-            headers.insert(header.height, (hash, Arc::new(header.clone())));
-            while headers.first_key_value().is_some_and(|(&height, _)| height + retained_count < header.height) {
-                headers.pop_first();
-            }
-        });
+        let mut headers = self.headers.write();
+        headers.insert(header.height, (hash, Arc::new(header.clone())));
+        while headers.first_key_value().is_some_and(|(&height, _)| height + retained_count < header.height) {
+            headers.pop_first();
+        }
+        self.inserted.notify_waiters();
     }
 
     /// Waits until `height` is finalized, and fetches its header if the feed started above it.
     pub async fn load_header(&self, height: Height) -> Result<(), FetchError> {
-        let mut known = BlockRef::default();
-        let find_known = |headers: &BTreeMap<Height, (Hash, _)>| {
-            let found = headers.range(height..).next();
-            found.inspect(|&(&height, &(hash, _))| known = BlockRef { height, hash }).is_some()
-        };
-        drop(self.headers.subscribe().wait_for(find_known).await);
+        let find_known =
+            || self.headers.read().range(height..).next().map(|(&height, &(hash, _))| BlockRef { height, hash });
+        let known = wait_until(&self.inserted, find_known).await;
         if known.height > height {
             let fetched = self.client.fetch_headers(known, known.height - height + 1).await?;
             let entries = fetched.into_iter().map(|header| (header.height, (header.compute_hash(), Arc::new(header))));
-            self.headers.send_modify(|headers| headers.extend(entries));
+            self.headers.write().extend(entries);
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use interlane_network::Network;
 use interlane_primitives::{ChainId, ChainSet, Parameters, Registry};
 use interlane_runtime::Runtime;
 use parking_lot::RwLock;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tracing::info;
 
 use crate::admission::AdmissionQueue;
@@ -46,8 +46,7 @@ pub(crate) struct Node {
     pub consumed: ConsumedCounts,
     pub recovery_permits: Semaphore,
     pub export_permits: Semaphore,
-    /// Signals a new base block, or that a chain has executed a block that is already committed.
-    pub commitments_changed: watch::Sender<()>,
+    pub head_changed: Notify,
     /// The finalized registry, which is published once `chains` matches it.
     pub registry: watch::Sender<Arc<Registry>>,
     chains: RwLock<BTreeMap<ChainId, Arc<Chain>>>,
@@ -74,7 +73,7 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
         recovery_permits: Semaphore::new(MAX_RECOVERING_CHAINS),
         export_permits: Semaphore::new(MAX_CONCURRENT_EXPORTS),
         consumed: ConsumedCounts::default(),
-        commitments_changed: watch::Sender::new(()),
+        head_changed: Notify::new(),
         registry: watch::Sender::new(Arc::new(config.genesis.registry.clone())),
         chains: RwLock::default(),
         config,
@@ -128,6 +127,19 @@ impl Node {
             }
         }
         self.registry.send_replace(registry.clone());
+    }
+}
+
+/// Waits until `find` returns a value, and calls it again after each [`Notify::notify_waiters`] of `changed`.
+///
+/// A `watch` channel would wake its receivers in an order that a simulation's seed does not fix.
+pub(crate) async fn wait_until<T>(changed: &Notify, mut find: impl FnMut() -> Option<T>) -> T {
+    loop {
+        let notified = changed.notified();
+        if let Some(value) = find() {
+            return value;
+        }
+        notified.await;
     }
 }
 

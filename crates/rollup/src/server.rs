@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use interlane_channel::Channels;
 use interlane_network::Publisher;
 use interlane_primitives::limits::MAX_CHAINS;
@@ -16,7 +18,7 @@ use interlane_wire::rollup::{
 
 use crate::ChainHandle;
 use crate::chain::MAX_CHAIN_LAG;
-use crate::node::Node;
+use crate::node::{Node, wait_until};
 
 /// Deliveries in one response. The remaining ranges are refused as retryable.
 const MAX_DELIVERIES_BYTES: usize = 16 * 1024 * 1024;
@@ -54,16 +56,12 @@ async fn publish_channels(
     mut publisher: Publisher<ChannelsUpdate>,
 ) -> Result<(), Refusal> {
     check_count("chains", request.chains.len(), MAX_CHAINS)?;
-    let mut published: BTreeMap<ChainId, Option<(BlockRef, Channels)>> =
+    let mut published: BTreeMap<ChainId, Option<(u64, Channels)>> =
         request.chains.into_iter().map(|chain| (chain, None)).collect();
-    let mut changes = node.commitments_changed.subscribe();
-    let mut dropped_block_count = 0;
+    let handles = published.keys().map(|&chain| node.require_chain(chain)).collect::<Result<Vec<_>, _>>()?;
     loop {
-        let head = node.base.read().head.clone();
-        let count = head.header.log_index - head.header.height;
-        if std::mem::replace(&mut dropped_block_count, count) != count {
-            published.values_mut().for_each(|previous| *previous = None);
-        }
+        let mut changes =
+            FuturesUnordered::from_iter(handles.iter().map(|handle| handle.chain.commitment_changed.notified()));
         let mut updates = BTreeMap::<BlockRef, Vec<ChainChannels>>::new();
         for (&chain, previous) in &mut published {
             if let Some((header, update)) = find_channel_changes(&node.require_chain(chain)?, previous) {
@@ -73,7 +71,7 @@ async fn publish_channels(
         for (header, chains) in updates {
             publisher.send(&ChannelsUpdate { header, chains }).await;
         }
-        if changes.changed().await.is_err() {
+        if changes.next().await.is_none() {
             return Ok(());
         }
     }
@@ -82,24 +80,20 @@ async fn publish_channels(
 /// Returns how the newest executed commitment's outbox differs from `published`, and updates that.
 fn find_channel_changes(
     handle: &ChainHandle,
-    published: &mut Option<(BlockRef, Channels)>,
+    published: &mut Option<(u64, Channels)>,
 ) -> Option<(BlockRef, ChainChannels)> {
     let progress = handle.chain.progress.read();
     let (record, state) = (progress.records.iter().rev())
         .find_map(|record| Some((record, progress.find_committed_state(&record.chain.record.commitment)?)))?;
     let current = state.channels();
-    let is_canonical = |header: &BlockRef| {
-        header.height <= progress.finalized_height || progress.records.iter().any(|record| record.header == *header)
-    };
-    let ancestor =
-        published.as_ref().filter(|(header, _)| header.height <= record.header.height && is_canonical(header));
+    let ancestor = published.as_ref().filter(|(reorg_count, _)| *reorg_count == progress.reorg_count);
     let channels = match ancestor {
         Some((_, ancestor)) if ancestor.outbox_root() == current.outbox_root() => return None,
         Some((_, ancestor)) => current.list_changed_records(ancestor),
         None => current.iter_records().map(|(index, record)| (index, *record)).collect(),
     };
     let update = ChainChannels { chain: record.chain.clone(), is_complete: ancestor.is_none(), channels };
-    *published = Some((record.header, current.clone()));
+    *published = Some((progress.reorg_count, current.clone()));
     Some((record.header, update))
 }
 
@@ -118,9 +112,9 @@ async fn build_deliveries(
 ) -> Result<Vec<Result<Arc<Delivery>, Refusal>>, Refusal> {
     check_count("ranges", ranges.len(), MAX_REQUESTED_RANGES)?;
     // The caller's feed can be ahead of this node's.
-    let mut changes = node.commitments_changed.subscribe();
-    let has_header = |_: &()| header.is_none_or(|header| header.height <= node.base.read().head.header.height);
-    if node.runtime.timeout(MAX_CHAIN_LAG, async { changes.wait_for(has_header).await.is_ok() }).await.is_err() {
+    let has_header = || header.is_none_or(|header| header.height <= node.base.read().head.header.height);
+    if node.runtime.timeout(MAX_CHAIN_LAG, wait_until(&node.head_changed, || has_header().then_some(()))).await.is_err()
+    {
         return Err(Refusal::Unavailable("this node has not reached the requested header".into()));
     }
     let producers = BTreeSet::from_iter(ranges.iter().map(|range| range.queue.producer));

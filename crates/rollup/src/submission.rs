@@ -60,8 +60,7 @@ impl ChainHandle {
     /// Returns the chain's batchers, by preference.
     pub(crate) fn list_batchers(&self) -> Vec<NodeId> {
         let registry = self.node.get_registry();
-        let indexes = &registry.chains[usize::from(self.index().0)].batchers;
-        indexes.iter().filter_map(|&index| registry.sequencers.get(usize::from(index)).copied()).collect()
+        registry.iter_batchers(&registry.chains[usize::from(self.index().0)]).collect()
     }
 }
 

@@ -129,7 +129,7 @@ impl ChainHandle {
             block.number() <= progress.get_committed_number()
         });
         if is_committed {
-            self.node.commitments_changed.send_replace(());
+            self.chain.commitment_changed.notify_waiters();
         }
         self.update_mempool(|mempool| mempool.apply_executed(iter_nonces(&block.executed.block), block.executed_at));
     }

@@ -24,6 +24,7 @@ use tracing::error;
 
 pub(crate) use self::progress::{BaseRecord, FinalizedBlock, PendingBlock, Progress};
 use crate::mempool::{Mempool, PoolLimits};
+use crate::node::wait_until;
 use crate::{ChainHandle, Config, ProvedState};
 
 /// A chain is unready once a finalized commitment has waited this long for the node's own result.
@@ -59,6 +60,8 @@ pub(crate) struct Chain {
     pub admission_count: AtomicUsize,
     /// Stops the chain's task.
     pub removal: Notify,
+    /// Signals that the newest commitment whose block is executed may have changed.
+    pub commitment_changed: Notify,
     progress_changed: Notify,
 }
 
@@ -80,6 +83,7 @@ impl Chain {
             proved_state: Default::default(),
             admission_count: AtomicUsize::new(0),
             removal: Notify::new(),
+            commitment_changed: Notify::new(),
             progress_changed: Notify::new(),
         }
     }
@@ -106,13 +110,7 @@ impl Chain {
 
     /// Waits until `find` returns a value.
     pub async fn wait_until<T>(&self, mut find: impl FnMut(&Progress) -> Option<T>) -> T {
-        loop {
-            let changed = self.progress_changed.notified();
-            if let Some(value) = find(&self.progress.read()) {
-                return value;
-            }
-            changed.await;
-        }
+        wait_until(&self.progress_changed, || find(&self.progress.read())).await
     }
 }
 
@@ -120,12 +118,15 @@ impl ChainHandle {
     pub(crate) fn apply_base_checkpoint(&self, header: BlockRef, chain: Inclusion<ChainRecord>) {
         let record = BaseRecord { header, chain, received_at: self.node.runtime.now() };
         self.chain.update_progress(|progress| progress.apply_base_checkpoint(record));
-        self.node.commitments_changed.send_replace(());
+        self.chain.commitment_changed.notify_waiters();
     }
 
     pub(crate) fn apply_base_event(&self, event: &BaseEvent) {
         self.chain
             .update_progress_if(|progress| progress.apply_base_event(self.index(), event, self.node.runtime.now()));
+        if !event.dropped.is_empty() || event.block.find_chain(self.index()).is_some() {
+            self.chain.commitment_changed.notify_waiters();
+        }
     }
 
     pub(crate) async fn run_chain(self) {
@@ -139,6 +140,7 @@ impl ChainHandle {
             }
         };
         self.chain.update_progress(|progress| progress.halt(reason));
+        self.chain.commitment_changed.notify_waiters();
         self.chain.mempool.write().clear();
     }
 

@@ -66,6 +66,8 @@ pub(crate) struct Progress {
     pub records: VecDeque<BaseRecord>,
     pub unchecked: VecDeque<UncheckedCommitment>,
     pub finalized_height: Height,
+    /// How often `records` has been rewound.
+    pub reorg_count: u64,
     /// `None` until a state has been loaded.
     pub finalized: Option<FinalizedBlock>,
     /// The consecutive blocks after `finalized`.
@@ -85,6 +87,7 @@ impl Progress {
             records: VecDeque::new(),
             unchecked: VecDeque::new(),
             finalized_height: 0,
+            reorg_count: 0,
             finalized: None,
             pending: VecDeque::new(),
             unpersisted: Vec::new(),
@@ -117,6 +120,7 @@ impl Progress {
     /// Starts again from a finalized record, after which the feed continues.
     pub fn apply_base_checkpoint(&mut self, record: BaseRecord) {
         self.finalized_height = record.header.height;
+        self.reorg_count += 1;
         self.inputs.reset(record.chain.record.input);
         self.push_unchecked(record.chain.record.commitment, 0, record.received_at);
         self.records = [record].into();
@@ -128,6 +132,7 @@ impl Progress {
         let update = event.block.find_chain(index);
         let before = (self.inputs.start().number, self.inputs.get_tip(), self.records.len());
         self.inputs.apply_base_block(header, update.map_or(&[], |update| &update.inputs), now);
+        self.reorg_count += u64::from(!event.dropped.is_empty());
         self.records.retain(|record| record.header.height < header.height);
         if let Some(update) = update {
             let number = update.chain.record.commitment.block_number;

@@ -61,7 +61,7 @@ impl ChainHandle {
             progress.finalized = Some(block);
         });
         self.chain.finalized_number.send_replace(number);
-        self.node.commitments_changed.send_replace(());
+        self.chain.commitment_changed.notify_waiters();
     }
 
     /// Returns once the chain's next input is in the live feed's window.

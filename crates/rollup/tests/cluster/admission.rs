@@ -1,0 +1,103 @@
+//! Admission, overload and resubmission.
+
+use interlane_execution::TransactionError;
+use interlane_network::Direction;
+use interlane_primitives::Fault;
+use interlane_rollup::{AdmissionError, NotReady, Overload};
+use interlane_wire::sequencer::SubmitTransactions;
+
+use crate::harness::*;
+
+async fn get_refusal(cluster: &Cluster) -> AdmissionError {
+    cluster.get_chain(OPERATOR, SOURCE).submit_transactions(vec![Default::default()]).await.remove(0).unwrap_err()
+}
+
+#[test]
+fn invalid_transactions_are_refused_with_their_cause() {
+    run_cluster(async |mut cluster| {
+        let (valid, foreign) = (cluster.sign_payment(SOURCE, SOURCE), cluster.sign_payment(DESTINATION, DESTINATION));
+        let chain = cluster.get_chain(OPERATOR, SOURCE);
+        let results = chain.submit_transactions(vec![valid.slice(..50), valid.clone(), foreign, valid.clone()]).await;
+        assert!(matches!(results[0], Err(AdmissionError::Invalid(TransactionError::Malformed(_)))));
+        assert_eq!(results[1], Ok(alloy_primitives::keccak256(&valid)));
+        assert_eq!(results[2], Err(TransactionError::WrongChain { expected: SOURCE, actual: DESTINATION }.into()));
+        assert_eq!(results[3], results[1]);
+        assert_eq!(chain.get_pending_nonce(cluster.wallet.address()), Ok(1));
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 1).await;
+        assert_eq!(
+            chain.submit_transactions(vec![valid]).await,
+            [Err(AdmissionError::NonceTooLow { expected: 1, actual: 0 })]
+        );
+    });
+}
+
+#[test]
+fn nonces_sent_in_reverse_to_different_nodes_all_execute() {
+    run_cluster(async |mut cluster| {
+        let transactions: Vec<_> = (0..12).map(|_| cluster.sign_payment(SOURCE, SOURCE)).collect();
+        for (transaction, host) in transactions.into_iter().rev().zip(ROLLUP_HOSTS.iter().cycle()) {
+            cluster.get_chain(host, SOURCE).submit_transactions(vec![transaction]).await.remove(0).unwrap();
+        }
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 12).await;
+    });
+}
+
+#[test]
+fn transactions_pass_a_dead_batcher() {
+    run_cluster(async |mut cluster| {
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
+        cluster.simulation.kill_process(SEQUENCERS[0]);
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 10).await;
+    });
+}
+
+#[test]
+fn transactions_pass_two_batchers_that_acknowledge_and_drop_them() {
+    run_cluster(async |mut cluster| {
+        for host in &SEQUENCERS[..2] {
+            cluster.networks[host].intercept_requests(Direction::Incoming, |_, _| Some(SubmitTransactions(Vec::new())));
+        }
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 20).await;
+        assert_eq!(cluster.get_pending_balance(OPERATOR), 0);
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 20).await;
+    });
+}
+
+#[test]
+fn f27_finality_stall_is_a_retryable_refusal() {
+    run_cluster(async |mut cluster| {
+        cluster.request_fault(Fault::StallFinality { duration_ms: 2_000 });
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
+        cluster.sleep_ms(1_500).await;
+        assert!(matches!(get_refusal(&cluster).await, AdmissionError::Overloaded(Overload::FinalityStall { .. })));
+        assert_eq!((cluster.get_balance(OPERATOR, SOURCE), cluster.get_pending_balance(OPERATOR)), (Some(0), 5));
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 5).await;
+    });
+}
+
+#[test]
+fn f27_missing_verifiers_are_a_retryable_refusal() {
+    run_cluster(async |mut cluster| {
+        VERIFIERS[1..].iter().for_each(|host| cluster.simulation.kill_process(host));
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
+        cluster.sleep_ms(1_500).await;
+        assert!(matches!(get_refusal(&cluster).await, AdmissionError::Overloaded(Overload::CommitmentLag { .. })));
+        cluster.start_host(VERIFIERS[1]).await;
+        cluster.wait_for_balance(&[OPERATOR], SOURCE, 5).await;
+        assert!(!get_refusal(&cluster).await.is_retryable());
+    });
+}
+
+#[test]
+fn f32_node_with_a_frozen_feed_reports_itself_unready() {
+    run_cluster(async |mut cluster| {
+        cluster.simulation.set_isolated(OPERATOR, true);
+        cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 5).await;
+        cluster.sleep_ms(2_500).await;
+        assert!(matches!(cluster.nodes[OPERATOR].check_ready(), Err(NotReady::BaseFeedStale { .. })));
+        cluster.sleep_ms(1_000).await;
+        cluster.simulation.heal_partitions();
+        cluster.assert_first_balance(OPERATOR, 5).await;
+    });
+}

@@ -1,0 +1,80 @@
+//! Deliveries from the node's outbox, through pruning, snapshots and changes of the registry.
+
+use std::time::Duration;
+
+use interlane_execution::Allocation;
+use interlane_primitives::{ApprovedChange, ChainId, ChainSpec, Hashable, RegistryChange, RegistryOperation};
+use interlane_wire::Refusal;
+use interlane_wire::base::PostChange;
+
+use crate::harness::*;
+
+#[test]
+fn deposit_and_withdrawal_are_proved_and_delivered() {
+    run_cluster(async |mut cluster| {
+        cluster.send_payments(VALIDATORS[0], LEDGER, SOURCE, 2).await;
+        cluster.send_payments(OPERATOR, SOURCE, LEDGER, 3).await;
+        // Both chains are then idle for longer than the proof window.
+        cluster.sleep_ms(4_000).await;
+        let deposits = cluster.fetch_delivery(VALIDATORS[1], LEDGER, SOURCE, 0).await.unwrap();
+        let withdrawals = cluster.fetch_delivery(VERIFIERS[1], SOURCE, LEDGER, 0).await.unwrap();
+        cluster.get_chain(OPERATOR, SOURCE).force_delivery(deposits).await.unwrap();
+        cluster.get_chain(VALIDATORS[2], LEDGER).submit_delivery(withdrawals).await.unwrap();
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 2).await;
+        cluster.wait_for_balance(&VALIDATORS, LEDGER, 3).await;
+        assert!(matches!(cluster.fetch_delivery(OPERATOR, SOURCE, LEDGER, 3).await, Err(Refusal::NotFound(_))));
+    });
+}
+
+#[test]
+fn f30_unresolved_messages_survive_pruning_and_the_loss_of_every_rollup_node() {
+    run_configured_cluster(
+        |config| config.retention = Some(Duration::from_secs(2)),
+        async |mut cluster| {
+            cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 70).await;
+            cluster.sleep_ms(500).await;
+            let delivery = cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
+            cluster.get_chain(OPERATOR, DESTINATION).submit_delivery(delivery).await.unwrap();
+            cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 40).await;
+            cluster.sleep_ms(25_000).await;
+            assert!(matches!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await, Err(Refusal::Pruned(_))));
+
+            ROLLUP_HOSTS.iter().for_each(|host| cluster.simulation.wipe_disk(host));
+            for host in VERIFIERS {
+                cluster.start_host(host).await;
+            }
+            cluster.wait_for_balance(&VERIFIERS, SOURCE, 0).await;
+            assert!(cluster.get_chain(VERIFIERS[0], SOURCE).get_history().unwrap().get_earliest_number() > 1);
+            let delivery = cluster.fetch_delivery(VERIFIERS[0], SOURCE, DESTINATION, 70).await.unwrap();
+            cluster.get_chain(VERIFIERS[0], DESTINATION).submit_delivery(delivery).await.unwrap();
+            cluster.wait_for_balance(&VERIFIERS, DESTINATION, 110).await;
+        },
+    );
+}
+
+#[test]
+fn hosted_chains_follow_the_registry() {
+    run_cluster(async |mut cluster| {
+        let added = ChainId(DESTINATION.0 + 1);
+        let genesis = Allocation::default().compute_genesis().unwrap();
+        let spec =
+            ChainSpec { id: added, name: "added".into(), genesis, ..cluster.keys.genesis.registry.chains[1].clone() };
+        let operators = vec![cluster.get_node_id(VERIFIERS[0])];
+        let operations =
+            vec![RegistryOperation::AddChain(spec), RegistryOperation::SetOperators { chain: DESTINATION, operators }];
+        let change = RegistryChange { sequence: 0, operations };
+        let signatures =
+            cluster.keys.governors.iter().map(|key| key.sign_hash(cluster.keys.id(), change.compute_hash())).collect();
+        cluster.client.broadcast(&cluster.keys.genesis.validators, &PostChange(ApprovedChange { change, signatures }));
+
+        // The other rollups admit every transaction during the change.
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 50).await;
+        assert!(cluster.nodes[OPERATOR].get_chain(DESTINATION).is_none());
+        cluster.send_payments(OPERATOR, SOURCE, added, 1).await;
+        cluster.sleep_ms(500).await;
+        let delivery = cluster.fetch_delivery(OPERATOR, SOURCE, added, 0).await.unwrap();
+        cluster.get_chain(OPERATOR, added).submit_delivery(delivery).await.unwrap();
+        cluster.wait_for_balance(&ROLLUP_HOSTS, added, 1).await;
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 50).await;
+    });
+}

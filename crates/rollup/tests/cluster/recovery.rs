@@ -1,0 +1,123 @@
+//! Restarts with a damaged, old, empty or full disk.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use interlane_execution::derive_account_key;
+use interlane_network::Direction;
+use interlane_wire::rollup::SubscribeSnapshot;
+
+use crate::harness::*;
+
+fn get_earliest_number(cluster: &Cluster, host: &str) -> u64 {
+    cluster.get_chain(host, SOURCE).get_history().unwrap().get_earliest_number()
+}
+
+#[test]
+fn f25_power_loss_of_all_nodes_loses_nothing_finalized() {
+    run_cluster(async |mut cluster| {
+        for round in 1..=6 {
+            cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
+            cluster.send_payments(OPERATOR, SOURCE, SOURCE, 3).await;
+            cluster.wait_for_balance(&[OPERATOR], SOURCE, 3 * round).await;
+            // The rounds stop at different points of the checkpoint interval.
+            cluster.sleep_ms(70 * round as u64).await;
+            for host in ROLLUP_HOSTS {
+                cluster.simulation.cut_power(host);
+                cluster.start_host(host).await;
+            }
+            for host in ROLLUP_HOSTS {
+                cluster.assert_first_balance(host, 3 * round).await;
+            }
+        }
+        assert_eq!(get_earliest_number(&cluster, OPERATOR), 1);
+        assert_eq!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap().end(), 6);
+    });
+}
+
+#[test]
+fn f25_checkpoint_after_a_full_disk_covers_the_missed_blocks() {
+    run_cluster(async |mut cluster| {
+        cluster.simulation.set_disk_full(OPERATOR, true);
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 10).await;
+        cluster.sleep_ms(1_500).await;
+        assert_eq!(cluster.get_balance(OPERATOR, SOURCE), Some(10));
+        cluster.simulation.set_disk_full(OPERATOR, false);
+        // This block does not touch the recipient's account, so only the missed blocks hold its balance.
+        cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
+        cluster.sleep_ms(1_500).await;
+        cluster.simulation.cut_power(OPERATOR);
+        cluster.start_host(OPERATOR).await;
+        cluster.assert_first_balance(OPERATOR, 10).await;
+    });
+}
+
+#[test]
+fn old_and_empty_disks_replay_from_the_base_layer_and_attest() {
+    run_cluster(async |mut cluster| {
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 50).await;
+        let image = cluster.simulation.copy_disk(VERIFIERS[0]);
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 50).await;
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 100).await;
+        ROLLUP_HOSTS.iter().for_each(|host| cluster.simulation.wipe_disk(host));
+        cluster.simulation.restore_disk(VERIFIERS[0], &image);
+        for host in &VERIFIERS[..2] {
+            cluster.start_host(host).await;
+            cluster.assert_first_balance(host, 100).await;
+            assert_eq!(get_earliest_number(&cluster, host), 1);
+        }
+        cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 1).await;
+        cluster.wait_for_balance(&VERIFIERS[..2], SOURCE, 101).await;
+    });
+}
+
+#[test]
+fn altered_snapshots_are_refused_and_a_correct_one_is_loaded() {
+    run_configured_cluster(
+        |config| config.max_replay_blocks = 0,
+        async |mut cluster| {
+            cluster.send_payments(OPERATOR, SOURCE, SOURCE, 60).await;
+            cluster.simulation.wipe_disk(VERIFIERS[0]);
+            cluster.start_host(VERIFIERS[0]).await;
+            let snapshot_count = Arc::new(AtomicUsize::new(0));
+            let counter = snapshot_count.clone();
+            cluster.networks[VERIFIERS[0]].intercept_responses::<SubscribeSnapshot>(
+                Direction::Incoming,
+                move |_, chunk| {
+                    let mut bytes = chunk.to_vec();
+                    if let Some(offset) = bytes.windows(32).position(|key| key == derive_account_key(RECIPIENT))
+                        && counter.fetch_add(1, Ordering::Relaxed) < 2
+                    {
+                        // The last byte of the recipient's balance, after the key and the value's length.
+                        bytes[offset + 32 + 4 + 31] += 100;
+                    }
+                    Some(bytes.into())
+                },
+            );
+            cluster.send_payments(OPERATOR, SOURCE, SOURCE, 40).await;
+            cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 100).await;
+            assert_eq!(snapshot_count.load(Ordering::Relaxed), 3);
+            assert!(get_earliest_number(&cluster, VERIFIERS[0]) > 1);
+
+            cluster.simulation.cut_power(VERIFIERS[0]);
+            cluster.start_host(VERIFIERS[0]).await;
+            cluster.assert_first_balance(VERIFIERS[0], 100).await;
+        },
+    );
+}
+
+#[test]
+fn node_that_falls_out_of_the_live_window_replays() {
+    run_cluster(async |mut cluster| {
+        let (network, runtime) = (&cluster.networks[VERIFIERS[0]], cluster.simulation.runtime().clone());
+        let resume_time = runtime.now() + std::time::Duration::from_secs(5);
+        network.intercept_responses::<interlane_wire::sequencer::SubscribeSequencer>(Direction::Incoming, |_, _| None);
+        network.intercept_responses::<interlane_wire::storage::GetBatches>(Direction::Incoming, move |_, batches| {
+            (runtime.now() > resume_time).then_some(batches)
+        });
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 100).await;
+        assert_eq!(cluster.get_balance(VERIFIERS[0], SOURCE), None);
+        assert_eq!(cluster.get_balance(VERIFIERS[0], DESTINATION), Some(0));
+        cluster.assert_first_balance(VERIFIERS[0], 100).await;
+    });
+}
