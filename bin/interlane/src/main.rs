@@ -5,6 +5,7 @@ mod change;
 mod deployment;
 mod devnet;
 mod registry;
+mod relay;
 
 use std::{path::PathBuf, process::ExitCode};
 
@@ -27,6 +28,8 @@ enum Command {
     },
     /// Replay the finalized log and check the promises
     Audit(audit::Args),
+    /// Relay messages and returns. Needs no key and keeps no state
+    Relay(relay::Args),
     /// Generate the keys of a host's nodes, or one key, and print the public keys
     Keygen(deployment::KeygenArgs),
     /// Assemble a genesis from a topology, public keys and allocation files
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
         Command::Devnet(args) => run_async(devnet::run(args)),
         Command::Node { config } => interlane_node::run_node(&config).map_err(Into::into),
         Command::Audit(args) => run_async(audit::run(args)),
+        Command::Relay(args) => run_async(relay::run(args)),
         Command::Keygen(args) => deployment::generate_keys(args),
         Command::Genesis(args) => deployment::assemble_genesis(args),
         Command::Host(args) => run_async(deployment::run_host(args)),
