@@ -41,6 +41,11 @@ impl Wallet {
         Ok(Self { secret_key, address: Address::from_raw_public_key(&public_key[1..]) })
     }
 
+    /// Skips the derivation, which costs as much as a signature. `address` must belong to `secret_key`.
+    pub fn from_parts(secret_key: SecretKey, address: Address) -> Self {
+        Self { secret_key, address }
+    }
+
     /// Returns the wallet's address.
     pub fn address(&self) -> Address {
         self.address

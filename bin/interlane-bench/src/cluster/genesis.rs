@@ -1,0 +1,64 @@
+//! The shape and the initial state of a workload's network.
+
+use std::collections::BTreeMap;
+
+use interlane_execution::{AccountGroup, Allocation};
+use interlane_node::local::LocalSpec;
+use interlane_node::{AllocationFile, HostDirectory, NodeError};
+use interlane_primitives::{AssetIndex, ChainIndex};
+use rayon::prelude::*;
+
+use crate::contract::{CONTRACTS_PER_ROLLUP, get_contract_address, load_bytecode};
+use crate::wallets::Wallets;
+use crate::workload::Workload;
+
+/// Returns the workload's network, with the replica counts raised to what tolerates one faulty replica.
+pub fn derive_spec(workload: &Workload) -> LocalSpec {
+    let topology = &workload.topology;
+    LocalSpec {
+        block_time_ms: workload.base_layer.block_time_ms,
+        finality_depth: workload.base_layer.finality_depth,
+        zone_count: topology.zones,
+        validator_count: topology.base_nodes.max(4),
+        sequencer_count: topology.sequencers.max(3),
+        relayer_count: topology.relayers.max(1),
+        operators_per_rollup: topology.operators_per_rollup.max(1),
+        verifiers_per_rollup: topology.verifiers_per_rollup.max(3),
+        rollup_loads: workload.rollups.list_shares(),
+        dedicated_rollups: topology.dedicated_rollups.iter().copied().map(usize::from).collect(),
+        asset_count: workload.assets.count.into(),
+        has_fault_key: true,
+        ..LocalSpec::default()
+    }
+}
+
+/// Returns the funded wallets of `chain` and, on a rollup, the contracts.
+pub fn build_allocation(workload: &Workload, wallets: &Wallets, chain: ChainIndex) -> Allocation {
+    let balance = workload.wallets.initial_balance.into();
+    let mut holders = BTreeMap::<_, Vec<_>>::new();
+    for (wallet_index, &address) in (0..).zip(wallets.list_addresses(chain)) {
+        holders.entry(wallets.layout.get_token(chain, wallet_index)).or_default().push(address);
+    }
+    let fund_holders =
+        |(token, addresses)| AccountGroup::new(addresses, vec![(AssetIndex::NATIVE, balance), (token, balance)]);
+    let contracts = (chain != ChainIndex::LEDGER).then(|| AccountGroup {
+        addresses: (0..CONTRACTS_PER_ROLLUP).map(get_contract_address).collect(),
+        code: load_bytecode(),
+        ..AccountGroup::default()
+    });
+    Allocation { groups: holders.into_iter().map(fund_holders).chain(contracts).collect() }
+}
+
+/// Computes the genesis of every chain, and writes its allocation file to `directory`.
+pub fn write_allocations(
+    workload: &Workload,
+    wallets: &Wallets,
+    directory: &HostDirectory,
+) -> Result<Vec<AllocationFile>, NodeError> {
+    let chains = (0..=workload.rollups.count).into_par_iter().map(ChainIndex);
+    chains
+        .map(|chain| {
+            AllocationFile::write(&directory.get_allocation_directory(), &build_allocation(workload, wallets, chain))
+        })
+        .collect()
+}

@@ -1,0 +1,91 @@
+//! The connections over which client machines agree on a start time, and send their records to client 0.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_primitives::{Hash, codec};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+const FORMAT_VERSION: u8 = 1;
+/// A record takes about 120 bytes per operation.
+const MAX_VALUE_BYTES: u64 = 32 << 30;
+/// Covers the slowest client's signing and the history.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1800);
+const CONNECT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What a client says once it has signed its operations.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ClientHello {
+    /// Binds the workload, the network and the number of clients.
+    pub run_hash: Hash,
+    pub client_index: usize,
+    /// How long the client needs between learning the start time and the warm-up.
+    pub lead_time_ms: u64,
+}
+
+/// A stream of length-prefixed values.
+pub struct Connection(TcpStream);
+
+impl Connection {
+    /// Connects to client 0, which listens only once it is ready itself.
+    pub async fn connect(address: &str) -> Result<Self> {
+        let start = Instant::now();
+        loop {
+            match TcpStream::connect(address).await {
+                Ok(stream) => return Ok(Self(stream)),
+                Err(error) => {
+                    ensure!(start.elapsed() < CONNECT_TIMEOUT, "cannot reach --coordinator {address}: {error}")
+                }
+            }
+            tokio::time::sleep(CONNECT_INTERVAL).await;
+        }
+    }
+
+    /// Sends one value.
+    pub async fn send_value(&mut self, value: &impl BorshSerialize) -> Result<()> {
+        let bytes = codec::encode_versioned(FORMAT_VERSION, value);
+        self.0.write_u64(bytes.len() as u64).await?;
+        Ok(self.0.write_all(&bytes).await?)
+    }
+
+    /// Receives one value.
+    pub async fn receive_value<T: BorshDeserialize>(&mut self) -> Result<T> {
+        let length = self.0.read_u64().await.context("the other client closed the connection")?;
+        ensure!(length <= MAX_VALUE_BYTES, "a client sent {length} bytes, the maximum is {MAX_VALUE_BYTES}");
+        let mut bytes = Vec::new();
+        (&mut self.0).take(length).read_to_end(&mut bytes).await?;
+        Ok(codec::decode_versioned(FORMAT_VERSION, &bytes)?)
+    }
+}
+
+/// Waits for the other clients. Returns their connections, and the longest lead time of all clients.
+pub async fn accept_clients(
+    address: &str,
+    client_count: usize,
+    own_hello: &ClientHello,
+) -> Result<(Vec<Connection>, u64)> {
+    let (mut connections, mut lead_time_ms) = (Vec::new(), own_hello.lead_time_ms);
+    if client_count == 1 {
+        return Ok((connections, lead_time_ms));
+    }
+    let listener =
+        TcpListener::bind(address).await.with_context(|| format!("cannot listen on --coordinator {address}"))?;
+    let mut missing_indexes = BTreeSet::from_iter(1..client_count);
+    while !missing_indexes.is_empty() {
+        let accepted = tokio::time::timeout(CONNECT_TIMEOUT, listener.accept()).await;
+        let mut connection =
+            Connection(accepted.with_context(|| format!("clients {missing_indexes:?} did not connect"))??.0);
+        let hello @ ClientHello { client_index, .. } = connection.receive_value().await?;
+        ensure!(
+            hello.run_hash == own_hello.run_hash,
+            "client {client_index} has another workload, network or --client-count"
+        );
+        ensure!(missing_indexes.remove(&client_index), "two clients have --client-index {client_index}");
+        lead_time_ms = lead_time_ms.max(hello.lead_time_ms);
+        connections.push(connection);
+    }
+    Ok((connections, lead_time_ms))
+}

@@ -1,0 +1,151 @@
+//! `load`: drives a network that is already running, from one or more client machines.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use interlane_api::{InterlaneApiClient, NetworkFile};
+use interlane_primitives::hash_value;
+
+use super::coordination::{ClientHello, Connection, accept_clients};
+use super::{WorkloadArguments, prepare_report_path};
+use crate::clock::RunClock;
+use crate::faults::FaultReport;
+use crate::load::endpoints::connect_websocket;
+use crate::report::{Measurements, Report};
+use crate::scenario::Scenario;
+use crate::schedule::Schedule;
+use crate::signing::SignedSchedule;
+use crate::verification;
+use crate::wallets::Wallets;
+use crate::workload::Workload;
+
+const READINESS_TIMEOUT: Duration = Duration::from_secs(300);
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The arguments of `load`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    workload: WorkloadArguments,
+    /// The network.json that `prepare` wrote for this workload. The network must not have carried any load.
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// Where client 0 writes the JSON report of all clients.
+    #[arg(long, value_name = "FILE")]
+    report: PathBuf,
+    /// The number of client machines. Each sends the operations of some source chains.
+    #[arg(long, value_name = "COUNT", default_value_t = 1, requires = "coordinator")]
+    client_count: usize,
+    /// Which client this is.
+    #[arg(long, value_name = "INDEX", default_value_t = 0)]
+    client_index: usize,
+    /// The address on which client 0 listens for the records of the others. It is not authenticated.
+    #[arg(long, value_name = "HOST:PORT")]
+    coordinator: Option<String>,
+    /// Does not replay the log. The safety check is then reported as not run.
+    #[arg(long)]
+    skip_audit: bool,
+}
+
+/// Runs the command, and returns whether the workload passed. Clients other than 0 only deliver their record.
+pub async fn run_command(arguments: Arguments) -> Result<bool> {
+    let setup_start = Instant::now();
+    let Arguments { client_index, client_count, .. } = arguments;
+    ensure!(client_index < client_count, "--client-index {client_index} must be below --client-count {client_count}");
+    let workload = arguments.workload.load_workload()?;
+    let network = NetworkFile::read(&arguments.network)?;
+    if client_index == 0 {
+        prepare_report_path(&arguments.report)?;
+    }
+    let owners = assign_chains(&workload, client_count);
+    let (schedule, wallets) = rayon::join(
+        || Schedule::generate(&workload, |chain| owners[usize::from(chain.0)] == client_index),
+        || Wallets::derive(&workload),
+    );
+    let scenario = Scenario::new(&workload, &network, &wallets)?;
+    let mut schedule = SignedSchedule::sign_local_operations(schedule?, &scenario.signer);
+    eprintln!("signed {} operations", schedule.operations.len());
+    let hello = ClientHello {
+        run_hash: hash_value(
+            "bench-run",
+            &(format!("{workload:?}"), network.genesis.compute_network_id(), client_count),
+        ),
+        client_index,
+        lead_time_ms: scenario.estimate_lead_time(&mut schedule).as_millis() as u64,
+    };
+    let address = arguments.coordinator.as_deref().unwrap_or_default();
+
+    if client_index > 0 {
+        let mut coordinator = Connection::connect(address).await?;
+        coordinator.send_value(&hello).await?;
+        let clock = RunClock::new(coordinator.receive_value().await?);
+        coordinator.send_value(&scenario.apply_load(schedule, clock, false).await?).await?;
+        return Ok(true);
+    }
+
+    futures::future::try_join_all(scenario.chains.iter().map(|chain| wait_until_ready(&chain.urls))).await?;
+    scenario.history.preload(&scenario.chains, &scenario.signer).await?;
+    let (mut clients, lead_time_ms) = accept_clients(address, client_count, &hello).await?;
+    let origin_unix_ms = scenario.choose_origin_unix_ms(Duration::from_millis(lead_time_ms));
+    for client in &mut clients {
+        client.send_value(&origin_unix_ms).await?;
+    }
+    let setup_s = setup_start.elapsed().as_secs_f64();
+    eprintln!("ready after {setup_s:.1} s; time 0 is Unix time {origin_unix_ms} ms");
+    let mut record = scenario.apply_load(schedule, RunClock::new(origin_unix_ms), true).await?;
+    for client in &mut clients {
+        record.merge(client.receive_value().await.context("cannot receive the record of another client")?);
+    }
+
+    let faults = workload
+        .faults
+        .iter()
+        .map(|fault| FaultReport::for_skipped_fault(fault, "the runner did not start the nodes"))
+        .collect();
+    let skipped_fields = Vec::from_iter(workload.network.is_impaired().then_some("network"));
+    let mut measurements =
+        Measurements { origin_unix_ms, record, faults, skipped_fields, setup_s, ..Measurements::default() };
+    verification::verify_run(&scenario, &mut measurements, !arguments.skip_audit).await;
+    let report = Report::build(&workload, &arguments.workload.overrides, measurements);
+    report.publish(&arguments.report)?;
+    Ok(report.passed)
+}
+
+/// Returns the client of each chain. The busiest rollup is placed first, each on the least loaded client.
+fn assign_chains(workload: &Workload, client_count: usize) -> Vec<usize> {
+    let mut rollups: Vec<_> = (1..).zip(workload.rollups.list_shares()).collect();
+    rollups.sort_by(|left, right| right.1.total_cmp(&left.1));
+    let mut loads = vec![0.0_f64; client_count];
+    let mut owners = vec![0; rollups.len() + 1];
+    for (chain_index, share) in rollups {
+        let owner = (0..client_count).min_by(|&left, &right| loads[left].total_cmp(&loads[right])).unwrap_or(0);
+        loads[owner] += share;
+        owners[chain_index] = owner;
+    }
+    owners
+}
+
+/// Waits for every endpoint of one chain, and checks that the chain has no block yet.
+async fn wait_until_ready(urls: &[String]) -> Result<()> {
+    let start = Instant::now();
+    for url in urls {
+        loop {
+            let reason = match async { connect_websocket(url).await?.get_node_status().await }.await {
+                Ok(status) if status.is_ready => {
+                    let block_number = status.finalized_block;
+                    ensure!(
+                        block_number == 0,
+                        "{url} is at block {block_number}; a run needs a new network, whose nonces and balances it knows"
+                    );
+                    break;
+                }
+                Ok(status) => status.not_ready_reason.unwrap_or_default(),
+                Err(error) => error.to_string(),
+            };
+            ensure!(start.elapsed() < READINESS_TIMEOUT, "{url} is not ready after {READINESS_TIMEOUT:?}: {reason}");
+            tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+        }
+    }
+    Ok(())
+}

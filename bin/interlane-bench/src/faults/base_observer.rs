@@ -1,0 +1,94 @@
+//! Follows the base layer during a run, and requests reorgs and finality stalls.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use interlane_api::{InterlaneApiClient, NetworkFile};
+use interlane_follower::{BaseClient, BaseView};
+use interlane_network::Network;
+use interlane_primitives::{ChainSet, Fault, FaultRequest, Genesis, Header, NodeId, NodeKey};
+use interlane_runtime::Runtime;
+use interlane_wire::base::{ChainFilter, PostFault};
+use tokio::sync::{Mutex, watch};
+use tokio::task::JoinSet;
+
+use crate::load::endpoints::connect_websocket;
+
+/// A replica has caught up when its finalized block is at most this much older than the network's.
+const MAX_LAG_MS: u64 = 1000;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The head, and the timestamp of the finalized block.
+type BaseState = (Header, u64);
+
+/// A verified view of the base layer.
+pub struct BaseObserver {
+    network: Network,
+    genesis: Genesis,
+    state: watch::Receiver<BaseState>,
+    /// Held for the whole of a request, because the base layer takes them in order.
+    fault_sequence: Mutex<u64>,
+    _feed_task: JoinSet<()>,
+}
+
+impl BaseObserver {
+    /// Starts following the network of `genesis`, whose fault key is `fault_key`.
+    pub async fn start(genesis: &Genesis, fault_key: Option<NodeKey>) -> Result<Self> {
+        let network = Network::from_genesis(&Runtime::without_storage(), genesis, fault_key);
+        let mut feed =
+            BaseClient::new(&network, genesis)?.follow_latest(ChainFilter::Only(ChainSet::default()), false).await;
+        let get_state = |view: &BaseView| (view.head().header.clone(), view.finalized().header.timestamp_ms);
+        let (sender, state) = watch::channel(get_state(feed.view()));
+        let mut feed_task = JoinSet::new();
+        feed_task.spawn(async move {
+            while feed.next().await.is_ok() {
+                sender.send_replace(get_state(feed.view()));
+            }
+        });
+        Ok(Self { network, genesis: genesis.clone(), state, fault_sequence: Mutex::new(0), _feed_task: feed_task })
+    }
+
+    /// Returns the newest header.
+    pub fn get_head(&self) -> Header {
+        self.state.borrow().0.clone()
+    }
+
+    /// Sends `fault` to the validators, and waits until a header shows its effect.
+    pub async fn request_fault(&self, fault: Fault) -> Result<()> {
+        let mut sequence = self.fault_sequence.lock().await;
+        *sequence += 1;
+        let before = self.get_head();
+        let request =
+            PostFault(self.network.key().sign(self.network.network_id(), FaultRequest { sequence: *sequence, fault }));
+        let calls =
+            self.genesis.validators.iter().map(|&validator| self.network.call(validator, &request, REQUEST_TIMEOUT));
+        let results = join_all(calls).await;
+        ensure!(results.iter().any(Result::is_ok), "no validator accepted the request: {results:?}");
+
+        let parameters = self.genesis.parameters;
+        let has_effect = |(head, _): &BaseState| match fault {
+            Fault::Reorg { .. } => head.log_index - head.height > before.log_index - before.height,
+            Fault::StallFinality { .. } => head.height - head.finalized.height > parameters.finality_depth,
+        };
+        let mut state = self.state.clone();
+        let effect = tokio::time::timeout(REQUEST_TIMEOUT + parameters.finality_wait() * 2, state.wait_for(has_effect));
+        effect.await.context("no base block shows the fault")??;
+        Ok(())
+    }
+
+    /// Returns whether every chain that `node` hosts is ready and close to the finalized head.
+    pub async fn has_current_chains(&self, network_file: &NetworkFile, node: NodeId) -> bool {
+        let urls = self.genesis.registry.chains.iter().zip(network_file.iter_chains()).filter_map(|(spec, entry)| {
+            entry.rpc_urls.get(spec.operators.iter().chain(&spec.verifiers).position(|&replica| replica == node)?)
+        });
+        let finalized_timestamp_ms = self.state.borrow().1;
+        let statuses =
+            join_all(urls.map(|url| async move { connect_websocket(url).await?.get_node_status().await })).await;
+        statuses.into_iter().all(|status| {
+            status.is_ok_and(|status| {
+                status.is_ready && status.base.finalized_timestamp_ms + MAX_LAG_MS >= finalized_timestamp_ms
+            })
+        })
+    }
+}

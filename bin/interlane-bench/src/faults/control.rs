@@ -1,0 +1,69 @@
+//! A node that misbehaves on request. It runs the product's services, and reads its faults from a file beside its
+//! configuration.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use interlane_node::{Services, run_node_with};
+use serde::{Deserialize, Serialize};
+
+use crate::workload::FaultAction;
+
+/// Counts the false messages that a node has sent.
+pub const LIE_COUNTER: &str = "interlane_faults_";
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// One fault that a node applies to itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeControl {
+    pub action: FaultAction,
+    pub rollup: Option<u16>,
+}
+
+impl NodeControl {
+    /// Returns whether the targets of `action` must run as [`run_controlled_node`].
+    pub fn is_needed_for(action: &FaultAction) -> bool {
+        matches!(action, FaultAction::ClockSkew { .. } | FaultAction::Lie { .. })
+    }
+
+    /// Starts or ends this fault on the node whose configuration is at `config_path`.
+    pub fn set_active(&self, config_path: &Path, is_active: bool) -> Result<()> {
+        let mut controls = read_controls(config_path);
+        controls.retain(|control| control != self);
+        controls.extend(is_active.then(|| self.clone()));
+        let temporary_path = config_path.with_extension("tmp");
+        std::fs::write(&temporary_path, serde_json::to_vec(&controls)?)?;
+        Ok(std::fs::rename(temporary_path, get_control_path(config_path))?)
+    }
+}
+
+/// Runs the node at `config_path`, which is honest until a [`NodeControl`] is active.
+pub fn run_controlled_node(config_path: &Path) -> Result<()> {
+    Ok(run_node_with(config_path, async |setup| {
+        let (runtime, config_path) = (setup.network.runtime().clone(), config_path.to_owned());
+        tokio::spawn(async move {
+            loop {
+                let controls = read_controls(&config_path);
+                let offsets_ms = controls.iter().map(|control| match control.action {
+                    FaultAction::ClockSkew { offset_ms } => offset_ms,
+                    _ => 0,
+                });
+                runtime.set_clock_offset_ms(offsets_ms.sum());
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        });
+        Services::start(setup).await
+    })?)
+}
+
+fn get_control_path(config_path: &Path) -> PathBuf {
+    config_path.with_extension("faults.json")
+}
+
+fn read_controls(config_path: &Path) -> Vec<NodeControl> {
+    std::fs::read(get_control_path(config_path))
+        .ok()
+        .and_then(|bytes| serde_json::from_slice(&bytes).ok())
+        .unwrap_or_default()
+}

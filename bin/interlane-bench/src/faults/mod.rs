@@ -1,0 +1,227 @@
+//! Applies a workload's faults to the processes that the run started, and records their effects.
+
+mod base_observer;
+pub mod control;
+mod target;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+pub use base_observer::BaseObserver;
+use control::NodeControl;
+use futures::future::join_all;
+use interlane_node::local::LocalNetwork;
+use interlane_node::monitoring::fetch_readiness;
+use interlane_primitives::Fault as BaseFault;
+use rustix::process::Signal;
+use serde::Serialize;
+pub use target::is_candidate;
+
+use crate::clock::RunClock;
+use crate::cluster::{Cluster, ClusterNode, telemetry};
+use crate::report::checks::CheckStatus;
+use crate::report::statistics::Figure;
+use crate::workload::{Fault, FaultAction, Workload};
+
+const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Counters whose name contains one of these show what a fault did.
+const EFFECT_KEYWORDS: [&str; 7] = ["fault", "refus", "reject", "invalid", "equivoc", "rollback", "snapshot"];
+
+/// What one fault did.
+#[derive(Clone, Debug, Serialize)]
+pub struct FaultReport {
+    pub name: String,
+    #[serde(flatten)]
+    pub action: FaultAction,
+    pub at_s: f64,
+    pub duration_s: f64,
+    pub targets: Vec<String>,
+    /// `passed` if the fault took effect, `inconclusive` if it did not, or `not_run`.
+    pub status: CheckStatus,
+    pub reason: Option<String>,
+    /// The increase of base-layer counts and of the nodes' counters during the fault.
+    pub effects: BTreeMap<String, f64>,
+    pub catch_up_s: Option<Figure>,
+}
+
+impl FaultReport {
+    /// Returns the report of a fault that was not applied.
+    pub fn for_skipped_fault(fault: &Fault, reason: &str) -> Self {
+        Self {
+            name: fault.name.clone(),
+            action: fault.action.clone(),
+            at_s: fault.at_s,
+            duration_s: fault.duration_s,
+            targets: Vec::new(),
+            status: CheckStatus::NotRun,
+            reason: Some(reason.to_owned()),
+            effects: BTreeMap::new(),
+            catch_up_s: None,
+        }
+    }
+}
+
+/// Applies faults to one cluster.
+pub struct FaultInjector<'a> {
+    pub workload: &'a Workload,
+    pub network: &'a LocalNetwork,
+    pub cluster: &'a Cluster,
+    pub base: &'a BaseObserver,
+    pub clock: RunClock,
+}
+
+impl FaultInjector<'_> {
+    /// Applies each fault at its time, and waits until its targets have caught up or the drain would time out.
+    pub async fn run_schedule(&self) -> Vec<FaultReport> {
+        join_all(self.workload.faults.iter().map(|fault| self.run_fault(fault))).await
+    }
+
+    async fn run_fault(&self, fault: &Fault) -> FaultReport {
+        let mut report = FaultReport::for_skipped_fault(fault, "no running node matches the target");
+        self.clock
+            .sleep_until(match fault.action {
+                FaultAction::StaleDisk { snapshot_at_s } => snapshot_at_s,
+                _ => fault.at_s,
+            })
+            .await;
+        let targets =
+            target::select_targets(self.workload.seed, fault, self.cluster, self.base.get_head().epoch.leader);
+        if targets.is_empty() {
+            return report;
+        }
+        report.targets = targets.iter().map(|node| node.name().to_owned()).collect();
+
+        let head_before = self.base.get_head();
+        // A scrape can wait for a paused node, so it must not delay the fault.
+        let (metrics_before, result) = tokio::join!(self.cluster.scrape_metrics(), self.apply_action(fault, &targets));
+        (report.status, report.reason) = match result {
+            Ok(true) => (CheckStatus::Passed, None),
+            Ok(false) => (CheckStatus::NotRun, Some("the action needs separate machines".to_owned())),
+            Err(error) => (CheckStatus::Inconclusive, Some(format!("{error:#}"))),
+        };
+        if let Some(reason) = &report.reason {
+            eprintln!("fault {} was not applied: {reason}", fault.name);
+            return report;
+        }
+        let catch_up_s = Figure(self.measure_catch_up_s(&targets).await);
+        eprintln!("fault {} ended; its targets caught up in {catch_up_s} s", fault.name);
+        report.catch_up_s = Some(catch_up_s);
+
+        report.effects = telemetry::sum_increases(&metrics_before, &self.cluster.scrape_metrics().await);
+        report
+            .effects
+            .retain(|series, _| series.contains("_total") && EFFECT_KEYWORDS.iter().any(|word| series.contains(word)));
+        let head = self.base.get_head();
+        report.effects.insert("new_epochs".into(), head.epoch.number as f64 - head_before.epoch.number as f64);
+        let dropped_block_count = (head.log_index - head.height) - (head_before.log_index - head_before.height);
+        report.effects.insert("dropped_base_blocks".into(), dropped_block_count as f64);
+        report.effects.retain(|_, increase| *increase > 0.0);
+        if matches!(fault.action, FaultAction::Lie { .. })
+            && !report.effects.keys().any(|series| series.starts_with(control::LIE_COUNTER))
+        {
+            (report.status, report.reason) =
+                (CheckStatus::Inconclusive, Some("the targets sent no false message".to_owned()));
+        }
+        report
+    }
+
+    /// Starts the fault and ends it after its duration. Returns false for an action that one machine cannot apply.
+    async fn apply_action(&self, fault: &Fault, targets: &[&ClusterNode]) -> Result<bool> {
+        if let FaultAction::StaleDisk { .. } = fault.action {
+            for node in targets {
+                copy_data_directory(node).await?;
+            }
+            self.clock.sleep_until(fault.at_s).await;
+        }
+        eprintln!(
+            "fault {} starts on {}",
+            fault.name,
+            Vec::from_iter(targets.iter().map(|node| node.name())).join(", ")
+        );
+        let end = self.clock.sleep_until(fault.at_s + fault.duration_s);
+        match fault.action {
+            FaultAction::Kill {} | FaultAction::WipeDisk {} | FaultAction::StaleDisk { .. } => {
+                join_all(targets.iter().map(|node| self.cluster.kill_node(node))).await;
+                targets.iter().try_for_each(|node| replace_data_directory(node, &fault.action))?;
+                end.await;
+                targets.iter().try_for_each(|node| node.restart_process())?;
+            }
+            FaultAction::Pause {} => {
+                targets.iter().try_for_each(|node| node.send_signal(Signal::STOP))?;
+                end.await;
+                targets.iter().try_for_each(|node| node.send_signal(Signal::CONT))?;
+            }
+            FaultAction::Reorg { depth } => self.base.request_fault(BaseFault::Reorg { depth }).await?,
+            FaultAction::StallFinality {} => {
+                self.base
+                    .request_fault(BaseFault::StallFinality { duration_ms: (fault.duration_s * 1000.0) as u64 })
+                    .await?;
+                end.await;
+            }
+            FaultAction::ClockSkew { .. } | FaultAction::Lie { .. } => {
+                let control = NodeControl { action: fault.action.clone(), rollup: fault.rollup };
+                targets.iter().try_for_each(|node| control.set_active(&node.local.node.config_path, true))?;
+                end.await;
+                targets.iter().try_for_each(|node| control.set_active(&node.local.node.config_path, false))?;
+            }
+            FaultAction::Partition { .. } | FaultAction::PowerLoss {} | FaultAction::SlowDisk { .. } => {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn measure_catch_up_s(&self, targets: &[&ClusterNode]) -> f64 {
+        let start_s = self.clock.read_time_s();
+        for node in targets.iter().map(|node| &node.local.node) {
+            while fetch_readiness(&node.metrics_url, node.id).await.is_err()
+                || !self.base.has_current_chains(&self.network.network_file, node.id).await
+            {
+                if self.clock.read_time_s() > self.workload.duration_s + self.workload.drain_timeout_s {
+                    return f64::INFINITY;
+                }
+                tokio::time::sleep(CATCH_UP_POLL_INTERVAL).await;
+            }
+        }
+        self.clock.read_time_s() - start_s
+    }
+}
+
+fn get_stale_copy_path(node: &ClusterNode) -> PathBuf {
+    node.local.node.data_directory.with_extension("stale")
+}
+
+/// Takes a crash-consistent copy: the node is paused while its files are read.
+async fn copy_data_directory(node: &ClusterNode) -> Result<()> {
+    let (source, destination) = (node.local.node.data_directory.clone(), get_stale_copy_path(node));
+    node.send_signal(Signal::STOP)?;
+    let result = tokio::task::spawn_blocking(move || copy_directory(&source, &destination)).await;
+    node.send_signal(Signal::CONT)?;
+    result?.with_context(|| format!("cannot copy the data directory of {}", node.name()))
+}
+
+fn copy_directory(source: &Path, destination: &Path) -> std::io::Result<()> {
+    std::fs::create_dir_all(destination)?;
+    for entry in std::fs::read_dir(source)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            copy_directory(&entry.path(), &destination.join(entry.file_name()))?;
+        } else {
+            std::fs::copy(entry.path(), destination.join(entry.file_name()))?;
+        }
+    }
+    Ok(())
+}
+
+fn replace_data_directory(node: &ClusterNode, action: &FaultAction) -> std::io::Result<()> {
+    let path = &node.local.node.data_directory;
+    match action {
+        FaultAction::WipeDisk {} => std::fs::remove_dir_all(path),
+        FaultAction::StaleDisk { .. } => {
+            std::fs::remove_dir_all(path).and_then(|()| std::fs::rename(get_stale_copy_path(node), path))
+        }
+        _ => Ok(()),
+    }
+}

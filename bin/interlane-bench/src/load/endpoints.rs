@@ -1,0 +1,84 @@
+//! Connections to the public RPC endpoints of every chain, with failover.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use interlane_api::{ChainEntry, ErrorCode, format_websocket_url};
+use interlane_primitives::{ChainId, ChainIndex};
+use jsonrpsee::core::ClientError;
+use jsonrpsee::ws_client::{WsClient, WsClientBuilder};
+use tokio::sync::Mutex;
+
+/// An endpoint that does not answer within this time is treated as unreachable.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// The endpoints of one chain. Requests go to one of them until it fails.
+pub struct ChainEndpoints {
+    pub chain: ChainIndex,
+    pub chain_id: ChainId,
+    pub urls: Vec<String>,
+    clients: Vec<Mutex<Option<Arc<WsClient>>>>,
+    preferred_index: AtomicUsize,
+}
+
+impl ChainEndpoints {
+    /// Returns the endpoints of `entry`, without connecting.
+    pub fn new(chain: ChainIndex, entry: &ChainEntry) -> Self {
+        Self {
+            chain,
+            chain_id: entry.chain_id,
+            urls: entry.rpc_urls.clone(),
+            clients: entry.rpc_urls.iter().map(|_| Mutex::default()).collect(),
+            preferred_index: AtomicUsize::new(0),
+        }
+    }
+
+    /// Runs `request` on the preferred endpoint, then on the others while it is unreachable or not ready.
+    pub async fn call<T, F>(&self, request: impl Fn(Arc<WsClient>) -> F) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        self.call_from(0, request).await
+    }
+
+    /// Like [`Self::call`], starting `offset` endpoints after the preferred one.
+    pub async fn call_from<T, F>(&self, offset: usize, request: impl Fn(Arc<WsClient>) -> F) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let first_index = self.preferred_index.load(Ordering::Relaxed) + offset;
+        let mut last_error = ClientError::Custom(format!("chain {} has no rpcUrls", self.chain_id));
+        for index in (first_index..first_index + self.urls.len()).map(|index| index % self.urls.len()) {
+            let attempt = async { request(self.get_client(index).await?).await };
+            match tokio::time::timeout(REQUEST_TIMEOUT, attempt).await.unwrap_or(Err(ClientError::RequestTimeout)) {
+                Err(ClientError::Call(error)) if error.code() != ErrorCode::NotReady as i32 => return Err(error.into()),
+                Err(error) => last_error = error,
+                Ok(response) => return Ok(response),
+            }
+            let next_index = (index + 1) % self.urls.len();
+            let _ = self.preferred_index.compare_exchange(index, next_index, Ordering::Relaxed, Ordering::Relaxed);
+        }
+        Err(last_error)
+    }
+
+    async fn get_client(&self, index: usize) -> Result<Arc<WsClient>, ClientError> {
+        let mut client = self.clients[index].lock().await;
+        match client.as_ref().filter(|client| client.is_connected()) {
+            Some(connected) => Ok(connected.clone()),
+            None => Ok(client.insert(Arc::new(connect_websocket(&self.urls[index]).await?)).clone()),
+        }
+    }
+}
+
+/// Opens a WebSocket connection to the endpoint at `rpc_url`.
+pub async fn connect_websocket(rpc_url: &str) -> Result<WsClient, ClientError> {
+    let connection = WsClientBuilder::new()
+        .request_timeout(REQUEST_TIMEOUT)
+        .max_concurrent_requests(4096)
+        .max_buffer_capacity_per_subscription(16_384)
+        .max_response_size(256 << 20)
+        .build(format_websocket_url(rpc_url));
+    // The library's own timeout does not cover the handshake, which a paused process never answers.
+    tokio::time::timeout(REQUEST_TIMEOUT, connection).await.unwrap_or(Err(ClientError::RequestTimeout))
+}

@@ -1,0 +1,203 @@
+//! The workload's history: payments that are finalized before the run, and proof queries and replays of them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use alloy_primitives::{U256, address};
+use alloy_sol_types::SolCall;
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use interlane_api::{DeliveryProof, Encoded, InterlaneApiClient};
+use interlane_channel::ProvenDelivery;
+use interlane_execution::UnsignedTransaction;
+use interlane_execution::gas::SEND_GAS;
+use interlane_follower::LightClient;
+use interlane_primitives::{Address, ChainIndex, Delivery, Hash, QueueId, QueueKind};
+use jsonrpsee::core::client::ClientT;
+use rand::Rng;
+use rand::distr::weighted::WeightedIndex;
+use tokio::task::JoinSet;
+
+use super::endpoints::ChainEndpoints;
+use crate::clock::{RunClock, to_microseconds};
+use crate::contract::{get_contract_address, sendPaymentsCall};
+use crate::record::ClientRecord;
+use crate::schedule::arrival::generate_arrivals;
+use crate::schedule::derive_generator;
+use crate::schedule::sampler::RouteSampler;
+use crate::signing::{Signer, build_call};
+use crate::wallets::ReservedWallet;
+use crate::workload::{Arrival, Workload};
+
+/// Receives one unit of the native asset with each payment of the history.
+pub const HISTORY_RECIPIENT: Address = address!("0x0000000000000000000000000000000001d01d00");
+const PAYMENTS_PER_TRANSACTION: u64 = 250;
+/// The gateway's charge, and the contract's call with value.
+const PAYMENT_GAS: u64 = SEND_GAS + 16_000;
+/// Transactions of one source whose payments are not all executed.
+const MAX_UNSETTLED_TRANSACTIONS: usize = 600;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The number of old payments by source and destination.
+#[derive(Clone, Debug, Default)]
+pub struct HistoryPlan(pub BTreeMap<(ChainIndex, ChainIndex), u64>);
+
+impl HistoryPlan {
+    /// Draws the route of every payment.
+    pub fn generate(workload: &Workload) -> Result<Self> {
+        let mut plan = Self::default();
+        let Some(history) = &workload.history else { return Ok(plan) };
+        let generator = &mut derive_generator(workload.seed, "history", "routes");
+        let routes =
+            RouteSampler::new(workload, &history.source, &history.destination, generator).context("history")?;
+        for _ in 0..history.message_count {
+            *plan.0.entry(routes.draw_route(0.0, generator).context("history")?).or_default() += 1;
+        }
+        Ok(plan)
+    }
+
+    /// Sends the payments along the ordinary message path, and waits until all are executed and finalized.
+    pub async fn preload(&self, chains: &[Arc<ChainEndpoints>], signer: &Signer<'_>) -> Result<()> {
+        let routes: Vec<_> =
+            self.0.iter().map(|(&(source, destination), &count)| (source, destination, count)).collect();
+        let sources = routes.chunk_by(|left, right| left.0 == right.0);
+        try_join_all(sources.map(|routes| preload_source(routes, chains, signer))).await.map(drop)
+    }
+
+    /// Sends the workload's proof queries and replays during the measured load.
+    pub async fn run_queries(
+        self,
+        workload: Workload,
+        chains: Vec<Arc<ChainEndpoints>>,
+        light_client: LightClient,
+        clock: RunClock,
+    ) -> ClientRecord {
+        let mut record = ClientRecord::default();
+        let (Some(history), Ok(route_indexes)) = (&workload.history, WeightedIndex::new(self.0.values())) else {
+            return record;
+        };
+        let routes = Vec::from_iter(self.0);
+        let generator = &mut derive_generator(workload.seed, "history", "queries");
+        let rate = history.proof_queries_per_s + history.replays_per_s;
+        let mut times_s = Vec::new();
+        let arrival = Arrival::Poisson { rate_tps: vec![[0.0, rate], [workload.duration_s, rate]] };
+        generate_arrivals(&arrival, workload.duration_s, generator, |time_s| times_s.push(time_s));
+
+        let light_client = Arc::new(light_client);
+        let (mut queries, mut replays) = (JoinSet::new(), JoinSet::new());
+        for time_s in times_s {
+            let ((source, destination), count) = routes[generator.sample(&route_indexes)];
+            let [source, destination] = [source, destination].map(|chain| chains[usize::from(chain.0)].clone());
+            let queue =
+                QueueId { producer: source.chain_id, consumer: destination.chain_id, kind: QueueKind::Messages };
+            let proof = fetch_verified_delivery(source, queue, generator.random_range(0..count), light_client.clone());
+            clock.sleep_until(time_s).await;
+            if generator.random_bool(history.proof_queries_per_s / rate) {
+                queries.spawn(async move {
+                    let result = proof.await.inspect_err(|error| tracing::debug!(%error, "proof query failed"));
+                    (to_microseconds(time_s), result.is_ok().then(|| clock.read_time_us()))
+                });
+            } else {
+                replays.spawn(async move {
+                    let Ok(delivery) = &proof.await else { return "replays_without_proof" };
+                    let result = destination
+                        .call(|client| async move { client.submit_delivery(Encoded(Delivery::clone(delivery))).await });
+                    if result.await.is_ok() { "replays_acknowledged" } else { "replays_refused" }
+                });
+            }
+        }
+        record.proof_queries = queries.join_all().await;
+        replays.join_all().await.into_iter().for_each(|counter_name| record.counters.add(counter_name, 1));
+        record
+    }
+}
+
+/// Fetches the proof of one message, and checks it from the genesis.
+async fn fetch_verified_delivery(
+    source: Arc<ChainEndpoints>,
+    queue: QueueId,
+    nonce: u64,
+    light_client: Arc<LightClient>,
+) -> Result<Arc<Delivery>> {
+    let Encoded(DeliveryProof { finality, delivery }) = source
+        .call(|client| async move { client.get_delivery_proof(queue.consumer, queue.kind, nonce, 1).await })
+        .await?;
+    ensure!(
+        (delivery.queue(), delivery.start, delivery.entries.len()) == (queue, nonce, 1),
+        "the proof is not of entry {nonce} of the {queue}"
+    );
+    let header = light_client.verify_finality(&finality)?;
+    let proven = ProvenDelivery::new(light_client.network_id(), Arc::new(delivery))?;
+    proven.check_header(header.block().hash, header.header().chains_root)?;
+    Ok(proven.delivery().clone())
+}
+
+/// Sends the payments of `routes`, which share a source, within a window of unsettled transactions.
+async fn preload_source(
+    routes: &[(ChainIndex, ChainIndex, u64)],
+    chains: &[Arc<ChainEndpoints>],
+    signer: &Signer<'_>,
+) -> Result<()> {
+    let source = &chains[usize::from(routes[0].0.0)];
+    let wallet_index = signer.wallets.layout.get_reserved_index(ReservedWallet::History);
+    let total_count: u64 = routes.iter().map(|route| route.2).sum();
+    // Each transaction with the number of payments up to and including it.
+    let mut transactions = Vec::new();
+    let mut payment_count = 0;
+    for &(_, destination, route_count) in routes {
+        let input = sendPaymentsCall { destination: signer.get_chain_id(destination).0, recipient: HISTORY_RECIPIENT }
+            .abi_encode();
+        for start in (0..route_count).step_by(PAYMENTS_PER_TRANSACTION as usize) {
+            let count = PAYMENTS_PER_TRANSACTION.min(route_count - start);
+            let call = build_call(get_contract_address(0), U256::from(count), input.clone(), (count + 1) * PAYMENT_GAS);
+            let call = UnsignedTransaction { chain: source.chain_id, nonce: transactions.len() as u64, ..call };
+            payment_count += count;
+            transactions.push((signer.sign_transaction(source.chain, wallet_index, call).bytes, payment_count));
+        }
+    }
+
+    let stall_timeout = Duration::from_secs(60) + signer.network.genesis.parameters.finality_wait() * 10;
+    let (mut sent_count, mut executed_count) = (0, 0);
+    let (mut last_advance, mut last_progress_line) = (Instant::now(), Instant::now());
+    let mut last_refusal = None;
+    while executed_count < total_count {
+        let settled_count = transactions.partition_point(|&(_, payment_count)| payment_count <= executed_count);
+        for (transaction, _) in transactions.iter().take(settled_count + MAX_UNSETTLED_TRANSACTIONS).skip(sent_count) {
+            match source
+                .call(|client| async move { client.request::<Hash, _>("eth_sendRawTransaction", [transaction]).await })
+                .await
+            {
+                Err(jsonrpsee::core::ClientError::Call(error)) if super::is_repeat_refusal(&error) => {}
+                Err(error) => {
+                    last_refusal = Some(error.to_string());
+                    break;
+                }
+                Ok(_) => {}
+            }
+            sent_count += 1;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+
+        let counters = routes
+            .iter()
+            .map(|route| chains[usize::from(route.1.0)].call(|client| async move { client.get_channels().await }));
+        let counters = try_join_all(counters).await.unwrap_or_default().into_iter().flatten();
+        let count =
+            counters.filter(|channel| channel.peer == source.chain_id).map(|channel| channel.consumed_messages).sum();
+        if count > executed_count {
+            (executed_count, last_advance) = (count, Instant::now());
+        }
+        ensure!(
+            last_advance.elapsed() < stall_timeout,
+            "the history of chain {} stopped at {executed_count} of {total_count} payments; last refusal: {last_refusal:?}",
+            source.chain_id
+        );
+        if last_progress_line.elapsed() >= PROGRESS_INTERVAL {
+            eprintln!("history of chain {}: {executed_count} of {total_count} payments executed", source.chain_id);
+            last_progress_line = Instant::now();
+        }
+    }
+    Ok(())
+}

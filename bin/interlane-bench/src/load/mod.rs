@@ -1,0 +1,170 @@
+//! Open-loop load through the public RPC, and the record of its outcomes.
+
+mod dispatcher;
+pub mod endpoints;
+pub mod history;
+mod submitter;
+mod subscriber;
+#[cfg(test)]
+mod tests;
+mod tracker;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use dispatcher::Dispatcher;
+use endpoints::ChainEndpoints;
+use interlane_api::{BlockOutcomes, ErrorCode, InterlaneApiClient, OutcomeFilter};
+use interlane_primitives::ChainIndex;
+use jsonrpsee::types::ErrorObjectOwned;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::MissedTickBehavior;
+
+use crate::clock::{RunClock, to_microseconds};
+use crate::record::{ClientRecord, OperationRecord};
+use crate::report::statistics::LatencySummary;
+use crate::signing::{SignedSchedule, Signer};
+use crate::workload::Workload;
+
+/// Operations that fall due within one interval share a batch. The wait counts as latency.
+const DISPATCH_INTERVAL: Duration = Duration::from_millis(2);
+const PROGRESS_INTERVAL_US: i64 = 2_000_000;
+const EVENT_QUEUE_CAPACITY: usize = 65_536;
+
+/// What the connections report to the dispatcher.
+pub enum Event {
+    Blocks {
+        chain: ChainIndex,
+        time_us: i64,
+        blocks: Vec<BlockOutcomes>,
+    },
+    Refusals(Vec<(submitter::Request, ErrorObjectOwned)>),
+    /// No endpoint of the chain answered a batch.
+    Unanswered {
+        request_count: usize,
+    },
+}
+
+/// Sends `schedule` on time, and follows its outcomes until all are final or the drain times out.
+pub async fn apply_load(
+    workload: &Workload,
+    chains: &[Arc<ChainEndpoints>],
+    signer: &Signer<'_>,
+    schedule: SignedSchedule,
+    clock: RunClock,
+) -> Result<ClientRecord> {
+    let mut is_source = vec![false; chains.len()];
+    schedule.operations.iter().for_each(|entry| is_source[usize::from(entry.operation.source.0)] = true);
+    let (event_sender, mut events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
+    let statuses = chains.iter().map(|endpoints| async {
+        let status = endpoints.call(|client| async move { client.get_node_status().await }).await;
+        status.with_context(|| format!("no endpoint of chain {} answers", endpoints.chain_id))
+    });
+    let statuses = futures::future::try_join_all(statuses).await?;
+    let mut tasks = JoinSet::new();
+    let mut batch_senders = Vec::new();
+    for ((endpoints, status), is_source) in chains.iter().zip(statuses).zip(is_source) {
+        let filter = OutcomeFilter { from_block: Some(status.finalized_block + 1), messages_only: !is_source };
+        for index in 0..subscriber::SUBSCRIPTIONS_PER_CHAIN {
+            tasks.spawn(subscriber::follow_outcomes(
+                endpoints.clone(),
+                index,
+                filter.clone(),
+                clock,
+                event_sender.clone(),
+            ));
+        }
+        let (batch_sender, batches) = futures::channel::mpsc::unbounded();
+        tasks.spawn(submitter::submit_batches(endpoints.clone(), batches, event_sender.clone()));
+        batch_senders.push(batch_sender);
+    }
+
+    let mut dispatcher = Dispatcher::new(signer, workload.client, schedule, batch_senders);
+    let mut progress = Progress { time_us: to_microseconds(-workload.warmup_s), sent_count: 0, finalized_count: 0 };
+    let mut ticks = tokio::time::interval(DISPATCH_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let load_end_us = to_microseconds(workload.duration_s);
+    let drain_end_us = to_microseconds(workload.duration_s + workload.drain_timeout_s);
+    loop {
+        ticks.tick().await;
+        // Events carry their own arrival time, so handling them once per tick does not add to latency.
+        let event_count = events.len();
+        for event in std::iter::from_fn(|| events.try_recv().ok()).take(event_count) {
+            handle_event(&mut dispatcher, event);
+        }
+        let now_us = clock.read_time_us();
+        dispatcher.send_due_requests(now_us);
+        if now_us >= progress.time_us + PROGRESS_INTERVAL_US {
+            progress.print_line(&mut dispatcher, now_us);
+        }
+        if now_us >= drain_end_us || (now_us >= load_end_us && dispatcher.is_finished()) {
+            break;
+        }
+    }
+
+    let mut record = dispatcher.tracker.record;
+    record.max_dispatch_lag_us = dispatcher.max_lag_us;
+    if workload.client.poll_interval_ms > 0 {
+        record.operations.iter_mut().for_each(|entry| delay_to_next_poll(entry, workload.client.poll_interval_ms));
+    }
+    Ok(record)
+}
+
+/// Returns whether `error` says that the node already has, or has executed, a transaction with this nonce.
+fn is_repeat_refusal(error: &ErrorObjectOwned) -> bool {
+    matches!(ErrorCode::from_code(error.code()), Some(ErrorCode::AlreadyKnown | ErrorCode::NonceTooLow))
+}
+
+fn handle_event(dispatcher: &mut Dispatcher, event: Event) {
+    match event {
+        Event::Blocks { chain, time_us, blocks } => {
+            blocks.iter().for_each(|block| dispatcher.tracker.apply_block(chain, time_us, block))
+        }
+        Event::Refusals(refusals) => {
+            refusals.iter().for_each(|(request, error)| dispatcher.handle_refusal(request, error))
+        }
+        Event::Unanswered { request_count } => {
+            dispatcher.tracker.record.counters.add("unanswered_requests", request_count as u64)
+        }
+    }
+}
+
+/// A client that polls learns of a result only with the operation's first query after it.
+fn delay_to_next_poll(entry: &mut OperationRecord, poll_interval_ms: u32) {
+    let start_us = entry.operation.time_us;
+    let message_times = entry.messages.iter_mut().flat_map(|message| {
+        message.delivery.iter_mut().map(|delivery| &mut delivery.time_us).chain(&mut message.return_time_us)
+    });
+    for time_us in entry.receipt.iter_mut().map(|receipt| &mut receipt.time_us).chain(message_times) {
+        *time_us = start_us + time_us.abs_diff(start_us).next_multiple_of(u64::from(poll_interval_ms) * 1000) as i64;
+    }
+}
+
+/// The counts at the previous progress line.
+struct Progress {
+    time_us: i64,
+    sent_count: usize,
+    finalized_count: usize,
+}
+
+impl Progress {
+    fn print_line(&mut self, dispatcher: &mut Dispatcher, now_us: i64) {
+        let (sent_count, finalized_count) = (dispatcher.sent_count, dispatcher.tracker.finalized_count);
+        let interval_s = (now_us - self.time_us) as f64 / 1e6;
+        let latency = LatencySummary::compute(std::mem::take(&mut dispatcher.tracker.recent_cross_latencies_ms));
+        eprintln!(
+            "{:5.0} s  sent {:7.0}/s  finalized {:7.0}/s  unresolved {:8}  {}",
+            now_us as f64 / 1e6,
+            (sent_count - self.sent_count) as f64 / interval_s,
+            (finalized_count - self.finalized_count) as f64 / interval_s,
+            sent_count.saturating_sub(dispatcher.tracker.resolved_count),
+            latency.map_or_else(String::new, |latency| format!(
+                "cross-rollup p50 {} ms, p99 {} ms",
+                latency.p50, latency.p99
+            )),
+        );
+        *self = Self { time_us: now_us, sent_count, finalized_count };
+    }
+}

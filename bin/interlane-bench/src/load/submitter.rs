@@ -1,0 +1,117 @@
+//! Sends one chain's transactions and status queries as JSON-RPC batches.
+
+use std::sync::Arc;
+
+use alloy_primitives::Bytes;
+use futures::{Stream, StreamExt};
+use interlane_api::ErrorCode;
+use interlane_primitives::{Hash, MessageId};
+use jsonrpsee::core::ClientError;
+use jsonrpsee::core::client::ClientT;
+use jsonrpsee::core::params::BatchRequestBuilder;
+use jsonrpsee::types::ErrorObjectOwned;
+use jsonrpsee::ws_client::WsClient;
+use serde::de::IgnoredAny;
+use tokio::sync::mpsc;
+
+use super::Event;
+use super::endpoints::ChainEndpoints;
+use crate::schedule::InvalidKind;
+
+const MAX_BATCH_LENGTH: usize = 500;
+const MAX_BATCH_BYTES: usize = 1 << 20;
+const MAX_CONCURRENT_BATCHES: usize = 1024;
+
+/// One entry of a batch.
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// The transaction of the operation at `operation_index`.
+    Operation {
+        operation_index: usize,
+        transaction: Bytes,
+    },
+    Invalid {
+        kind: InvalidKind,
+        transaction: Bytes,
+    },
+    /// A duplicate, or the repair of a nonce gap.
+    Auxiliary {
+        transaction: Bytes,
+    },
+    ReceiptQuery(Hash),
+    MessageQuery(MessageId),
+}
+
+/// Requests that are sent together.
+#[derive(Debug, Default)]
+pub struct RequestBatch {
+    /// How many endpoints after the preferred one the batch goes to.
+    pub endpoint_offset: usize,
+    requests: Vec<Request>,
+    byte_count: usize,
+}
+
+impl RequestBatch {
+    /// Appends `request`, and returns whether the batch is now full.
+    pub fn push_request(&mut self, request: Request) -> bool {
+        self.byte_count += request.get_call().1.len();
+        self.requests.push(request);
+        self.requests.len() >= MAX_BATCH_LENGTH || self.byte_count >= MAX_BATCH_BYTES
+    }
+}
+
+impl Request {
+    /// Returns the method and its one parameter.
+    fn get_call(&self) -> (&'static str, &[u8]) {
+        match self {
+            Self::Operation { transaction, .. }
+            | Self::Invalid { transaction, .. }
+            | Self::Auxiliary { transaction } => ("eth_sendRawTransaction", transaction),
+            Self::ReceiptQuery(hash) => ("eth_getTransactionReceipt", hash.as_slice()),
+            Self::MessageQuery(id) => ("interlane_getMessageStatus", id.as_slice()),
+        }
+    }
+}
+
+/// Sends `batches` in order without waiting for answers, and reports every refusal.
+pub async fn submit_batches(
+    endpoints: Arc<ChainEndpoints>,
+    batches: impl Stream<Item = RequestBatch>,
+    events: mpsc::Sender<Event>,
+) {
+    let (endpoints, events) = (&endpoints, &events);
+    batches
+        .for_each_concurrent(MAX_CONCURRENT_BATCHES, |batch| async move {
+            let event =
+                match endpoints.call_from(batch.endpoint_offset, |client| send_batch(client, &batch.requests)).await {
+                    Ok(refusals) if refusals.is_empty() => return,
+                    Ok(refusals) => Event::Refusals(refusals),
+                    Err(error) => {
+                        tracing::debug!(chain = %endpoints.chain_id, %error, "no endpoint accepted a batch");
+                        Event::Unanswered { request_count: batch.requests.len() }
+                    }
+                };
+            let _ = events.send(event).await;
+        })
+        .await;
+}
+
+async fn send_batch(
+    client: Arc<WsClient>,
+    requests: &[Request],
+) -> Result<Vec<(Request, ErrorObjectOwned)>, ClientError> {
+    let mut batch = BatchRequestBuilder::new();
+    for (method, parameter) in requests.iter().map(Request::get_call) {
+        batch.insert(method, [alloy_primitives::hex::encode_prefixed(parameter)])?;
+    }
+    let mut refusals = Vec::new();
+    let responses = client.batch_request::<IgnoredAny>(batch).await?;
+    for (request, response) in requests.iter().zip(responses) {
+        match response {
+            Err(error) if error.code() == ErrorCode::NotReady as i32 => return Err(error.into_owned().into()),
+            Err(error) => refusals.push((request.clone(), error.into_owned())),
+            Ok(IgnoredAny) => {}
+        }
+    }
+    Ok(refusals)
+}

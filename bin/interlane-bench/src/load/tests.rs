@@ -1,0 +1,96 @@
+//! The tracker and the dispatcher, without sockets.
+
+use interlane_api::{BlockOutcomes, MessageEvent, Status, TransactionOutcome};
+use interlane_primitives::{ChainId, ChainIndex, Hash};
+
+use super::dispatcher::Dispatcher;
+use super::tracker::Tracker;
+use crate::fixture::{create_network_file, create_payment, load_workload};
+use crate::record::{Invariant, OperationStatus};
+use crate::schedule::Schedule;
+use crate::signing::{SignedSchedule, Signer};
+use crate::wallets::Wallets;
+
+fn create_block(number: u64, transaction_hash: Option<Hash>, events: &[(u8, Status, Option<Hash>)]) -> BlockOutcomes {
+    let create_event = |&(id, status, cause): &(u8, _, _)| MessageEvent {
+        id: Hash::repeat_byte(id),
+        peer: ChainId(1),
+        nonce: id.into(),
+        status,
+        cause,
+    };
+    let transactions =
+        Vec::from_iter(transaction_hash.map(|hash| TransactionOutcome { hash, success: true, gas_used: 1 }));
+    BlockOutcomes {
+        number,
+        hash: Hash::ZERO,
+        timestamp_ms: 0,
+        transactions,
+        messages: events.iter().map(create_event).collect(),
+    }
+}
+
+#[test]
+fn a_multi_hop_operation_resolves_in_any_order_of_its_chains_reports() {
+    let mut entry = create_payment(0);
+    entry.operation.intermediates = [ChainIndex(3)].into();
+    let hash = Some(entry.transaction_hash);
+    let blocks = [
+        (1, create_block(1, hash, &[(1, Status::Sent, hash)])),
+        (3, create_block(1, None, &[(2, Status::Sent, Some(Hash::repeat_byte(1))), (1, Status::Executed, None)])),
+        (2, create_block(1, None, &[(2, Status::Executed, None)])),
+    ];
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let mut tracker = Tracker::new(vec![entry.clone()]);
+        for (time_ms, index) in (1..).zip(order) {
+            assert_eq!(tracker.resolved_count, 0);
+            tracker.apply_block(ChainIndex(blocks[index].0), time_ms * 1000, &blocks[index].1);
+        }
+        assert_eq!(
+            (tracker.resolved_count, tracker.record.operations[0].get_status()),
+            (1, OperationStatus::Succeeded)
+        );
+    }
+}
+
+#[test]
+fn reports_second_outcomes_nonce_gaps_and_conflicting_blocks() {
+    let apply_after_execution = |block| {
+        let mut tracker = Tracker::new(Vec::new());
+        tracker.apply_block(ChainIndex(2), 0, &create_block(1, None, &[(1, Status::Executed, None)]));
+        tracker.apply_block(ChainIndex(2), 0, &block);
+        Vec::from_iter(tracker.record.violations.iter_examples().map(|(invariant, _)| invariant))
+    };
+    assert_eq!(apply_after_execution(create_block(1, None, &[(1, Status::Executed, None)])), []);
+    assert_eq!(apply_after_execution(create_block(2, None, &[(2, Status::Expired, None)])), []);
+    assert_eq!(
+        apply_after_execution(create_block(2, None, &[(1, Status::Refunded, None)])),
+        [Invariant::SingleOutcome]
+    );
+    assert_eq!(apply_after_execution(create_block(2, None, &[(3, Status::Executed, None)])), [Invariant::NonceOrder]);
+    let conflicting_block = BlockOutcomes { hash: Hash::repeat_byte(1), ..create_block(1, None, &[]) };
+    assert_eq!(apply_after_execution(conflicting_block), [Invariant::FinalResultsPersist]);
+}
+
+#[test]
+fn retries_back_off_rotate_endpoints_and_end_in_a_nonce_repair() {
+    let workload = load_workload("smoke", &["client.retry_interval_ms=1000", "client.max_retries=2"]).unwrap();
+    let signer = Signer { network: &create_network_file(&workload), wallets: &Wallets::derive(&workload) };
+    let operation = create_payment(0).operation;
+    let repair_hash = signer.sign_repair(&operation).hash;
+    let mut schedule =
+        SignedSchedule::sign_local_operations(Schedule { operations: vec![operation], extras: Vec::new() }, &signer);
+    schedule.sign_messages(&signer, 0);
+    let (sender, mut batches) = futures::channel::mpsc::unbounded();
+    let mut dispatcher = Dispatcher::new(&signer, workload.client, schedule, vec![sender; 2]);
+
+    let sends = (0..8).filter_map(|time_s| {
+        dispatcher.send_due_requests(time_s * 1_000_000);
+        Some((time_s, batches.try_recv().ok()?.endpoint_offset))
+    });
+    assert_eq!(Vec::from_iter(sends), [(0, 0), (1, 1), (3, 2), (7, 3)]);
+    assert!(!dispatcher.is_finished());
+    dispatcher.tracker.apply_block(ChainIndex(1), 8_000_000, &create_block(1, Some(repair_hash), &[]));
+    assert!(dispatcher.is_finished());
+    assert_eq!(dispatcher.tracker.record.operations[0].compute_latency_ms(), f64::INFINITY);
+}

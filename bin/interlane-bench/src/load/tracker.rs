@@ -1,0 +1,168 @@
+//! Matches finalized blocks with the operations that a client sent. Free of I/O.
+
+use foldhash::HashMap;
+use interlane_api::{BlockOutcomes, MessageEvent, Status, TransactionOutcome};
+use interlane_primitives::{ChainId, ChainIndex, Hash, MessageId};
+
+use crate::record::{
+    BlockRecord, ClientRecord, DeliveryOutcome, DeliveryRecord, Invariant, MessageRecord, OperationRecord, Receipt,
+};
+
+/// The events of one message. Its source and destination report independently, so they arrive in any order.
+#[derive(Default)]
+struct MessageTrace {
+    nonce: u64,
+    delivery: Option<DeliveryRecord>,
+    return_time_us: Option<i64>,
+    operation_index: Option<usize>,
+}
+
+#[derive(Default)]
+struct ChainProgress {
+    block_hashes: HashMap<u64, Hash>,
+    next_delivery_nonces: HashMap<ChainId, u64>,
+    last_finalized_operation: Option<usize>,
+}
+
+/// Builds a [`ClientRecord`] from finalized blocks.
+pub struct Tracker {
+    pub record: ClientRecord,
+    /// Operations with a final outcome, or whose nonce was used by a repair.
+    pub resolved_count: usize,
+    pub finalized_count: usize,
+    /// Latencies of the single-hop operations that were resolved since the caller last emptied the list.
+    pub recent_cross_latencies_ms: Vec<f64>,
+    /// By the hash of the operation's transaction, or of its repair.
+    operation_indexes: HashMap<Hash, u32>,
+    messages: HashMap<MessageId, MessageTrace>,
+    /// By the hash of the transaction, or the id of the message, that sent them.
+    caused_messages: HashMap<Hash, MessageId>,
+    chains: HashMap<ChainIndex, ChainProgress>,
+}
+
+impl Tracker {
+    /// Starts tracking `operations`.
+    pub fn new(operations: Vec<OperationRecord>) -> Self {
+        // Growing a large table would stop the dispatcher for tens of milliseconds.
+        let message_count = operations.iter().map(|entry| entry.operation.iter_hops().count()).sum();
+        Self {
+            operation_indexes: operations.iter().map(|entry| entry.transaction_hash).zip(0..).collect(),
+            record: ClientRecord { operations, ..ClientRecord::default() },
+            resolved_count: 0,
+            finalized_count: 0,
+            recent_cross_latencies_ms: Vec::new(),
+            messages: HashMap::with_capacity_and_hasher(message_count, Default::default()),
+            caused_messages: HashMap::with_capacity_and_hasher(message_count, Default::default()),
+            chains: HashMap::default(),
+        }
+    }
+
+    /// Notes that the transaction `repair_hash` competes for the nonce of the operation at `operation_index`.
+    pub fn register_repair(&mut self, operation_index: usize, repair_hash: Hash) {
+        self.operation_indexes.insert(repair_hash, operation_index as u32);
+    }
+
+    /// Returns the newest operation that is finalized on `chain`.
+    pub fn get_last_finalized(&self, chain: ChainIndex) -> Option<&OperationRecord> {
+        Some(&self.record.operations[self.chains.get(&chain)?.last_finalized_operation?])
+    }
+
+    /// Applies a block that the client received at `time_us`. A repeated block is only compared with the first.
+    pub fn apply_block(&mut self, chain: ChainIndex, time_us: i64, block: &BlockOutcomes) {
+        let BlockOutcomes { number, hash, .. } = *block;
+        if let Some(first_hash) = self.chains.entry(chain).or_default().block_hashes.insert(number, hash) {
+            if first_hash != hash {
+                let description = format!("block {number} of chain {chain} was reported as {first_hash} and as {hash}");
+                self.record.violations.add(Invariant::FinalResultsPersist, description);
+            }
+            return;
+        }
+        self.record.blocks.push(BlockRecord { chain, number, hash });
+        block.transactions.iter().for_each(|outcome| self.apply_transaction(time_us, number, outcome));
+        block.messages.iter().for_each(|event| self.apply_message_event(chain, time_us, block.timestamp_ms, event));
+    }
+
+    fn apply_transaction(&mut self, time_us: i64, block_number: u64, outcome: &TransactionOutcome) {
+        let Some(operation_index) = self.find_operation(outcome.hash) else { return };
+        let entry = &mut self.record.operations[operation_index];
+        if entry.receipt.is_some() || entry.repair_gas_used.is_some() {
+            let description = format!("the nonce of transaction {} was used twice", outcome.hash);
+            return self.record.violations.add(Invariant::InvalidSubmissionsMoveNoFunds, description);
+        }
+        let gas_used = outcome.gas_used.try_into().unwrap_or(u32::MAX);
+        if outcome.hash == entry.transaction_hash {
+            entry.receipt = Some(Receipt { time_us, block_number, gas_used, is_success: outcome.success });
+            self.finalized_count += 1;
+        } else {
+            entry.repair_gas_used = Some(gas_used);
+        }
+        self.resolved_count += usize::from(entry.repair_gas_used.is_some() || entry.get_resolution_time_us().is_some());
+        self.chains.entry(entry.operation.source).or_default().last_finalized_operation = Some(operation_index);
+    }
+
+    fn apply_message_event(&mut self, chain: ChainIndex, time_us: i64, block_timestamp_ms: u64, event: &MessageEvent) {
+        let trace = self.messages.entry(event.id).or_default();
+        trace.nonce = event.nonce;
+        let mut operation_index = trace.operation_index;
+        let mut deliver =
+            |outcome| trace.delivery.replace(DeliveryRecord { time_us, block_timestamp_ms, outcome }).is_some();
+        let is_repeated = match event.status {
+            Status::Executed => deliver(DeliveryOutcome::Executed),
+            Status::Reverted => deliver(DeliveryOutcome::Reverted),
+            Status::Expired => deliver(DeliveryOutcome::Expired),
+            Status::Returned | Status::Refunded => trace.return_time_us.replace(time_us).is_some(),
+            Status::Pending | Status::Sent => false,
+        };
+        let is_executed = trace.delivery.is_some_and(|delivery| delivery.outcome == DeliveryOutcome::Executed);
+        if is_repeated || (is_executed && trace.return_time_us.is_some()) {
+            let description = format!("message {} got the second outcome {} on chain {chain}", event.id, event.status);
+            self.record.violations.add(Invariant::SingleOutcome, description);
+        }
+        if matches!(event.status, Status::Executed | Status::Reverted | Status::Expired) {
+            self.check_nonce_order(chain, event);
+        }
+        if let Some(cause) = event.cause {
+            self.caused_messages.insert(cause, event.id);
+            operation_index = self.find_operation(cause).or_else(|| self.messages.get(&cause)?.operation_index);
+        }
+        if let Some(operation_index) = operation_index {
+            self.collect_messages(operation_index);
+        }
+    }
+
+    fn check_nonce_order(&mut self, chain: ChainIndex, event: &MessageEvent) {
+        let MessageEvent { peer, nonce, .. } = *event;
+        let expected = self.chains.entry(chain).or_default().next_delivery_nonces.insert(peer, nonce.saturating_add(1));
+        if let Some(expected) = expected.filter(|&expected| expected != nonce) {
+            let description =
+                format!("chain {chain} consumed out of order from {peer}: expected {expected}, actual {nonce}");
+            self.record.violations.add(Invariant::NonceOrder, description);
+        }
+    }
+
+    /// Rebuilds an operation's messages by following causes from its transaction.
+    fn collect_messages(&mut self, operation_index: usize) {
+        let entry = &mut self.record.operations[operation_index];
+        let was_resolved = entry.get_resolution_time_us().is_some();
+        entry.messages.clear();
+        let mut cause = entry.transaction_hash;
+        for _ in entry.operation.iter_hops() {
+            let Some(&id) = self.caused_messages.get(&cause) else { break };
+            let trace = self.messages.entry(id).or_default();
+            trace.operation_index = Some(operation_index);
+            let MessageTrace { nonce, delivery, return_time_us, .. } = *trace;
+            entry.messages.push(MessageRecord { id, nonce, delivery, return_time_us });
+            cause = id;
+        }
+        if !was_resolved && entry.get_resolution_time_us().is_some() {
+            self.resolved_count += 1;
+            if entry.operation.kind.is_single_hop() {
+                self.recent_cross_latencies_ms.push(entry.compute_latency_ms());
+            }
+        }
+    }
+
+    fn find_operation(&self, transaction_hash: Hash) -> Option<usize> {
+        self.operation_indexes.get(&transaction_hash).map(|&index| index as usize)
+    }
+}

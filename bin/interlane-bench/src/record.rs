@@ -1,0 +1,248 @@
+//! What clients sent and saw. Every latency, and the client side of every invariant, is computed from this.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_primitives::{ChainIndex, Hash, MessageId};
+use serde::Serialize;
+
+use crate::schedule::Operation;
+
+/// The record of one client machine, or of several merged.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct ClientRecord {
+    pub operations: Vec<OperationRecord>,
+    /// The transactions that must not succeed.
+    pub invalid_hashes: Vec<Hash>,
+    /// The blocks that an endpoint reported as final.
+    pub blocks: Vec<BlockRecord>,
+    /// The scheduled time of each history query, and the time of its verified proof.
+    pub proof_queries: Vec<(i64, Option<i64>)>,
+    /// The longest delay of a first send after its scheduled time. It is part of the measured latency.
+    pub max_dispatch_lag_us: i64,
+    pub counters: Counters,
+    pub violations: Violations,
+}
+
+impl ClientRecord {
+    /// Adds the record of another client machine.
+    pub fn merge(&mut self, other: Self) {
+        self.operations.extend(other.operations);
+        self.invalid_hashes.extend(other.invalid_hashes);
+        self.blocks.extend(other.blocks);
+        self.proof_queries.extend(other.proof_queries);
+        self.max_dispatch_lag_us = self.max_dispatch_lag_us.max(other.max_dispatch_lag_us);
+        other.counters.0.into_iter().for_each(|(name, count)| self.counters.add(&name, count));
+        self.violations.merge(other.violations);
+    }
+}
+
+/// One operation and its finalized results.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct OperationRecord {
+    pub operation: Operation,
+    pub transaction_hash: Hash,
+    pub receipt: Option<Receipt>,
+    /// The gas of the empty transaction that used the nonce after the client abandoned the operation.
+    pub repair_gas_used: Option<u32>,
+    /// The messages sent so far, in route order.
+    pub messages: Vec<MessageRecord>,
+}
+
+/// The finalized result of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    /// When the client saw it.
+    pub time_us: i64,
+    pub block_number: u64,
+    pub gas_used: u32,
+    pub is_success: bool,
+}
+
+/// One sent message and its finalized results.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct MessageRecord {
+    pub id: MessageId,
+    pub nonce: u64,
+    pub delivery: Option<DeliveryRecord>,
+    /// When the client saw the refund or the returned value on the message's source.
+    pub return_time_us: Option<i64>,
+}
+
+/// The finalized decision of a message's destination.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct DeliveryRecord {
+    /// When the client saw it.
+    pub time_us: i64,
+    pub block_timestamp_ms: u64,
+    pub outcome: DeliveryOutcome,
+}
+
+/// What a destination did with a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DeliveryOutcome {
+    Executed,
+    Reverted,
+    Expired,
+}
+
+/// How an operation ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OperationStatus {
+    /// The transaction was refused, or was not finalized in time.
+    NotFinalized,
+    /// The transaction is finalized, and a message has no final outcome.
+    Unresolved,
+    Succeeded,
+    RevertedAsIntended,
+    RevertedUnexpectedly,
+    Refunded,
+}
+
+impl OperationRecord {
+    /// Returns the record of an operation that has not been sent.
+    pub fn new(operation: Operation, transaction_hash: Hash) -> Self {
+        Self { operation, transaction_hash, receipt: None, repair_gas_used: None, messages: Vec::new() }
+    }
+
+    /// Returns when the client saw the intended result. Without one the latency is infinite.
+    pub fn get_completion_time_us(&self) -> Option<i64> {
+        let receipt = self.receipt?;
+        let should_revert = self.operation.should_revert();
+        let Some(last_hop_index) = self.operation.iter_hops().count().checked_sub(1) else {
+            return (receipt.is_success != should_revert).then_some(receipt.time_us);
+        };
+        let delivery = self.messages.get(last_hop_index)?.delivery?;
+        let expected = if should_revert { DeliveryOutcome::Reverted } else { DeliveryOutcome::Executed };
+        (delivery.outcome == expected).then_some(delivery.time_us.max(receipt.time_us))
+    }
+
+    /// Returns the time from the scheduled send to the intended result, which may be infinite.
+    pub fn compute_latency_ms(&self) -> f64 {
+        compute_delay_ms(self.operation.time_us, self.get_completion_time_us())
+    }
+
+    /// Returns when the client saw the final outcome, after which none of the operation's value is in escrow.
+    pub fn get_resolution_time_us(&self) -> Option<i64> {
+        let receipt = self.receipt?;
+        if !receipt.is_success || self.operation.kind.is_local() {
+            return Some(receipt.time_us);
+        }
+        let last_message = self.messages.last()?;
+        match last_message.delivery? {
+            DeliveryRecord { outcome: DeliveryOutcome::Executed, time_us, .. } => {
+                (self.messages.len() == self.operation.iter_hops().count()).then_some(time_us)
+            }
+            _ => last_message.return_time_us,
+        }
+    }
+
+    /// Returns how the operation ended.
+    pub fn get_status(&self) -> OperationStatus {
+        let Some(receipt) = self.receipt else { return OperationStatus::NotFinalized };
+        if self.get_resolution_time_us().is_none() {
+            return OperationStatus::Unresolved;
+        }
+        match self.messages.last().and_then(|message| message.delivery).map(|delivery| delivery.outcome) {
+            Some(DeliveryOutcome::Expired) => OperationStatus::Refunded,
+            Some(DeliveryOutcome::Executed) | None if receipt.is_success => OperationStatus::Succeeded,
+            _ if self.get_completion_time_us().is_some() => OperationStatus::RevertedAsIntended,
+            _ => OperationStatus::RevertedUnexpectedly,
+        }
+    }
+}
+
+/// Returns the milliseconds from `start_us` to `end_us`, or infinity if there is no end.
+pub fn compute_delay_ms(start_us: i64, end_us: Option<i64>) -> f64 {
+    end_us.map_or(f64::INFINITY, |end_us| (end_us - start_us) as f64 / 1000.0)
+}
+
+/// A block that was reported as final.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BlockRecord {
+    pub chain: ChainIndex,
+    pub number: u64,
+    pub hash: Hash,
+}
+
+/// Counts of client events by name.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Counters(BTreeMap<String, u64>);
+
+impl Counters {
+    /// Adds `count` to the counter `name`.
+    pub fn add(&mut self, name: &str, count: u64) {
+        match self.0.get_mut(name) {
+            Some(total) => *total += count,
+            None => drop(self.0.insert(name.to_owned(), count)),
+        }
+    }
+}
+
+/// The invariants of `workloads/README.md`, by their numbers there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Invariant {
+    /// 1
+    SentUnderFinalRoot,
+    /// 2
+    SingleOutcome,
+    /// 3
+    NonceOrder,
+    /// 4
+    Deadline,
+    /// 5
+    RevertLeavesNoEffects,
+    /// 6
+    Supply,
+    /// 7
+    RootsMatchReexecution,
+    /// 8
+    FinalResultsPersist,
+    /// 9
+    InvalidSubmissionsMoveNoFunds,
+    /// 10
+    FinalBalances,
+}
+
+/// Breaches of invariants: a count for each, with the first few descriptions.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Violations(BTreeMap<Invariant, ViolationList>);
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, Serialize)]
+struct ViolationList {
+    count: u64,
+    examples: Vec<String>,
+}
+
+impl Violations {
+    const MAX_EXAMPLE_COUNT: usize = 5;
+
+    /// Records one breach.
+    pub fn add(&mut self, invariant: Invariant, description: String) {
+        self.extend(invariant, ViolationList { count: 1, examples: vec![description] });
+    }
+
+    /// Adds the breaches of `other`.
+    pub fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(invariant, list)| self.extend(invariant, list));
+    }
+
+    /// Returns the number of breaches.
+    pub fn count(&self) -> u64 {
+        self.0.values().map(|list| list.count).sum()
+    }
+
+    /// Returns the retained descriptions.
+    pub fn iter_examples(&self) -> impl Iterator<Item = (Invariant, &str)> {
+        self.0.iter().flat_map(|(&invariant, list)| list.examples.iter().map(move |text| (invariant, text.as_str())))
+    }
+
+    fn extend(&mut self, invariant: Invariant, other: ViolationList) {
+        let list = self.0.entry(invariant).or_default();
+        list.count += other.count;
+        list.examples.extend(other.examples);
+        list.examples.truncate(Self::MAX_EXAMPLE_COUNT);
+    }
+}

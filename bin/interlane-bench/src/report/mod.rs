@@ -1,0 +1,190 @@
+//! The JSON report of a run, its plot and its summary on the terminal.
+
+pub mod checks;
+mod plot;
+pub mod statistics;
+mod summary;
+#[cfg(test)]
+mod tests;
+mod timeline;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use checks::{CheckResult, CheckStatus};
+use interlane_api::Role;
+use rayon::prelude::*;
+use serde::Serialize;
+use statistics::{Figure, LatencySummary};
+use timeline::TimelinePoint;
+
+use crate::clock::to_microseconds;
+use crate::cluster::resources::{MeanCores, ResourceLog};
+use crate::cluster::telemetry::StageLatency;
+use crate::faults::FaultReport;
+use crate::record::{ClientRecord, Counters, OperationRecord, OperationStatus, Violations};
+use crate::schedule::OperationKind;
+use crate::verification::AuditSummary;
+use crate::workload::{Level, Overrides, Workload};
+
+/// Version of the report's JSON format.
+const REPORT_VERSION: u32 = 1;
+
+/// Everything that a run observed. A part that is absent or empty was not measured.
+#[derive(Default)]
+pub struct Measurements {
+    /// The Unix time of the end of the warm-up.
+    pub origin_unix_ms: u64,
+    pub record: ClientRecord,
+    pub resources: ResourceLog,
+    pub crashes: Option<Vec<String>>,
+    pub stages: Vec<StageLatency>,
+    pub faults: Vec<FaultReport>,
+    pub audit: Option<AuditSummary>,
+    pub process_counts: BTreeMap<Role, usize>,
+    /// Fields of the workload that the run could not apply.
+    pub skipped_fields: Vec<&'static str>,
+    pub setup_s: f64,
+    pub notes: Vec<String>,
+}
+
+/// The result of a run. `docs/benchmarking.md` describes the fields.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    version: u32,
+    workload: String,
+    description: String,
+    seed: u64,
+    overrides: Overrides,
+    pub passed: bool,
+    checks: Vec<CheckResult>,
+    notes: Vec<String>,
+    setup_s: f64,
+    offered_tps: f64,
+    finalized_tps: f64,
+    cross_floor_ms: f64,
+    latency_ms: BTreeMap<&'static str, LatencySummary>,
+    operations: BTreeMap<OperationStatus, u64>,
+    client_counters: Counters,
+    max_dispatch_lag_ms: f64,
+    process_counts: BTreeMap<Role, usize>,
+    cpu_cores: Option<MeanCores>,
+    peak_memory_gib: Option<f64>,
+    peak_memory_gib_by_role: BTreeMap<Role, f64>,
+    stages: Vec<StageLatency>,
+    faults: Vec<FaultReport>,
+    crashes: Option<Vec<String>>,
+    audit: Option<AuditSummary>,
+    violations: Violations,
+    timeline: Vec<TimelinePoint>,
+}
+
+impl Report {
+    /// Evaluates the checks of `workload`, and summarizes `measurements`.
+    pub fn build(workload: &Workload, overrides: &Overrides, measurements: Measurements) -> Self {
+        let mut checks: Vec<_> =
+            workload.checks.par_iter().map(|check| checks::evaluate_check(workload, check, &measurements)).collect();
+        let faults = measurements.faults.iter().map(|fault| (format!("fault:{}", fault.name), fault.status));
+        let fields = measurements.skipped_fields.iter().map(|field| (format!("field:{field}"), CheckStatus::NotRun));
+        checks.extend(faults.chain(fields).map(|(name, status)| {
+            let value = (status != CheckStatus::NotRun).then(|| Figure((status == CheckStatus::Passed).into()));
+            CheckResult { name, level: Level::Coverage, value, status, metric: None, min: None, max: None }
+        }));
+
+        let notes = list_notes(workload, &measurements);
+        let Measurements { record, resources, process_counts, .. } = measurements;
+        let window_us = 0..to_microseconds(workload.duration_s);
+        let offered = record.operations.iter().filter(|entry| window_us.contains(&entry.operation.time_us));
+        let receipts = record
+            .operations
+            .iter()
+            .filter_map(|entry| entry.receipt)
+            .filter(|receipt| window_us.contains(&receipt.time_us));
+        let mut operations = BTreeMap::new();
+        record.operations.iter().for_each(|entry| *operations.entry(entry.get_status()).or_default() += 1);
+        let get_role_memory = |&role: &Role| Some((role, resources.compute_peak_memory_gib(|other| other == role)?));
+        Self {
+            version: REPORT_VERSION,
+            workload: workload.name.clone(),
+            description: workload.description.clone(),
+            seed: workload.seed,
+            overrides: overrides.clone(),
+            passed: checks.iter().all(|check| check.level == Level::Goal || check.status == CheckStatus::Passed)
+                && record.violations.count() == 0,
+            checks,
+            notes,
+            setup_s: measurements.setup_s,
+            offered_tps: offered.clone().count() as f64 / workload.duration_s,
+            finalized_tps: receipts.count() as f64 / workload.duration_s,
+            cross_floor_ms: workload.base_layer.compute_floor_ms(1),
+            latency_ms: summarize_latencies(offered),
+            operations,
+            timeline: timeline::build_timeline(workload, &record.operations, &resources),
+            client_counters: record.counters,
+            max_dispatch_lag_ms: record.max_dispatch_lag_us as f64 / 1000.0,
+            cpu_cores: resources.compute_mean_cores(&window_us),
+            peak_memory_gib: resources.compute_peak_memory_gib(|_| true),
+            peak_memory_gib_by_role: process_counts.keys().filter_map(get_role_memory).collect(),
+            process_counts,
+            stages: measurements.stages,
+            faults: measurements.faults,
+            crashes: measurements.crashes,
+            audit: measurements.audit,
+            violations: record.violations,
+        }
+    }
+
+    /// Prints the summary, and writes the JSON to `path` and the plot beside it.
+    pub fn publish(&self, path: &Path) -> Result<()> {
+        print!("{self}");
+        let plot_path = if path.extension().is_some_and(|extension| extension == "json") {
+            path.with_extension("svg")
+        } else {
+            path.with_added_extension("svg")
+        };
+        for (path, contents) in [(path, serde_json::to_string_pretty(self)?), (&plot_path, plot::render_plot(self)?)] {
+            std::fs::write(path, contents + "\n").with_context(|| format!("cannot write {}", path.display()))?;
+            println!("wrote {}", path.display());
+        }
+        Ok(())
+    }
+}
+
+fn summarize_latencies<'a>(
+    operations: impl Iterator<Item = &'a OperationRecord>,
+) -> BTreeMap<&'static str, LatencySummary> {
+    let mut latencies_ms = BTreeMap::<_, Vec<_>>::new();
+    for entry in operations {
+        let class = match entry.operation.kind {
+            OperationKind::LocalTransfer | OperationKind::TokenTransfer | OperationKind::ContractCall => "local",
+            OperationKind::CrossPayment | OperationKind::CrossCall => "cross",
+            OperationKind::MultiHop => "multi_hop",
+            OperationKind::Deposit => "deposit",
+            OperationKind::Withdrawal => "withdrawal",
+        };
+        latencies_ms.entry(class).or_default().push(entry.compute_latency_ms());
+    }
+    latencies_ms.into_iter().filter_map(|(class, values)| Some((class, LatencySummary::compute(values)?))).collect()
+}
+
+fn list_notes(workload: &Workload, measurements: &Measurements) -> Vec<String> {
+    let mut notes = measurements.notes.clone();
+    let audit_s = measurements.audit.as_ref().map_or(0.0, |audit| audit.duration_s);
+    for (phase, actual_s, allowed_s) in
+        [("setup", measurements.setup_s, workload.setup_timeout_s), ("audit", audit_s, workload.audit_timeout_s)]
+    {
+        if actual_s > allowed_s {
+            notes.push(format!("the {phase} took {actual_s:.0} s, and {phase}_timeout_s is {allowed_s}"));
+        }
+    }
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    if core_count != workload.hardware.cores_per_machine {
+        let hardware = &workload.hardware;
+        notes.push(format!(
+            "this machine has {core_count} cores; the checks are stated for {} cores and {} GiB",
+            hardware.cores_per_machine, hardware.memory_gib_per_machine
+        ));
+    }
+    notes
+}

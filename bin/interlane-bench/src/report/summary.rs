@@ -1,0 +1,70 @@
+//! The report as text for the terminal.
+
+use std::fmt;
+
+use super::Report;
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { workload, offered_tps, finalized_tps, cross_floor_ms, .. } = self;
+        writeln!(
+            formatter,
+            "\n{workload}: offered {offered_tps:.0} tx/s, finalized {finalized_tps:.0} tx/s, cross-rollup floor {cross_floor_ms} ms"
+        )?;
+        writeln!(
+            formatter,
+            "\n{:14}{:>10}{:>8}{:>8}{:>8}{:>8}{:>8}",
+            "latency (ms)", "count", "p50", "p90", "p99", "p99.9", "max"
+        )?;
+        for (class, latency) in &self.latency_ms {
+            let super::LatencySummary { count, p50, p90, p99, p999, max } = latency;
+            writeln!(formatter, "{class:14}{count:>10}{p50:>8}{p90:>8}{p99:>8}{p999:>8}{max:>8}")?;
+        }
+        if !self.stages.is_empty() {
+            writeln!(formatter, "\n{:14}{:>10}{:>10}{:>12}", "stage (ms)", "count", "mean", "p99 at most")?;
+        }
+        for stage in &self.stages {
+            writeln!(
+                formatter,
+                "{:14}{:>10}{:>10.2}{:>12}",
+                stage.stage, stage.count, stage.mean_ms.0, stage.p99_bound_ms.0
+            )?;
+        }
+        if let Some((cores, memory_gib)) = self.cpu_cores.as_ref().zip(self.peak_memory_gib) {
+            writeln!(formatter, "\n{:18}{:>6}{:>10}", "role", "cores", "peak GiB")?;
+            for (role, role_cores) in &cores.by_role {
+                writeln!(
+                    formatter,
+                    "{:18}{role_cores:6.2}{:10.2}",
+                    role.to_string(),
+                    self.peak_memory_gib_by_role[role]
+                )?;
+            }
+            writeln!(formatter, "{:18}{:6.2}{memory_gib:10.2}", "all nodes", cores.system)?;
+            writeln!(formatter, "{:18}{:6.2}", "load generator", cores.load_generator)?;
+            writeln!(formatter, "{:18}{:6.2}", "other processes", cores.other_processes)?;
+        }
+
+        writeln!(formatter, "\n{:28}{:10}{:>10}  {:14}bounds", "check", "level", "value", "status")?;
+        for check in &self.checks {
+            let value = check.value.map_or_else(|| "-".to_owned(), |value| value.to_string());
+            let bounds = [(">=", check.min), ("<=", check.max)]
+                .map(|(sign, bound)| bound.map(|bound| format!("{sign} {bound}")));
+            let bounds = Vec::from_iter(bounds.into_iter().flatten()).join(", ");
+            writeln!(
+                formatter,
+                "{:28}{:10}{value:>10}  {:14}{bounds}",
+                check.name,
+                check.level.to_string(),
+                check.status.to_string()
+            )?;
+        }
+        for (invariant, description) in self.violations.iter_examples() {
+            writeln!(formatter, "violation of invariant {}: {description}", invariant as u8 + 1)?;
+        }
+        for note in self.crashes.iter().flatten().chain(&self.notes) {
+            writeln!(formatter, "note: {note}")?;
+        }
+        writeln!(formatter, "\n{workload} {}", if self.passed { "passed" } else { "did not pass" })
+    }
+}

@@ -1,0 +1,82 @@
+//! The client's steps of a run, which are the same for a local and for a remote network.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use interlane_api::NetworkFile;
+use interlane_follower::LightClient;
+use interlane_primitives::{ChainIndex, Hashable};
+
+use crate::clock::{RunClock, read_unix_time_ms};
+use crate::cluster::genesis::build_allocation;
+use crate::load::endpoints::ChainEndpoints;
+use crate::load::history::HistoryPlan;
+use crate::record::ClientRecord;
+use crate::signing::{SignedSchedule, Signer};
+use crate::wallets::Wallets;
+use crate::workload::Workload;
+
+/// A workload bound to one network.
+pub struct Scenario<'a> {
+    pub workload: &'a Workload,
+    pub signer: Signer<'a>,
+    /// By chain index.
+    pub chains: Vec<Arc<ChainEndpoints>>,
+    pub history: HistoryPlan,
+}
+
+impl<'a> Scenario<'a> {
+    /// Checks that `network` starts from the wallets of `workload`.
+    pub fn new(workload: &'a Workload, network: &'a NetworkFile, wallets: &'a Wallets) -> Result<Self> {
+        let (expected, actual) = (usize::from(workload.rollups.count), network.rollups.len());
+        let specs = &network.genesis.registry.chains;
+        ensure!(
+            expected == actual && specs.len() == actual + 1,
+            "wrong number of rollups in the network: expected {expected}, actual {actual}"
+        );
+        let (expected, actual) =
+            (build_allocation(workload, wallets, ChainIndex::LEDGER).compute_hash(), specs[0].genesis.allocation_hash);
+        ensure!(
+            expected == actual,
+            "the network was prepared for other wallets or another seed: expected allocation {expected}, actual {actual}"
+        );
+        let chains = (0..)
+            .zip(network.iter_chains())
+            .map(|(index, entry)| Arc::new(ChainEndpoints::new(ChainIndex(index), entry)));
+        Ok(Self {
+            workload,
+            signer: Signer { network, wallets },
+            chains: chains.collect(),
+            history: HistoryPlan::generate(workload)?,
+        })
+    }
+
+    /// Returns how long before the warm-up [`Self::apply_load`] must be called.
+    pub fn estimate_lead_time(&self, schedule: &mut SignedSchedule) -> Duration {
+        let indexing_time = Duration::from_nanos(400 * schedule.operations.len() as u64);
+        schedule.estimate_message_signing_time(&self.signer) * 2 + indexing_time + Duration::from_secs(1)
+    }
+
+    /// Returns the Unix time at which a warm-up ends that starts after `lead_time`.
+    pub fn choose_origin_unix_ms(&self, lead_time: Duration) -> u64 {
+        read_unix_time_ms() + (lead_time + Duration::from_secs_f64(self.workload.warmup_s)).as_millis() as u64
+    }
+
+    /// Sends `schedule`, and the history's queries if `has_history_queries`, and waits for the outcomes.
+    pub async fn apply_load(
+        &self,
+        mut schedule: SignedSchedule,
+        clock: RunClock,
+        has_history_queries: bool,
+    ) -> Result<ClientRecord> {
+        schedule.sign_messages(&self.signer, clock.origin_unix_ms);
+        let history = if has_history_queries { self.history.clone() } else { HistoryPlan::default() };
+        let light_client = LightClient::new(&self.signer.network.genesis)?;
+        let queries =
+            tokio::spawn(history.run_queries(self.workload.clone(), self.chains.clone(), light_client, clock));
+        let mut record = crate::load::apply_load(self.workload, &self.chains, &self.signer, schedule, clock).await?;
+        record.merge(queries.await?);
+        Ok(record)
+    }
+}

@@ -1,0 +1,105 @@
+//! Workload parsing, and the statistics of generated schedules.
+
+use super::*;
+use crate::fixture::load_workload;
+
+fn generate_schedule(assignments: &[&str]) -> Result<Schedule> {
+    Schedule::generate(&load_workload("lanvale", &[&["warmup_s=1", "duration_s=2"], assignments].concat())?, |_| true)
+}
+
+#[track_caller]
+fn assert_near(actual: usize, expected: f64) {
+    assert!((actual as f64 / expected - 1.0).abs() < 0.1, "expected about {expected}, actual {actual}");
+}
+
+#[test]
+fn every_shipped_workload_generates_a_schedule() {
+    let entries = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap();
+    let names: Vec<_> =
+        entries.filter_map(|entry| Some(entry.ok()?.file_name().to_str()?.strip_suffix(".toml")?.to_owned())).collect();
+    assert!(names.len() >= 4);
+    for name in names {
+        let workload = Workload { warmup_s: 0.1, duration_s: 0.1, ..load_workload(&name, &[]).unwrap() };
+        assert!(!Schedule::generate(&workload, |_| true).unwrap().operations.is_empty(), "{name}");
+    }
+}
+
+#[test]
+fn a_wrong_workload_is_refused_with_the_cause() {
+    for (assignment, expected) in [
+        ("schema_version=2", "schema_version must be from 1 to 1, actual 2"),
+        ("wallets.cuont=1", "unknown field `cuont`"),
+        ("streams.0.mix.deposit=0.5", "mix must sum to 1"),
+        ("streams.0.token_ratio=nan", "token_ratio must be from"),
+        ("rollups.count=41", "expected 41, actual 40"),
+        ("streams.0.destination={dist='constant', value=40}", "destination: values must be from 0 to 39"),
+        ("streams.0.sender={dist='new_wallet'}", "new_wallet applies only to recipient"),
+        ("checks.0.streams=['launch']", "streams names no stream"),
+        (
+            "faults=[{name='a', at_s=1, duration_s=0, role='all', target='all', action='reorg', depth=5}]",
+            "depth must be from 1 to 4",
+        ),
+        (
+            "faults=[{name='a', at_s=1, duration_s=0, role='all', target='all', action='kill', zon=1}]",
+            "unknown field `zon`",
+        ),
+    ] {
+        let error = format!("{:#}", generate_schedule(&[assignment]).map(drop).unwrap_err());
+        assert!(error.contains(expected), "{assignment}: {error}");
+    }
+}
+
+#[test]
+fn the_schedule_depends_on_the_seed_and_not_on_the_selected_chains() {
+    let schedule = generate_schedule(&[]).unwrap();
+    assert!(schedule == generate_schedule(&[]).unwrap());
+    assert!(schedule != generate_schedule(&["seed=5"]).unwrap());
+    let workload = load_workload("lanvale", &["warmup_s=1", "duration_s=2"]).unwrap();
+    let part = Schedule::generate(&workload, |chain| chain == ChainIndex(2)).unwrap();
+    assert!(
+        part.operations.iter().eq(schedule.operations.iter().filter(|operation| operation.source == ChainIndex(2)))
+    );
+}
+
+#[test]
+fn the_reference_schedule_has_the_stated_rate_mix_and_skew() {
+    let Schedule { operations, extras } = generate_schedule(&[]).unwrap();
+    let count =
+        |is_counted: fn(&Operation) -> bool| operations.iter().filter(|operation| is_counted(operation)).count();
+    assert_near(count(|operation| operation.time_us < 0), 30_000.0);
+    assert_near(count(|operation| operation.kind.is_cross_rollup()), 90_000.0 * 0.08);
+    assert_near(count(|operation| operation.source == ChainIndex(1)), 45_000.0);
+    assert_near(count(Operation::should_revert), 90_000.0 * (0.2 * 0.15 + 0.025 * 0.05));
+    assert_near(extras.len(), 90_000.0 * 0.015);
+    assert_eq!(
+        count(|operation| operation.kind == OperationKind::MultiHop),
+        count(|operation| operation.iter_hops().count() == 2)
+    );
+    // Rank 1 of 300,000 has 7.1% of the weight at exponent 0.99, and the ranks are reshuffled at time 0.
+    assert_near(operations.iter().map(|operation| operation.nonce as usize).max().unwrap(), 30_000.0 * 0.071);
+}
+
+#[test]
+fn arrival_processes_have_their_stated_shape() {
+    let generate_times = |text: &str| {
+        let mut times_s = Vec::new();
+        arrival::generate_arrivals(&toml::from_str(text).unwrap(), 100.0, &mut derive_generator(1, "", ""), |time_s| {
+            times_s.push(time_s)
+        });
+        times_s
+    };
+    let ramp = generate_times("process='poisson'\nrate_tps=[[10, 0], [30, 1000]]");
+    assert_near(ramp.len(), 10_000.0);
+    assert_near(ramp.partition_point(|&time_s| time_s < 20.0), 2500.0);
+
+    let bursts = generate_times(
+        "process='mmpp'\nrate_tps=[[0, 1000], [100, 1000]]\nmean_burst_ms=10\nmean_gap_ms=40\nburst_multiplier=16",
+    );
+    assert_near(bursts.len(), 100_000.0);
+    let busiest_count =
+        bursts.chunk_by(|left, right| (left * 100.0) as u32 == (right * 100.0) as u32).map(<[f64]>::len).max();
+    assert!(busiest_count > Some(40), "a Poisson process would peak near 25 per 10 ms, actual {busiest_count:?}");
+
+    let periodic = generate_times("process='periodic'\nbatch_size=2\nspread_ms=500\ninterval_s=2\nstart_s=1\nend_s=5");
+    assert_eq!(periodic, [1.0, 1.25, 3.0, 3.25]);
+}

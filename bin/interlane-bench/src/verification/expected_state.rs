@@ -1,0 +1,131 @@
+//! The balances and contract storage that follow from the outcomes that clients saw. It shares no code with execution.
+
+use std::fmt;
+
+use foldhash::HashMap;
+use interlane_primitives::{Address, AssetIndex, ChainIndex};
+
+use crate::contract::iter_written_slots;
+use crate::load::history::{HISTORY_RECIPIENT, HistoryPlan};
+use crate::record::{Invariant, OperationRecord, OperationStatus};
+use crate::schedule::{Operation, Recipient};
+use crate::signing::INVALID_RECIPIENT;
+use crate::wallets::{ReservedWallet, Wallets};
+use crate::workload::Workload;
+
+/// One value of a chain's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum StateKey {
+    Balance { holder: Address, asset: AssetIndex },
+    Storage { contract: Address, slot: u16 },
+}
+
+impl StateKey {
+    /// Returns the invariant that a wrong value breaches.
+    pub fn get_invariant(self) -> Invariant {
+        match self {
+            Self::Balance { holder: INVALID_RECIPIENT, .. } => Invariant::InvalidSubmissionsMoveNoFunds,
+            Self::Balance { .. } => Invariant::FinalBalances,
+            Self::Storage { .. } => Invariant::RevertLeavesNoEffects,
+        }
+    }
+}
+
+impl fmt::Display for StateKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Balance { holder, asset } => write!(formatter, "balance of {holder} in asset {asset}"),
+            Self::Storage { contract, slot } => write!(formatter, "slot {slot} of {contract}"),
+        }
+    }
+}
+
+/// Every value that an operation could have changed, by chain index. It is `None` if that operation has no outcome.
+pub type ExpectedState = Vec<HashMap<StateKey, Option<i128>>>;
+
+/// Applies the outcomes of `operations` to the genesis and the history of `workload`.
+pub fn compute_expected_state(
+    workload: &Workload,
+    wallets: &Wallets,
+    history: &HistoryPlan,
+    operations: &[OperationRecord],
+) -> ExpectedState {
+    let chains = (0..=workload.rollups.count).map(ChainIndex);
+    let state = chains.clone().map(|_| HashMap::default()).collect();
+    let mut model = Model { wallets, initial_balance: workload.wallets.initial_balance.into(), state };
+    for chain in chains {
+        let overdraft_wallet = Recipient::Wallet(wallets.layout.get_reserved_index(ReservedWallet::Overdraft));
+        model.change_balance(chain, overdraft_wallet, AssetIndex::NATIVE, Some(0));
+        model.change_value(
+            chain,
+            StateKey::Balance { holder: INVALID_RECIPIENT, asset: AssetIndex::NATIVE },
+            0,
+            Some(0),
+        );
+    }
+    for (&(_, destination), &count) in &history.0 {
+        model.change_value(
+            destination,
+            StateKey::Balance { holder: HISTORY_RECIPIENT, asset: AssetIndex::NATIVE },
+            0,
+            Some(count.into()),
+        );
+    }
+    operations.iter().for_each(|entry| model.apply_operation(entry));
+    model.state
+}
+
+struct Model<'a> {
+    wallets: &'a Wallets,
+    initial_balance: i128,
+    state: ExpectedState,
+}
+
+impl Model<'_> {
+    fn apply_operation(&mut self, entry: &OperationRecord) {
+        let Operation { source, destination, sender_index, recipient, asset, amount, .. } = entry.operation;
+        let sender = Recipient::Wallet(sender_index);
+        let gas_used = entry.receipt.map(|receipt| receipt.gas_used).or(entry.repair_gas_used);
+        self.change_balance(source, sender, AssetIndex::NATIVE, gas_used.map(|gas_used| -i128::from(gas_used)));
+
+        // How far the value got: 0 is the source, then come the intermediate rollups, and then the recipient.
+        let recipient_position = entry.operation.intermediates.len() + 1;
+        let final_position = match entry.get_status() {
+            OperationStatus::NotFinalized => entry.repair_gas_used.map(|_| 0),
+            OperationStatus::Unresolved => None,
+            OperationStatus::Succeeded => Some(recipient_position),
+            _ => Some(entry.messages.len().saturating_sub(1)),
+        };
+        let get_credit =
+            |position, value| final_position.map(|final_position| if position == final_position { value } else { 0 });
+        let amount = i128::from(amount);
+        self.change_balance(source, sender, asset, get_credit(0, amount).map(|credit| credit - amount));
+        for (position, &chain) in (1..).zip(&entry.operation.intermediates) {
+            let key = StateKey::Balance { holder: self.wallets.get_address(source, sender_index), asset };
+            self.change_value(chain, key, 0, get_credit(position, amount));
+        }
+        self.change_balance(destination, recipient, asset, get_credit(recipient_position, amount));
+        if let Recipient::Contract(call) = recipient {
+            let contract = self.wallets.get_recipient_address(destination, recipient);
+            for slot in iter_written_slots(call) {
+                self.change_value(
+                    destination,
+                    StateKey::Storage { contract, slot },
+                    0,
+                    get_credit(recipient_position, 1),
+                );
+            }
+        }
+    }
+
+    fn change_balance(&mut self, chain: ChainIndex, account: Recipient, asset: AssetIndex, change: Option<i128>) {
+        let is_funded = matches!(account, Recipient::Wallet(index) if asset == AssetIndex::NATIVE || asset == self.wallets.layout.get_token(chain, index));
+        let key = StateKey::Balance { holder: self.wallets.get_recipient_address(chain, account), asset };
+        self.change_value(chain, key, if is_funded { self.initial_balance } else { 0 }, change);
+    }
+
+    fn change_value(&mut self, chain: ChainIndex, key: StateKey, initial_value: i128, change: Option<i128>) {
+        let value = self.state[usize::from(chain.0)].entry(key).or_insert(Some(initial_value));
+        *value = value.zip(change).map(|(value, change)| value + change);
+    }
+}

@@ -1,0 +1,30 @@
+//! Checks the ten invariants of `workloads/README.md` from the finalized log and the clients' record.
+
+mod expected_state;
+mod outcomes;
+mod replay;
+mod replicas;
+#[cfg(test)]
+mod tests;
+
+pub use replay::AuditSummary;
+
+use crate::report::Measurements;
+use crate::scenario::Scenario;
+
+/// Adds every breach to the record of `measurements`. The log is replayed only if `should_audit`.
+pub async fn verify_run(scenario: &Scenario<'_>, measurements: &mut Measurements, should_audit: bool) {
+    let Measurements { record, origin_unix_ms, .. } = measurements;
+    let Scenario { workload, signer, chains, history } = scenario;
+    eprintln!("comparing the clients' record with every endpoint");
+    record.violations.merge(outcomes::check_outcomes(signer, *origin_unix_ms, &record.operations));
+    let expected = expected_state::compute_expected_state(workload, signer.wallets, history, &record.operations);
+    replicas::check_replicas(chains, signer, &expected, record).await;
+    if should_audit {
+        eprintln!("replaying the finalized log");
+        match replay::audit_record(scenario, *origin_unix_ms, &expected, record).await {
+            Ok(summary) => measurements.audit = Some(summary),
+            Err(error) => measurements.notes.push(format!("the audit stopped: {error}")),
+        }
+    }
+}

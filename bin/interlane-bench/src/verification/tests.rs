@@ -1,0 +1,120 @@
+//! Plants a breach for each check that rests on the clients' record.
+
+use interlane_execution::{BlockHeader, ChainBlock};
+use interlane_primitives::{AssetIndex, ChainIndex, Hash};
+
+use super::expected_state::{StateKey, compute_expected_state};
+use super::outcomes::check_outcomes;
+use super::replay::RecordComparison;
+use crate::fixture::{create_network_file, create_payment, load_workload, resolve_operation};
+use crate::load::history::HistoryPlan;
+use crate::record::DeliveryOutcome::{Executed, Expired, Reverted};
+use crate::record::{BlockRecord, ClientRecord, Invariant, OperationRecord, Violations};
+use crate::schedule::{Call, OperationKind, Recipient};
+use crate::signing::Signer;
+use crate::wallets::Wallets;
+use crate::workload::Workload;
+
+const REVERTING_CALL: Call = Call { contract_index: 0, write_count: 1, should_revert: true, payload_bytes: 0, seed: 0 };
+
+fn run_with_signer(test: impl FnOnce(&Workload, &Signer)) {
+    let workload = load_workload("smoke", &[]).unwrap();
+    test(&workload, &Signer { network: &create_network_file(&workload), wallets: &Wallets::derive(&workload) });
+}
+
+fn list_invariants(violations: &Violations) -> Vec<Invariant> {
+    violations.iter_examples().map(|(invariant, _)| invariant).collect()
+}
+
+#[test]
+fn reports_altered_messages_wrong_expiry_and_missing_reverts() {
+    run_with_signer(|_, signer| {
+        let check = |mut entry: OperationRecord, added_amount| {
+            entry.messages[0].id =
+                signer.build_message(&entry.operation, 0).compute_id(signer.network.genesis.compute_network_id());
+            entry.operation.amount += added_amount;
+            list_invariants(&check_outcomes(signer, 0, &[entry]))
+        };
+        let resolve = |latency_ms, outcome| resolve_operation(create_payment(0), latency_ms, &[outcome]);
+        assert_eq!(check(resolve(999, Executed), 0), []);
+        assert_eq!(check(resolve(1000, Expired), 0), []);
+        assert_eq!(check(resolve(999, Executed), 1), [Invariant::SentUnderFinalRoot]);
+        assert_eq!(check(resolve(1000, Executed), 0), [Invariant::Deadline]);
+        assert_eq!(check(resolve(999, Expired), 0), [Invariant::Deadline]);
+        let mut call = resolve(1, Executed);
+        call.operation.recipient = Recipient::Contract(REVERTING_CALL);
+        assert_eq!(check(call, 0), [Invariant::RevertLeavesNoEffects]);
+    });
+}
+
+#[test]
+fn reports_lost_changed_repeated_and_invalid_transactions() {
+    run_with_signer(|_, signer| {
+        let (entry, invalid_hash) = (resolve_operation(create_payment(0), 1, &[]), Hash::repeat_byte(9));
+        let hash = entry.transaction_hash;
+        let record =
+            ClientRecord { operations: vec![entry], invalid_hashes: vec![invalid_hash], ..ClientRecord::default() };
+        let replay = |transactions: &[(Hash, bool)]| {
+            let mut comparison = RecordComparison::new(&record, signer);
+            transactions.iter().for_each(|&(hash, is_success)| comparison.compare_transaction(hash, 1, is_success, 7));
+            comparison.check_nothing_lost();
+            list_invariants(&comparison.violations)
+        };
+        assert_eq!(replay(&[(hash, true), (invalid_hash, false)]), []);
+        assert_eq!(replay(&[]), [Invariant::FinalResultsPersist]);
+        assert_eq!(replay(&[(hash, false)]), [Invariant::FinalResultsPersist]);
+        assert_eq!(replay(&[(hash, true), (hash, true)]), [Invariant::InvalidSubmissionsMoveNoFunds]);
+        assert_eq!(replay(&[(hash, true), (invalid_hash, true)]), [Invariant::InvalidSubmissionsMoveNoFunds]);
+    });
+}
+
+#[test]
+fn reports_a_changed_block_and_outcomes_that_are_not_in_the_log() {
+    run_with_signer(|_, signer| {
+        let blocks = vec![BlockRecord { chain: ChainIndex(1), number: 1, hash: Hash::repeat_byte(1) }];
+        let record = ClientRecord {
+            blocks,
+            operations: vec![resolve_operation(create_payment(0), 1, &[Reverted])],
+            ..ClientRecord::default()
+        };
+        let mut comparison = RecordComparison::new(&record, signer);
+        let header = BlockHeader { chain: signer.get_chain_id(ChainIndex(1)), number: 1, ..BlockHeader::default() };
+        comparison.compare_block(&ChainBlock {
+            header,
+            hash: Hash::repeat_byte(2),
+            receipts: Vec::new(),
+            skipped: Vec::new(),
+        });
+        assert_eq!(comparison.violations.count(), 1);
+        comparison.check_nothing_lost();
+        assert_eq!(list_invariants(&comparison.violations), [Invariant::FinalResultsPersist; 4]);
+    });
+}
+
+#[test]
+fn expected_balances_follow_the_value_along_its_route() {
+    run_with_signer(|workload, Signer { wallets, .. }| {
+        let mut entry = create_payment(0);
+        entry.operation.kind = OperationKind::MultiHop;
+        entry.operation.intermediates = [ChainIndex(3)].into();
+        entry.operation.recipient = Recipient::Contract(REVERTING_CALL);
+        let (sender, contract) = (wallets.get_address(ChainIndex(1), 1), crate::contract::get_contract_address(0));
+        let [sender, recipient] =
+            [sender, contract].map(|holder| StateKey::Balance { holder, asset: AssetIndex::NATIVE });
+        let compute_values = |outcomes: &[_]| {
+            let operations = [resolve_operation(entry.clone(), 1, outcomes)];
+            let state = compute_expected_state(workload, wallets, &HistoryPlan::default(), &operations);
+            [
+                state[1][&sender],
+                state[3][&sender],
+                state[2][&recipient],
+                state[2][&StateKey::Storage { contract, slot: 0 }],
+            ]
+        };
+        let after_gas = i128::from(workload.wallets.initial_balance) - 7;
+        assert_eq!(compute_values(&[Executed, Executed]), [after_gas - 100, 0, 100, 1].map(Some));
+        assert_eq!(compute_values(&[Executed, Reverted]), [after_gas - 100, 100, 0, 0].map(Some));
+        assert_eq!(compute_values(&[Expired]), [after_gas, 0, 0, 0].map(Some));
+        assert_eq!(compute_values(&[Executed]), [None; 4]);
+    });
+}
