@@ -1,1 +1,46 @@
-//! Rust client that verifies outcomes and balances.
+//! A client that sends messages, and checks their outcomes and balances from the genesis alone.
+//!
+//! Every request fails over between a chain's endpoints. An answer whose proof is wrong counts as a failed request.
+//!
+//! ```no_run
+//! use interlane_client::{Client, NetworkFile, SendRequest, Wallet, parse};
+//!
+//! # async fn send_payment() -> Result<(), Box<dyn std::error::Error>> {
+//! let network = NetworkFile::read("devnet/network.json".as_ref())?;
+//! let wallet = Wallet::from_private_key(network.accounts[0].private_key)?;
+//! let (source, destination) = (network.rollups[0].chain_id, network.rollups[1].chain_id);
+//! let request = SendRequest {
+//!     source,
+//!     destination,
+//!     recipient: network.accounts[1].address,
+//!     amount: parse::parse_amount("1.5", 18)?,
+//!     ..SendRequest::default()
+//! };
+//!
+//! let client = Client::new(network)?;
+//! let id = client.send_message(&wallet, &request).await?;
+//! println!("{}", client.wait_for_outcome(source, id).await?.status);
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod endpoints;
+mod error;
+mod messages;
+mod overview;
+pub mod parse;
+mod relay;
+mod send;
+mod transactions;
+mod verifier;
+
+pub use client::*;
+pub use error::*;
+pub use interlane_api::{MessageStatus, NetworkFile, Status};
+pub use interlane_execution::Wallet;
+pub use overview::*;
+pub use relay::*;
+pub use send::*;
+pub use transactions::*;
+pub use verifier::*;

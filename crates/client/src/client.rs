@@ -1,0 +1,141 @@
+//! The client, its options, and reads of the registry and of balances.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use alloy_primitives::U128;
+use interlane_api::{InterlaneApiClient, NetworkFile};
+use interlane_execution::abi::IERC20;
+use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, ChainId, Parameters, Registry};
+use jsonrpsee::core::client::ClientT;
+
+use crate::endpoints::Endpoints;
+use crate::parse::{self, ParseError};
+use crate::verifier::check_freshness;
+use crate::{ClientError, Verifier};
+
+/// How a [`Client`] waits and what it trusts.
+#[derive(Clone, Copy, Debug)]
+pub struct ClientOptions {
+    /// Believes nodes about balances, receipts and outcomes. This saves fetching and checking proofs, and is off
+    /// because a node can lie. Turn it on only for your own node (`journal/client-verification.md`).
+    pub trusts_nodes: bool,
+    /// The longest wait for one transaction or one step of a message.
+    pub timeout: Duration,
+    /// How far the header of a balance proof may lag the local clock. An old proof of a spent balance is still valid.
+    pub max_proof_age: Duration,
+}
+
+impl ClientOptions {
+    /// Returns the defaults for a network with `parameters`.
+    pub fn new(parameters: &Parameters) -> Self {
+        let add_waits = |wait_count| Duration::from_secs(60) + parameters.finality_wait() * wait_count;
+        Self { trusts_nodes: false, timeout: add_waits(10), max_proof_age: add_waits(2) }
+    }
+}
+
+/// A client of one network. It connects on demand, and needs a tokio runtime.
+pub struct Client {
+    network: NetworkFile,
+    pub(crate) options: ClientOptions,
+    pub(crate) verifier: Verifier,
+    endpoints: BTreeMap<ChainId, Endpoints>,
+}
+
+impl Client {
+    /// Creates a client that verifies answers.
+    pub fn new(network: NetworkFile) -> Result<Self, ClientError> {
+        let options = ClientOptions::new(&network.genesis.parameters);
+        Self::with_options(network, options)
+    }
+
+    /// Creates a client with `options`.
+    pub fn with_options(network: NetworkFile, options: ClientOptions) -> Result<Self, ClientError> {
+        let chains = network.iter_chains().filter(|chain| !chain.rpc_urls.is_empty());
+        let endpoints = chains.map(|chain| (chain.chain_id, Endpoints::new(&chain.rpc_urls))).collect();
+        Ok(Self {
+            verifier: Verifier::new(&network.genesis).map_err(ClientError::Genesis)?,
+            network,
+            options,
+            endpoints,
+        })
+    }
+
+    /// Returns the network file.
+    pub fn network(&self) -> &NetworkFile {
+        &self.network
+    }
+
+    /// Returns the proved current registry, which includes chains and assets added after the genesis.
+    pub async fn fetch_registry(&self) -> Result<Registry, ClientError> {
+        let minimum_ms = self.get_minimum_proof_time();
+        let request = async |rpc: jsonrpsee::http_client::HttpClient| {
+            let proof = rpc.get_registry_proof().await?.0;
+            check_freshness(&proof.finality, minimum_ms)?;
+            Ok(self.verifier.verify_registry(proof)?)
+        };
+        self.get_endpoints(self.network.base.chain_id)?.fetch_answer(request).await
+    }
+
+    /// Returns the asset with the symbol or address `text`. It asks a node only if the genesis has no such asset.
+    pub async fn find_asset(&self, text: &str) -> Result<(AssetIndex, AssetSpec), ClientError> {
+        match parse::parse_asset(text, &self.network.genesis.registry.assets) {
+            Err(ParseError::Unknown { .. }) => Ok(parse::parse_asset(text, &self.fetch_registry().await?.assets)?),
+            result => Ok(result?),
+        }
+    }
+
+    /// Returns the finalized balance of `holder` in the asset at the address `asset`, which is zero for the native one.
+    /// It reflects every outcome that this client has verified.
+    pub async fn get_balance(&self, chain: ChainId, asset: Address, holder: Address) -> Result<Amount, ClientError> {
+        let endpoints = self.get_endpoints(chain)?;
+        if self.options.trusts_nodes && asset.is_zero() {
+            let balance = endpoints.fetch_answer(|rpc| async move {
+                Ok(rpc.request::<U128, _>("eth_getBalance", (holder, "latest")).await?)
+            });
+            return Ok(balance.await?.to());
+        } else if self.options.trusts_nodes {
+            return Ok(self
+                .query_contract(chain, asset, IERC20::balanceOfCall { account: holder })
+                .await?
+                .saturating_to());
+        }
+        let (index, minimum_ms) = (self.find_asset(&asset.to_string()).await?.0, self.get_minimum_proof_time());
+        let balance = endpoints.fetch_answer(|rpc| async move {
+            let proof = rpc.get_balance_proof(holder, asset).await?.0;
+            Ok(self.verifier.verify_balance(chain, index, holder, minimum_ms, &proof)?)
+        });
+        balance.await
+    }
+
+    pub(crate) fn get_endpoints(&self, chain: ChainId) -> Result<&Endpoints, ClientError> {
+        self.endpoints.get(&chain).ok_or(ClientError::NoEndpoints(chain))
+    }
+
+    pub(crate) fn parameters(&self) -> &Parameters {
+        &self.network.genesis.parameters
+    }
+
+    /// Returns how long to wait before repeating a submission or a query that should have had an effect.
+    pub(crate) fn get_retry_interval(&self) -> Duration {
+        Duration::from_secs(1) + self.parameters().finality_wait() * 2
+    }
+
+    pub(crate) fn get_minimum_proof_time(&self) -> u64 {
+        let oldest_ms = get_unix_time().saturating_sub(self.options.max_proof_age).as_millis() as u64;
+        oldest_ms.max(self.verifier.get_newest_timestamp_ms())
+    }
+
+    pub(crate) async fn limit_time<T>(
+        &self,
+        operation: String,
+        future: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        let timeout = self.options.timeout;
+        tokio::time::timeout(timeout, future).await.unwrap_or(Err(ClientError::Timeout { operation, timeout }))
+    }
+}
+
+pub(crate) fn get_unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

@@ -1,0 +1,95 @@
+//! Relays one message without any relayer.
+
+use interlane_api::{Encoded, InterlaneApiClient, MessageStatus, Status};
+use interlane_primitives::limits::MAX_DELIVERY_ENTRIES;
+use interlane_primitives::{ChainId, MessageId, QueueId, QueueKind};
+use jsonrpsee::http_client::HttpClient;
+use tokio::time::{sleep, timeout};
+
+use crate::verifier::{check_field, check_freshness};
+use crate::{Client, ClientError};
+
+/// How a delivery reaches its chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    Sequencer,
+    /// Through the base layer, which works while every sequencer is dead or censoring.
+    Forced,
+}
+
+impl Client {
+    /// Delivers a message, everything before it on its channel and its return, if it has one. It needs no key, and
+    /// turns to the base layer when the sequencers make no progress.
+    pub async fn relay_message(&self, source: ChainId, id: MessageId) -> Result<MessageStatus, ClientError> {
+        let mut message = self.wait_for_progress(source, id, Status::Pending).await?;
+        while !message.status.is_terminal() {
+            let queue = match message.status {
+                Status::Sent => QueueId { producer: source, consumer: message.destination, kind: QueueKind::Messages },
+                _ => QueueId { producer: message.destination, consumer: source, kind: QueueKind::Returns },
+            };
+            tokio::select! {
+                result = self.wait_for_progress(source, id, message.status) => message = result?,
+                Err(error) = self.relay_queue(queue) => return Err(error),
+            }
+        }
+        Ok(message)
+    }
+
+    /// Submits one delivery of `queue` from index `start`, and returns the index after its last entry.
+    pub async fn submit_delivery(&self, queue: QueueId, start: u64, route: Route) -> Result<u64, ClientError> {
+        let fetch_delivery = async |rpc: HttpClient| {
+            let proof = rpc.get_delivery_proof(queue.consumer, queue.kind, start, MAX_DELIVERY_ENTRIES as u64).await?.0;
+            check_field("start index", start, proof.delivery.start)?;
+            Ok(self.verifier.verify_delivery(queue, proof)?)
+        };
+        let proven = self.get_endpoints(queue.producer)?.fetch_answer(fetch_delivery).await?;
+        let delivery = &**proven.delivery();
+        let submit = async |rpc: HttpClient| match route {
+            Route::Sequencer => Ok(rpc.submit_delivery(Encoded(delivery.clone())).await?),
+            Route::Forced => Ok(rpc.force_delivery(Encoded(delivery.clone())).await?),
+        };
+        self.get_endpoints(queue.consumer)?.fetch_answer(submit).await?;
+        Ok(delivery.end())
+    }
+
+    /// Returns how many entries of `queue` its consumer has provably consumed.
+    pub async fn get_consumed_count(&self, queue: QueueId) -> Result<u64, ClientError> {
+        let minimum_ms = self.get_minimum_proof_time();
+        let fetch_record = async |rpc: HttpClient| {
+            let Some(Encoded(proof)) = rpc.get_channel_proof(queue.producer).await? else { return Ok(None) };
+            check_freshness(&proof.chain.finality, minimum_ms)?;
+            Ok(Some(self.verifier.verify_channel(queue.consumer, queue.producer, &proof)?))
+        };
+        let record = self.get_endpoints(queue.consumer)?.find_answer(fetch_record).await?;
+        Ok(record.map_or(0, |record| record.get_consumed_count(queue.kind)))
+    }
+
+    /// Keeps submitting the next entries of `queue`.
+    async fn relay_queue(&self, queue: QueueId) -> Result<(), ClientError> {
+        let endpoints = self.get_endpoints(queue.consumer)?;
+        let mut route = if queue.consumer == self.network().base.chain_id { Route::Forced } else { Route::Sequencer };
+        for attempt in 1.. {
+            match timeout(self.get_retry_interval(), self.advance_queue(queue, route)).await {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => {
+                    tracing::debug!(%queue, %error, "could not submit a delivery");
+                    sleep(self.parameters().finality_wait()).await;
+                }
+                Err(_) => {
+                    route = Route::Forced;
+                    endpoints.prefer_endpoint(attempt);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn advance_queue(&self, queue: QueueId, route: Route) -> Result<(), ClientError> {
+        let start = self.get_consumed_count(queue).await?;
+        self.submit_delivery(queue, start, route).await?;
+        while self.get_consumed_count(queue).await? <= start {
+            sleep(self.parameters().block_time()).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! Quotes and sends messages.
+
+use std::time::Duration;
+
+use alloy_primitives::{Bytes, U256};
+use alloy_sol_types::SolCall;
+use interlane_execution::Wallet;
+use interlane_execution::abi::{DEFAULT_MESSAGE_GAS, IGateway};
+use interlane_execution::gas::BASE_FEE;
+use interlane_primitives::{Address, Amount, ChainId, GATEWAY_ADDRESS, MessageId};
+
+use crate::client::get_unix_time;
+use crate::{Client, ClientError, TransactionRequest};
+
+/// When a message expires and becomes refundable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Deadline {
+    /// After one hour or 100 finality waits, whichever is longer.
+    #[default]
+    Default,
+    Never,
+    /// This long after signing, by the local clock.
+    After(Duration),
+    /// At a Unix time in milliseconds.
+    At(u64),
+}
+
+/// A payment or call to another chain. From the ledger it is a deposit, and to the ledger a withdrawal.
+#[derive(Clone, Debug, Default)]
+pub struct SendRequest {
+    pub source: ChainId,
+    pub destination: ChainId,
+    pub recipient: Address,
+    /// Zero for the native asset.
+    pub asset: Address,
+    pub amount: Amount,
+    pub deadline: Deadline,
+    pub payload: Bytes,
+    /// Gas of the recipient's call. By default 500,000 with a payload, and otherwise 0, which makes a plain payment.
+    pub gas_limit: Option<u64>,
+}
+
+/// The price and duration of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Quote {
+    /// Of the sending transaction. It includes the gas on the destination; relaying is free.
+    pub gas_limit: u64,
+    /// In the native asset, on the source.
+    pub max_fee: Amount,
+    /// The two finality waits until the outcome is final, without faults.
+    pub expected_duration: Duration,
+}
+
+impl Client {
+    /// Returns the gateway call that sends `request`.
+    pub fn build_send(&self, request: &SendRequest) -> TransactionRequest {
+        let add_to_now = |lifetime| get_unix_time().saturating_add(lifetime).as_millis().try_into().unwrap_or(u64::MAX);
+        let call = IGateway::sendCall {
+            destination: request.destination.0,
+            recipient: request.recipient,
+            asset: request.asset,
+            amount: U256::from(request.amount),
+            deadlineMs: match request.deadline {
+                Deadline::Default => add_to_now(Duration::from_secs(3600).max(self.parameters().finality_wait() * 100)),
+                Deadline::Never => 0,
+                Deadline::After(lifetime) => add_to_now(lifetime),
+                Deadline::At(time_ms) => time_ms,
+            },
+            gasLimit: request.gas_limit.unwrap_or(if request.payload.is_empty() { 0 } else { DEFAULT_MESSAGE_GAS }),
+            payload: request.payload.clone(),
+        };
+        let value = if request.asset.is_zero() { request.amount } else { 0 };
+        TransactionRequest { chain: request.source, to: Some(GATEWAY_ADDRESS), value, input: call.abi_encode().into() }
+    }
+
+    /// Returns what `request` would cost `sender`, or the reason why the gateway would refuse it.
+    pub async fn quote_message(&self, sender: Address, request: &SendRequest) -> Result<Quote, ClientError> {
+        let gas_limit = self.estimate_gas(sender, &self.build_send(request)).await?;
+        let max_fee = Amount::from(gas_limit) * Amount::from(BASE_FEE);
+        Ok(Quote { gas_limit, max_fee, expected_duration: self.parameters().finality_wait() * 2 })
+    }
+
+    /// Sends `request` and returns the message's id once it is finalized on the source.
+    ///
+    /// To retry safely after a timeout, keep the result of [`Self::sign_transaction`] and execute that again.
+    pub async fn send_message(&self, wallet: &Wallet, request: &SendRequest) -> Result<MessageId, ClientError> {
+        let receipt = self.execute_transaction(&self.sign_transaction(wallet, self.build_send(request)).await?).await?;
+        receipt.list_message_ids().pop().ok_or(ClientError::TransactionReverted(receipt.hash))
+    }
+}
