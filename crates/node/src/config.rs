@@ -49,6 +49,8 @@ pub struct Settings {
     pub storage: interlane_storage::Config,
     pub sequencer: interlane_sequencer::Config,
     pub rollup: RollupSettings,
+    /// Its `listen_address` is replaced by [`ListenConfig::rpc`].
+    pub rpc: interlane_rpc::Config,
     pub relayer: interlane_relayer::Config,
 }
 

@@ -110,6 +110,10 @@ async fn start_node(
         settings,
     };
     let services = start_services(&setup).await?;
+    if let (Some(listen_address), Some(rollup)) = (listen.rpc, services.rollup.clone()) {
+        let rpc_config = interlane_rpc::Config { listen_address, ..setup.settings.rpc.clone() };
+        interlane_rpc::start(runtime, rollup, rpc_config).await.map_err(NodeError::for_component(&name))?;
+    }
     started_services.get_or_init(|| services);
     Ok((pid_file, setup, started_services))
 }

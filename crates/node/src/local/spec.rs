@@ -55,7 +55,7 @@ impl Default for LocalSpec {
             base_port: 8500,
             block_time_ms,
             finality_depth,
-            zone_count: 1,
+            zone_count: 4,
             validator_count: 4,
             storage_count: 0,
             sequencer_count: 3,
