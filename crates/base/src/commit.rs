@@ -37,7 +37,8 @@ pub(crate) async fn apply_log(validator: Arc<Validator>) {
                 metrics::gauge!("interlane_base_halted").set(1.0);
                 tracing::error!(log_index, %error, "the log committed an invalid block; halting");
                 let reason = format!("log entry {log_index} is invalid: {error}");
-                return validator.progress.send_modify(|progress| progress.halt_reason = Some(reason));
+                validator.progress.lock().halt_reason = Some(reason);
+                return;
             }
         }
     }
@@ -65,10 +66,11 @@ impl Validator {
         drop(chain);
 
         let now = self.runtime().now();
-        self.progress.send_modify(|progress| {
-            progress.live_entry_count += u64::from(is_live);
-            progress.last_commit_at = now;
-        });
+        let mut progress = self.progress.lock();
+        progress.live_entry_count += u64::from(is_live);
+        progress.last_commit_at = now;
+        drop(progress);
+        self.head_signal.notify_waiters();
         self.proposals.lock().retain(|&(index, _), _| index > log_index);
         for registry in finalized.iter().filter_map(|block| block.registry.as_ref()) {
             self.client.learn_addresses(registry);

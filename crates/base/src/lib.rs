@@ -15,6 +15,7 @@ mod consumed_counts;
 mod pools;
 mod proposals;
 mod queries;
+mod retention;
 mod server;
 mod signatures;
 mod snapshot_sync;
@@ -103,6 +104,7 @@ pub async fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> 
         chain: Chain::new(Branch::from_snapshot(settlement, runtime.now())).into(),
         proposals: Default::default(),
         progress: Default::default(),
+        head_signal: Default::default(),
         pools: Pools::new(&genesis.parameters),
         signatures: SignatureCache::new(genesis_state.network_id()),
         archive,
@@ -115,5 +117,8 @@ pub async fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> 
     runtime.spawn(commit::apply_log(validator.clone()));
     runtime.spawn(archiver::run_archiver(validator.clone(), archive_receiver));
     runtime.spawn(consumed_counts::refresh_consumed_counts(validator.clone()));
+    if let Some(retention_ms) = config.retention_ms {
+        runtime.spawn(retention::enforce_retention(validator.clone(), retention_ms));
+    }
     Ok(Handle(validator))
 }

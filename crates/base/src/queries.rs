@@ -37,12 +37,11 @@ impl Validator {
         mut publisher: Publisher<BaseUpdate>,
     ) -> Result<(), Refusal> {
         let start_height = request.start_height.max(1);
-        let mut progress = self.progress.subscribe();
         let mut last_sent: Option<Arc<CommittedBlock>> = None;
         loop {
-            progress.mark_unchanged();
+            let head_changed = self.head_signal.notified();
             let Some(block) = self.find_next_block(start_height, last_sent.as_deref()).await? else {
-                progress.changed().await.ok();
+                head_changed.await;
                 continue;
             };
             let is_head = block.header.log_index >= self.log.get_tip_index() && self.check_head_is_current().is_ok();

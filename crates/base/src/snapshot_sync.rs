@@ -109,5 +109,6 @@ impl Validator {
             .expect("the certificate was verified after the download");
         self.client.learn_addresses(settlement.registry());
         *self.chain.write() = Chain::new(Branch::from_snapshot(settlement, self.runtime().now()));
+        self.head_signal.notify_waiters();
     }
 }

@@ -12,7 +12,7 @@ use interlane_primitives::{ChainId, Genesis, Hash, Hashable, Height};
 use interlane_runtime::{Instant, Runtime};
 use interlane_wire::Refusal;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{Notify, Semaphore, mpsc};
 
 use crate::archive::{Archive, HeaderRecord};
 use crate::archiver::ArchiveWrite;
@@ -45,8 +45,9 @@ pub(crate) struct Validator {
     pub chain: RwLock<Chain>,
     /// Valid proposals above the head, by log index and hash.
     pub proposals: Mutex<BTreeMap<(u64, Hash), Arc<Branch>>>,
-    /// Signalled after each change of `chain`.
-    pub progress: watch::Sender<Progress>,
+    pub progress: Mutex<Progress>,
+    /// Wakes the subscriptions after each change of the head.
+    pub head_signal: Notify,
     pub pools: Pools,
     pub signatures: SignatureCache,
     pub archive: Archive,
@@ -75,7 +76,7 @@ impl Validator {
     /// Checks, without trusting the wall clock, that the head is the network's head.
     pub fn check_head_is_current(&self) -> Result<(), String> {
         let is_catching_up = self.is_catching_up();
-        let progress = self.progress.borrow();
+        let progress = self.progress.lock();
         let silence = self.runtime().now() - progress.last_commit_at;
         if let Some(reason) = &progress.halt_reason {
             Err(format!("the validator has halted: {reason}"))

@@ -21,7 +21,7 @@ use commonware_utils::ordered::Set;
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
 use interlane_network::Network;
 
-use crate::adapter::{BlobStore, Channel, Context, Transport};
+use crate::adapter::{BlobStore, Channel, Context, JOURNAL_PARTITION, MARSHAL_PARTITION_PREFIX, Transport};
 use crate::application::ApplicationAdapter;
 use crate::certificate::Scheme;
 use crate::entry::Entry;
@@ -30,7 +30,6 @@ use crate::rejoin::RejoinGuard;
 use crate::vote_mark::VoteMark;
 use crate::{Application, Config, LogError};
 
-pub(crate) const JOURNAL_PARTITION: &str = "journal";
 pub(crate) const REPLAY_BUFFER_BYTES: NonZeroUsize = NZUsize!(1024 * 1024);
 pub(crate) const WRITE_BUFFER_BYTES: NonZeroUsize = NZUsize!(16 * 1024);
 const MAILBOX_CAPACITY: NonZeroUsize = NZUsize!(1024);
@@ -68,7 +67,7 @@ pub(crate) async fn start_engine(
     let scheme = Scheme::signer(network.network_id().0.as_slice(), validators.clone(), private_key)
         .ok_or(LogError::NotValidator(network.node_id()))?;
     let vote_mark = Arc::new(VoteMark::open(runtime, network.network_id(), network.node_id())?);
-    let context = Context::new(runtime.clone(), BlobStore::open(runtime).await?);
+    let context = Context::new(runtime.clone(), BlobStore::open(runtime)?);
     let engine = Engine {
         network: network.clone(),
         context: context.clone(),
@@ -118,7 +117,7 @@ impl Engine {
             provider: ConstantProvider::new(self.scheme.clone()),
             epocher: self.epocher.clone(),
             start: marshal::Start::Genesis(self.genesis.clone()),
-            partition_prefix: "marshal".into(),
+            partition_prefix: MARSHAL_PARTITION_PREFIX.into(),
             mailbox_size: MAILBOX_CAPACITY,
             view_retention: VIEW_RETENTION,
             prunable_items_per_section: NZU64!(16),

@@ -28,9 +28,9 @@ use interlane_wire::Refusal;
 use interlane_wire::log::GetHighestCertificate;
 
 use crate::LogError;
-use crate::adapter::{Context, Inbound};
+use crate::adapter::{Context, Inbound, JOURNAL_PARTITION};
 use crate::certificate::{Certificate, Finalization, Scheme};
-use crate::engine::{JOURNAL_PARTITION, Marshal, REPLAY_BUFFER_BYTES, WRITE_BUFFER_BYTES};
+use crate::engine::{Marshal, REPLAY_BUFFER_BYTES, WRITE_BUFFER_BYTES};
 use crate::progress::Progress;
 use crate::vote_mark::{VoteId, VoteKind, VoteMark};
 

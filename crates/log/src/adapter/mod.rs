@@ -3,9 +3,11 @@
 //! Consensus therefore shares the node's port and threads, and sees every fault that a simulation injects.
 
 mod context;
+mod memory_directory;
 mod storage;
 mod transport;
+mod write_ahead_log;
 
 pub(crate) use context::Context;
-pub(crate) use storage::BlobStore;
+pub(crate) use storage::{BlobStore, JOURNAL_PARTITION, MARSHAL_PARTITION_PREFIX};
 pub(crate) use transport::{Channel, Inbound, Transport};

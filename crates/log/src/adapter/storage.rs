@@ -1,21 +1,82 @@
-//! The blobs of the consensus library, as one file each.
+//! The blobs of the consensus library, as files named `<partition>.<blob name in hexadecimal>`.
+//!
+//! The archive of committed entries is in ordinary files. The vote journal and marshal's caches are synced several
+//! times in each view, so each is a [`MemoryDirectory`]; they are separate so that a vote never waits for a block.
 
+use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use alloy_primitives::hex;
 use commonware_runtime::{BlobVersion, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions};
 use interlane_runtime::{Directory, File, Runtime};
+use rand::Rng;
 
 use super::Context;
+use super::memory_directory::MemoryDirectory;
 
-/// A directory of files named `<partition>.<blob name in hexadecimal>`.
-pub(crate) struct BlobStore(Directory);
+pub(crate) const JOURNAL_PARTITION: &str = "journal";
+pub(crate) const MARSHAL_PARTITION_PREFIX: &str = "marshal";
+/// The suffix is the version of the stored format. The library's own blobs are all unversioned.
+const DIRECTORY_NAME: &str = "log-v1";
+const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) struct BlobStore {
+    directory: Directory,
+    /// With the prefix of the partitions that each one holds.
+    memory_directories: Vec<(&'static str, Arc<MemoryDirectory>)>,
+}
 
 impl BlobStore {
-    pub async fn open(runtime: &Runtime) -> std::io::Result<Self> {
-        Ok(Self(runtime.open_directory("log-v1")?))
+    pub fn open(runtime: &Runtime) -> io::Result<Self> {
+        let directory = runtime.open_directory(DIRECTORY_NAME)?;
+        let mut memory_directories = Vec::new();
+        for prefix in [JOURNAL_PARTITION, MARSHAL_PARTITION_PREFIX] {
+            memory_directories
+                .push((prefix, MemoryDirectory::open(&directory, prefix, runtime.create_rng().random())?));
+        }
+        Ok(Self { directory, memory_directories })
     }
+
+    fn find_memory_directory(&self, partition: &str) -> Option<&Arc<MemoryDirectory>> {
+        self.memory_directories.iter().find(|(prefix, _)| partition.starts_with(prefix)).map(|(_, memory)| memory)
+    }
+}
+
+fn format_file_name(partition: &str, blob_name: &[u8]) -> String {
+    format!("{partition}.{}", hex::encode(blob_name))
+}
+
+/// Starts `attempt` at once, and repeats it while the disk is full. The library panics on any storage error, which
+/// is right for a broken disk only.
+fn retry_while_full<T, A, F>(runtime: &Runtime, attempt: A) -> impl Future<Output = Result<T, Error>> + use<T, A, F>
+where
+    A: Fn() -> F,
+    F: Future<Output = io::Result<T>>,
+{
+    let (runtime, mut result) = (runtime.clone(), attempt());
+    async move {
+        loop {
+            match result.await {
+                Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
+                    tracing::error!(%error, "consensus is paused until the disk has space");
+                }
+                result => return Ok(result?),
+            }
+            runtime.sleep(FULL_DISK_RETRY_DELAY).await;
+            result = attempt();
+        }
+    }
+}
+
+fn open_durable_file(directory: &Directory, name: &str) -> io::Result<Arc<dyn File>> {
+    let file = directory.open_file(name)?;
+    // The library assumes that whatever it reads during recovery is durable.
+    if file.get_length()? > 0 {
+        file.sync().map_err(io::Error::other)?;
+    }
+    Ok(file)
 }
 
 impl Storage for Context {
@@ -27,18 +88,18 @@ impl Storage for Context {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Blob, u64, BlobVersion), Error> {
-        let (directory, name) = (self.blobs().0.clone(), format!("{partition}.{}", hex::encode(name)));
-        let runtime = self.runtime().clone();
-        let open = move || {
-            let file = directory.open_file(&name)?;
-            let length = file.get_length()?;
-            // The library assumes that whatever it reads during recovery is durable.
-            if length > 0 {
-                file.sync()?;
-            }
-            Ok((Blob { runtime, file }, length, *versions.end()))
+        let (runtime, name) = (self.runtime().clone(), format_file_name(partition, name));
+        let open_on_disk = || {
+            let (directory, name) = (self.blobs().directory.clone(), name.clone());
+            runtime.run_blocking(move || open_durable_file(&directory, &name))
         };
-        self.runtime().run_blocking(open).await
+        let memory = self.blobs().find_memory_directory(partition);
+        let file = match memory {
+            Some(memory) => memory.open_file(name)?,
+            None => retry_while_full(&runtime, open_on_disk).await?,
+        };
+        let length = file.get_length()?;
+        Ok((Blob { runtime, file, is_in_memory: memory.is_some() }, length, *versions.end()))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
@@ -47,15 +108,21 @@ impl Storage for Context {
             None => self.scan(partition).await?,
         };
         for name in names {
-            let (directory, name) = (self.blobs().0.clone(), format!("{partition}.{}", hex::encode(name)));
-            self.runtime().run_blocking(move || directory.remove_file(&name)).await?;
+            let (directory, name) = (self.blobs().directory.clone(), format_file_name(partition, &name));
+            match self.blobs().find_memory_directory(partition) {
+                Some(memory) => memory.remove_file(&name)?,
+                None => self.runtime().run_blocking(move || directory.remove_file(&name)).await?,
+            }
         }
         Ok(())
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        let prefix = format!("{partition}.");
-        let files = self.blobs().0.list_files()?;
+        let prefix = format_file_name(partition, &[]);
+        let files = match self.blobs().find_memory_directory(partition) {
+            Some(memory) => memory.list_files(),
+            None => self.blobs().directory.list_files()?,
+        };
         Ok(files.iter().filter_map(|file| hex::decode(file.strip_prefix(&prefix)?).ok()).collect())
     }
 }
@@ -63,9 +130,11 @@ impl Storage for Context {
 pub(crate) struct Blob {
     runtime: Runtime,
     file: Arc<dyn File>,
+    is_in_memory: bool,
 }
 
 impl commonware_runtime::Blob for Blob {
+    /// The library's one caller passes a single buffer to save an allocation, and uses whichever is returned.
     async fn read_at_buf(
         &self,
         offset: u64,
@@ -89,7 +158,8 @@ impl commonware_runtime::Blob for Blob {
         buffers: impl Into<IoBufs> + Send,
         options: WriteOptions,
     ) -> Result<(), Error> {
-        self.file.write_at(offset, buffers.into().coalesce().as_ref())?;
+        let bytes = buffers.into().coalesce();
+        retry_while_full(&self.runtime, || std::future::ready(self.file.write_at(offset, bytes.as_ref()))).await?;
         if options.contains(WriteOptions::SYNC) { self.sync().await } else { Ok(()) }
     }
 
@@ -102,7 +172,12 @@ impl commonware_runtime::Blob for Blob {
     }
 
     async fn start_sync(&self) -> Handle<()> {
-        let file = self.file.clone();
-        Handle::from_future(self.runtime.run_blocking(move || Ok(file.sync()?)))
+        let (runtime, file, is_in_memory) = (self.runtime.clone(), self.file.clone(), self.is_in_memory);
+        // The kernel may discard dirty pages after a failed sync, so only a file that is written anew may retry.
+        let convert_error = move |error| if is_in_memory { error } else { io::Error::other(error) };
+        Handle::from_future(retry_while_full(&self.runtime, move || {
+            let file = file.clone();
+            runtime.run_blocking(move || file.sync().map_err(convert_error))
+        }))
     }
 }

@@ -26,19 +26,20 @@ type Keyspaces = OrdMap<String, OrdMap<Bytes, Bytes>>;
 struct FileState {
     contents: Vec<u8>,
     synced_length: usize,
-    /// The contents at the last sync. It is kept only once a write has changed bytes below `synced_length`.
-    synced_contents: Option<Vec<u8>>,
+    /// The offset and previous bytes of each change below `synced_length` since the last sync.
+    undo_records: Vec<(usize, Vec<u8>)>,
 }
 
 impl FileState {
-    fn prepare_change(&mut self, offset: usize) {
-        if offset < self.synced_length && self.synced_contents.is_none() {
-            self.synced_contents = Some(self.contents[..self.synced_length].to_vec());
+    fn prepare_change(&mut self, start: usize, end: usize) {
+        let end = end.min(self.synced_length).min(self.contents.len());
+        if start < end {
+            self.undo_records.push((start, self.contents[start..end].to_vec()));
         }
     }
 
     fn sync(&mut self) {
-        (self.synced_length, self.synced_contents) = (self.contents.len(), None);
+        (self.synced_length, self.undo_records) = (self.contents.len(), Vec::new());
     }
 }
 
@@ -99,12 +100,11 @@ impl Disk {
             |count: usize| if rng.random_bool(0.75) { 0 } else { rng.random_range(0..=count) };
         let image = &mut *self.0.lock();
         for file in image.files.values_mut() {
-            match file.synced_contents.take() {
-                Some(contents) => file.contents = contents,
-                None => {
-                    let surviving_length = choose_surviving_count(file.contents.len() - file.synced_length);
-                    file.contents.truncate(file.synced_length + surviving_length);
-                }
+            let surviving_length = choose_surviving_count(file.contents.len().saturating_sub(file.synced_length));
+            file.contents.truncate(file.synced_length + surviving_length);
+            for (offset, bytes) in file.undo_records.drain(choose_surviving_count(file.undo_records.len())..).rev() {
+                file.contents.resize(file.contents.len().max(offset + bytes.len()), 0);
+                file.contents[offset..][..bytes.len()].copy_from_slice(&bytes);
             }
             file.sync();
         }
@@ -175,7 +175,7 @@ impl FileSystem for Disk {
 
     fn write_file(&self, path: &Path, contents: &[u8]) -> io::Result<()> {
         self.check_free_space(path)?;
-        let file = FileState { contents: contents.to_vec(), synced_length: contents.len(), synced_contents: None };
+        let file = FileState { contents: contents.to_vec(), synced_length: contents.len(), undo_records: Vec::new() };
         self.0.lock().files.insert(path.to_owned(), file);
         Ok(())
     }
@@ -211,7 +211,7 @@ impl File for SimulatedFile {
         self.disk.check_free_space(&self.path)?;
         let (start, end) = (offset as usize, offset as usize + bytes.len());
         self.disk.update_file(&self.path, |file| {
-            file.prepare_change(start);
+            file.prepare_change(start, end);
             file.contents.resize(end.max(file.contents.len()), 0);
             file.contents[start..end].copy_from_slice(bytes);
         })
@@ -219,7 +219,7 @@ impl File for SimulatedFile {
 
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.disk.update_file(&self.path, |file| {
-            file.prepare_change(length as usize);
+            file.prepare_change(length as usize, usize::MAX);
             file.contents.resize(length as usize, 0);
         })
     }

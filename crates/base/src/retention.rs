@@ -1,0 +1,47 @@
+//! Decides which old blocks may be deleted.
+
+use std::io;
+use std::sync::Arc;
+
+use interlane_primitives::{ChainIndex, Height};
+use interlane_settlement::Settlement;
+use interlane_storage::fetch_rebuild_height;
+
+use crate::archiver::ArchiveWrite;
+use crate::chain::SNAPSHOT_INTERVAL;
+use crate::validator::Validator;
+
+/// Prunes the blocks that are older than `retention_ms` and that no chain needs to be rebuilt.
+pub(crate) async fn enforce_retention(validator: Arc<Validator>, retention_ms: u64) {
+    let parameters = validator.genesis.parameters;
+    // The newest snapshot stays above the oldest one, because a joining validator cannot use the oldest.
+    let retained_count = retention_ms.div_ceil(parameters.block_time_ms).max(2 * SNAPSHOT_INTERVAL);
+    // Executing an input needs the headers that its proofs may cite.
+    let header_count = parameters.max_unfinalized_blocks + parameters.max_anchor_lag + parameters.proof_window;
+    loop {
+        validator.runtime().sleep(parameters.block_time() * SNAPSHOT_INTERVAL as u32).await;
+        let registry = validator.chain.read().finalized.registry.clone();
+        let rollup_height = fetch_rebuild_height(&validator.network, &registry).await;
+        let ledger_height =
+            validator.run_blocking(Validator::find_committed_ledger_height).await.unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot read a snapshot, so nothing is pruned");
+                0
+            });
+        let height = (rollup_height.min(ledger_height).saturating_sub(header_count))
+            .min(validator.archive.get_archived_height().saturating_sub(retained_count));
+        validator.archive_writes.send(ArchiveWrite::Prune(height - height % SNAPSHOT_INTERVAL)).await.ok();
+    }
+}
+
+impl Validator {
+    /// Returns the newest snapshot's height if the ledger has committed all of its input up to there, and otherwise 0.
+    ///
+    /// The ledger has no snapshots in a storage group: every validator holds its committed state.
+    fn find_committed_ledger_height(&self) -> io::Result<Height> {
+        let height = self.archive.get_archived_height() / SNAPSHOT_INTERVAL * SNAPSHOT_INTERVAL;
+        let snapshot = Settlement::decode_snapshot(&self.archive.read_snapshot(height)?).map_err(io::Error::other)?;
+        let committed_number = self.chain.read().finalized.records[0].commitment.block_number;
+        let record = snapshot.get_record(ChainIndex::LEDGER);
+        Ok(if record.is_some_and(|record| record.input.number <= committed_number) { height } else { 0 })
+    }
+}

@@ -1,0 +1,149 @@
+//! The log under crashes, power losses, and lost, old or full disks.
+
+mod cluster;
+
+use std::time::Duration;
+
+use cluster::{BLOCK_TIME, Cluster, HOSTS};
+use interlane_primitives::{CertificateVerifier, Hash, Hashable, LogCertificate, NetworkId, codec};
+use interlane_runtime::simulation::{LinkConfig, Simulation};
+use rand::Rng;
+
+#[test]
+fn f05_certificate_needs_a_quorum_of_distinct_signers_on_this_header_and_network() {
+    Simulation::run(1, |simulation| async move {
+        let cluster = Cluster::start(simulation).await;
+        // From view 128 on, the signed integers take two bytes.
+        let entry = cluster.logs[&0].wait_for_entry(130).await;
+        let (hash, bytes) = (entry.block.header.compute_hash(), entry.certificate.unwrap());
+        let verifier = CertificateVerifier::new(NetworkId::default(), &cluster.list_validators());
+        verifier.verify(hash, &bytes).unwrap();
+
+        assert!(verifier.verify(entry.block.header.log_parent_hash, &bytes).is_err());
+        let other_network = CertificateVerifier::new(NetworkId(Hash::repeat_byte(1)), &cluster.list_validators());
+        assert!(other_network.verify(hash, &bytes).is_err());
+        let alterations: [fn(&mut LogCertificate); 4] = [
+            |certificate| certificate.signatures.truncate(2),
+            |certificate| certificate.signatures[1] = certificate.signatures[0],
+            |certificate| certificate.signatures[2].0 = 4,
+            |certificate| certificate.view += 1,
+        ];
+        for alter in alterations {
+            let mut certificate = codec::decode(&bytes).unwrap();
+            alter(&mut certificate);
+            assert!(verifier.verify(hash, &codec::encode(&certificate)).is_err());
+            assert!(cluster.logs[&0].skip_to_entry(hash, &codec::encode(&certificate)).is_err());
+        }
+    });
+}
+
+#[test]
+fn proposer_with_an_old_disk_does_not_vote_twice_in_its_view() {
+    Simulation::run(2, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        let mut proposer = cluster.proposer.subscribe();
+        proposer.changed().await.unwrap();
+        let index = *proposer.borrow();
+        simulation.sleep(BLOCK_TIME / 2).await;
+        let image = simulation.copy_disk(HOSTS[index]);
+        // The vote stays in the network, so the view is still open when the proposer comes back.
+        simulation.set_isolated(HOSTS[index], true);
+        simulation.sleep(BLOCK_TIME).await;
+        simulation.restore_disk(HOSTS[index], &image);
+        cluster.start_replica(index).await;
+        simulation.sleep(Duration::from_secs(1)).await;
+        assert!(!cluster.logs[&index].is_voting());
+
+        simulation.heal_partitions();
+        cluster.wait_for_agreement().await;
+    });
+}
+
+#[test]
+fn replica_with_an_empty_disk_waits_for_a_quorum_of_peers_and_then_replaces_a_dead_one() {
+    Simulation::run(3, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        let committed = cluster.wait_for_agreement().await;
+        simulation.wipe_disk(HOSTS[0]);
+        simulation.set_link_blocked(HOSTS[1], HOSTS[0], true);
+        cluster.start_replica(0).await;
+        simulation.sleep(Duration::from_secs(2)).await;
+        cluster.assert_committed(&committed).await;
+        assert!(!cluster.logs[&0].is_voting());
+
+        simulation.heal_partitions();
+        cluster.wait_for_agreement().await;
+        simulation.kill_process(HOSTS[1]);
+        cluster.logs.remove(&1);
+        cluster.wait_for_agreement().await;
+    });
+}
+
+#[test]
+fn f25_power_loss_of_all_replicas_at_any_point_of_a_view_loses_no_committed_entry() {
+    Simulation::run(4, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        for step in 0..30 {
+            cluster.proposer.subscribe().changed().await.unwrap();
+            simulation.sleep(BLOCK_TIME + Duration::from_micros(200 * step)).await;
+            let (&replica, log) = cluster.logs.iter().max_by_key(|(_, log)| log.get_tip_index()).unwrap();
+            let committed = cluster.read_header(replica, log.get_tip_index()).await;
+            HOSTS.iter().for_each(|host| simulation.cut_power(host));
+            for index in 0..4 {
+                cluster.start_replica(index).await;
+            }
+            cluster.wait_for_agreement().await;
+            cluster.assert_committed(&committed).await;
+        }
+    });
+}
+
+#[test]
+fn f25_replicas_with_full_disks_wait_and_resume() {
+    Simulation::run(5, |simulation| async move {
+        let cluster = Cluster::start(simulation.clone()).await;
+        HOSTS[..2].iter().for_each(|host| simulation.set_disk_full(host, true));
+        simulation.sleep(Duration::from_secs(2)).await;
+        let stalled_index = cluster.logs[&3].get_tip_index();
+        simulation.sleep(Duration::from_secs(2)).await;
+        assert_eq!(cluster.logs[&3].get_tip_index(), stalled_index);
+        HOSTS.iter().for_each(|host| simulation.set_disk_full(host, false));
+        cluster.wait_for_agreement().await;
+    });
+}
+
+#[test]
+fn random_disk_faults_on_lossy_links_cause_no_conflicting_vote() {
+    let seed_count = std::env::var("INTERLANE_SEED_COUNT").map_or(3, |count| count.parse().unwrap());
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        Simulation::run(seed, |simulation| async move {
+            let jitter = Duration::from_millis(20);
+            simulation.set_default_link(LinkConfig {
+                jitter,
+                loss_ratio: 0.01,
+                reset_ratio: 0.002,
+                ..LinkConfig::default()
+            });
+            let mut cluster = Cluster::start(simulation.clone()).await;
+            let mut rng = simulation.runtime().create_rng();
+            let mut committed = Vec::new();
+            for _ in 0..8 {
+                let index = rng.random_range(0..4);
+                let image = simulation.copy_disk(HOSTS[index]);
+                simulation.sleep(Duration::from_millis(rng.random_range(0..150))).await;
+                match rng.random_range(0..4) {
+                    0 => simulation.kill_process(HOSTS[index]),
+                    1 => simulation.cut_power(HOSTS[index]),
+                    2 => simulation.wipe_disk(HOSTS[index]),
+                    _ => simulation.restore_disk(HOSTS[index], &image),
+                }
+                cluster.start_replica(index).await;
+                committed.push(cluster.wait_for_agreement().await);
+            }
+            for header in &committed {
+                cluster.assert_committed(header).await;
+            }
+        });
+    }
+}
