@@ -8,6 +8,7 @@ use alloy_primitives::keccak256;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use interlane_execution::{PreparedBatch, prepare_batch};
+use interlane_primitives::limits::MAX_BATCH_BYTES;
 use interlane_primitives::{Batch, BatchInfo, BlockInput, Bytes, ChainId, Hash, Hashable, InputContent, NodeId};
 use interlane_runtime::Instant;
 use parking_lot::Mutex;
@@ -16,9 +17,10 @@ use tracing::debug;
 
 use crate::ChainHandle;
 use crate::chain::RETRY_DELAY;
+use crate::inputs::ChainInput;
 
-/// Announced batches that no input has named. Beyond this, a batch is fetched once it is ordered.
-const MAX_UNORDERED_BYTES: usize = 128 * 1024 * 1024;
+/// One sequencer's announced batches that no input has named. Further ones are fetched once they are ordered.
+const MAX_UNORDERED_BYTES: usize = 32 * 1024 * 1024;
 /// Counted for each announced batch, so that small ones are bounded too.
 const ENTRY_OVERHEAD_BYTES: usize = 1024;
 /// Requests to storage nodes at one time.
@@ -30,14 +32,22 @@ pub(crate) type BatchFuture = Shared<BoxFuture<'static, Arc<PreparedBatch>>>;
 struct Entry {
     batch: BatchFuture,
     used_at: Instant,
-    /// 0 once an input has named the batch.
-    unordered_bytes: usize,
+    /// The announcing sequencer and the bytes counted for it, until an input names the batch.
+    unordered: Option<(NodeId, usize)>,
 }
 
 #[derive(Default)]
 struct Entries {
     by_digest: BTreeMap<(ChainId, Hash), Entry>,
-    unordered_bytes: usize,
+    unordered_bytes: BTreeMap<NodeId, usize>,
+}
+
+impl Entry {
+    fn release_budget(&mut self, unordered_bytes: &mut BTreeMap<NodeId, usize>) {
+        if let Some((sequencer, byte_count)) = self.unordered.take() {
+            *unordered_bytes.entry(sequencer).or_default() -= byte_count;
+        }
+    }
 }
 
 /// A cache: whatever is missing from it is fetched from the storage group again.
@@ -60,34 +70,56 @@ fn list_batches(input: &BlockInput) -> &[BatchInfo] {
 }
 
 impl BatchCache {
+    /// Returns whether the batches of `input` are known to exist. A preview can name any digest, so only the base
+    /// layer makes the node fetch a batch.
+    pub fn is_obtainable(&self, input: &ChainInput) -> bool {
+        let is_cached = |info: &BatchInfo| self.entries.lock().by_digest.contains_key(&(info.chain, info.digest));
+        input.base_height.is_some() || list_batches(&input.input).iter().all(is_cached)
+    }
+
     pub fn remove_batches(&self, input: &BlockInput) {
         for info in list_batches(input) {
             let mut entries = self.entries.lock();
-            let removed = entries.by_digest.remove(&(info.chain, info.digest));
-            entries.unordered_bytes -= removed.as_ref().map_or(0, |entry| entry.unordered_bytes);
-            drop(entries);
+            if let Some(mut entry) = entries.by_digest.remove(&(info.chain, info.digest)) {
+                entry.release_budget(&mut entries.unordered_bytes);
+                // The batch is freed outside the lock.
+                drop(entries);
+            }
         }
     }
 
     /// Removes the batches that were never ordered, or whose block was rolled back.
     pub fn remove_expired(&self, now: Instant, lifetime: Duration) {
-        let mut entries = self.entries.lock();
-        entries.by_digest.retain(|_, entry| entry.used_at + lifetime > now);
-        entries.unordered_bytes = entries.by_digest.values().map(|entry| entry.unordered_bytes).sum();
+        let Entries { by_digest, unordered_bytes } = &mut *self.entries.lock();
+        for (_, mut entry) in by_digest.extract_if(.., |_, entry| now > entry.used_at + lifetime) {
+            entry.release_budget(unordered_bytes);
+        }
     }
 }
 
 impl ChainHandle {
     /// Starts to recover the senders of a batch that has not been ordered yet.
-    pub(crate) fn add_announced_batch(&self, batch: Batch) {
+    pub(crate) fn add_announced_batch(&self, sequencer: NodeId, batch: Batch) {
         let key = (self.id(), batch.compute_hash());
-        let unordered_bytes = batch.0.len() + ENTRY_OVERHEAD_BYTES;
-        let mut entries = self.node.batches.entries.lock();
-        if entries.unordered_bytes < MAX_UNORDERED_BYTES && !entries.by_digest.contains_key(&key) {
+        let byte_count = batch.0.len() + ENTRY_OVERHEAD_BYTES;
+        {
+            let Entries { by_digest, unordered_bytes } = &mut *self.node.batches.entries.lock();
+            let unordered_bytes = unordered_bytes.entry(sequencer).or_default();
+            if *unordered_bytes >= MAX_UNORDERED_BYTES
+                || batch.0.len() > MAX_BATCH_BYTES
+                || by_digest.contains_key(&key)
+            {
+                return;
+            }
+            *unordered_bytes += byte_count;
             let batch = self.start_preparation(batch).boxed().shared();
-            entries.by_digest.insert(key, Entry { batch, used_at: self.node.runtime.now(), unordered_bytes });
-            entries.unordered_bytes += unordered_bytes;
+            by_digest.insert(
+                key,
+                Entry { batch, used_at: self.node.runtime.now(), unordered: Some((sequencer, byte_count)) },
+            );
         }
+        // The preview that names the batch can have arrived first.
+        self.chain.update_progress_if(|progress| progress.inputs.get_tip().number > progress.get_tip_number());
     }
 
     /// Returns the batches of `input`, and starts to fetch those that were not announced.
@@ -95,10 +127,10 @@ impl ChainHandle {
         let used_at = self.node.runtime.now();
         let Entries { by_digest, unordered_bytes } = &mut *self.node.batches.entries.lock();
         let request_batch = |info: &BatchInfo| {
-            let create_entry = || Entry { batch: self.start_fetch(info.digest), used_at, unordered_bytes: 0 };
+            let create_entry = || Entry { batch: self.start_fetch(info.digest), used_at, unordered: None };
             let entry = by_digest.entry((self.id(), info.digest)).or_insert_with(create_entry);
             entry.used_at = used_at;
-            *unordered_bytes -= std::mem::take(&mut entry.unordered_bytes);
+            entry.release_budget(unordered_bytes);
             entry.batch.clone()
         };
         list_batches(input).iter().map(request_batch).collect()

@@ -138,8 +138,10 @@ impl StateStore {
 pub(crate) async fn write_checkpoints(node: Arc<Node>) {
     for checkpoint_index in 0u64.. {
         node.runtime.sleep(node.config.checkpoint_interval).await;
+        // With retention, an old resume height could fall below what the validators keep.
+        let includes_idle_chains = node.config.retention.is_some() || checkpoint_index % IDLE_CHECKPOINT_PERIOD == 0;
         let started_at = node.runtime.now();
-        if let Err(error) = write_checkpoint(&node, checkpoint_index % IDLE_CHECKPOINT_PERIOD == 0).await {
+        if let Err(error) = write_checkpoint(&node, includes_idle_chains).await {
             error!(%error, "failed to write a checkpoint");
             metrics::counter!("interlane_rollup_checkpoint_failures_total").increment(1);
         }

@@ -55,7 +55,7 @@ fn apply_update(node: &Arc<Node>, sequencer: NodeId, update: SequencerUpdate) {
             for (chain, batch) in batches {
                 if let Some(handle) = node.get_chain(chain).filter(|handle| handle.chain.progress.read().has_caught_up)
                 {
-                    handle.add_announced_batch(batch);
+                    handle.add_announced_batch(sequencer, batch);
                 }
             }
         }
@@ -63,7 +63,9 @@ fn apply_update(node: &Arc<Node>, sequencer: NodeId, update: SequencerUpdate) {
             let is_from_leader = node.base.read().head.header.epoch.leader == sequencer;
             let now = node.runtime.now();
             for (chain, slot) in slots {
-                if let Some(handle) = node.get_chain(chain) {
+                if let Some(handle) = node.get_chain(chain)
+                    && slot.batches.iter().all(|batch| batch.chain == chain)
+                {
                     handle.chain.update_progress_if(|progress| progress.inputs.add_preview(slot, is_from_leader, now));
                 }
             }

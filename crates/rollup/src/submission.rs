@@ -224,9 +224,15 @@ fn fire_timers(handle: &ChainHandle, now: Instant) -> bool {
         let progress = handle.chain.progress.read();
         progress.get_arrival_after(progress.get_tip_number()).unwrap_or(now)
     };
-    let Ok(state) = handle.get_pending_state() else { return false };
-    let sender_count =
-        handle.update_mempool(|mempool| mempool.fire_timers(observed_until, now, |sender| state.get_account(sender)));
+    let (Ok(state), Ok(finalized)) = (handle.get_pending_state(), handle.get_finalized_state()) else { return false };
+    let sender_count = handle.update_mempool(|mempool| {
+        mempool.fire_timers(
+            observed_until,
+            now,
+            |sender| state.get_account(sender),
+            |sender| finalized.get_account(sender).nonce,
+        )
+    });
     metrics::counter!("interlane_rollup_resubmitted_senders_total").increment(sender_count as u64);
     sender_count > 0
 }

@@ -43,6 +43,11 @@ fn find_uncommitted_block(progress: &Progress) -> Option<Arc<PendingBlock>> {
     progress.get_pending_block(number).filter(|_| number > progress.get_committed_number()).cloned()
 }
 
+/// Returns the block of the newest commitment if it is not hashed, as on an operator.
+fn find_unhashed_commitment(progress: &Progress) -> Option<Arc<PendingBlock>> {
+    progress.get_pending_block(progress.get_committed_number()).filter(|block| block.report.get().is_none()).cloned()
+}
+
 impl ChainHandle {
     /// Returns whether the registry at the base head counts this node's attestations.
     pub(crate) fn is_verifier(&self) -> bool {
@@ -65,6 +70,11 @@ impl ChainHandle {
             let (block, is_new) = tokio::select! {
                 biased;
                 block = wait_for_block(find_unreported_block) => (Some(block), true),
+                // Hashing during the finality wait takes it off the latency path.
+                block = self.chain.wait_until(find_unhashed_commitment) => {
+                    self.compute_report(&block).await;
+                    continue;
+                }
                 block = wait_for_repeat => (block, false),
             };
             let Some(block) = block else { continue };

@@ -8,6 +8,7 @@ use tracing::{debug, warn};
 
 use super::{Halt, PendingBlock, Progress, RETRY_DELAY};
 use crate::ChainHandle;
+use crate::batches::BatchCache;
 use crate::headers::{ExecutionView, FinalizedHeaders};
 use crate::inputs::ChainInput;
 use crate::node::record_stage;
@@ -25,17 +26,18 @@ impl ChainHandle {
     /// Follows the chain's inputs. Returns when the next one is older than the feed's window.
     pub(super) async fn execute_inputs(&self) -> Result<(), Halt> {
         loop {
-            let (parent, input) = match self.chain.wait_until(find_next_step).await {
-                Step::Execute { parent, input } => (parent, input),
-                Step::RollBack { last_number } => {
-                    self.roll_back(last_number);
-                    continue;
-                }
-                Step::Replay => return Ok(()),
-            };
+            let (parent, input) =
+                match self.chain.wait_until(|progress| find_next_step(progress, &self.node.batches)).await {
+                    Step::Execute { parent, input } => (parent, input),
+                    Step::RollBack { last_number } => {
+                        self.roll_back(last_number);
+                        continue;
+                    }
+                    Step::Replay => return Ok(()),
+                };
             let number = input.cursor.number;
             self.prefetch_batches(number);
-            // The data of a preview may not exist, so waiting for it ends when the input is replaced.
+            // The anchor of a preview may never be finalized, so waiting for it ends when the input is replaced.
             let is_replaced =
                 |progress: &Progress| progress.inputs.get_input(number).is_none_or(|now| now.cursor != input.cursor);
             let result = tokio::select! {
@@ -65,7 +67,9 @@ impl ChainHandle {
     fn prefetch_batches(&self, number: u64) {
         let progress = self.chain.progress.read();
         for input in (number..number + PREFETCHED_BLOCKS).map_while(|number| progress.inputs.get_input(number)) {
-            self.request_batches(&input.input);
+            if self.node.batches.is_obtainable(input) {
+                self.request_batches(&input.input);
+            }
         }
     }
 
@@ -135,12 +139,12 @@ impl ChainHandle {
     }
 }
 
-fn find_next_step(progress: &Progress) -> Option<Step> {
+fn find_next_step(progress: &Progress, batches: &BatchCache) -> Option<Step> {
     let Some(last_number) = progress.find_common_number() else { return Some(Step::Replay) };
     if last_number < progress.get_tip_number() {
         return Some(Step::RollBack { last_number });
     }
-    let input = progress.inputs.get_input(last_number + 1)?.clone();
+    let input = progress.inputs.get_input(last_number + 1).filter(|input| batches.is_obtainable(input))?.clone();
     Some(Step::Execute { parent: progress.get_tip_state()?.clone(), input })
 }
 

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use interlane_primitives::{BlockInput, Hash, Header, Height, InputCursor, Parameters, SlotInput, Usage};
 use interlane_runtime::Instant;
 
-/// Previews of one chain. A leader makes about 100 per second, and each is kept while its anchor is valid.
-const MAX_PREVIEWS: usize = 16_384;
+/// Batches in one chain's previews. About 100 arrive per second, and each is kept while its anchor is valid.
+const MAX_PREVIEWED_BATCHES: usize = 65_536;
 
 /// Returns for how many base blocks after its finalization an unexecuted input is kept. A chain that is further
 /// behind reads its inputs from the validators again.
@@ -53,6 +53,7 @@ pub(crate) struct InputChain {
     speculative_usage: Usage,
     /// By slot number and epoch id. A new leader's slots can arrive before the header that opens its epoch.
     previews: BTreeMap<(u64, Hash), Preview>,
+    previewed_batch_count: usize,
     epoch_id: Hash,
     slot_tip_number: u64,
     head_height: Height,
@@ -67,6 +68,7 @@ impl InputChain {
             speculative: Vec::new(),
             speculative_usage: Usage::default(),
             previews: BTreeMap::new(),
+            previewed_batch_count: 0,
             epoch_id: Hash::ZERO,
             slot_tip_number: 0,
             head_height: 0,
@@ -111,6 +113,7 @@ impl InputChain {
         // A preview outlives its inclusion, because the same slot is posted again after a reorg.
         self.previews
             .retain(|_, preview| preview.slot.anchor.height >= lowest_anchor && preview.expiry_height > header.height);
+        self.previewed_batch_count = self.previews.values().map(|preview| preview.slot.batches.len()).sum();
         self.head_height = header.height;
         self.rebuild_speculative();
     }
@@ -129,11 +132,12 @@ impl InputChain {
         let key = (slot.slot_number, slot.epoch_id);
         let is_accepted = match self.previews.get(&key) {
             Some(known) => is_from_leader && known.slot != slot,
-            None => slot.slot_number > self.slot_tip_number && self.previews.len() < MAX_PREVIEWS,
+            None => slot.slot_number > self.slot_tip_number,
         };
-        if !is_accepted {
+        if !is_accepted || !(1..=MAX_PREVIEWED_BATCHES - self.previewed_batch_count).contains(&slot.batches.len()) {
             return false;
         }
+        self.previewed_batch_count += slot.batches.len();
         let is_last = self.previews.last_key_value().is_none_or(|(last, _)| *last < key);
         self.previews.insert(
             key,

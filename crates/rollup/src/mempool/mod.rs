@@ -259,6 +259,7 @@ impl Mempool {
         observed_until: Instant,
         now: Instant,
         get_state: impl Fn(Address) -> Account,
+        get_finalized_nonce: impl Fn(Address) -> u64,
     ) -> usize {
         // A transaction that is still queued here cannot have timed out at the batcher.
         let observed_until = self.get_oldest_outgoing_time().map_or(observed_until, |time| time.min(observed_until));
@@ -279,6 +280,10 @@ impl Mempool {
                         self.remove_range(sender, next_nonce..=u64::MAX);
                     }
                 }
+                // A nonce can be finalized during its transaction's admission, or by a snapshot.
+                self.apply_finalized(
+                    get_finalized_nonce(sender).checked_sub(1).map(|nonce| (sender, nonce)).into_iter(),
+                );
                 self.start_timer(sender, now);
             }
             self.timers.pop();

@@ -44,7 +44,7 @@ fn take_nonces(pool: &mut Mempool) -> Vec<u8> {
 
 fn fire_timers(pool: &mut Mempool, seconds: u32, state: Account) -> usize {
     let now = Instant::default() + TIMEOUT * seconds;
-    pool.fire_timers(now, now, |_| state)
+    pool.fire_timers(now, now, |_| state, |_| 0)
 }
 
 #[test]
@@ -118,6 +118,16 @@ fn f26_queued_transactions_are_not_queued_again() {
     assert_eq!(fire_timers(&mut pool, 100, create_state(0)), 0);
     pool.resubmit_all(Instant::default(), |_| create_state(0));
     assert_eq!(take_nonces(&mut pool), [0, 1]);
+}
+
+#[test]
+fn timer_removes_a_transaction_whose_finalization_was_missed() {
+    let mut pool = create_pool();
+    insert_nonces(&mut pool, 0..2).unwrap();
+    take_nonces(&mut pool);
+    let now = Instant::default() + TIMEOUT;
+    pool.fire_timers(now, now, |_| create_state(2), |_| 1);
+    assert_eq!(pool.get_transaction_count(), 1);
 }
 
 #[test]
