@@ -2,10 +2,12 @@
 
 mod audit;
 mod change;
+mod demo;
 mod deployment;
 mod devnet;
 mod registry;
 mod relay;
+mod wallet;
 
 use std::{path::PathBuf, process::ExitCode};
 
@@ -18,8 +20,12 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "interlane", version)]
 enum Command {
+    /// Show a deposit, a purchase, a refund, a withdrawal and an audit on a temporary local network
+    Demo,
     /// Run a local network, with every node in its own process
     Devnet(devnet::Args),
+    #[command(flatten)]
+    Wallet(wallet::Command),
     /// Run one node of any role
     Node {
         /// The node's configuration
@@ -51,6 +57,8 @@ fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Resul
 
 fn main() -> ExitCode {
     let result = match Command::parse() {
+        Command::Demo => run_async(demo::run()),
+        Command::Wallet(command) => run_async(wallet::run(command)),
         Command::Devnet(args) => run_async(devnet::run(args)),
         Command::Node { config } => interlane_node::run_node(&config).map_err(Into::into),
         Command::Audit(args) => run_async(audit::run(args)),

@@ -77,6 +77,12 @@ impl Client {
         self.get_endpoints(self.network.base.chain_id)?.fetch_answer(request).await
     }
 
+    /// Returns the assets from index 0 to at least `last`, if that exists. It asks a node only if the genesis lacks it.
+    pub async fn list_assets(&self, last: AssetIndex) -> Result<Vec<AssetSpec>, ClientError> {
+        let assets = &self.network.genesis.registry.assets;
+        Ok(if usize::from(last.0) < assets.len() { assets.clone() } else { self.fetch_registry().await?.assets })
+    }
+
     /// Returns the asset with the symbol or address `text`. It asks a node only if the genesis has no such asset.
     pub async fn find_asset(&self, text: &str) -> Result<(AssetIndex, AssetSpec), ClientError> {
         match parse::parse_asset(text, &self.network.genesis.registry.assets) {

@@ -2,9 +2,9 @@
 
 use alloy_primitives::{Address, Bytes};
 use alloy_sol_types::{SolInterface, sol};
+use interlane_primitives::ChainId;
 pub use interlane_primitives::GATEWAY_ADDRESS;
 pub use interlane_primitives::derive_asset_address;
-use interlane_primitives::{AssetIndex, ChainId};
 
 /// Gas limit of a `sendMessage` that has no `minGasLimit` attribute.
 pub const DEFAULT_MESSAGE_GAS: u64 = 500_000;

@@ -1,0 +1,134 @@
+//! `balance`, `channels` and `supply`.
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use interlane_client::parse::{format_amount, parse_chain};
+use serde_json::json;
+
+use super::CommonArgs;
+use super::account::{AccountArgs, resolve_address};
+use super::format::{format_table, get_chain_name};
+
+const MAX_CONCURRENT_QUERIES: usize = 16;
+
+#[derive(clap::Args)]
+pub struct BalanceArgs {
+    /// An address or the index of a devnet account [default: the signing key's address]
+    address: Option<String>,
+    /// Only this chain
+    #[arg(long, visible_alias = "rollup")]
+    chain: Option<String>,
+    /// Only this asset
+    #[arg(long)]
+    asset: Option<String>,
+    #[command(flatten)]
+    account: AccountArgs,
+    #[command(flatten)]
+    common: CommonArgs,
+}
+
+#[derive(clap::Args)]
+pub struct ChannelsArgs {
+    /// Only channels from this chain
+    #[arg(long, value_name = "CHAIN", visible_alias = "source")]
+    from: Option<String>,
+    /// Only channels to this chain
+    #[arg(long, value_name = "CHAIN", visible_alias = "destination")]
+    to: Option<String>,
+    #[command(flatten)]
+    common: CommonArgs,
+}
+
+#[derive(clap::Args)]
+pub struct SupplyArgs {
+    #[command(flatten)]
+    common: CommonArgs,
+}
+
+pub async fn show_balances(args: BalanceArgs) -> Result<()> {
+    let client = &args.common.create_client()?;
+    let network = client.network();
+    let holder = match &args.address {
+        Some(text) => resolve_address(text, network)?,
+        None => args.account.load_wallet(network)?.address(),
+    };
+    let selected = args.chain.map(|text| parse_chain(&text, network)).transpose()?;
+    let assets = match &args.asset {
+        Some(text) => vec![client.find_asset(text).await?.1],
+        None => client.fetch_registry().await?.assets,
+    };
+    let chains = network.iter_chains().filter(|chain| selected.is_none_or(|id| id == chain.chain_id));
+    let queries = stream::iter(chains.flat_map(|chain| assets.iter().map(move |asset| (chain, asset))));
+    let queries = queries.map(|(chain, asset)| async move {
+        let balance = client.get_balance(chain.chain_id, asset.address, holder).await;
+        balance
+            .map(|balance| (chain, asset, balance))
+            .with_context(|| format!("cannot read the balance on {}", chain.name))
+    });
+    let (mut rows, mut entries) = (vec![["CHAIN", "ASSET", "BALANCE"].map(String::from)], Vec::new());
+    for (chain, asset, balance) in queries.buffered(MAX_CONCURRENT_QUERIES).try_collect::<Vec<_>>().await? {
+        if balance > 0 || args.asset.is_some() || asset.address.is_zero() {
+            rows.push([chain.name.clone(), asset.symbol.clone(), format_amount(balance, asset.decimals)]);
+        }
+        entries.push(json!({
+            "chain": chain.name,
+            "chainId": chain.chain_id,
+            "symbol": asset.symbol,
+            "asset": asset.address,
+            "decimals": asset.decimals,
+            "amount": balance.to_string(),
+        }));
+    }
+    let json = json!({ "address": holder, "verified": !args.common.no_verify, "balances": entries });
+    args.common.print_result(json, format!("{holder}\n{}", format_table(&rows)))
+}
+
+pub async fn show_channels(args: ChannelsArgs) -> Result<()> {
+    let client = args.common.create_client()?;
+    let resolve_chain = |text: Option<String>| text.map(|text| parse_chain(&text, client.network())).transpose();
+    let (source, destination) = (resolve_chain(args.from)?, resolve_chain(args.to)?);
+    let mut channels = client.list_channels().await?;
+    channels.retain(|channel| {
+        source.is_none_or(|id| id == channel.source) && destination.is_none_or(|id| id == channel.destination)
+    });
+    let mut rows = vec![["SOURCE", "DESTINATION", "SENT", "BACKLOG", "RETURNS", "RETURN BACKLOG"].map(String::from)];
+    for channel in &channels {
+        let [source, destination] =
+            [channel.source, channel.destination].map(|chain| get_chain_name(client.network(), chain));
+        let [sent, backlog, returns, return_backlog] =
+            [channel.sent, channel.backlog, channel.returns, channel.return_backlog].map(|count| count.to_string());
+        rows.push([source, destination, sent, backlog, returns, return_backlog]);
+    }
+    args.common.print_result(json!(channels), format_table(&rows))
+}
+
+pub async fn show_supply(args: SupplyArgs) -> Result<()> {
+    let client = args.common.create_client()?;
+    let supplies = client.get_supply().await?;
+    let assets = client.list_assets(supplies.keys().copied().max().unwrap_or_default()).await?;
+    let (mut rows, mut entries) =
+        (vec![["ASSET", "ROLLUPS", "ESCROW", "DEPOSITS", "WITHDRAWALS", "BASE LEDGER"].map(String::from)], Vec::new());
+    for (index, supply) in supplies {
+        let asset = assets
+            .get(usize::from(index.0))
+            .with_context(|| format!("a node reports the unregistered asset {index}"))?;
+        let ledger = supply.chains.get(&client.network().base.chain_id).copied().unwrap_or(0);
+        let amounts = [supply.rollups, supply.escrow, supply.deposits, supply.withdrawals, ledger];
+        let [rollups, escrow, deposits, withdrawals, ledger] =
+            amounts.map(|amount| format_amount(amount, asset.decimals));
+        rows.push([asset.symbol.clone(), rollups, escrow, deposits, withdrawals, ledger]);
+        let chains =
+            supply.chains.iter().map(|(chain, amount)| json!({ "chainId": chain, "amount": amount.to_string() }));
+        entries.push(json!({
+            "symbol": asset.symbol,
+            "asset": asset.address,
+            "decimals": asset.decimals,
+            "rollups": supply.rollups.to_string(),
+            "escrow": supply.escrow.to_string(),
+            "deposits": supply.deposits.to_string(),
+            "withdrawals": supply.withdrawals.to_string(),
+            "chains": chains.collect::<Vec<_>>(),
+        }));
+    }
+    args.common.print_result(json!(entries), format_table(&rows))
+}
