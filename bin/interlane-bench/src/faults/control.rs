@@ -5,13 +5,16 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use interlane_node::{Services, run_node_with};
+use interlane_faults::{Liar, Lie};
+use interlane_node::{NodeError, Services, run_node_with};
+use interlane_primitives::Genesis;
 use serde::{Deserialize, Serialize};
 
-use crate::workload::FaultAction;
+use crate::schedule::get_rollup_chain;
+use crate::workload::{FaultAction, LieMode};
 
-/// Counts the false messages that a node has sent.
-pub const LIE_COUNTER: &str = "interlane_faults_";
+/// Starts the name of each counter of the false messages that a node has sent.
+pub const LIE_COUNTER_PREFIX: &str = "interlane_faults_";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// One fault that a node applies to itself.
@@ -36,12 +39,31 @@ impl NodeControl {
         std::fs::write(&temporary_path, serde_json::to_vec(&controls)?)?;
         Ok(std::fs::rename(temporary_path, get_control_path(config_path))?)
     }
+
+    fn to_lie(&self, genesis: &Genesis) -> Option<Lie> {
+        let FaultAction::Lie { mode, channel } = self.action else { return None };
+        let find_chain = |rollup| Some(genesis.registry.chains.get(usize::from(get_rollup_chain(rollup).0))?.id);
+        Some(match mode {
+            LieMode::Equivocate => Lie::Equivocate,
+            LieMode::Censor => Lie::Censor { chain: find_chain(self.rollup?)? },
+            LieMode::BadRoot => Lie::BadRoot { chain: self.rollup.and_then(find_chain) },
+            LieMode::BadProof => Lie::BadProof,
+            LieMode::Replay => Lie::Replay,
+            LieMode::Withhold => {
+                Lie::Withhold { source: find_chain(channel?[0])?, destination: find_chain(channel?[1])? }
+            }
+            LieMode::UnfinalizedRoot => Lie::UnfinalizedRoot,
+            LieMode::FalseRefund => Lie::FalseRefund,
+        })
+    }
 }
 
 /// Runs the node at `config_path`, which is honest until a [`NodeControl`] is active.
 pub fn run_controlled_node(config_path: &Path) -> Result<()> {
     Ok(run_node_with(config_path, async |setup| {
         let (runtime, config_path) = (setup.network.runtime().clone(), config_path.to_owned());
+        let genesis = setup.genesis.clone();
+        let liar = Liar::install(&setup.network, genesis.clone()).map_err(NodeError::Genesis)?;
         tokio::spawn(async move {
             loop {
                 let controls = read_controls(&config_path);
@@ -50,6 +72,7 @@ pub fn run_controlled_node(config_path: &Path) -> Result<()> {
                     _ => 0,
                 });
                 runtime.set_clock_offset_ms(offsets_ms.sum());
+                liar.set_lies(controls.iter().filter_map(|control| control.to_lie(&genesis)).collect());
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         });

@@ -119,7 +119,7 @@ impl FaultInjector<'_> {
         report.effects.insert("dropped_base_blocks".into(), dropped_block_count as f64);
         report.effects.retain(|_, increase| *increase > 0.0);
         if matches!(fault.action, FaultAction::Lie { .. })
-            && !report.effects.keys().any(|series| series.starts_with(control::LIE_COUNTER))
+            && !report.effects.keys().any(|series| series.starts_with(control::LIE_COUNTER_PREFIX))
         {
             (report.status, report.reason) =
                 (CheckStatus::Inconclusive, Some("the targets sent no false message".to_owned()));
