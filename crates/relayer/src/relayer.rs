@@ -203,6 +203,7 @@ impl Relayer {
         let consumer_blocks: BTreeMap<_, _> = self.chains.iter().filter_map(get_blocks).collect();
         let (head_height, wait_blocks) = (self.view.head().header.height, self.parameters.finality_depth + 1);
         for chain in self.chains.values_mut() {
+            chain.is_paused = false;
             let is_relayed = head_height < chain.relay_end_height;
             for (id, queue) in &mut chain.queues {
                 queue.apply_view(&self.view);

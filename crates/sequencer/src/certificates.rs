@@ -31,6 +31,11 @@ impl PooledCertificate {
         &self.certificate.manifest.batches[usize::from(index)]
     }
 
+    /// Returns whether [`Self::is_valid`] is already known to hold, as it is for the sequencer's own certificates.
+    pub fn is_verified(&self) -> bool {
+        self.is_valid.get() == Some(&true)
+    }
+
     /// Returns whether the base layer accepts the signatures and the sizes of the batches.
     pub fn is_valid(&self, network_id: NetworkId, registry: &Registry) -> bool {
         *self.is_valid.get_or_init(|| {

@@ -5,20 +5,21 @@
 //! reached this sequencer may be ordered twice, which account and channel nonces make harmless.
 //! Nothing here performs I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use interlane_follower::BaseView;
 use interlane_primitives::limits::MAX_SLOT_BYTES;
 use interlane_primitives::{
-    AvailabilityCertificate, BatchInfo, ChainId, ChainIndex, Header, NetworkId, NodeId, Parameters, Signed, Slot,
-    SlotHeader, SlotTip, Usage, codec,
+    AvailabilityCertificate, BatchInfo, ChainId, ChainIndex, Hash, Header, Height, NetworkId, NodeId, Parameters,
+    Signed, Slot, SlotHeader, SlotTip, Usage, codec,
 };
 use interlane_runtime::Instant;
 
 use crate::certificates::{BatchKey, CertificatePool, PooledCertificate};
 
-/// Encoded size of one sequencer's unfinalized slots.
+/// Encoded size of one sequencer's known slots.
 const MAX_SIGNER_BYTES: usize = 256 << 20;
 /// One sequencer's slots with one number, which it can sign in different epochs.
 const MAX_SLOTS_PER_NUMBER: usize = 8;
@@ -50,16 +51,21 @@ pub(crate) struct OrderBook {
     view_received_at: Instant,
     chain_indexes: BTreeMap<ChainId, ChainIndex>,
     certificates: CertificatePool,
-    /// Every unfinalized slot by number, whichever branch it is on.
+    /// Finalized heights with their slot numbers, for one certificate lifetime. Slots up to the first are forgotten.
+    finalized_tips: VecDeque<(Height, u64)>,
+    /// Every later slot by number, whichever branch it is on.
     known_slots: BTreeMap<u64, Vec<Arc<KnownSlot>>>,
     signer_bytes: BTreeMap<NodeId, usize>,
     /// The known slots of the modelled chain, by number.
     chain: BTreeMap<u64, Arc<KnownSlot>>,
+    /// The number and hash of the last slot of each gap in `chain`.
+    gaps: BTreeMap<u64, Hash>,
 }
 
 impl OrderBook {
     pub fn new(network_id: NetworkId, parameters: Parameters, view: Arc<BaseView>, now: Instant) -> Self {
-        let (certificates, known_slots, signer_bytes, chain) = Default::default();
+        let (certificates, known_slots, signer_bytes, chain, gaps) = Default::default();
+        let finalized_tips = [get_finalized_tip(&view)].into();
         let chain_indexes = index_rollups(&view);
         Self {
             network_id,
@@ -71,6 +77,8 @@ impl OrderBook {
             known_slots,
             signer_bytes,
             chain,
+            gaps,
+            finalized_tips,
         }
     }
 
@@ -117,7 +125,7 @@ impl OrderBook {
     pub fn insert_slot(&mut self, slot: Arc<Slot>, now: Instant) -> bool {
         let (tip, signer) = (slot.header.value.to_tip(), slot.header.signature.signer);
         let byte_count = codec::get_encoded_length(&slot);
-        if tip.number <= self.view.finalized().header.slot_tip.number
+        if tip.number <= self.finalized_tips[0].1
             || self.find_slot(tip.number, |known| known.signer() == signer && known.tip == tip).is_some()
             || byte_count > MAX_SLOT_BYTES
             || self.signer_bytes.get(&signer).is_some_and(|&total| total > MAX_SIGNER_BYTES)
@@ -141,9 +149,8 @@ impl OrderBook {
         *signer_bytes += byte_count;
         rivals.push(Arc::new(KnownSlot { slot, tip, byte_count, batches }));
 
-        if tip.number <= self.head().slot_tip.number {
-            // The base block arrived before the slot.
-            self.apply_included_slots(tip.number - 1);
+        if self.gaps.get(&tip.number) == Some(&tip.hash) {
+            self.apply_ancestry(tip);
         }
         self.extend_chain();
         true
@@ -185,29 +192,51 @@ impl OrderBook {
         for known in self.chain.split_off(&(common_number + 1)).into_values() {
             known.batches.iter().for_each(|(pooled, index)| self.certificates.mark_unordered(pooled, *index));
         }
-        self.apply_included_slots(common_number);
+        self.gaps.split_off(&(common_number + 1));
+        let view = self.view.clone();
+        for block in std::iter::once(view.finalized()).chain(view.iter_unfinalized()) {
+            self.apply_ancestry(block.header.slot_tip);
+        }
         self.extend_chain();
+        self.remove_obsolete();
+    }
 
-        let first_unfinalized = self.view.finalized().header.slot_tip.number + 1;
-        self.chain = self.chain.split_off(&first_unfinalized);
-        for known in self.known_slots.extract_if(..first_unfinalized, |_, _| true).flat_map(|(_, rivals)| rivals) {
+    fn remove_obsolete(&mut self) {
+        let oldest_height = self.head().finalized.height.saturating_sub(self.parameters.certificate_lifetime);
+        self.finalized_tips.push_back(get_finalized_tip(&self.view));
+        while self.finalized_tips.pop_front_if(|(height, _)| *height < oldest_height).is_some() {}
+        let first_number = self.finalized_tips[0].1 + 1;
+        self.chain = self.chain.split_off(&first_number);
+        self.gaps = self.gaps.split_off(&first_number);
+        for known in self.known_slots.extract_if(..first_number, |_, _| true).flat_map(|(_, rivals)| rivals) {
             *self.signer_bytes.entry(known.signer()).or_default() -= known.byte_count;
         }
         self.certificates.remove_expired(self.head().height);
     }
 
-    /// Adds the known ancestors of each block's slot tip to the chain, down to the slot after `lowest_number`.
-    fn apply_included_slots(&mut self, lowest_number: u64) {
-        let view = self.view.clone();
-        for block in view.iter_unfinalized().chain([view.finalized()]) {
-            let SlotTip { mut number, mut hash, .. } = block.header.slot_tip;
-            while number > lowest_number
-                && let Some(known) = self.find_slot(number, |known| known.tip.hash == hash)
-            {
-                (number, hash) = (number - 1, known.header().parent_hash);
-                self.apply_slot(known);
-            }
+    /// Adds a slot that is on the base layer, and its ancestors, to the chain. An unknown one is recorded as a gap.
+    fn apply_ancestry(&mut self, SlotTip { mut number, mut hash, .. }: SlotTip) {
+        while number > self.finalized_tips[0].1 && !self.chain.contains_key(&number) {
+            let Some(known) = self.find_slot(number, |known| known.tip.hash == hash) else {
+                self.gaps.insert(number, hash);
+                return;
+            };
+            self.gaps.remove(&number);
+            (number, hash) = (number - 1, known.header().parent_hash);
+            self.apply_slot(known);
         }
+    }
+
+    /// Returns the numbers of the newest slots that are on the base layer and have not reached this sequencer.
+    pub fn find_last_gap(&self) -> Option<Range<u64>> {
+        let (&last, _) = self.gaps.last_key_value()?;
+        let known_number = self.chain.range(..last).next_back().map_or(self.finalized_tips[0].1, |(&number, _)| number);
+        Some(known_number + 1..last + 1)
+    }
+
+    /// Returns the slot of the modelled chain with `number`.
+    pub fn get_slot(&self, number: u64) -> Option<&Arc<Slot>> {
+        self.chain.get(&number).map(|known| &known.slot)
     }
 
     fn extend_chain(&mut self) {
@@ -267,11 +296,15 @@ impl OrderBook {
 
     fn is_orderable(&self, pooled: &PooledCertificate, batch: &BatchInfo, index: ChainIndex) -> bool {
         let (manifest, registry) = (&pooled.certificate.manifest, self.view.registry());
-        // A certificate that expired on its way to the base layer would invalidate its slot and every later one.
-        manifest.expiry_height > self.head().height + self.parameters.certificate_lifetime / 4
+        !self.is_expiring(pooled)
             && batch.min_anchor <= self.head().finalized.height
             && manifest.storage_group == registry.chains[usize::from(index.0)].storage_group
             && pooled.is_valid(self.network_id, registry)
+    }
+
+    /// A certificate that expired on its way to the base layer would invalidate its slot and every later one.
+    fn is_expiring(&self, pooled: &PooledCertificate) -> bool {
+        pooled.certificate.manifest.expiry_height <= self.head().height + self.parameters.certificate_lifetime / 4
     }
 
     /// Succeeds if new transactions of `chain` would be ordered soon. The error names the backlog.
@@ -294,9 +327,11 @@ impl OrderBook {
 
     fn sum_unordered(&self, chain: ChainId, is_delivery: bool) -> Usage {
         let batches = self.certificates.unordered().get(&chain).into_iter().flatten();
-        (batches.map(|(key, pooled)| pooled.get_batch(key.1)))
-            .filter(|batch| holds_deliveries(batch) == is_delivery && batch.min_anchor <= self.head().height)
-            .fold(Usage::default(), |total, batch| total.saturating_add(batch.usage))
+        (batches
+            .filter(|(_, pooled)| pooled.is_verified() && !self.is_expiring(pooled))
+            .map(|(key, pooled)| pooled.get_batch(key.1)))
+        .filter(|batch| holds_deliveries(batch) == is_delivery && batch.min_anchor <= self.head().height)
+        .fold(Usage::default(), |total, batch| total.saturating_add(batch.usage))
     }
 
     pub fn count_unordered_batches(&self) -> usize {
@@ -311,6 +346,10 @@ impl OrderBook {
         let Usage { bytes, gas } = self.parameters.max_uncommitted;
         Usage { bytes: bytes / 4 * quarter_count, gas: gas / 4 * quarter_count }
     }
+}
+
+fn get_finalized_tip(view: &BaseView) -> (Height, u64) {
+    (view.finalized().header.height, view.finalized().header.slot_tip.number)
 }
 
 fn holds_deliveries(batch: &BatchInfo) -> bool {

@@ -5,13 +5,17 @@ use std::sync::Arc;
 use interlane_primitives::{NodeId, Signed, Slot, SlotHeader};
 use interlane_wire::Method;
 use interlane_wire::base::PostEquivocation;
-use interlane_wire::sequencer::{ShareCertificates, ShareLosingSlot, ShareSlot};
+use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareLosingSlot, ShareSlot};
 
 use crate::Sequencer;
+
+/// The newest slots that one [`RequestSlots`] gets.
+const MAX_RESENT_SLOTS: usize = 256;
 
 pub(crate) fn register_handlers(sequencer: &Arc<Sequencer>) {
     register_handler(sequencer, receive_certificates);
     register_handler(sequencer, receive_slot);
+    register_handler(sequencer, resend_slots);
     register_handler(sequencer, |sequencer, _, ShareLosingSlot(header)| report_conflict(sequencer, &header));
 }
 
@@ -47,13 +51,23 @@ fn receive_slot(sequencer: &Sequencer, peer: NodeId, ShareSlot(slot): ShareSlot)
     let view = sequencer.base.get_view();
     let is_new = sequencer.order_book.lock().insert_slot(slot.clone(), sequencer.runtime().now());
     // A rollup node subscribes to its own batchers only. They forward its input unless the leader is one of them.
-    if is_new && view.head().header.epoch.leader == peer {
+    let head = &view.head().header;
+    if is_new && head.epoch.leader == peer && slot.header.value.number > head.slot_tip.number {
         let (registry, mut parts) = (view.registry(), slot.split_by_chain());
         parts.retain(|&chain, _| {
             let spec = registry.find_chain(chain);
             spec.is_some_and(|(_, spec)| registry.iter_batchers(spec).all(|batcher| batcher != peer))
         });
         sequencer.previews.publish_slot(&parts);
+    }
+}
+
+fn resend_slots(sequencer: &Sequencer, peer: NodeId, RequestSlots { start, end }: RequestSlots) {
+    let order_book = sequencer.order_book.lock();
+    for slot in (start..end).rev().take(MAX_RESENT_SLOTS).filter_map(|number| order_book.get_slot(number)) {
+        if slot.header.signature.signer == sequencer.network.node_id() {
+            sequencer.network.notify(peer, &ShareSlot(slot.clone()));
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use interlane_primitives::{EpochVote, Header};
 use interlane_wire::base::PostEpochVote;
-use interlane_wire::sequencer::{ShareCertificates, ShareLosingSlot};
+use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareLosingSlot};
 use tracing::debug;
 
 use crate::certificates::BatchKey;
@@ -40,6 +40,10 @@ impl Watchdog {
             self.waiting_blocks.clear();
         }
         self.previous_head = head.clone();
+        // The batches of a missing slot would look unordered.
+        if let Some(gap) = order_book.find_last_gap() {
+            peers::notify_others(sequencer, registry.leaders(), &RequestSlots { start: gap.start, end: gap.end });
+        }
         if head.epoch.leader == network.node_id() {
             return;
         }

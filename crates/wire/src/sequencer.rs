@@ -16,6 +16,7 @@ crate::define_methods! {
     310: ShareCertificates => (),
     311: ShareSlot => (),
     312: ShareLosingSlot => (),
+    313: RequestSlots => (),
 }
 
 /// Call, from a chain's operators and verifiers only: admitted transactions, in order.
@@ -56,3 +57,10 @@ pub struct ShareSlot(pub Arc<Slot>);
 /// A sequencer that holds the other slot posts both as evidence of equivocation.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ShareLosingSlot(pub Signed<SlotHeader>);
+
+/// Notification, from sequencers only: asks for a [`ShareSlot`] of each of the receiver's slots `start..end`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RequestSlots {
+    pub start: u64,
+    pub end: u64,
+}

@@ -2,6 +2,9 @@
 
 mod admission;
 mod harness;
+mod ordering;
 mod outbox;
 mod recovery;
+mod relaying;
 mod speculation;
+mod traffic;

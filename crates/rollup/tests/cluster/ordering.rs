@@ -1,0 +1,207 @@
+//! The shared sequencer under faults of its leader, its batchers and the base layer.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use interlane_network::Direction;
+use interlane_primitives::{BatchInfo, Fault, Hash, Slot, Usage};
+use interlane_wire::base::PostSlots;
+use interlane_wire::sequencer::{ShareCertificates, ShareSlot, SubmitTransactions};
+
+use crate::harness::*;
+
+/// Submits to a batcher directly, so that no rollup node submits the transactions again.
+async fn submit_once(cluster: &mut Cluster, batcher: &str, count: usize) {
+    for _ in 0..count {
+        let request = SubmitTransactions(vec![(SOURCE, vec![cluster.sign_payment(SOURCE, SOURCE)])]);
+        let refusals = cluster.networks[OPERATOR].call(cluster.get_node_id(batcher), &request, TIMEOUT).await;
+        assert_eq!(refusals, Ok(Vec::new()));
+        cluster.sleep_ms(20).await;
+    }
+}
+
+#[test]
+fn a_payment_takes_two_finality_waits_and_no_epoch_ends() {
+    run_cluster(async |mut cluster| {
+        let relayer = cluster.start_default_relayer();
+        cluster.sleep_ms(1500).await;
+        let report = cluster.run_traffic(async |_| {}).await;
+        assert!(report.max_latency < Duration::from_millis(625), "{report:?}");
+        assert_eq!(cluster.get_base_head().epoch.number, 0);
+        assert_eq!(relayer.get_status().unwrap().submitted_count, 100);
+    });
+}
+
+#[test]
+fn f22_a_killed_leader_is_replaced_and_rejoins() {
+    run_cluster(async |mut cluster| {
+        cluster.start_default_relayer();
+        let report = cluster.run_traffic(async |cluster| cluster.simulation.kill_process(SEQUENCERS[0])).await;
+        assert!(report.max_stall < Duration::from_millis(500), "{report:?}");
+        cluster.run_traffic(async |cluster| cluster.start_host(SEQUENCERS[0]).await).await;
+        assert_eq!(cluster.get_base_head().epoch.number, 1);
+    });
+}
+
+#[test]
+fn f22_an_isolated_leader_is_fenced_when_its_slots_arrive_late() {
+    run_cluster(async |mut cluster| {
+        cluster.start_default_relayer();
+        let report = cluster
+            .run_traffic(async |cluster| {
+                let simulation = cluster.simulation.clone();
+                simulation.set_isolated(SEQUENCERS[0], true);
+                cluster.simulation.runtime().spawn(async move {
+                    simulation.sleep(Duration::from_millis(700)).await;
+                    simulation.heal_partitions();
+                });
+            })
+            .await;
+        assert!(report.max_stall < Duration::from_millis(500), "{report:?}");
+        assert_eq!(cluster.get_base_head().epoch.number, 1);
+    });
+}
+
+#[test]
+fn the_last_sequencer_leads_after_the_leader_timeout() {
+    run_cluster(async |mut cluster| {
+        SEQUENCERS[..2].iter().for_each(|host| cluster.simulation.kill_process(host));
+        cluster.sleep_ms(200).await;
+        submit_once(&mut cluster, SEQUENCERS[2], 10).await;
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 10).await;
+        assert_eq!(cluster.get_base_head().epoch.leader, cluster.get_node_id(SEQUENCERS[2]));
+    });
+}
+
+#[test]
+fn f22_the_batches_of_lost_slots_are_ordered_again_in_their_order() {
+    run_cluster(async |mut cluster| {
+        cluster.sleep_ms(200).await;
+        cluster.networks[SEQUENCERS[0]].intercept_requests::<PostSlots>(Direction::Outgoing, |_, _| None);
+        submit_once(&mut cluster, SEQUENCERS[0], 5).await;
+        cluster.sleep_ms(20).await;
+        cluster.simulation.kill_process(SEQUENCERS[0]);
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 5).await;
+    });
+}
+
+#[test]
+fn lost_slot_notifications_end_no_epoch() {
+    run_cluster(async |mut cluster| {
+        cluster.sleep_ms(200).await;
+        let sent_count = AtomicU64::new(0);
+        cluster.networks[SEQUENCERS[0]].intercept_requests::<ShareSlot>(Direction::Outgoing, move |_, request| {
+            (!(10..16).contains(&sent_count.fetch_add(1, Relaxed))).then_some(request)
+        });
+        submit_once(&mut cluster, SEQUENCERS[1], 40).await;
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 40).await;
+        assert_eq!(cluster.get_base_head().epoch.number, 0);
+    });
+}
+
+#[test]
+fn f16_a_leader_that_omits_a_batcher_is_replaced() {
+    run_cluster(async |mut cluster| {
+        cluster.sleep_ms(200).await;
+        cluster.networks[SEQUENCERS[0]].intercept_requests::<ShareCertificates>(Direction::Incoming, |_, _| None);
+        submit_once(&mut cluster, SEQUENCERS[2], 5).await;
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 5).await;
+        assert_eq!(cluster.get_base_head().epoch.number, 1);
+    });
+}
+
+#[test]
+fn a_lying_batcher_cannot_end_an_epoch() {
+    run_cluster(async |mut cluster| {
+        cluster.sleep_ms(200).await;
+        let (liar, leader) = (cluster.networks[SEQUENCERS[2]].clone(), cluster.get_node_id(SEQUENCERS[0]));
+        let info = BatchInfo { chain: SOURCE, digest: Hash::ZERO, usage: Usage::default(), min_anchor: 0 };
+        let expiry_height = cluster.get_base_head().height + 60;
+        let certify_batch = |info| cluster.keys.certify_batches(vec![info], expiry_height).certificate;
+        let mut unsigned = certify_batch(info);
+        Arc::make_mut(&mut unsigned).signatures.pop();
+        let certificates = vec![
+            unsigned,
+            certify_batch(BatchInfo { min_anchor: u64::MAX, ..info }),
+            certify_batch(BatchInfo { chain: LEDGER, ..info }),
+            certify_batch(BatchInfo { usage: Usage { bytes: 0, gas: u64::MAX }, ..info }),
+        ];
+        liar.broadcast(&cluster.keys.genesis.registry.sequencers, &ShareCertificates(certificates));
+        liar.intercept_requests::<ShareCertificates>(Direction::Outgoing, move |peer, request| {
+            (peer != leader).then_some(request)
+        });
+
+        submit_once(&mut cluster, SEQUENCERS[2], 30).await;
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 30).await;
+        assert_eq!(cluster.get_base_head().epoch.number, 0);
+    });
+}
+
+#[test]
+fn f22_a_leader_that_shows_one_peer_other_slots_is_replaced() {
+    run_cluster(async |mut cluster| {
+        cluster.start_default_relayer();
+        let (key, network_id) = (cluster.keys.sequencers[0].clone(), cluster.keys.id());
+        let (deceived, is_lying) = (cluster.get_node_id(SEQUENCERS[1]), Arc::new(AtomicBool::new(false)));
+        let shared = is_lying.clone();
+        cluster.networks[SEQUENCERS[0]].intercept_requests::<ShareSlot>(
+            Direction::Outgoing,
+            move |peer, ShareSlot(slot)| {
+                let mut header = slot.header.value;
+                header.timestamp_ms += u64::from(peer == deceived && shared.load(Relaxed));
+                Some(ShareSlot(Arc::new(Slot { header: key.sign(network_id, header), entries: slot.entries.clone() })))
+            },
+        );
+        cluster.run_traffic(async |_| is_lying.store(true, Relaxed)).await;
+        assert_eq!(cluster.get_base_head().epoch.number, 1);
+    });
+}
+
+#[test]
+fn a_reorg_that_drops_a_new_epoch_loses_no_batch() {
+    run_cluster(async |mut cluster| {
+        cluster.sleep_ms(200).await;
+        cluster.simulation.kill_process(SEQUENCERS[0]);
+        submit_once(&mut cluster, SEQUENCERS[2], 5).await;
+        cluster.simulation.wait_until(TIMEOUT, || cluster.get_base_head().epoch.number == 1).await;
+        let dropped_epoch = cluster.get_base_head().epoch;
+        submit_once(&mut cluster, SEQUENCERS[2], 3).await;
+        cluster.request_fault(Fault::Reorg { depth: 3 });
+        submit_once(&mut cluster, SEQUENCERS[2], 12).await;
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 20).await;
+        assert_ne!(cluster.get_base_head().epoch.id, dropped_epoch.id);
+    });
+}
+
+#[test]
+fn a_rollup_at_its_cap_refuses_transactions_and_delays_no_other() {
+    run_cluster(async |mut cluster| {
+        cluster.sleep_ms(200).await;
+        VERIFIERS[..2].iter().for_each(|host| cluster.simulation.kill_process(host));
+        let unsigned = interlane_execution::UnsignedTransaction {
+            chain: DESTINATION,
+            gas_limit: 1_000_000_000,
+            ..Default::default()
+        };
+        let (operator, batcher) = (cluster.networks[OPERATOR].clone(), cluster.get_node_id(SEQUENCERS[0]));
+        let request = SubmitTransactions(vec![(DESTINATION, vec![cluster.wallet.sign_transaction(unsigned)])]);
+        let mut refusals = Vec::new();
+        for _ in 0..30 {
+            refusals = operator.call(batcher, &request, TIMEOUT).await.unwrap();
+            cluster.sleep_ms(20).await;
+        }
+        assert!(refusals[0].1.to_string().contains("behind its input"), "{refusals:?}");
+
+        submit_once(&mut cluster, SEQUENCERS[0], 3).await;
+        cluster.simulation.wait_until(TIMEOUT, || cluster.get_pending_balance(OPERATOR) == 3).await;
+        cluster.start_host(VERIFIERS[0]).await;
+        cluster.wait_for_balance(&[OPERATOR], SOURCE, 3).await;
+        cluster.sleep_ms(500).await;
+        assert_eq!(operator.call(batcher, &request, TIMEOUT).await, Ok(Vec::new()));
+        assert_eq!(cluster.get_base_head().epoch.number, 0);
+
+        let refusals = cluster.client.call(batcher, &request, TIMEOUT).await.unwrap();
+        assert!(refusals[0].1.to_string().contains("not an operator or verifier"), "{refusals:?}");
+    });
+}
