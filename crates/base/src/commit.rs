@@ -60,6 +60,9 @@ impl Validator {
         let mut chain = self.chain.write();
         let finalized = chain.append_entry(head.clone(), certificate);
         chain.evict_blocks(self.archive.get_archived_height());
+        if block.header.parent_hash != parent.settlement.head().hash {
+            self.pools.forced.lock().deliveries.retain_headers(|header| header.height < block.header.height);
+        }
         if !finalized.is_empty() {
             self.pools.remove_finalized(&chain.finalized, &finalized, &head);
         }

@@ -136,7 +136,7 @@ impl ForcedPool {
         }
     }
 
-    /// Removes the items of the newly finalized `blocks`, and the deliveries whose header can no longer be used.
+    /// Removes the items of the newly finalized `blocks`, and the deliveries whose header has left the proof window.
     pub fn remove_finalized(&mut self, blocks: &[Arc<CommittedBlock>], head: &Branch) {
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return };
         let heights = first.header.height..=last.header.height;
@@ -152,11 +152,7 @@ impl ForcedPool {
             });
         }
         let lowest_height = last.header.height.saturating_sub(head.settlement.parameters().proof_window);
-        self.deliveries.retain_headers(|header| {
-            let is_dropped = heights.contains(&header.height)
-                && blocks[(header.height - first.header.height) as usize].hash != header.hash;
-            header.height >= lowest_height && !is_dropped
-        });
+        self.deliveries.retain_headers(|header| header.height >= lowest_height);
     }
 }
 

@@ -1,0 +1,152 @@
+//! Ledger transactions, paid forced items and free deliveries.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_sol_types::SolCall;
+use interlane_channel::{Channels, ChannelsUpdater, MemoryOutboxStore, build_delivery};
+use interlane_execution::abi::{GATEWAY_ADDRESS, IGateway};
+use interlane_execution::{UnsignedTransaction, Wallet};
+use interlane_follower::BaseBlock;
+use interlane_primitives::{Address, Bytes, ChainId, ChainIndex, Hash, Item, Message, QueueEntries, QueueKind};
+use interlane_runtime::simulation::Simulation;
+use interlane_settlement::testing::TestNetwork;
+use interlane_wire::base::{ChainFilter, PostDeliveries, PostLedgerTransactions};
+use interlane_wire::rollup::{ChannelProofs, GetChannels};
+
+use crate::cluster::{Cluster, ROLLUP, ROLLUP_INDEX, assert_refused};
+
+const LEDGER: ChainId = TestNetwork::LEDGER;
+/// After this long every validator has the feed's head, and none has proposed the next block.
+const PROPAGATION_DELAY: Duration = Duration::from_millis(10);
+
+fn sign_transaction(chain: ChainId, nonce: u64, to: Address, input: Vec<u8>) -> Bytes {
+    let gas_limit = if chain == LEDGER { 1_000_000 } else { 21_000 };
+    let fields =
+        UnsignedTransaction { chain, nonce, gas_limit, to: Some(to), input: input.into(), ..Default::default() };
+    Wallet::from_private_key(Hash::repeat_byte(1)).unwrap().sign_transaction(fields)
+}
+
+async fn list_forced_items(cluster: &Cluster, chain: ChainId) -> Vec<Item> {
+    let batches = cluster.replay_blocks(0).await.into_iter().flat_map(|block| block.body.forced);
+    batches.filter(|batch| batch.chain == chain).flat_map(|batch| batch.items).collect()
+}
+
+async fn list_delivered_nonces(cluster: &Cluster) -> Vec<u64> {
+    let get_range = |item| if let Item::Delivery(delivery) = item { delivery.start..delivery.end() } else { 0..0 };
+    list_forced_items(cluster, LEDGER).await.into_iter().flat_map(get_range).collect()
+}
+
+/// Ten withdrawals in the first rollup's outbox.
+struct Withdrawals {
+    channels: Channels,
+    store: MemoryOutboxStore,
+}
+
+impl Withdrawals {
+    /// Commits the outbox, and has the ledger's nodes answer that they have consumed nothing.
+    async fn commit(cluster: &mut Cluster) -> Self {
+        let genesis = cluster.client.light_client().get_genesis_state(&ChainFilter::All);
+        for (_, network) in cluster.validators.values() {
+            let proofs = ChannelProofs {
+                header: genesis.header.block(),
+                chain: genesis.chains[0].clone(),
+                channels: Vec::new(),
+            };
+            network.serve_calls(move |_, _: GetChannels| std::future::ready(Ok(proofs.clone())));
+        }
+        let mut updater = ChannelsUpdater::new(Channels::new(cluster.keys.id(), ROLLUP), 0);
+        for nonce in 0..10 {
+            let message = Message { source: ROLLUP, destination: LEDGER, nonce, amount: 1, ..Message::default() };
+            updater.send(ChainIndex::LEDGER, message).unwrap();
+        }
+        let (channels, appends) = updater.finish();
+        let mut store = MemoryOutboxStore::default();
+        store.extend(appends);
+        cluster.order_slot().await;
+        cluster.commit_root(channels.outbox_root()).await;
+        Self { channels, store }
+    }
+
+    /// Proves `range` against `block`, which has the commitment.
+    fn prove_range(&self, block: &BaseBlock, range: Range<u64>) -> PostDeliveries {
+        let chain = block.find_chain(ROLLUP_INDEX).unwrap().chain.clone();
+        let channel = self.channels.prove_record(ChainIndex::LEDGER).unwrap();
+        PostDeliveries(vec![Arc::new(
+            build_delivery(&self.store, block.to_ref(), chain, channel, QueueKind::Messages, range).unwrap(),
+        )])
+    }
+}
+
+#[test]
+fn f21_ledger_transactions_and_paid_items_settle_once_in_order_across_a_reorg() {
+    Simulation::run(1, |simulation| async move {
+        let mut cluster = Cluster::start(simulation).await;
+        let forced = sign_transaction(ROLLUP, 0, Address::ZERO, Vec::new());
+        let call = IGateway::forceTransactionCall { chainId: ROLLUP.0, transaction: forced.clone().into() };
+        let request = PostLedgerTransactions(vec![
+            sign_transaction(LEDGER, 0, GATEWAY_ADDRESS, call.abi_encode()),
+            Bytes::from_static(b"malformed"),
+            sign_transaction(LEDGER, 1, Address::ZERO, Vec::new()),
+        ]);
+        assert_refused(cluster.call(0, &request).await, "not a validator");
+        let post_transactions =
+            |cluster: &Cluster| cluster.validators[&0].1.broadcast(cluster.client.validators(), &request);
+        post_transactions(&cluster);
+        cluster.wait_until(|view| view.get_record(ROLLUP_INDEX).unwrap().input.number == 1).await;
+        post_transactions(&cluster);
+        cluster.cause_reorg(2).await;
+        assert_eq!(cluster.get_record().input.number, 0);
+
+        cluster.finalize_blocks(20).await;
+        assert_eq!(
+            list_forced_items(&cluster, LEDGER).await,
+            [0, 2].map(|index| Item::Transaction(request.0[index].clone()))
+        );
+        assert_eq!(list_forced_items(&cluster, ROLLUP).await, [Item::Transaction(forced)]);
+    });
+}
+
+#[test]
+fn overlapping_and_replayed_deliveries_are_posted_once_and_a_gap_waits() {
+    Simulation::run(2, |simulation| async move {
+        let mut cluster = Cluster::start(simulation).await;
+        let withdrawals = Withdrawals::commit(&mut cluster).await;
+        let block = cluster.feed.view().head().clone();
+        cluster.simulation.sleep(PROPAGATION_DELAY).await;
+        let mut altered = withdrawals.prove_range(&block, 0..4);
+        let QueueEntries::Messages(messages) = &mut Arc::make_mut(&mut altered.0[0]).entries else { unreachable!() };
+        messages[0].amount += 1;
+        assert_refused(cluster.call(0, &altered).await, "invalid request");
+
+        for (ranges, expected_count) in [(vec![0..4, 2..6, 8..10], 6), (vec![0..4, 5..8], 10)] {
+            ranges.into_iter().for_each(|range| cluster.broadcast(&withdrawals.prove_range(&block, range)));
+            cluster.finalize_blocks(20).await;
+            assert_eq!(list_delivered_nonces(&cluster).await, Vec::from_iter(0..expected_count));
+        }
+    });
+}
+
+#[test]
+fn f19_delivery_against_a_dropped_root_is_never_posted() {
+    Simulation::run(3, |simulation| async move {
+        let mut cluster = Cluster::start(simulation).await;
+        let withdrawals = Withdrawals::commit(&mut cluster).await;
+        let early = withdrawals.prove_range(cluster.feed.view().head(), 0..10);
+        cluster.simulation.sleep(PROPAGATION_DELAY).await;
+        for index in 0..4 {
+            cluster.call(index, &early).await.unwrap();
+        }
+        cluster.cause_reorg(1).await;
+        cluster.wait_until(|view| view.get_record(ROLLUP_INDEX).unwrap().commitment.block_number == 1).await;
+        // The new proof cites a higher block, so the dropped one would supersede it if it were still pooled.
+        let renewed = withdrawals.prove_range(cluster.feed.view().head(), 0..10);
+        cluster.simulation.sleep(PROPAGATION_DELAY).await;
+        assert_refused(cluster.call(0, &early).await, "invalid request");
+        cluster.broadcast(&renewed);
+
+        cluster.finalize_blocks(20).await;
+        assert_eq!(list_forced_items(&cluster, LEDGER).await, [Item::Delivery(renewed.0[0].clone())]);
+    });
+}

@@ -1,0 +1,8 @@
+//! Four simulated validators, driven through `wire::base` by the test in the roles of every other node.
+
+mod cluster;
+mod commitments;
+mod epochs;
+mod forced;
+mod recovery;
+mod reorgs;
