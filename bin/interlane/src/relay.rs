@@ -2,9 +2,12 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use interlane_api::NetworkFile;
+use anyhow::{Context, ensure};
+use interlane_client::{Client, ClientOptions, MessageStatus, NetworkFile, Status, parse::parse_chain};
 use interlane_network::Network;
 use interlane_node::{ProcessSettings, listen_for_termination, monitoring};
+use interlane_primitives::{ChainId, Hash};
+use interlane_relayer::ClearingReport;
 use interlane_runtime::Runtime;
 
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
@@ -14,17 +17,71 @@ pub struct Args {
     /// The network's network.json
     #[arg(long, value_name = "FILE", env = "INTERLANE_NETWORK")]
     network: PathBuf,
+    /// Resolve this channel's current messages and their returns, say what was done, and exit
+    #[arg(long, num_args = 2, value_names = ["SOURCE", "DESTINATION"], action = clap::ArgAction::Set)]
+    channel: Vec<String>,
+    /// Likewise for one message, by its id or its transaction's hash. Earlier messages of its channel go first
+    #[arg(long, value_name = "HASH", conflicts_with = "channel")]
+    message: Option<Hash>,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let genesis = Arc::new(NetworkFile::read(&args.network)?.genesis);
+    let file = NetworkFile::read(&args.network)?;
     monitoring::initialize_logging(&ProcessSettings::default())?;
-    let network = Network::from_genesis(&Runtime::without_storage(), &genesis, None);
-    let relayer = interlane_relayer::start(&network, genesis, interlane_relayer::Config::default())?;
+    let network = Network::from_genesis(&Runtime::without_storage(), &file.genesis, None);
+    if let [source, destination] = &args.channel[..] {
+        return clear_channel(&network, &file, parse_chain(source, &file)?, parse_chain(destination, &file)?, None)
+            .await;
+    }
+    if let Some(hash) = args.message {
+        return clear_messages(&network, &Client::new(file)?, hash).await;
+    }
+    let relayer = interlane_relayer::start(&network, Arc::new(file.genesis), interlane_relayer::Config::default())?;
     tokio::select! {
         () = listen_for_termination()? => Ok(()),
         () = log_status_changes(&relayer) => Ok(()),
     }
+}
+
+async fn clear_channel(
+    network: &Network,
+    file: &NetworkFile,
+    source: ChainId,
+    destination: ChainId,
+    last_nonce: Option<u64>,
+) -> anyhow::Result<()> {
+    ensure!(source != destination, "the source and the destination are both chain {source}");
+    let timeout = ClientOptions::new(&file.genesis.parameters).timeout;
+    let report = tokio::time::timeout(
+        timeout,
+        interlane_relayer::clear_channel(network, &file.genesis, source, destination, last_nonce),
+    )
+    .await;
+    let ClearingReport { message_nonces, return_count, submitted_count, finalized_height } =
+        report.with_context(|| {
+            format!("the channel is not clear after {timeout:?}; repeating the command continues from there")
+        })??;
+    let deliveries = match message_nonces.clone().count() {
+        0 => "no message was waiting".to_owned(),
+        count => format!("delivered {count} (nonces {} to {})", message_nonces.start, message_nonces.end - 1),
+    };
+    println!("Channel {source} -> {destination}: {deliveries}, returned {return_count}.");
+    println!("This relayer submitted {submitted_count} entries. Final at base height {finalized_height}.");
+    Ok(())
+}
+
+async fn clear_messages(network: &Network, client: &Client, hash: Hash) -> anyhow::Result<()> {
+    let messages =
+        client.find_messages(hash).await?.with_context(|| format!("no chain has a message or a transaction {hash}"))?;
+    ensure!(!messages.is_empty(), "transaction {hash} sent no message");
+    for MessageStatus { source, id, .. } in messages {
+        let message = client.wait_for_progress(source, id, Status::Pending).await?;
+        if !message.status.is_terminal() {
+            clear_channel(network, client.network(), source, message.destination, Some(message.nonce)).await?;
+        }
+        println!("Message {id}: {}.", client.wait_for_outcome(source, id).await?.status);
+    }
+    Ok(())
 }
 
 async fn log_status_changes(relayer: &interlane_relayer::Handle) {

@@ -1,0 +1,212 @@
+//! The procedures of `docs/operations.md`, on the example topology, while payments flow on every channel.
+
+use std::collections::BTreeMap;
+
+use interlane_client::{Client, NetworkFile, SendRequest};
+use interlane_node::{
+    PublicKeys, files,
+    local::create_devnet_allocation,
+    monitoring::fetch_readiness,
+    topology::{Host, PORTS_PER_NODE, Port, Topology},
+};
+use interlane_primitives::{Address, NodeId, Registry};
+
+use crate::{
+    load::{Load, execute_payment, get_wallet},
+    program::{Daemon, Workspace, wait_until},
+};
+
+const GENESIS_HOSTS: [&str; 4] = ["alpha", "beta", "gamma", "delta"];
+
+struct Deployment {
+    daemons: BTreeMap<String, Daemon>,
+    topology: Topology,
+    public_keys: PublicKeys,
+    workspace: Workspace,
+}
+
+impl Deployment {
+    async fn start() -> Self {
+        let workspace = Workspace::new();
+        let mut topology =
+            Topology::read(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/topology.toml").as_ref()).unwrap();
+        (topology.test_network, topology.verifier_change_delay) = (true, Some(40));
+        let mut ports = (workspace.ports.base_port()..).step_by(PORTS_PER_NODE.into());
+        for host in &mut topology.hosts {
+            (host.address, host.listen_address) = ("localhost".into(), Some("127.0.0.1".into()));
+            host.nodes.values_mut().for_each(|port| *port = ports.next().unwrap());
+        }
+        std::fs::write(workspace.get_path("accounts.allocation"), create_devnet_allocation(2).encode()).unwrap();
+        for chain in topology.rollups.iter_mut().chain([&mut topology.ledger]) {
+            chain.allocation = Some("accounts.allocation".into());
+        }
+        for index in 0..2 {
+            let output = workspace.run_command(&format!("keygen --key governor-{index}.key")).await;
+            topology.governors.push(NodeId(output.trim().parse().unwrap()));
+        }
+        let mut deployment = Self { daemons: BTreeMap::new(), topology, public_keys: PublicKeys::new(), workspace };
+        for host in GENESIS_HOSTS {
+            deployment.generate_keys(host).await;
+        }
+        let command = "genesis --topology topology.toml --output-dir . --public-keys alpha.json beta.json gamma.json";
+        deployment.workspace.assert_failure(command, "of host delta has no public key").await;
+        deployment.workspace.run_command(&format!("{command} delta.json")).await;
+        deployment.restart_hosts(&GENESIS_HOSTS).await;
+        deployment
+    }
+
+    async fn generate_keys(&mut self, host: &str) {
+        files::write_toml(&self.workspace.get_path("topology.toml"), &self.topology).unwrap();
+        let output = self
+            .workspace
+            .run_command(&format!("keygen --topology topology.toml --host {host} --data-dir {host}"))
+            .await;
+        self.public_keys.extend(serde_json::from_str::<PublicKeys>(&output).unwrap());
+        std::fs::write(self.workspace.get_path(&format!("{host}.json")), output).unwrap();
+    }
+
+    async fn restart_hosts(&mut self, hosts: &[&str]) {
+        files::write_toml(&self.workspace.get_path("topology.toml"), &self.topology).unwrap();
+        for &host in hosts {
+            self.daemons.remove(host);
+            let command =
+                format!("host --topology topology.toml --host {host} --data-dir {host} --network network.json");
+            self.daemons.insert(host.to_owned(), self.workspace.start_daemon(&command));
+        }
+        for node in hosts.iter().flat_map(|host| self.topology.list_host_nodes(host).unwrap()) {
+            let url = format!("http://{}", node.format_public_address(Port::Metrics));
+            wait_until(async || {
+                fetch_readiness(&url, self.public_keys[node.name]).await.map_err(|reason| (node.name, reason))
+            })
+            .await;
+        }
+    }
+
+    fn add_host(&mut self, name: &str, node_names: &[&str]) {
+        let last_port = *self.topology.hosts.iter().flat_map(|host| host.nodes.values()).max().unwrap();
+        let ports = (last_port..).step_by(PORTS_PER_NODE.into()).skip(1);
+        let nodes = node_names.iter().map(|name| name.to_string()).zip(ports).collect();
+        self.topology.hosts.push(Host { name: name.into(), nodes, ..self.topology.hosts[0].clone() });
+    }
+
+    fn read_network(&self) -> NetworkFile {
+        NetworkFile::read(&self.workspace.get_path("network.json")).unwrap()
+    }
+
+    async fn apply_change(&self, operations: &[String]) {
+        for operation in operations {
+            self.workspace.run_command(&format!("change {operation}")).await;
+        }
+        self.workspace.run_command("change sign --key governor-0.key").await;
+        self.workspace.assert_failure("change submit", "expected 2, actual 1").await;
+        self.workspace.run_command("change sign --key governor-1.key").await;
+        self.workspace.run_command("change submit").await;
+        std::fs::remove_file(self.workspace.get_path("change.json")).unwrap();
+    }
+
+    async fn wait_for_registry(&self, condition: impl Fn(&Registry) -> bool) {
+        wait_until(async || {
+            let registry =
+                serde_json::from_str(&self.workspace.run_command("registry --network network.json").await).unwrap();
+            if condition(&registry) { Ok(()) } else { Err(registry) }
+        })
+        .await;
+    }
+}
+
+async fn add_rollup_and_asset(deployment: &Deployment) {
+    let (keys, wallet, recipient) = (&deployment.public_keys, get_wallet(0), Address::repeat_byte(0xaa));
+    let verifiers = ["verifier-0", "verifier-1", "verifier-2"].map(|name| keys[name].to_string()).join(" ");
+    let nodes = format!("--fee-account {recipient} --operators {} --verifiers {verifiers}", keys["operator-1"]);
+    for action in [
+        &format!("add-rollup --name games --chain-id 52004 {nodes}"),
+        "sign --key governor-0.key",
+        "sign --key governor-1.key",
+    ] {
+        deployment.workspace.run_command(&format!("change --file duplicate.json {action}")).await;
+    }
+    deployment.workspace.assert_failure("change --file duplicate.json submit", "games appears twice").await;
+
+    let add_asset =
+        format!("add-asset --symbol GOLD --name Gold --decimals 2 --supply 100 --issuer {}", wallet.address());
+    deployment.apply_change(&[format!("add-rollup --name bonds --chain-id 52004 {nodes}"), add_asset]).await;
+    deployment.wait_for_registry(|registry| registry.chains.len() == 5).await;
+    deployment.workspace.run_command("registry --network network.json --update").await;
+    let network = deployment.read_network();
+    let (source, destination, asset) = (network.base.chain_id, network.rollups[3].chain_id, network.assets[2].address);
+    let (client, deposit) = (
+        Client::new(network).unwrap(),
+        SendRequest { source, destination, recipient, asset, amount: 10_000, ..Default::default() },
+    );
+    wait_until(async || client.quote_message(wallet.address(), &deposit).await).await;
+    execute_payment(&client, &wallet, &deposit).await;
+    assert_eq!(client.get_balance(destination, asset, recipient).await.unwrap(), 10_000);
+}
+
+async fn replace_keys(deployment: &mut Deployment) {
+    deployment.add_host("epsilon", &["verifier-3", "sequencer-3"]);
+    deployment.generate_keys("epsilon").await;
+    deployment.restart_hosts(&["epsilon"]).await;
+    let keys = &deployment.public_keys;
+    let operations = deployment.topology.list_host_nodes("epsilon").unwrap().into_iter().map(|node| {
+        let old = keys[&format!("{}-1", node.role)];
+        format!(
+            "replace-{} --old {old} --new {}@{}",
+            node.role,
+            keys[node.name],
+            node.format_public_address(Port::Peer)
+        )
+    });
+    deployment.apply_change(&Vec::from_iter(operations)).await;
+    deployment
+        .wait_for_registry(|registry| {
+            registry.chains[1..].iter().all(|chain| chain.verifiers.contains(&keys["verifier-3"]))
+        })
+        .await;
+    deployment.topology.hosts[2].nodes.retain(|name, _| name == "base-2");
+    deployment.restart_hosts(&["gamma"]).await;
+}
+
+/// Moves the busiest rollup's operator and one of its verifiers. Only their keys go to the new host.
+async fn move_nodes(deployment: &mut Deployment) {
+    std::fs::create_dir_all(deployment.workspace.get_path("zeta/keys")).unwrap();
+    for (host_index, name) in ["operator-0", "verifier-0"].into_iter().enumerate() {
+        deployment.topology.hosts[host_index].nodes.remove(name).unwrap();
+        deployment.restart_hosts(&[GENESIS_HOSTS[host_index]]).await;
+        let [old_path, new_path] = [GENESIS_HOSTS[host_index], "zeta"]
+            .map(|host| deployment.workspace.get_path(&format!("{host}/keys/{name}")));
+        std::fs::rename(old_path, new_path).unwrap();
+    }
+    deployment.add_host("zeta", &["operator-0", "verifier-0"]);
+    let nodes = deployment.topology.list_host_nodes("zeta").unwrap().into_iter();
+    let operations = nodes.map(|node| {
+        format!("move-node {}@{}", deployment.public_keys[node.name], node.format_public_address(Port::Peer))
+    });
+    deployment.apply_change(&Vec::from_iter(operations)).await;
+    deployment.restart_hosts(&["zeta"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn network_changes_and_restarts_under_load() {
+    let mut deployment = Deployment::start().await;
+    let load = Load::start(&deployment.read_network());
+    add_rollup_and_asset(&deployment).await;
+    replace_keys(&mut deployment).await;
+    load.wait_for_progress().await;
+    move_nodes(&mut deployment).await;
+    load.wait_for_progress().await;
+    load.finish().await;
+
+    // The load goes on with the moved endpoints. Its wallets have no funds on the added rollup.
+    deployment.workspace.run_command("registry --network network.json --update").await;
+    let mut network = deployment.read_network();
+    network.rollups.pop();
+    let load = Load::start(&network);
+    for host in deployment.topology.hosts.clone() {
+        assert!(deployment.daemons.remove(&host.name).unwrap().terminate().success());
+        load.wait_for_progress().await;
+        deployment.restart_hosts(&[&host.name]).await;
+    }
+    load.finish().await;
+    deployment.workspace.run_command("audit --network network.json").await;
+}

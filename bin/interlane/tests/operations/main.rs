@@ -1,0 +1,6 @@
+//! Operates networks of real processes through the command line.
+
+mod deployment;
+mod devnet;
+mod load;
+mod program;

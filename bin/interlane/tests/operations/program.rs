@@ -1,0 +1,97 @@
+//! Runs the `interlane` program in a temporary directory.
+
+use std::{
+    path::PathBuf,
+    process::{Child, Command, ExitStatus, Output},
+    time::{Duration, Instant},
+};
+
+use interlane_node::local::PortReservation;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Repeats `check` until it succeeds, and panics with its last error after the timeout.
+pub async fn wait_until<T, E: std::fmt::Debug>(check: impl AsyncFn() -> Result<T, E>) -> T {
+    let start = Instant::now();
+    loop {
+        match check().await {
+            Ok(value) => return value,
+            Err(error) => assert!(start.elapsed() < TIMEOUT, "still failing after {TIMEOUT:?}: {error:?}"),
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+pub fn send_signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// A command that runs until it is terminated or dropped.
+pub struct Daemon(pub Child);
+
+impl Daemon {
+    pub fn terminate(&mut self) -> ExitStatus {
+        if self.0.try_wait().unwrap().is_none() {
+            send_signal(self.0.id(), Signal::TERM);
+        }
+        self.0.wait().unwrap()
+    }
+}
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        self.terminate();
+    }
+}
+
+/// The working directory and the ports of one test.
+pub struct Workspace {
+    directory: TempDir,
+    pub ports: PortReservation,
+}
+
+impl Workspace {
+    pub fn new() -> Self {
+        Self { directory: tempfile::tempdir().unwrap(), ports: PortReservation::new().unwrap() }
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().canonicalize().unwrap().join(name)
+    }
+
+    fn create_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_interlane"));
+        command
+            .args(arguments.split_whitespace())
+            .current_dir(&self.directory)
+            .env("RUST_LOG", "warn")
+            .env_remove("INTERLANE_NETWORK");
+        command
+    }
+
+    async fn capture_output(&self, arguments: &str, expects_success: bool) -> Output {
+        let output = tokio::process::Command::from(self.create_command(arguments)).kill_on_drop(true).output();
+        let output = tokio::time::timeout(TIMEOUT, output).await.expect(arguments).unwrap();
+        assert_eq!(output.status.code(), Some(i32::from(!expects_success)), "interlane {arguments}: {output:?}");
+        output
+    }
+
+    pub fn start_daemon(&self, arguments: &str) -> Daemon {
+        Daemon(self.create_command(arguments).stdout(std::process::Stdio::null()).spawn().unwrap())
+    }
+
+    /// Returns the output of a command that must succeed.
+    pub async fn run_command(&self, arguments: &str) -> String {
+        String::from_utf8(self.capture_output(arguments, true).await.stdout).unwrap()
+    }
+
+    pub async fn assert_failure(&self, arguments: &str, expected: &str) {
+        let actual = String::from_utf8(self.capture_output(arguments, false).await.stderr).unwrap();
+        assert!(
+            actual.contains(expected),
+            "interlane {arguments}: expected an error with {expected:?}, actual {actual:?}"
+        );
+    }
+}

@@ -1,0 +1,86 @@
+# Example Prometheus alert rules for 50 ms blocks. Lengthen the durations if finality takes longer.
+# docs/operations.md says what to do about each event.
+groups:
+  - name: interlane-safety
+    rules:
+      - alert: InterlaneRollupHalted
+        expr: interlane_rollup_halted > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} disagrees with a finalized commitment of chain {{ $labels.chain }}"
+      - alert: InterlaneValidatorHalted
+        expr: interlane_base_halted > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot apply a committed base block"
+      # These counters appear with their first event, which increase() would miss.
+      - alert: InterlaneConflictingAttestations
+        expr: interlane_base_conflicting_attestations_total > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Verifiers have attested to different results of one input
+      - alert: InterlaneConflictingVotes
+        expr: interlane_log_conflicting_votes_total > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A validator has voted twice in one view
+
+  - name: interlane-progress
+    rules:
+      - alert: InterlaneFinalityStalled
+        expr: max(changes(interlane_base_finalized_height[1m])) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No base block has been finalized for a minute
+      - alert: InterlaneChannelStalled
+        expr: max(interlane_relayer_longest_stall_seconds) > 30
+        labels: { severity: critical }
+        annotations:
+          summary: "A channel with a backlog has not moved for {{ $value }} s"
+      - alert: InterlaneNoRelayer
+        expr: absent(interlane_relayer_backlog_entries)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No monitored relayer is running
+      - alert: InterlaneCommitmentsLag
+        expr: min by (chain) (interlane_rollup_uncommitted_blocks) > 100
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Too few verifiers keep up with chain {{ $labels.chain }}"
+      - alert: InterlaneLeaderChanges
+        expr: max(delta(interlane_base_epoch_number[10m])) > 5
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The leading sequencer keeps changing
+      - alert: InterlaneOverloaded
+        expr: rate(interlane_rollup_retryable_refusals_total[1m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses transactions with a retryable error"
+
+  - name: interlane-nodes
+    rules:
+      - alert: InterlaneNodeNotReady
+        expr: interlane_node_ready == 0 or up{job="interlane"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready; /ready gives the reason"
+      - alert: InterlaneNodeRestarts
+        expr: changes(interlane_node_start_time_seconds[15m]) > 2
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting"
+      - alert: InterlaneDiskErrors
+        expr: >-
+          increase(interlane_storage_write_errors_total[5m]) > 0
+          or increase(interlane_base_archive_errors_total[5m]) > 0
+          or increase(interlane_rollup_checkpoint_failures_total[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its disk"
