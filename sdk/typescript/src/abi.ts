@@ -1,0 +1,27 @@
+/** The members of the gateway that wallets use. `contracts/src/IGateway.sol` has all of them. */
+
+import { parseAbi } from "viem";
+
+export const gatewayAddress = "0x0000000000000000000000000000000000007786";
+
+export const gatewayAbi = parseAbi([
+  "function send(uint64 destination, address recipient, address asset, uint256 amount, uint64 deadlineMs, uint64 gasLimit, bytes payload) payable returns (bytes32 messageId)",
+  "function forceTransaction(uint64 chainId, bytes transaction)",
+  "event MessageQueued(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce)",
+  "event MessageExecuted(bytes32 indexed messageId, uint64 indexed source, uint64 nonce, bool success)",
+  "event MessageExpired(bytes32 indexed messageId, uint64 indexed source, uint64 nonce)",
+  "event MessageRefunded(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce)",
+  "event ValueReturned(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce)",
+  "error UnknownChain(uint64 chainId)",
+  "error UnknownAsset(address asset)",
+  "error SendToOwnChain(uint64 chainId)",
+  "error PayloadWithoutGas()",
+  "error ValueMismatch(uint256 expected, uint256 actual)",
+  "error DeadlinePassed(uint64 deadlineMs, uint64 timestampMs)",
+  "error PayloadTooLarge(uint256 size, uint256 maximum)",
+  "error GasLimitTooHigh(uint256 gasLimit, uint256 maximum)",
+  "error WithdrawalWithCall()",
+  "error InvalidRecipient(address recipient)",
+  "error InvalidForcedItem()",
+  "error ERC20InsufficientBalance(address sender, uint256 balance, uint256 needed)",
+]);

@@ -1,0 +1,168 @@
+/** The borsh layouts and hashes of protocol values. `test-vectors/` keeps them equal to those of the Rust crates. */
+
+import * as P from "micro-packed";
+import { bytesToHex, concat, hexToBytes, sha256, stringToBytes, type Hash, type Hex } from "viem";
+import { VerificationError } from "./errors.js";
+
+export const PROTOCOL_VERSION = 1;
+export const INDEX_TREE_DEPTH = 11;
+
+const { U16LE: u16, U32LE: u32, U64LE: u64, U128LE: u128, struct } = P;
+const defineHex = (length: P.Length) =>
+  P.apply(P.bytes(length), { encode: (value) => bytesToHex(value), decode: (value: Hex) => hexToBytes(value) });
+export const defineList = <T>(item: P.CoderType<T>) => P.array(u32, item);
+export const hash = defineHex(32);
+export const address = defineHex(20);
+const bytes = defineHex(u32);
+
+const blockRef = struct({ height: u64, hash });
+const indexProof = struct({ index: u16, siblings: P.array(INDEX_TREE_DEPTH, hash) });
+const cursor = struct({ number: u64, hash, timestampMs: u64, anchor: blockRef });
+const queueHead = struct({ leafCount: u64, root: hash });
+
+export const headerCoder = struct({
+  logIndex: u64,
+  logParentHash: hash,
+  height: u64,
+  parentHash: hash,
+  timestampMs: u64,
+  bodyHash: hash,
+  chainsRoot: hash,
+  changedChains: bytes,
+  finalized: blockRef,
+  epoch: struct({ number: u64, id: hash, leader: hash, lastActiveHeight: u64 }),
+  slotTip: cursor,
+  registryHash: hash,
+  chainCount: u16,
+  assetCount: u16,
+});
+export const finalityProofCoder = struct({ headers: defineList(headerCoder), certificate: bytes });
+export const certificateCoder = struct({
+  view: u64,
+  parentView: u64,
+  signatures: defineList(struct({ index: u16, signature: defineHex(64) })),
+});
+
+export const chainRecordCoder = struct({
+  input: cursor,
+  commitment: struct({
+    chain: u64,
+    blockNumber: u64,
+    inputHash: hash,
+    blockHash: hash,
+    stateRoot: hash,
+    outboxRoot: hash,
+    totalsHash: hash,
+  }),
+  uncommitted: struct({ bytes: u64, gas: u64 }),
+});
+export const channelRecordCoder = struct({
+  peer: u64,
+  messages: queueHead,
+  returns: queueHead,
+  consumedMessages: u64,
+  consumedReturns: u64,
+});
+const chainInclusion = struct({ record: chainRecordCoder, proof: indexProof });
+const channelInclusion = struct({ record: channelRecordCoder, proof: indexProof });
+
+export const messageCoder = struct({
+  source: u64,
+  destination: u64,
+  nonce: u64,
+  sender: address,
+  recipient: address,
+  asset: u16,
+  amount: u128,
+  deadlineMs: u64,
+  gasLimit: u64,
+  callbackGasLimit: u64,
+  isResendable: P.bool,
+  payload: bytes,
+});
+const returnCoder = struct({
+  messageId: hash,
+  nonce: u64,
+  reason: P.map(P.U8, { reverted: 0, expired: 1 }) as P.CoderType<"reverted" | "expired">,
+  sender: address,
+  asset: u16,
+  amount: u128,
+  callbackGasLimit: u64,
+  isResendable: P.bool,
+});
+export const deliveryCoder = struct({
+  header: blockRef,
+  chain: chainInclusion,
+  channel: channelInclusion,
+  start: u64,
+  entries: P.mappedTag(P.U8, { messages: [0, defineList(messageCoder)], returns: [1, defineList(returnCoder)] }),
+  rangeProof: defineList(hash),
+});
+
+export const blockHeaderCoder = struct({
+  chain: u64,
+  number: u64,
+  parentHash: hash,
+  timestampMs: u64,
+  anchor: blockRef,
+  inputHash: hash,
+  assetCount: u16,
+  receiptsRoot: hash,
+  receiptCount: u32,
+  gasUsed: u64,
+});
+export const receiptCoder = struct({
+  hash,
+  isSuccess: P.bool,
+  gasUsed: u64,
+  logs: defineList(struct({ address, topics: defineList(hash), data: bytes })),
+});
+const receiptProof = struct({
+  receipt: receiptCoder,
+  listProof: struct({ index: u64, leafCount: u64, nodes: defineList(hash) }),
+  header: blockHeaderCoder,
+  descendants: defineList(blockHeaderCoder),
+});
+const stateProof = struct({ leaf: P.optional(P.bool, struct({ key: hash, value: hash })), siblings: defineList(hash) });
+
+const chainProof = struct({ finality: finalityProofCoder, chain: chainInclusion });
+export const channelProofCoder = struct({ chain: chainProof, channel: channelInclusion });
+export const deliveryProofCoder = struct({ finality: finalityProofCoder, delivery: deliveryCoder });
+export const outcomeProofCoder = P.mappedTag(P.U8, {
+  noReturns: [0, channelProofCoder],
+  returns: [1, deliveryProofCoder],
+});
+export const balanceProofCoder = struct({ chain: chainProof, stateProof: P.prefix(u32, stateProof) });
+export const transactionProofCoder = struct({ chain: chainProof, receiptProof: P.prefix(u32, receiptProof) });
+
+export type ChainProof = P.UnwrapCoder<typeof chainProof>;
+export type ChannelProof = P.UnwrapCoder<typeof channelProofCoder>;
+export type DeliveryProof = P.UnwrapCoder<typeof deliveryProofCoder>;
+export type FinalityProof = P.UnwrapCoder<typeof finalityProofCoder>;
+export type IndexProof = P.UnwrapCoder<typeof indexProof>;
+export type Message = P.UnwrapCoder<typeof messageCoder>;
+export type QueueHead = P.UnwrapCoder<typeof queueHead>;
+export type Return = P.UnwrapCoder<typeof returnCoder>;
+export type StateProof = P.UnwrapCoder<typeof stateProof>;
+
+/** Decodes a node's answer. Trailing bytes are an error. */
+export function decodeProof<T>(coder: P.CoderType<T>, encoding: Hex): T {
+  try {
+    return coder.decode(hexToBytes(encoding));
+  } catch (cause) {
+    throw new VerificationError("malformed proof", { cause });
+  }
+}
+
+/** Returns `SHA-256(protocol version || length of domain || domain || parts)`. */
+export function hashInDomain(domain: string, ...parts: Uint8Array[]): Hash {
+  return sha256(concat([Uint8Array.of(PROTOCOL_VERSION, domain.length), stringToBytes(domain), ...parts]));
+}
+
+export function computeMessageId(networkId: Hash, message: Message): Hash {
+  return hashInDomain("message", hexToBytes(networkId), messageCoder.encode(message));
+}
+
+export function computeReturnLeaf(networkId: Hash, entry: Return): Hash {
+  return hashInDomain("return", hexToBytes(networkId), returnCoder.encode(entry));
+}

@@ -1,0 +1,79 @@
+/** The borsh layouts of the genesis and the registry. They take values in the form that `network.json` gives them. */
+
+import * as P from "micro-packed";
+import type { Hash } from "viem";
+import { address, defineList, finalityProofCoder, hash, hashInDomain } from "./encoding.js";
+import type { Genesis } from "./network.js";
+
+const { U8: u8, U16LE: u16, struct } = P;
+const text = P.string(P.U32LE);
+const integer = P.apply(P.U64LE, { encode: Number, decode: (value: number) => BigInt(value) });
+const amount = P.apply(P.U128LE, { encode: String, decode: (value: string) => BigInt(value) });
+const nodeIds = defineList(hash);
+const addressMap = P.apply(defineList(struct({ node: hash, address: text })), {
+  encode: (entries) => Object.fromEntries(entries.map(({ node, address }) => [node, address])),
+  decode: (map: Record<string, string>) =>
+    Object.keys(map)
+      .sort()
+      .map((node) => ({ node: node as Hash, address: map[node] })),
+});
+
+const chainSpec = struct({
+  id: integer,
+  name: text,
+  genesis: struct({ allocationHash: hash, stateRoot: hash, supplies: defineList(amount) }),
+  feeAccount: address,
+  operators: nodeIds,
+  verifiers: nodeIds,
+  threshold: u16,
+  storageGroup: u16,
+  batchers: defineList(u16),
+});
+const assetSpec = struct({ symbol: text, name: text, decimals: u8, address, issuer: address, issuedAmount: amount });
+const operation = P.mappedTag(u8, {
+  setAddress: [0, struct({ node: hash, address: text })],
+  addChain: [1, chainSpec],
+  addAsset: [2, assetSpec],
+  setOperators: [3, struct({ chain: integer, operators: nodeIds })],
+  setVerifiers: [4, struct({ chain: integer, verifiers: nodeIds, threshold: u16 })],
+  replaceSequencer: [5, struct({ old: hash, new: hash })],
+});
+
+export const registryCoder = struct({
+  changeCount: integer,
+  chains: defineList(chainSpec),
+  assets: defineList(assetSpec),
+  sequencers: nodeIds,
+  leaderCount: u16,
+  storageGroups: defineList(nodeIds),
+  governors: nodeIds,
+  governorThreshold: u16,
+  addresses: addressMap,
+  // Empty in a genesis, so it is never read from JSON.
+  scheduled: defineList(struct({ height: integer, operation })),
+});
+export const registryProofCoder = struct({ finality: finalityProofCoder, registry: registryCoder });
+
+const genesisCoder = struct({
+  protocolVersion: u8,
+  timestampMs: integer,
+  parameters: struct({
+    blockTimeMs: integer,
+    finalityDepth: integer,
+    maxClockSkewMs: integer,
+    maxAnchorLag: integer,
+    proofWindow: integer,
+    leaderTimeout: integer,
+    certificateLifetime: integer,
+    maxUnfinalizedBlocks: integer,
+    verifierChangeDelay: integer,
+    maxUncommitted: struct({ bytes: integer, gas: integer }),
+  }),
+  validators: nodeIds,
+  faultKey: P.optional(P.bool, hash),
+  registry: registryCoder,
+});
+
+export function computeNetworkId(genesis: Genesis): Hash {
+  return hashInDomain("genesis", genesisCoder.encode(genesis as P.UnwrapCoder<typeof genesisCoder>));
+}

@@ -1,0 +1,190 @@
+/** Checks nodes' answers against the genesis. Nothing here performs I/O. */
+
+import { ed25519 } from "@noble/curves/ed25519";
+import {
+  concat,
+  hexToBigInt,
+  hexToBytes,
+  numberToHex,
+  sha256,
+  slice,
+  stringToBytes,
+  type Address,
+  type Hash,
+  type Hex,
+} from "viem";
+import * as encoding from "./encoding.js";
+import { decodeProof, hashInDomain } from "./encoding.js";
+import { checkCondition, checkEqual } from "./errors.js";
+import { computeNetworkId, registryCoder, registryProofCoder } from "./genesis.js";
+import { verifyIndexProof, verifyRange, verifyStateProof } from "./merkle.js";
+import type { Genesis } from "./network.js";
+
+/** Identifies a message that its source has finalized. */
+export interface SentMessage {
+  id: Hash;
+  source: number;
+  destination: number;
+  nonce: number;
+}
+
+/** What a destination did with a message. `returnIndex` is the position of its return in the return queue. */
+export type Outcome = { status: "executed" } | { status: "reverted" | "expired"; returnIndex: number };
+
+const ACCOUNT_KEY_KIND = "0x01";
+const TOKEN_BALANCE_KEY_KIND = "0x04";
+
+function encodeLeb128(value: bigint): number[] {
+  return value < 0x80n ? [Number(value)] : [Number(value & 0x7fn) | 0x80, ...encodeLeb128(value >> 7n)];
+}
+
+function deriveBalanceKey(assetIndex: number, holder: Address): Hash {
+  if (assetIndex === 0) return concat([slice(sha256(concat([ACCOUNT_KEY_KIND, holder])), 0, 31), ACCOUNT_KEY_KIND]);
+  const asset = numberToHex(assetIndex, { size: 2 });
+  return concat([slice(sha256(concat([TOKEN_BALANCE_KEY_KIND, asset, holder])), 0, 29), asset, TOKEN_BALANCE_KEY_KIND]);
+}
+
+/** Each public method takes the result of one `interlane_` proof method, and throws a `VerificationError` if it is false. */
+export class LightClient {
+  readonly networkId: Hash;
+  readonly #validators: Hash[];
+
+  constructor(genesis: Genesis) {
+    checkEqual("protocol version", encoding.PROTOCOL_VERSION, genesis.protocolVersion);
+    this.networkId = computeNetworkId(genesis);
+    this.#validators = [...new Set(genesis.validators.map((id) => id.toLowerCase() as Hash))].sort();
+  }
+
+  /** Returns the balance of `holder` on `chainId`, and the finalized base header at which it held. */
+  verifyBalance(proof: Hex, chainId: number, assetIndex: number, holder: Address) {
+    const { chain, stateProof } = decodeProof(encoding.balanceProofCoder, proof);
+    const { header, commitment } = this.#verifyChain(chain, chainId);
+    const value = verifyStateProof(commitment.stateRoot, deriveBalanceKey(assetIndex, holder), stateProof);
+    return { balance: hexToBigInt(slice(value, 16)), header };
+  }
+
+  /** Returns the finalized receipt of the transaction with `hash` on `chainId`. */
+  verifyTransaction(proof: Hex, chainId: number, hash: Hash) {
+    const { chain, receiptProof } = decodeProof(encoding.transactionProofCoder, proof);
+    const { receipt, listProof, header, descendants } = receiptProof;
+    let blockHash = this.#verifyChain(chain, chainId).commitment.blockHash;
+    for (const block of [header, ...descendants].reverse()) {
+      checkEqual("block hash", blockHash, hashInDomain("chain-block", encoding.blockHeaderCoder.encode(block)));
+      blockHash = block.parentHash;
+    }
+    const leaf = hashInDomain("receipt", encoding.receiptCoder.encode(receipt));
+    verifyRange(
+      { leafCount: listProof.leafCount, root: header.receiptsRoot },
+      listProof.index,
+      [leaf],
+      listProof.nodes,
+    );
+    checkEqual("transaction hash", hash.toLowerCase(), receipt.hash);
+    return { ...receipt, blockNumber: header.number };
+  }
+
+  /** Returns the counters of `chainId` towards `peer`. They only grow, so an old proof gives lower bounds. */
+  verifyChannel(proof: Hex, chainId: number, peer: number) {
+    return this.#verifyChannel(decodeProof(encoding.channelProofCoder, proof), chainId, peer);
+  }
+
+  /** Returns a range of a queue from `producer` to `consumer`. */
+  verifyDelivery(proof: Hex, producer: number, consumer: number) {
+    return this.#verifyDelivery(decodeProof(encoding.deliveryProofCoder, proof), producer, consumer);
+  }
+
+  /** Returns what the destination did with the message at the nonce of `message`. */
+  verifyOutcome(proof: Hex, message: Omit<SentMessage, "id">): Outcome {
+    const decoded = decodeProof(encoding.outcomeProofCoder, proof);
+    const nonce = BigInt(message.nonce);
+    if (decoded.TAG === "noReturns") {
+      const record = this.#verifyChannel(decoded.data, message.destination, message.source);
+      checkCondition(nonce < record.consumedMessages, `nonce ${nonce} has not been consumed`);
+      checkEqual("return count", 0n, record.returns.leafCount);
+      return { status: "executed" };
+    }
+    const { channel, start, entries } = this.#verifyDelivery(decoded.data, message.destination, message.source);
+    checkCondition(nonce < channel.record.consumedMessages, `nonce ${nonce} has not been consumed`);
+    checkCondition(entries.TAG === "returns", "the proof holds messages, expected returns");
+    const returns = entries.data;
+    const offset = returns.findIndex((entry) => entry.nonce === nonce);
+    if (offset >= 0) return { status: returns[offset].reason, returnIndex: Number(start) + offset };
+    // Returns are queued by increasing nonce, so none outside a range that encloses the nonce can have it.
+    const isEnclosed =
+      (start === 0n || returns[0].nonce < nonce) &&
+      (start + BigInt(returns.length) === channel.record.returns.leafCount ||
+        returns[returns.length - 1].nonce > nonce);
+    checkCondition(isEnclosed, `the returns in the proof do not enclose nonce ${nonce}`);
+    return { status: "executed" };
+  }
+
+  /** Returns a finalized registry. */
+  verifyRegistry(proof: Hex) {
+    const { finality, registry } = decodeProof(registryProofCoder, proof);
+    const { header } = this.#verifyFinality(finality);
+    checkEqual("registry hash", header.registryHash, hashInDomain("registry", registryCoder.encode(registry)));
+    return registry;
+  }
+
+  #verifyCertificate(headerHash: Hash, certificate: Hex): void {
+    const { view, parentView, signatures } = decodeProof(encoding.certificateCoder, certificate);
+    const quorum = this.#validators.length - Math.floor((this.#validators.length - 1) / 3);
+    checkCondition(
+      signatures.length >= quorum,
+      `the certificate has ${signatures.length} signatures, expected ${quorum}`,
+    );
+    const namespace = [...hexToBytes(this.networkId), ...stringToBytes("_FINALIZE")];
+    const round = [0n, view, parentView].flatMap(encodeLeb128);
+    const vote = Uint8Array.of(namespace.length, ...namespace, ...round, ...hexToBytes(headerHash));
+    let previousIndex = -1;
+    for (const { index, signature } of signatures) {
+      checkCondition(previousIndex < index && index < this.#validators.length, `invalid signer index ${index}`);
+      const isValid = ed25519.verify(hexToBytes(signature), vote, hexToBytes(this.#validators[index]), {
+        zip215: true,
+      });
+      checkCondition(isValid, `invalid signature of validator ${this.#validators[index]}`);
+      previousIndex = index;
+    }
+  }
+
+  /** A certificate alone is not enough, because a header that a reorg dropped has one too. */
+  #verifyFinality({ headers, certificate }: encoding.FinalityProof) {
+    const hashes = headers.map((header) => hashInDomain("header", encoding.headerCoder.encode(header)));
+    let isFinalized = false;
+    for (const [index, header] of headers.slice(1).entries()) {
+      const links: Hash[] = [header.finalized.hash, header.parentHash, ...(isFinalized ? [header.logParentHash] : [])];
+      checkCondition(links.includes(hashes[index]), `header ${header.height} does not name the header before it`);
+      isFinalized ||= header.finalized.hash === hashes[index];
+    }
+    checkCondition(isFinalized, "no header of the proof names the block as finalized");
+    this.#verifyCertificate(hashes[hashes.length - 1], certificate);
+    return { header: headers[0], hash: hashes[0] };
+  }
+
+  #verifyChain({ finality, chain: { record, proof } }: encoding.ChainProof, chainId: number) {
+    const { header, hash } = this.#verifyFinality(finality);
+    verifyIndexProof(header.chainsRoot, hashInDomain("chain", encoding.chainRecordCoder.encode(record)), proof);
+    checkEqual("chain", BigInt(chainId), record.commitment.chain);
+    return { header, hash, commitment: record.commitment };
+  }
+
+  #verifyChannel({ chain, channel: { record, proof } }: encoding.ChannelProof, chainId: number, peer: number) {
+    const { commitment, header, hash } = this.#verifyChain(chain, chainId);
+    verifyIndexProof(commitment.outboxRoot, hashInDomain("channel", encoding.channelRecordCoder.encode(record)), proof);
+    checkEqual("peer", BigInt(peer), record.peer);
+    return { ...record, baseBlock: { height: header.height, hash } };
+  }
+
+  #verifyDelivery({ finality, delivery }: encoding.DeliveryProof, producer: number, consumer: number) {
+    const { chain, channel, entries, start, rangeProof } = delivery;
+    const record = this.#verifyChannel({ chain: { finality, chain }, channel }, producer, consumer);
+    checkEqual("header hash", record.baseBlock.hash, delivery.header.hash);
+    checkEqual("header height", record.baseBlock.height, delivery.header.height);
+    const leaves =
+      entries.TAG === "messages"
+        ? entries.data.map((message) => encoding.computeMessageId(this.networkId, message))
+        : entries.data.map((entry) => encoding.computeReturnLeaf(this.networkId, entry));
+    verifyRange(record[entries.TAG], start, leaves, rangeProof);
+    return delivery;
+  }
+}

@@ -1,0 +1,82 @@
+/** Starts `interlane devnet` for one test file. */
+
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import type { Abi, Hex } from "viem";
+import type { NetworkFile } from "../../src/index.js";
+
+const PORT_COUNT = 500;
+const TIMEOUT_MS = 120_000;
+
+export const repositoryRoot = fileURLToPath(new URL("../../../..", import.meta.url));
+export const interlaneBinary = process.env.INTERLANE_BINARY ?? join(repositoryRoot, "target/release/interlane");
+export const runProgram = promisify(execFile);
+
+export type DevnetFile = Required<NetworkFile> & {
+  nodes: { name: string; role: string; pid: number; dataDir: string; command: string[] }[];
+};
+
+export function readArtifact(name: string): { abi: Abi; bytecode: Hex } {
+  return JSON.parse(readFileSync(join(repositoryRoot, `contracts/artifacts/${name}.json`), "utf8"));
+}
+
+/** Calls `read` until its result is truthy, and returns that. */
+export async function waitUntil<T>(subject: string, read: () => T | Promise<T>): Promise<NonNullable<T>> {
+  for (const deadline = Date.now() + TIMEOUT_MS; Date.now() < deadline; await sleep(25)) {
+    const value = await read();
+    if (value) return value;
+  }
+  assert.fail(`timed out waiting for ${subject}`);
+}
+
+function isPortFree(port: number): Promise<boolean> {
+  return new Promise((resolve) => {
+    const server = createServer().on("error", () => resolve(false));
+    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+  });
+}
+
+/** Returns the first of `PORT_COUNT` free ports, below the range that outgoing connections use. */
+async function findBasePort(): Promise<number> {
+  return waitUntil("a free port range", async () => {
+    const basePort = randomInt(28_000, 32_000);
+    const results = await Promise.all(Array.from({ length: PORT_COUNT }, (_, offset) => isPortFree(basePort + offset)));
+    return results.every(Boolean) ? basePort : null;
+  });
+}
+
+/** Starts a devnet with three rollups. It is stopped and deleted after the file's tests. */
+export async function startDevnet(...extraArguments: string[]) {
+  const directory = mkdtempSync(join(tmpdir(), "interlane-"));
+  const basePort = process.env.INTERLANE_BASE_PORT ?? String(await findBasePort());
+  const commandArguments = ["devnet", "--data-dir", directory, "--rollups", "3", "--base-port", basePort];
+  const child = spawn(interlaneBinary, [...commandArguments, ...extraArguments], {
+    stdio: ["ignore", "ignore", "inherit"],
+  });
+  const exit = once(child, "exit");
+  process.on("exit", () => child.kill());
+  after(async () => {
+    child.kill();
+    await exit;
+    rmSync(directory, { recursive: true, force: true });
+  });
+  const networkPath = join(directory, "network.json");
+  await waitUntil("network.json", () => {
+    assert.equal(child.exitCode, null, "the devnet exited");
+    return existsSync(networkPath);
+  });
+  const network: DevnetFile = JSON.parse(readFileSync(networkPath, "utf8"));
+  const signalRole = (role: string, signal: NodeJS.Signals) =>
+    network.nodes.filter((node) => node.role === role).forEach(({ pid }) => process.kill(pid, signal));
+  return { directory, network, networkPath, signalRole };
+}
