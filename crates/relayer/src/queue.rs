@@ -6,10 +6,8 @@ use std::ops::Range;
 use interlane_follower::BaseView;
 use interlane_primitives::{BlockRef, Delivery, Height, NodeId};
 
-/// Entries of one queue that may be submitted and unconsumed.
-const WINDOW_ENTRIES: u64 = 32_768;
-/// Deliveries of one queue that may be submitted and unconsumed. A delivery pool holds twice as many.
-const WINDOW_DELIVERIES: usize = 64;
+/// Unconsumed deliveries of one queue under finalized headers and any one unfinalized header.
+const WINDOW_DELIVERIES: usize = 24;
 /// Blocks after the finality of an entry's header within which the entry is expected to be ordered.
 const TIMEOUT_BLOCKS: u64 = 4;
 
@@ -40,6 +38,8 @@ struct Deadline {
 pub(crate) struct OpenQueue {
     leaf_count: u64,
     consumed_count: u64,
+    /// Increasing leaf counts, each with the first block that committed it. At most one of those is finalized.
+    commitments: VecDeque<(u64, BlockRef)>,
     submitted: VecDeque<SubmittedRange>,
     route: Option<Route>,
     deadline: Option<Deadline>,
@@ -67,6 +67,15 @@ impl OpenQueue {
         self.deadline.take_if(|deadline| deadline.consumed_count <= consumed_count);
     }
 
+    /// Records that `header` commits the current leaf count.
+    pub fn record_commitment(&mut self, header: BlockRef) {
+        self.commitments
+            .retain(|&(leaf_count, earlier)| leaf_count <= self.leaf_count && earlier.height < header.height);
+        if self.commitments.back().is_none_or(|&(leaf_count, _)| leaf_count < self.leaf_count) {
+            self.commitments.push_back((self.leaf_count, header));
+        }
+    }
+
     /// Selects the route among `routes`, which are by preference. A new route knows none of the earlier ranges.
     pub fn select_route(&mut self, routes: &[Route]) -> Route {
         let route = routes[self.route_offset % routes.len()];
@@ -76,17 +85,27 @@ impl OpenQueue {
         route
     }
 
-    /// Returns the entries that should be submitted now.
-    pub fn get_next_range(&self) -> Option<Range<u64>> {
-        let start = self.submitted.back().map_or(self.consumed_count, |submitted| submitted.range.end);
-        let end = self.leaf_count.min(self.consumed_count.saturating_add(WINDOW_ENTRIES));
-        (start < end && !self.is_paused && self.submitted.len() < WINDOW_DELIVERIES).then_some(start..end)
+    /// Returns the entries that should be submitted now, with the header that makes them usable soonest.
+    ///
+    /// Under the newest header instead, entries that are submitted again would wait for finality again.
+    pub fn get_next_range(&self, finalized: BlockRef) -> Option<(Range<u64>, BlockRef)> {
+        let start = self.get_next_index();
+        let &(end, header) = self.commitments.iter().find(|&&(leaf_count, _)| leaf_count > start)?;
+        let header = header.max(finalized);
+        let get_wait = |header: BlockRef| header.height.saturating_sub(finalized.height);
+        let rivals =
+            self.submitted.iter().filter(|submitted| [0, get_wait(header)].contains(&get_wait(submitted.header)));
+        (!self.is_paused && rivals.count() < WINDOW_DELIVERIES).then_some((start..end, header))
+    }
+
+    fn get_next_index(&self) -> u64 {
+        self.submitted.back().map_or(self.consumed_count, |submitted| submitted.range.end)
     }
 
     /// Records the submission of `delivery`. Returns `false` if it no longer continues the submitted ranges.
     pub fn record_submission(&mut self, delivery: &Delivery) -> bool {
         let range = delivery.start..delivery.end();
-        let is_next = self.get_next_range().is_some_and(|next| range.contains(&next.start));
+        let is_next = !self.is_paused && range.contains(&self.get_next_index());
         if is_next {
             self.submitted.push_back(SubmittedRange { range, header: delivery.header });
         }
@@ -110,6 +129,10 @@ impl OpenQueue {
         self.is_paused = false;
         let canonical = self.submitted.iter().take_while(|submitted| view.get_chains_root(submitted.header).is_some());
         self.submitted.truncate(canonical.count());
+        self.commitments.retain(|&(_, header)| view.get_chains_root(header).is_some());
+        let finalized_count =
+            self.commitments.partition_point(|(_, header)| header.height <= view.finalized().header.height);
+        self.commitments.drain(..finalized_count.saturating_sub(1));
         if view.head().header.height >= self.route_reset_height {
             self.route_offset = 0;
         }

@@ -51,7 +51,7 @@ struct Chain {
     /// The open queues that the chain produces.
     queues: BTreeMap<QueueId, OpenQueue>,
     fetch: Option<Fetch>,
-    /// The last queue of the previous fetch. The next one starts after it, so that no queue is starved.
+    /// The first queue of the previous fetch. The next one starts after it, so that no queue is starved.
     last_fetched: Option<QueueId>,
     /// Set by a failed fetch, until the next base block.
     is_paused: bool,
@@ -254,24 +254,26 @@ impl Relayer {
     }
 
     fn start_fetch(&mut self, producer: ChainId) -> Option<()> {
-        let head_height = self.view.head().header.height;
-        let chain = self.chains.get_mut(&producer).filter(|chain| {
-            !chain.queues.is_empty()
-                && chain.fetch.is_none()
-                && !chain.is_paused
-                && head_height < chain.relay_end_height
-        })?;
+        let chain = self.chains.get_mut(&producer).filter(|chain| !chain.queues.is_empty())?;
         let (node, root) = chain.source?;
         let header = find_root(&self.view, chain.index, root)?.first;
-        let mut ranges = Vec::new();
+        chain.queues.values_mut().for_each(|queue| queue.record_commitment(header));
+        if chain.fetch.is_some() || chain.is_paused || self.view.head().header.height >= chain.relay_end_height {
+            return None;
+        }
+        let mut candidates = Vec::new();
         for (&id, queue) in &mut chain.queues {
             queue.select_route(&list_routes(&self.view, &self.failed_batchers, id.consumer));
-            ranges.extend(queue.get_next_range().map(|Range { start, end }| QueueRange { queue: id, start, end }));
+            if let Some((Range { start, end }, header)) = queue.get_next_range(self.view.finalized().to_ref()) {
+                candidates.push((QueueRange { queue: id, start, end }, header));
+            }
         }
-        let served_count = ranges.partition_point(|range| Some(range.queue) <= chain.last_fetched);
-        ranges.rotate_left(served_count);
-        ranges.truncate(MAX_FETCHED_RANGES);
-        chain.last_fetched = Some(ranges.last()?.queue);
+        let served_count = candidates.partition_point(|(range, _)| Some(range.queue) <= chain.last_fetched);
+        candidates.rotate_left(served_count);
+        let (first, header) = *candidates.first()?;
+        chain.last_fetched = Some(first.queue);
+        let ranges = candidates.into_iter().filter_map(|(range, candidate)| (candidate == header).then_some(range));
+        let ranges: Vec<_> = ranges.take(MAX_FETCHED_RANGES).collect();
 
         let (fetch, range_count) = (Fetch { node, started_at: self.transfers.network.runtime().now() }, ranges.len());
         chain.fetch = Some(fetch);

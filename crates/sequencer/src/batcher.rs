@@ -6,7 +6,7 @@ use alloy_rlp::Decodable;
 use interlane_channel::DeliveryPool;
 use interlane_follower::BaseView;
 use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_BATCH_GAS, MAX_TRANSACTION_BYTES};
-use interlane_primitives::{BlockRef, Bytes, ChainId, Height, Item, Parameters, Usage, codec};
+use interlane_primitives::{BlockRef, Bytes, ChainId, Height, Item, Parameters, QueueId, Usage, codec};
 use interlane_runtime::Instant;
 use interlane_wire::Refusal;
 
@@ -41,8 +41,8 @@ pub(crate) struct Batcher {
     /// When the first transaction since the last cut arrived.
     pub first_arrival: Option<Instant>,
     pub deliveries: DeliveryPool,
-    /// The `min_anchor` of each chain's last batch of deliveries.
-    min_anchors: BTreeMap<ChainId, Height>,
+    /// The unfinalized header that each queue's last delivery waits for.
+    awaited_headers: BTreeMap<QueueId, BlockRef>,
     /// The storage groups to which uploads fail. Their chains' senders are sent to another batcher.
     pub upload_errors: BTreeMap<u16, String>,
 }
@@ -56,7 +56,7 @@ impl Batcher {
             transactions: BTreeMap::new(),
             first_arrival: None,
             deliveries: DeliveryPool::new(config.delivery_pool_bytes, retry_blocks * parameters.block_time_ms),
-            min_anchors: BTreeMap::new(),
+            awaited_headers: BTreeMap::new(),
             upload_errors: BTreeMap::new(),
         }
     }
@@ -101,23 +101,26 @@ impl Batcher {
         self.transactions.iter_mut().map(cut_batch).collect()
     }
 
-    /// Cuts at most one batch of deliveries for each chain that passes `has_capacity`.
+    /// Cuts, for each chain that passes `has_capacity`, one batch for each header that its deliveries wait for.
     pub fn cut_deliveries(&mut self, view: &BaseView, has_capacity: impl Fn(ChainId) -> bool) -> Vec<CutBatch> {
         let usable_height = if self.upload_before_finality { view.head() } else { view.finalized() }.header.height;
         let is_usable = |header: BlockRef| header.height <= usable_height && view.get_chains_root(header).is_some();
         let now_ms = get_finalized_time_ms(view, &self.parameters);
-        let mut batches = Vec::new();
+        let finalized = view.finalized().to_ref();
+        self.awaited_headers.retain(|_, header| *header > finalized && view.get_chains_root(*header).is_some());
+        let mut batches = BTreeMap::new();
         for chain in self.deliveries.list_consumers().into_iter().filter(|&chain| has_capacity(chain)) {
-            let deliveries = self.deliveries.take(chain, BATCH_BUDGET, now_ms, is_usable);
-            let Some(height) = deliveries.iter().map(|delivery| delivery.header.height).max() else { continue };
-            // A batch must not overtake its predecessor, whose ranges it may continue.
-            let min_anchor = self.min_anchors.entry(chain).or_insert(1);
-            *min_anchor = height.max(*min_anchor);
-            let gas = deliveries.iter().map(|delivery| delivery.compute_declared_gas()).sum();
-            let items = deliveries.into_iter().map(Item::Delivery).collect();
-            batches.push(CutBatch { chain, items, gas, min_anchor: *min_anchor });
+            for delivery in self.deliveries.take(chain, BATCH_BUDGET, now_ms, is_usable) {
+                // A delivery must not overtake its predecessor, whose range it continues.
+                let awaited = self.awaited_headers.entry(delivery.queue()).or_insert(finalized);
+                *awaited = delivery.header.max(*awaited);
+                let empty = CutBatch { chain, items: Vec::new(), gas: 0, min_anchor: awaited.height };
+                let batch = batches.entry((chain, awaited.height)).or_insert(empty);
+                batch.gas += delivery.compute_declared_gas();
+                batch.items.push(Item::Delivery(delivery));
+            }
         }
-        batches
+        batches.into_values().collect()
     }
 }
 
