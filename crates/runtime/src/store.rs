@@ -16,7 +16,9 @@ use bytes::Bytes;
 #[cfg(feature = "simulation")]
 use crate::simulation::Disk;
 
-const CACHE_SIZE_BYTES: u64 = 64 << 20;
+const MIN_CACHE_SIZE_BYTES: u64 = 64 << 20;
+/// fjall's cache has four shards per core, and a shard below 1 MB cannot hold a filter block.
+const CACHE_BYTES_PER_CORE: u64 = 4 << 20;
 const MEMTABLE_SIZE_BYTES: u64 = 16 << 20;
 /// Bounds the journal that a restart replays.
 const MAX_JOURNAL_SIZE_BYTES: u64 = 128 << 20;
@@ -47,8 +49,9 @@ fn convert_error(error: fjall::Error) -> io::Error {
 impl Store {
     /// Opens or creates the store at `path`.
     pub fn open(path: &Path) -> io::Result<Self> {
+        let core_count = std::thread::available_parallelism().map_or(1, |count| count.get().next_power_of_two());
         let builder = fjall::Database::builder(path)
-            .cache_size(CACHE_SIZE_BYTES)
+            .cache_size(MIN_CACHE_SIZE_BYTES.max(core_count as u64 * CACHE_BYTES_PER_CORE))
             .max_journaling_size(MAX_JOURNAL_SIZE_BYTES)
             .worker_threads(BACKGROUND_THREAD_COUNT);
         Ok(Self(Backend::Fjall(builder.open().map_err(convert_error)?)))
