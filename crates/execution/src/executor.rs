@@ -8,6 +8,7 @@ use interlane_primitives::{AssetIndex, BlockInput, Hash, Hashable, Header, Heigh
 use revm::context::result::EVMError;
 
 use crate::evm::Machine;
+use crate::prefetch::{PREFETCH_ITEM_COUNT, predict_keys};
 use crate::state::StateVersion;
 use crate::supply::SupplyChanges;
 use crate::{
@@ -111,7 +112,10 @@ impl<'a> BlockExecutor<'a> {
 
     fn execute_batch(&mut self, batch: &PreparedBatch, mut remaining_gas: u64) -> Result<(), ExecutionError> {
         self.receipts.reserve(batch.items.len());
-        for item in &batch.items {
+        for (index, item) in batch.items.iter().enumerate() {
+            if index % PREFETCH_ITEM_COUNT == 0 {
+                self.parent.0.trie.prefetch(&predict_keys(&batch.items[index..], &self.machine.gateway().registry));
+            }
             let available_gas = remaining_gas;
             remaining_gas = remaining_gas.saturating_sub(item.compute_declared_gas());
             match item {

@@ -34,6 +34,10 @@ impl LayeredTrie {
         layers.iter().rev().find_map(|layer| layer.changes.values.get(key)).copied().unwrap_or_else(|| trie.get(key))
     }
 
+    pub fn prefetch(&self, keys: &[Hash]) {
+        self.split_unhashed().0.prefetch(keys);
+    }
+
     /// Returns the version after `changes`.
     pub fn with_changes(&self, changes: Arc<StateChanges>) -> Self {
         if self.split_unhashed().1.len() >= MAX_UNHASHED_LAYERS {

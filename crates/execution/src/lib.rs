@@ -21,6 +21,7 @@ mod forced;
 pub mod gas;
 mod layered_trie;
 mod layout;
+mod prefetch;
 mod prepare;
 mod proof;
 mod registry_view;

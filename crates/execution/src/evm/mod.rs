@@ -15,7 +15,7 @@ use alloy_primitives::{Log, U256};
 use alloy_sol_types::{Revert, SolError, SolEvent};
 use interlane_primitives::{Address, Amount, Bytes, GATEWAY_ADDRESS, Hash, MessageId};
 use revm::context::result::{EVMError, ExecutionResult};
-use revm::context::{BlockEnv, CfgEnv, Context, Evm, Journal, JournalTr, TxEnv};
+use revm::context::{BlockEnv, CfgEnv, Context, Evm, FrameStack, Journal, JournalTr, TxEnv};
 use revm::handler::instructions::EthInstructions;
 use revm::handler::{EthFrame, Handler};
 use revm::interpreter::interpreter::EthInterpreter;
@@ -86,7 +86,9 @@ impl Machine {
             .with_block(block)
             .with_cfg(cfg)
             .with_chain(GatewayState::new(parent, registry, timestamp_ms));
-        Self(Evm::new(context, build_instructions(), Precompiles::default()))
+        // `Evm::new` allocates eight call frames, and most small blocks use none or one.
+        let (instruction, precompiles, frame_stack) = (build_instructions(), Precompiles::default(), FrameStack::new());
+        Self(Evm { ctx: context, inspector: (), instruction, precompiles, frame_stack })
     }
 
     pub fn gateway(&mut self) -> &mut GatewayState {
