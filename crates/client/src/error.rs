@@ -53,7 +53,11 @@ impl From<InvalidAnswer> for ClientError {
 
 impl From<RpcError> for ClientError {
     fn from(error: RpcError) -> Self {
-        let RpcError::Call(refusal) = error else { return Self::Unavailable(error.to_string()) };
+        let refusal = match error {
+            RpcError::Call(refusal) => refusal,
+            RpcError::ParseError(error) => return InvalidAnswer::Json(error).into(),
+            _ => return Self::Unavailable(error.to_string()),
+        };
         // The text comes from an untrusted node or contract, and ends up in terminals and logs.
         let message = refusal.message().replace(char::is_control, " ");
         if ErrorCode::from_code(refusal.code()).is_some_and(ErrorCode::is_retryable) {

@@ -30,6 +30,8 @@ pub enum InvalidAnswer {
     Delivery(#[from] DeliveryError),
     #[error(transparent)]
     Malformed(#[from] DecodeError),
+    #[error(transparent)]
+    Json(serde_json::Error),
     #[error("wrong {field}: expected {expected}, actual {actual}")]
     Mismatch { field: &'static str, expected: String, actual: String },
     #[error("the proved returns do not decide the outcome of nonce {0}")]

@@ -17,6 +17,9 @@ pub struct Args {
     /// Wait for each message's final outcome
     #[arg(long)]
     wait: bool,
+    /// Deliver each open message yourself, which needs no key, and wait for its outcome
+    #[arg(long)]
+    relay: bool,
     /// How many of a wallet's newest messages to show
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..=100))]
     limit: u16,
@@ -27,14 +30,18 @@ pub struct Args {
 pub async fn show_status(args: Args) -> Result<()> {
     let client = args.common.create_client()?;
     let mut messages = find_messages(&client, &args).await?;
-    if args.wait {
+    if args.wait || args.relay {
         // A reorg can change a pending message's id, so wait for its transaction and search again.
         if let Some(MessageStatus { status: Status::Pending, source, queued: Some(step), .. }) = messages.first() {
             client.wait_for_receipt(*source, step.transaction_hash).await?;
             messages = find_messages(&client, &args).await?;
         }
         for message in messages.iter_mut().filter(|message| !message.status.is_terminal()) {
-            *message = client.wait_for_outcome(message.source, message.id).await?;
+            *message = if args.relay {
+                client.relay_message(message.source, message.id).await?
+            } else {
+                client.wait_for_outcome(message.source, message.id).await?
+            };
         }
     }
     args.common.print_result(json!(messages), format_messages(&client, &messages).await?)

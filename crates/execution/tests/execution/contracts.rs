@@ -100,3 +100,17 @@ fn erc20_crosschain_transfer_survives_a_revert_by_one_resend() {
     );
     assert_eq!(network.query_contract(A, source_token, IERC20::totalSupplyCall), U256::from(70));
 }
+
+#[test]
+fn guide_quotes_the_tested_shop() {
+    let read_words = |path: &str| {
+        let text = std::fs::read_to_string(format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+        text.split_whitespace().collect::<Vec<_>>().join(" ")
+    };
+    let (guide, shop) = (read_words("docs/contracts.md"), read_words("contracts/examples/Shop.sol"));
+    let examples: Vec<_> = guide.split("```").filter_map(|block| block.strip_prefix("solidity")).collect();
+    assert!(!examples.is_empty());
+    for example in examples {
+        assert!(shop.contains(example.trim()), "Shop.sol does not contain {example}");
+    }
+}

@@ -1,0 +1,158 @@
+//! The client against an RPC node that lies, also with real proofs of other facts.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use interlane_client::{Client, ClientError, ClientOptions, NetworkFile, SendRequest, Status, Wallet};
+use interlane_primitives::Address;
+use jsonrpsee::RpcModule;
+use jsonrpsee::core::client::ClientT;
+use jsonrpsee::http_client::HttpClient;
+use jsonrpsee::server::{Server, ServerHandle};
+use serde_json::{Value, json};
+
+use crate::support::TestDevnet;
+
+const RECIPIENT: Address = Address::repeat_byte(0xb0);
+const BALANCE: &str = "interlane_getBalanceProof";
+const RECEIPT: &str = "interlane_getTransactionProof";
+const STATUS: &str = "interlane_getMessageStatus";
+const DELIVERY: &str = "interlane_getDeliveryProof";
+const OUTCOME: &str = "interlane_getOutcomeProof";
+const CHANNEL: &str = "interlane_getChannelProof";
+const SUBMIT: &str = "eth_sendRawTransaction";
+
+type Answers = Vec<(&'static str, Value)>;
+
+/// A proxy of one honest endpoint, which gives fixed answers to some methods.
+struct LyingNode {
+    network: NetworkFile,
+    rollup_index: usize,
+    url: String,
+    upstream: HttpClient,
+    answers: Arc<Mutex<Answers>>,
+    _server: ServerHandle,
+}
+
+impl LyingNode {
+    async fn start(network: &NetworkFile, rollup_index: usize) -> Self {
+        let upstream = HttpClient::builder().build(&network.rollups[rollup_index].rpc_urls[0]).unwrap();
+        let answers = Arc::<Mutex<Answers>>::default();
+        let mut module = RpcModule::new((upstream.clone(), answers.clone()));
+        for method in
+            [BALANCE, RECEIPT, STATUS, DELIVERY, OUTCOME, CHANNEL, SUBMIT, "eth_getTransactionCount", "eth_estimateGas"]
+        {
+            let registration = module.register_async_method(method, move |parameters, context, _| async move {
+                let fixed = context.1.lock().unwrap().iter().find(|answer| answer.0 == method).cloned();
+                match fixed {
+                    Some((_, answer)) => answer,
+                    None => {
+                        context.0.request(method, parameters.parse::<Vec<Value>>().unwrap()).await.unwrap_or_default()
+                    }
+                }
+            });
+            registration.unwrap();
+        }
+        let server = Server::builder().build("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", server.local_addr().unwrap());
+        Self { network: network.clone(), rollup_index, url, upstream, answers, _server: server.start(module) }
+    }
+
+    /// Returns the honest answer, once the node has one.
+    async fn fetch_answer(&self, method: &str, parameters: Value) -> Value {
+        for _ in 0..600 {
+            if let Ok(Some(answer)) = self.upstream.request(method, parameters.as_array().unwrap().clone()).await {
+                return answer;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        panic!("no answer to {method} with {parameters}");
+    }
+
+    /// Starts giving `answers`. Returns a client that knows only this node, and one that also knows the honest ones.
+    fn set_answers(&self, answers: Answers) -> [Client; 2] {
+        *self.answers.lock().unwrap() = answers;
+        [1, usize::MAX].map(|endpoint_count| {
+            let mut network = self.network.clone();
+            network.rollups[self.rollup_index].rpc_urls.insert(0, self.url.clone());
+            network.rollups[self.rollup_index].rpc_urls.truncate(endpoint_count);
+            Client::new(network).unwrap()
+        })
+    }
+}
+
+#[track_caller]
+fn expect_invalid<T: std::fmt::Debug>(result: Result<T, ClientError>) {
+    assert!(matches!(result, Err(ClientError::InvalidAnswer(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn client_detects_each_lie_and_fails_over() {
+    let devnet = TestDevnet::start().await;
+    let network = &devnet.devnet.network_file;
+    let (source, destination) = (network.rollups[0].chain_id, network.rollups[1].chain_id);
+    let (source_node, destination_node) = (LyingNode::start(network, 0).await, LyingNode::start(network, 1).await);
+    let (wallet, native) = (Wallet::from_private_key(network.accounts[0].private_key).unwrap(), Address::ZERO);
+    let stale_balance = destination_node.fetch_answer(BALANCE, json!([RECIPIENT, native])).await;
+
+    // The node accepts a transaction and drops it.
+    let [_, client] = source_node.set_answers(vec![(SUBMIT, json!(interlane_primitives::Hash::ZERO))]);
+    let payment = SendRequest { source, destination, recipient: RECIPIENT, amount: 5, ..SendRequest::default() };
+    let paid = client.wait_for_outcome(source, client.send_message(&wallet, &payment).await.unwrap()).await.unwrap();
+    let earlier_outcome = destination_node.fetch_answer(OUTCOME, json!([source, 0])).await;
+    let earlier_channel = source_node.fetch_answer(CHANNEL, json!([destination])).await;
+    let call = SendRequest { payload: [1].into(), ..payment };
+    let failed = client.wait_for_outcome(source, client.send_message(&wallet, &call).await.unwrap()).await.unwrap();
+    assert_eq!((paid.status, failed.status), (Status::Executed, Status::Returned));
+
+    // Another wallet's balance, and the wallet's balance on another chain.
+    for (node, holder) in [(&destination_node, wallet.address()), (&source_node, RECIPIENT)] {
+        let [alone, client] =
+            destination_node.set_answers(vec![(BALANCE, node.fetch_answer(BALANCE, json!([holder, native])).await)]);
+        expect_invalid(alone.get_balance(destination, native, RECIPIENT).await);
+        assert_eq!(client.get_balance(destination, native, RECIPIENT).await.unwrap(), 5);
+    }
+
+    // A balance from before an outcome that the client has seen.
+    let [_, client] = destination_node.set_answers(vec![(BALANCE, stale_balance)]);
+    client.get_message(source, paid.id).await.unwrap();
+    assert_eq!(client.get_balance(destination, native, RECIPIENT).await.unwrap(), 5);
+
+    // Any changed byte of a proof.
+    let proof = destination_node.fetch_answer(BALANCE, json!([RECIPIENT, native])).await;
+    let proof = alloy_primitives::hex::decode(proof.as_str().unwrap()).unwrap();
+    for index in (0..proof.len()).step_by(7) {
+        let mut altered = proof.clone();
+        altered[index] ^= 1;
+        let [alone, _] = destination_node.set_answers(vec![(BALANCE, json!(alloy_primitives::Bytes::from(altered)))]);
+        expect_invalid(alone.get_balance(destination, native, RECIPIENT).await);
+    }
+
+    // The reverted message is said to have executed, with the proof of the message before it.
+    let false_status = json!(interlane_client::MessageStatus { status: Status::Executed, ..failed.clone() });
+    let [alone, client] =
+        destination_node.set_answers(vec![(STATUS, false_status.clone()), (OUTCOME, earlier_outcome)]);
+    expect_invalid(alone.get_message(source, failed.id).await);
+    assert_eq!(client.wait_for_outcome(source, failed.id).await.unwrap(), failed);
+
+    // A return is said to be paid, with counters from before that.
+    let [alone, client] = source_node.set_answers(vec![(STATUS, json!(failed)), (CHANNEL, earlier_channel)]);
+    assert_eq!(alone.get_message(source, failed.id).await.unwrap().unwrap().status, Status::Reverted);
+    assert_eq!(client.wait_for_outcome(source, failed.id).await.unwrap().status, Status::Returned);
+
+    // An invented message and transaction, with the proofs of real ones.
+    let invented = interlane_primitives::Hash::repeat_byte(1);
+    let receipt = source_node.fetch_answer(RECEIPT, json!([paid.queued.as_ref().unwrap().transaction_hash])).await;
+    let [alone, client] = source_node.set_answers(vec![(STATUS, json!(paid)), (RECEIPT, receipt)]);
+    expect_invalid(alone.get_message(source, invented).await);
+    expect_invalid(alone.get_receipt(source, invented).await);
+    assert_eq!(client.get_message(source, invented).await.unwrap(), None);
+    let options = ClientOptions { trusts_nodes: true, ..ClientOptions::new(&network.genesis.parameters) };
+    let trusting = Client::with_options(alone.network().clone(), options).unwrap();
+    assert_eq!(trusting.get_message(source, invented).await.unwrap().unwrap().status, Status::Executed);
+
+    // The node denies knowing a message.
+    let [_, client] = source_node.set_answers(vec![(STATUS, Value::Null)]);
+    let task = tokio::spawn(async move { client.relay_message(source, paid.id).await });
+    assert_eq!(task.await.unwrap().unwrap().status, Status::Executed);
+}

@@ -1,0 +1,60 @@
+//! A temporary devnet, and commands against it.
+
+use std::process::Output;
+
+use interlane_api::Role;
+use interlane_node::local::{Devnet, LocalSpec, PortReservation};
+use serde::de::DeserializeOwned;
+use tempfile::TempDir;
+use tokio::process::Command;
+use tokio::sync::{Mutex, MutexGuard};
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_interlane");
+
+/// Held while a network runs, so that the tests pass on two cores.
+pub static NETWORK_LOCK: Mutex<()> = Mutex::const_new(());
+
+pub struct TestDevnet {
+    pub devnet: Devnet,
+    pub directory: TempDir,
+    _reservations: (PortReservation, MutexGuard<'static, ()>),
+}
+
+impl TestDevnet {
+    pub async fn start() -> Self {
+        let guard = NETWORK_LOCK.lock().await;
+        let (directory, ports) = (TempDir::new().unwrap(), PortReservation::new().unwrap());
+        let spec = LocalSpec { base_port: ports.base_port(), ..LocalSpec::default() };
+        let devnet = Devnet::start(PROGRAM.as_ref(), directory.path(), &spec).await.unwrap();
+        Self { devnet, directory, _reservations: (ports, guard) }
+    }
+
+    pub async fn kill_role(&mut self, role: Role) {
+        for process in self.devnet.processes.iter_mut().filter(|process| process.node.role == role) {
+            process.kill().await;
+        }
+    }
+
+    /// Runs the program with `arguments`, which are split at spaces, and this network's `--network`.
+    pub async fn run_command(&self, arguments: &str) -> Output {
+        let mut command = Command::new(PROGRAM);
+        command.args(arguments.split_whitespace()).arg("--network").arg(self.devnet.get_network_path());
+        command.current_dir(self.directory.path()).env_remove("INTERLANE_PRIVATE_KEY").output().await.unwrap()
+    }
+
+    /// Runs a command that must succeed, with `--json`.
+    pub async fn run_json<T: DeserializeOwned>(&self, arguments: &str) -> T {
+        serde_json::from_str(&expect_success(self.run_command(&format!("{arguments} --json")).await)).unwrap()
+    }
+}
+
+/// Returns the standard output.
+pub fn expect_success(output: Output) -> String {
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+pub fn expect_failure(output: &Output, expected: &str) {
+    assert!(matches!(output.status.code(), Some(1 | 2)), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains(expected), "expected {expected:?} in {output:?}");
+}
