@@ -1,0 +1,112 @@
+//! Runs the program on real processes, as a user would. It also serves as the node program.
+
+use std::path::Path;
+use std::process::Output;
+
+use interlane_api::NetworkFile;
+use interlane_node::local::{LocalSpec, PortReservation};
+use interlane_node::topology::Topology;
+use interlane_node::{HostDirectory, LogTarget, NodeProcess, files};
+use serde_json::Value;
+use tokio::process::Command;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_interlane-bench");
+const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
+
+/// Two networks at once would overload a machine with two cores.
+static NETWORK_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+
+async fn run_program(directory: &Path, arguments: &[&str]) -> Output {
+    Command::new(PROGRAM).current_dir(directory).args(arguments).output().await.unwrap()
+}
+
+#[track_caller]
+fn assert_exit_code(output: &Output, expected: i32) {
+    let text = [&output.stderr, &output.stdout].map(|bytes| String::from_utf8_lossy(bytes)).concat();
+    assert_eq!(output.status.code(), Some(expected), "{text}");
+}
+
+#[tokio::test]
+async fn runs_a_workload_with_faults_and_audits_it() {
+    let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
+    let output =
+        run_program(directory.path(), &["run", WORKLOAD, "--report", "report.json", "--node-program", PROGRAM]).await;
+    assert_exit_code(&output, 0);
+
+    let report: Value = files::read_json(&directory.path().join("report.json")).unwrap();
+    let safety = &report["checks"][0];
+    assert_eq!([&safety["name"], &safety["level"], &safety["status"]], ["safety", "required", "passed"]);
+    assert_eq!(safety["value"], 0.0);
+    assert_eq!(report["faults"][1]["effects"]["dropped_base_blocks"], 2.0);
+    assert_eq!(report["audit"]["replay"]["messages"]["open"], 0);
+    assert_eq!(report["audit"]["skipped_value_count"], 0);
+    assert!(report["audit"]["compared_value_count"].as_u64() > Some(1000));
+    assert!(std::fs::read_to_string(directory.path().join("report.svg")).unwrap().contains("cross-rollup p99"));
+}
+
+#[tokio::test]
+async fn two_clients_drive_a_prepared_network_once() {
+    let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
+    let (directory, ports) = (directory.path(), PortReservation::new().unwrap());
+    let hosts = LocalSpec { base_port: ports.base_port(), ..LocalSpec::default() }.create_topology().unwrap().hosts;
+    files::write_toml(&directory.join("hosts.toml"), &Topology { hosts, ..Topology::default() }).unwrap();
+    assert_exit_code(
+        &run_program(directory, &["prepare", WORKLOAD, "--topology", "hosts.toml", "--data-dir", "."]).await,
+        0,
+    );
+    std::fs::remove_dir_all(directory.join("allocations")).unwrap();
+    assert_exit_code(&run_program(directory, &["allocate", WORKLOAD, "--data-dir", "."]).await, 0);
+
+    let topology = Topology::read(&directory.join("topology.toml")).unwrap();
+    let network_file = NetworkFile::read(&directory.join("network.json")).unwrap();
+    let nodes = HostDirectory::new(directory)
+        .unwrap()
+        .configure_nodes(&topology, &topology.hosts[0].name, &network_file)
+        .unwrap();
+    let _processes =
+        Vec::from_iter(nodes.iter().map(|node| NodeProcess::start(PROGRAM.as_ref(), node, LogTarget::File).unwrap()));
+
+    let coordinator = format!("--coordinator=127.0.0.1:{}", ports.base_port());
+    let common = [
+        "load",
+        WORKLOAD,
+        "--network=network.json",
+        "--report=report.json",
+        "--set=faults=[]",
+        "--client-count=2",
+        &coordinator,
+    ];
+    let run_client = async |argument| run_program(directory, &[&common[..], &[argument]].concat()).await;
+    let (first, second) = tokio::join!(run_client("--client-index=0"), run_client("--client-index=1"));
+    assert_exit_code(&first, 0);
+    assert_exit_code(&second, 0);
+    let report: Value = files::read_json(&directory.join("report.json")).unwrap();
+    assert!(report["offered_tps"].as_f64() > Some(100.0), "the report lacks the operations of one client");
+
+    for (argument, expected) in
+        [("--client-index=0", "a run needs a new network"), ("--seed=9", "prepared for other wallets")]
+    {
+        let output = run_client(argument).await;
+        assert_exit_code(&output, 2);
+        assert!(String::from_utf8_lossy(&output.stderr).contains(expected));
+    }
+}
+
+#[tokio::test]
+async fn wrong_arguments_are_refused_before_any_node_starts() {
+    let directory = tempfile::tempdir().unwrap();
+    for (argument, expected) in [
+        ("--rate-scale=0", "--rate-scale must be positive"),
+        ("--set=wallets", "expected FIELD=VALUE"),
+        ("--data-dir=.", "is not empty"),
+        ("--node-settings=missing.toml", "missing.toml"),
+    ] {
+        let output = run_program(
+            directory.path(),
+            &["run", WORKLOAD, "--report=report.json", "--node-program", PROGRAM, argument],
+        )
+        .await;
+        assert_exit_code(&output, 2);
+        assert!(String::from_utf8_lossy(&output.stderr).contains(expected), "{output:?}");
+    }
+}
