@@ -1,0 +1,155 @@
+//! Wallets that send random operations to random nodes, and retry each until the audit has seen it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use alloy_primitives::{U256, keccak256};
+use alloy_sol_types::SolCall;
+use anyhow::{Context, ensure};
+use interlane_audit::Replayer;
+use interlane_execution::abi::IGateway;
+use interlane_execution::{AccountGroup, Allocation, UnsignedTransaction, Wallet};
+use interlane_primitives::{Address, Amount, AssetIndex, Bytes, ChainId, GATEWAY_ADDRESS, Hash};
+use rand::prelude::*;
+
+use crate::cluster::{CHAINS, Cluster, LEDGER};
+use crate::schedule::choose;
+
+const WALLET_COUNT: usize = 4;
+const RETRY_INTERVAL_MS: u64 = 1_000;
+
+/// A payment to an address that nothing else pays.
+struct Payment {
+    source: ChainId,
+    destination: ChainId,
+    recipient: Address,
+    amount: Amount,
+    /// Whether the recipient must end up paid. Absent if a deadline decides.
+    expects_credit: Option<bool>,
+}
+
+struct PendingTransaction {
+    chain: ChainId,
+    hash: Hash,
+    raw: Bytes,
+    next_attempt_ms: u64,
+}
+
+pub struct Clients {
+    rng: StdRng,
+    wallets: Vec<Wallet>,
+    /// By chain and wallet index.
+    nonces: BTreeMap<(ChainId, usize), u64>,
+    payments: Vec<Payment>,
+    pending: Vec<PendingTransaction>,
+}
+
+impl Clients {
+    pub fn new(mut rng: StdRng) -> anyhow::Result<Self> {
+        let wallets = (0..WALLET_COUNT).map(|_| Wallet::from_private_key(Hash::new(rng.random()))).collect::<Result<_, _>>()?;
+        Ok(Self { rng, wallets, nonces: BTreeMap::new(), payments: Vec::new(), pending: Vec::new() })
+    }
+
+    pub fn create_allocation(&self) -> Allocation {
+        let addresses = self.wallets.iter().map(Wallet::address).collect();
+        Allocation { groups: vec![AccountGroup::new(addresses, vec![(AssetIndex::NATIVE, 1 << 60)])] }
+    }
+
+    /// With `probability`, creates a local payment, a message, a deposit or a withdrawal. Some expire or revert.
+    pub fn create_operation(&mut self, probability: f64, unix_time_ms: u64) {
+        let rng = &mut self.rng;
+        if !rng.random_bool(probability) {
+            return;
+        }
+        let (source, destination) = (choose(rng, &CHAINS), choose(rng, &CHAINS));
+        let (recipient, amount) = (Address::new(rng.random()), rng.random_range(1..1_000));
+        let deadline_ms = if rng.random_ratio(1, 3) { unix_time_ms + rng.random_range(50..1_500) } else { 0 };
+        // The recipient has no code, so a call reverts.
+        let is_call = destination != LEDGER && rng.random_ratio(1, 5);
+        let mut payment = Payment { source, destination, recipient, amount, expects_credit: Some(true) };
+        if source == destination {
+            self.sign_transaction(source, recipient, amount, Vec::new());
+        } else {
+            payment.expects_credit = if is_call { Some(false) } else { (deadline_ms == 0).then_some(true) };
+            let call = IGateway::sendCall {
+                destination: destination.0,
+                recipient,
+                asset: Address::ZERO,
+                amount: U256::from(amount),
+                deadlineMs: deadline_ms,
+                gasLimit: if is_call { 50_000 } else { 0 },
+                payload: Default::default(),
+            };
+            self.sign_transaction(source, GATEWAY_ADDRESS, amount, call.abi_encode());
+        }
+        self.payments.push(payment);
+        if source != LEDGER && self.rng.random_ratio(1, 10) {
+            self.force_transaction(self.pending.len() - 1);
+        }
+    }
+
+    /// Pays the ledger to include every pending rollup transaction.
+    pub fn force_pending_transactions(&mut self) {
+        for index in 0..self.pending.len() {
+            if self.pending[index].chain != LEDGER {
+                self.force_transaction(index);
+            }
+        }
+    }
+
+    /// Forgets the transactions in `finalized`, and submits the others that are due.
+    pub fn submit_transactions(&mut self, cluster: &Cluster, finalized: &BTreeSet<Hash>) {
+        self.pending.retain(|transaction| !finalized.contains(&transaction.hash));
+        let (runtime, handles) = (cluster.simulation.runtime(), cluster.list_chain_handles());
+        let now_ms = runtime.get_unix_time_ms();
+        for transaction in self.pending.iter_mut().filter(|transaction| transaction.next_attempt_ms <= now_ms) {
+            transaction.next_attempt_ms = now_ms + RETRY_INTERVAL_MS;
+            let candidates = handles.iter().map(|(_, handle)| handle).filter(|handle| handle.id() == transaction.chain);
+            let Some(handle) = candidates.choose(&mut self.rng).cloned() else { continue };
+            let (raw, task_runtime) = (transaction.raw.clone(), runtime.clone());
+            runtime.spawn(async move {
+                let result = task_runtime.timeout(Duration::from_millis(RETRY_INTERVAL_MS), handle.submit_transactions(vec![raw])).await;
+                tracing::debug!(chain = %handle.id(), ?result, "submitted a transaction");
+            });
+        }
+    }
+
+    pub fn check_finalized(&self) -> anyhow::Result<()> {
+        let Some(PendingTransaction { chain, hash, .. }) = self.pending.first() else { return Ok(()) };
+        anyhow::bail!("{} transactions are not finalized; the oldest is {hash} on chain {chain}", self.pending.len())
+    }
+
+    /// Compares each recipient's final balance with what its sender asked for.
+    pub fn check_balances(&self, replayer: &Replayer) -> anyhow::Result<()> {
+        let mut credited_count = 0;
+        for &Payment { source, destination, recipient, amount, expects_credit } in &self.payments {
+            let actual = replayer.get_state(destination).context("unknown chain")?.get_balance(AssetIndex::NATIVE, recipient);
+            let expected = if expects_credit.unwrap_or(actual > 0) { amount } else { 0 };
+            ensure!(actual == expected, "balance of {recipient} on chain {destination}: expected {expected}, actual {actual}");
+            credited_count += u64::from(actual > 0 && source != destination);
+        }
+        let executed_count = replayer.checker().count_messages().executed;
+        ensure!(credited_count == executed_count, "{executed_count} messages executed, and {credited_count} were credited");
+        Ok(())
+    }
+
+    /// One wallet pays for all forced transactions, which keeps them in order.
+    fn force_transaction(&mut self, pending_index: usize) {
+        let PendingTransaction { chain, raw, .. } = &self.pending[pending_index];
+        let input = IGateway::forceTransactionCall { chainId: chain.0, transaction: raw.clone().into() }.abi_encode();
+        self.sign_with_wallet(0, LEDGER, GATEWAY_ADDRESS, 0, input);
+    }
+
+    fn sign_transaction(&mut self, chain: ChainId, to: Address, value: Amount, input: Vec<u8>) {
+        let wallet_index = self.rng.random_range(0..WALLET_COUNT);
+        self.sign_with_wallet(wallet_index, chain, to, value, input);
+    }
+
+    fn sign_with_wallet(&mut self, wallet_index: usize, chain: ChainId, to: Address, value: Amount, input: Vec<u8>) {
+        let next_nonce = self.nonces.entry((chain, wallet_index)).or_default();
+        let (nonce, to, value, input) = (*next_nonce, Some(to), U256::from(value), input.into());
+        *next_nonce += 1;
+        let raw = self.wallets[wallet_index].sign_transaction(UnsignedTransaction { chain, nonce, gas_limit: 200_000, to, value, input });
+        self.pending.push(PendingTransaction { chain, hash: keccak256(&raw), raw, next_attempt_ms: 0 });
+    }
+}

@@ -1,0 +1,117 @@
+//! The simulated hosts, each running the production services of one node.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use interlane_api::Role;
+use interlane_execution::Allocation;
+use interlane_faults::Liar;
+use interlane_network::Network;
+use interlane_node::{AllocationLoader, NodeSetup, Services, Settings};
+use interlane_primitives::{ChainId, Genesis, NodeKey};
+use interlane_rollup::ChainHandle;
+use interlane_runtime::Runtime;
+use interlane_runtime::simulation::{START_TIME_MS, Simulation};
+use interlane_settlement::testing::TestNetwork;
+
+use crate::schedule::Schedule;
+
+/// The name of a simulated host.
+pub type Host = &'static str;
+
+pub const VALIDATORS: [Host; 4] = ["base-0", "base-1", "base-2", "base-3"];
+pub const SEQUENCERS: [Host; 3] = ["sequencer-0", "sequencer-1", "sequencer-2"];
+pub const VERIFIERS: [Host; 3] = ["verifier-0", "verifier-1", "verifier-2"];
+pub const OPERATOR: Host = "operator-0";
+pub const RELAYERS: [Host; 2] = ["relayer-0", "relayer-1"];
+
+pub const LEDGER: ChainId = TestNetwork::LEDGER;
+pub const ROLLUPS: [ChainId; 2] = [ChainId(LEDGER.0 + 1), ChainId(LEDGER.0 + 2)];
+pub const CHAINS: [ChainId; 3] = [LEDGER, ROLLUPS[0], ROLLUPS[1]];
+
+pub fn list_hosts() -> Vec<Host> {
+    [&VALIDATORS[..], &SEQUENCERS, &VERIFIERS, &[OPERATOR], &RELAYERS].concat()
+}
+
+/// One run of a node, from its start to its crash.
+pub struct Process {
+    pub runtime: Runtime,
+    pub services: Arc<OnceLock<Services>>,
+    /// Present if the schedule has a lie for the node.
+    pub liar: Option<Arc<Liar>>,
+}
+
+pub struct Cluster {
+    pub simulation: Simulation,
+    pub genesis: Arc<Genesis>,
+    pub fault_key: NodeKey,
+    pub allocations: AllocationLoader,
+    pub processes: BTreeMap<Host, Process>,
+    identities: BTreeMap<Host, (Role, Option<NodeKey>)>,
+    settings: Settings,
+}
+
+impl Cluster {
+    /// Creates the genesis, with `allocation` on every chain, and starts nothing.
+    pub fn new(simulation: Simulation, schedule: &Schedule, allocation: Allocation) -> anyhow::Result<Self> {
+        let TestNetwork { mut genesis, validators, sequencers, verifiers, operator, fault_key, .. } = TestNetwork::new(ROLLUPS.len() as u64);
+        (genesis.timestamp_ms, genesis.parameters) = (START_TIME_MS, schedule.parameters);
+        for chain in &mut genesis.registry.chains {
+            chain.genesis = allocation.compute_genesis()?;
+        }
+        let keys = [(Role::Base, validators), (Role::Sequencer, sequencers), (Role::Verifier, verifiers), (Role::Operator, vec![operator])];
+        let identities = keys.into_iter().flat_map(|(role, keys)| keys.into_iter().map(move |key| (role, Some(key))));
+
+        let mut settings = Settings { retention_ms: schedule.retention_ms, ..Settings::default() };
+        settings.rollup.max_replay_blocks = schedule.max_replay_blocks;
+        // Small values, so that a run of seconds has several checkpoints and segments.
+        settings.rollup.checkpoint_interval_ms = Some(700);
+        settings.storage.segment_size_bytes = 16 * 1024;
+        settings.relayer.count = RELAYERS.len() as u16;
+        Ok(Self {
+            simulation,
+            genesis: Arc::new(genesis),
+            fault_key,
+            allocations: Arc::new(move |_| Ok(allocation.clone())),
+            processes: BTreeMap::new(),
+            identities: list_hosts().into_iter().zip(identities.chain(std::iter::repeat((Role::Relayer, None)))).collect(),
+            settings,
+        })
+    }
+
+    /// Starts the node of `host` on whatever its disk holds.
+    pub fn start_node(&mut self, host: Host, can_lie: bool) -> anyhow::Result<()> {
+        let (runtime, (role, key)) = (self.simulation.start_process(host), self.identities[host].clone());
+        let network = Network::from_genesis(&runtime, &self.genesis, key);
+        if let Some(address) = self.genesis.registry.addresses.get(&network.node_id()) {
+            network.listen(address)?;
+        }
+        let liar = can_lie.then(|| Liar::install(&network, self.genesis.clone())).transpose()?;
+        let mut settings = self.settings.clone();
+        settings.relayer.index = RELAYERS.iter().position(|relayer| *relayer == host).unwrap_or(0) as u16;
+        let setup = NodeSetup { role, network, genesis: self.genesis.clone(), allocations: self.allocations.clone(), settings };
+        let services = Arc::new(OnceLock::new());
+        let started_services = services.clone();
+        runtime.spawn(async move {
+            let services = Services::start(&setup).await.unwrap_or_else(|error| panic!("{host} did not start: {error}"));
+            started_services.get_or_init(|| services);
+        });
+        self.processes.insert(host, Process { runtime, services, liar });
+        Ok(())
+    }
+
+    /// Returns every chain of every running node.
+    pub fn list_chain_handles(&self) -> Vec<(Host, ChainHandle)> {
+        let nodes = self.processes.iter().filter_map(|(host, process)| Some((*host, process.services.get()?.rollup.as_ref()?)));
+        nodes.flat_map(|(host, node)| node.list_chains().into_iter().map(move |chain| (host, chain))).collect()
+    }
+
+    /// Checks that every running node is ready.
+    pub fn check_ready(&self) -> anyhow::Result<()> {
+        for (host, process) in &self.processes {
+            let readiness = process.services.get().map_or(Err("it is starting".into()), Services::get_readiness);
+            readiness.map_err(|reason| anyhow::anyhow!("{host} is not ready: {reason}"))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,130 @@
+//! Makes the cluster match the faults that are active at a given time, however they overlap.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_faults::Liar;
+use interlane_network::Network;
+use interlane_primitives::{Fault as BaseFault, FaultRequest};
+use interlane_runtime::simulation::{DiskImage, LinkConfig};
+use interlane_wire::base::PostFault;
+use tracing::info;
+
+use crate::cluster::{Cluster, Host, list_hosts};
+use crate::schedule::{DiskOutcome, Fault, Schedule};
+
+pub struct Injector<'a> {
+    schedule: &'a Schedule,
+    network: Network,
+    /// Indexes into the schedule's faults.
+    active_indexes: Vec<usize>,
+    has_ended: bool,
+    /// Taken when the first fault starts.
+    backups: BTreeMap<Host, DiskImage>,
+    /// Those of crashed processes too.
+    pub liars: Vec<Arc<Liar>>,
+}
+
+impl<'a> Injector<'a> {
+    /// Starts every node of `cluster`.
+    pub fn start(schedule: &'a Schedule, cluster: &mut Cluster) -> anyhow::Result<Self> {
+        let network = Network::from_genesis(cluster.simulation.runtime(), &cluster.genesis, None);
+        let (active_indexes, has_ended, backups, liars) = Default::default();
+        let mut injector = Self { schedule, network, active_indexes, has_ended, backups, liars };
+        injector.configure_cluster(cluster)?;
+        Ok(injector)
+    }
+
+    /// Starts and ends faults up to `elapsed_ms` after the start of the load.
+    pub fn advance_to(&mut self, elapsed_ms: u64, cluster: &mut Cluster) -> anyhow::Result<()> {
+        let faults = &self.schedule.faults;
+        let active_indexes = Vec::from_iter((0..faults.len()).filter(|&index| faults[index].0.contains(&elapsed_ms)));
+        let has_ended = elapsed_ms >= self.schedule.get_end_ms();
+        if (&active_indexes, has_ended) == (&self.active_indexes, self.has_ended) {
+            return Ok(());
+        }
+        info!(?active_indexes, "changed the active faults");
+        if self.backups.is_empty() {
+            self.backups = list_hosts().into_iter().map(|host| (host, cluster.simulation.copy_disk(host))).collect();
+        }
+        for &index in active_indexes.iter().filter(|index| !self.active_indexes.contains(index)) {
+            match &faults[index].1 {
+                Fault::Crash { hosts, disk } => hosts.iter().for_each(|host| self.crash_node(cluster, host, *disk)),
+                Fault::Base(fault) => self.post_base_fault(cluster, index as u64 + 1, *fault),
+                _ => {}
+            }
+        }
+        (self.active_indexes, self.has_ended) = (active_indexes, has_ended);
+        self.configure_cluster(cluster)
+    }
+
+    fn crash_node(&self, cluster: &mut Cluster, host: Host, disk: DiskOutcome) {
+        match disk {
+            DiskOutcome::Intact => cluster.simulation.kill_process(host),
+            DiskOutcome::UnsyncedWritesLost => cluster.simulation.cut_power(host),
+            DiskOutcome::OldBackup => cluster.simulation.restore_disk(host, &self.backups[host]),
+            DiskOutcome::Empty => cluster.simulation.wipe_disk(host),
+        }
+        cluster.processes.remove(host);
+    }
+
+    fn post_base_fault(&self, cluster: &Cluster, sequence: u64, fault: BaseFault) {
+        let request = PostFault(cluster.fault_key.sign(self.network.network_id(), FaultRequest { sequence, fault }));
+        for &validator in &cluster.genesis.validators {
+            self.network.runtime().spawn(self.network.call(validator, &request, Duration::from_secs(1)));
+        }
+    }
+
+    fn configure_cluster(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
+        let active: Vec<&Fault> = self.active_indexes.iter().map(|&index| &self.schedule.faults[index].1).collect();
+        for host in list_hosts() {
+            self.configure_links(cluster, host, &active);
+            let is_full = active.iter().any(|fault| matches!(fault, Fault::FillDisk { host: full } if *full == host));
+            cluster.simulation.set_disk_full(host, is_full);
+            let is_crashed = active.iter().any(|fault| matches!(fault, Fault::Crash { hosts, .. } if hosts.contains(&host)));
+            if self.has_ended && self.schedule.lost_hosts.contains(&host) {
+                self.crash_node(cluster, host, DiskOutcome::Intact);
+            } else if !is_crashed && !is_full && !cluster.processes.contains_key(host) {
+                let mut faults = self.schedule.faults.iter().map(|(_, fault)| fault);
+                cluster.start_node(host, faults.any(|fault| matches!(fault, Fault::Lie { hosts, .. } if hosts.contains(&host))))?;
+                self.liars.extend(cluster.processes[host].liar.clone());
+            }
+            let Some(process) = cluster.processes.get(host) else { continue };
+            let (mut lies, mut clock_offset_ms) = (Vec::new(), 0);
+            for fault in &active {
+                match fault {
+                    Fault::Lie { hosts, lie } if hosts.contains(&host) => lies.push(*lie),
+                    Fault::SkewClock { host: skewed, offset_ms } if *skewed == host => clock_offset_ms = *offset_ms,
+                    _ => {}
+                }
+            }
+            process.runtime.set_clock_offset_ms(clock_offset_ms);
+            if let Some(liar) = &process.liar {
+                liar.set_lies(lies);
+            }
+        }
+        Ok(())
+    }
+
+    fn configure_links(&self, cluster: &Cluster, source: Host, active: &[&Fault]) {
+        let latency = Duration::from_micros(self.schedule.link_latency_us);
+        for destination in list_hosts().into_iter().filter(|destination| *destination != source) {
+            let mut config = LinkConfig { latency, jitter: latency / 2, loss_ratio: 0.0, reset_ratio: 0.0 };
+            let mut is_blocked = false;
+            for fault in active {
+                match **fault {
+                    Fault::DegradeLinks { host, jitter_ms, loss_ratio, reset_ratio } if [source, destination].contains(&host) => {
+                        config = LinkConfig { latency, jitter: Duration::from_millis(jitter_ms), loss_ratio, reset_ratio };
+                    }
+                    Fault::Partition { ref hosts, is_one_way } if hosts.contains(&source) != hosts.contains(&destination) => {
+                        is_blocked |= hosts.contains(&source) || !is_one_way;
+                    }
+                    _ => {}
+                }
+            }
+            cluster.simulation.set_link(source, destination, config);
+            cluster.simulation.set_link_blocked(source, destination, is_blocked);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Derives a network's parameters and its faults from a seed, within the trust model.
+
+use std::ops::Range;
+
+use interlane_faults::Lie;
+use interlane_primitives::{Fault as BaseFault, Parameters};
+use rand::prelude::*;
+
+use crate::cluster::{Host, OPERATOR, RELAYERS, ROLLUPS, SEQUENCERS, VALIDATORS, VERIFIERS, list_hosts};
+
+/// Faults start, and clients create transactions, for this long.
+pub const LOAD_DURATION_MS: u64 = 5_000;
+
+/// What the disk of a crashed node holds when it restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskOutcome {
+    Intact,
+    UnsyncedWritesLost,
+    OldBackup,
+    Empty,
+}
+
+/// A failure that lasts for a time.
+#[derive(Clone, Debug)]
+pub enum Fault {
+    Crash { hosts: Vec<Host>, disk: DiskOutcome },
+    /// Blocks what `hosts` send to all others and, unless `is_one_way`, the reverse.
+    Partition { hosts: Vec<Host>, is_one_way: bool },
+    DegradeLinks { host: Host, jitter_ms: u64, loss_ratio: f64, reset_ratio: f64 },
+    SkewClock { host: Host, offset_ms: i64 },
+    FillDisk { host: Host },
+    Lie { hosts: Vec<Host>, lie: Lie },
+    Base(BaseFault),
+}
+
+/// Everything that a seed decides, apart from the clients' operations and the order of tasks.
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    pub parameters: Parameters,
+    pub link_latency_us: u64,
+    pub retention_ms: Option<u64>,
+    /// A low value makes restarted rollup nodes load snapshots.
+    pub max_replay_blocks: Option<u64>,
+    /// Each fault with its active period, in milliseconds from the start of the load.
+    pub faults: Vec<(Range<u64>, Fault)>,
+    /// Killed when the last fault ends, and never restarted. The network must resolve everything without them.
+    pub lost_hosts: Vec<Host>,
+}
+
+/// The trusted quorums each tolerate one member that loses data or lies.
+struct FaultyMembers {
+    validator: Host,
+    verifier: Host,
+}
+
+impl Schedule {
+    pub fn generate(rng: &mut StdRng) -> Self {
+        let parameters = Parameters::new(choose(rng, &[50, 100, 100, 250]), rng.random_range(1..=4));
+        let members = FaultyMembers { validator: choose(rng, &VALIDATORS), verifier: choose(rng, &VERIFIERS) };
+        let mut faults = Vec::new();
+        for _ in 0..rng.random_range(2..=9) {
+            let start_ms = rng.random_range(0..LOAD_DURATION_MS);
+            let max_duration_ms = choose(rng, &[200, 1_000, 3_000]);
+            let period = start_ms..start_ms + rng.random_range(20..max_duration_ms);
+            faults.push((period.clone(), generate_fault(rng, &parameters, &members, period.end - start_ms)));
+        }
+        faults.sort_by_key(|(period, _)| period.start);
+        let lost_hosts = match rng.random_range(0..8) {
+            0 => SEQUENCERS.to_vec(),
+            1 => vec![members.validator, members.verifier, OPERATOR, choose(rng, &SEQUENCERS), choose(rng, &RELAYERS)],
+            _ => Vec::new(),
+        };
+        Self {
+            parameters,
+            link_latency_us: choose(rng, &[100, 1_000, 10_000]),
+            retention_ms: rng.random_ratio(1, 4).then_some(3_000),
+            max_replay_blocks: rng.random_ratio(1, 3).then_some(3),
+            faults,
+            lost_hosts,
+        }
+    }
+
+    /// Returns the time at which the load and every fault have ended.
+    pub fn get_end_ms(&self) -> u64 {
+        self.faults.iter().map(|(period, _)| period.end).fold(LOAD_DURATION_MS, u64::max)
+    }
+}
+
+fn generate_fault(rng: &mut StdRng, parameters: &Parameters, members: &FaultyMembers, duration_ms: u64) -> Fault {
+    let (host, mut hosts) = (choose(rng, &list_hosts()), generate_hosts(rng));
+    match rng.random_range(0..20) {
+        0..4 => Fault::Crash { hosts, disk: choose(rng, &[DiskOutcome::Intact, DiskOutcome::UnsyncedWritesLost]) },
+        4..6 => {
+            hosts.iter_mut().filter(|host| VALIDATORS.contains(host)).for_each(|host| *host = members.validator);
+            Fault::Crash { hosts, disk: choose(rng, &[DiskOutcome::OldBackup, DiskOutcome::Empty]) }
+        }
+        6..8 => Fault::Partition { hosts, is_one_way: rng.random() },
+        8 => {
+            let (loss_ratio, reset_ratio) = (choose(rng, &[0.0, 0.05]), choose(rng, &[0.0, 0.02]));
+            Fault::DegradeLinks { host, jitter_ms: choose(rng, &[5, 50, 400]), loss_ratio, reset_ratio }
+        }
+        9 => {
+            let is_trusted = VALIDATORS.contains(&host) && host != members.validator;
+            let bound_ms = if is_trusted { parameters.max_clock_skew_ms as i64 / 2 } else { choose(rng, &[1_000, 3_600_000]) };
+            Fault::SkewClock { host, offset_ms: rng.random_range(-bound_ms..bound_ms) }
+        }
+        // On a validator, the consensus library panics at a failed write. That is a crash, which is covered above.
+        10 => Fault::FillDisk { host: choose(rng, &[&VERIFIERS[..], &[OPERATOR]].concat()) },
+        11..13 => Fault::Base(BaseFault::Reorg { depth: rng.random_range(1..=parameters.finality_depth) }),
+        13 => Fault::Base(BaseFault::StallFinality { duration_ms }),
+        _ => generate_lie(rng, members),
+    }
+}
+
+fn generate_lie(rng: &mut StdRng, members: &FaultyMembers) -> Fault {
+    let [source, destination] = ROLLUPS.choose_multiple_array(rng).expect("there are at least two rollups");
+    let sequencer_count = rng.random_range(1..=SEQUENCERS.len());
+    let sequencers = SEQUENCERS[..sequencer_count].to_vec();
+    match rng.random_range(0..8) {
+        0..2 => Fault::Lie { hosts: sequencers, lie: Lie::Equivocate },
+        2 => Fault::Lie { hosts: sequencers, lie: Lie::Censor { chain: source } },
+        3 => Fault::Lie { hosts: vec![OPERATOR, members.verifier, members.validator], lie: Lie::BadRoot { chain: None } },
+        _ => {
+            let lies = [Lie::BadProof, Lie::Replay, Lie::Withhold { source, destination }, Lie::UnfinalizedRoot, Lie::FalseRefund];
+            Fault::Lie { hosts: choose(rng, &[&SEQUENCERS[..], &RELAYERS]).to_vec(), lie: choose(rng, &lies) }
+        }
+    }
+}
+
+/// Returns one host, one role, a random subset or every host.
+fn generate_hosts(rng: &mut StdRng) -> Vec<Host> {
+    match rng.random_range(0..10) {
+        0..4 => vec![choose(rng, &list_hosts())],
+        4..7 => choose(rng, &[&VALIDATORS[..], &SEQUENCERS, &RELAYERS, &[&VERIFIERS[..], &[OPERATOR]].concat()]).to_vec(),
+        7..9 => list_hosts().into_iter().filter(|_| rng.random_ratio(1, 3)).collect(),
+        _ => list_hosts(),
+    }
+}
+
+/// Returns a random element of `options`.
+pub fn choose<T: Copy>(rng: &mut StdRng, options: &[T]) -> T {
+    options[rng.random_range(0..options.len())]
+}
