@@ -27,6 +27,9 @@ pub struct Config {
     pub max_logs: usize,
     /// Blocks that one log query may read. Blocks that the index rules out do not count.
     pub max_log_blocks: usize,
+    /// How long `eth_getTransactionReceipt` waits for a transaction that the node knows to be pending. With 0, wallet
+    /// libraries see a receipt only at their next poll, by default after 4 seconds. See `journal/rpc-server.md`.
+    pub receipt_wait_ms: u64,
     /// How long a state that was served as `latest` stays readable by its block number.
     pub state_retention_ms: u64,
     /// A connection that accepts no bytes of a pending answer for this long is closed.
@@ -49,6 +52,7 @@ impl Default for Config {
             max_queued_queries: 1024,
             max_logs: 10_000,
             max_log_blocks: 2_000,
+            receipt_wait_ms: 1_000,
             state_retention_ms: 10_000,
             write_timeout_ms: 30_000,
         }

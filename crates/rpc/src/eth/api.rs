@@ -65,7 +65,7 @@ pub trait EthApi {
     async fn get_transaction_by_index(&self, block: BlockId, index: Index) -> RpcResult<Option<Transaction>>;
     #[method(name = "eth_getTransactionByHash")]
     async fn get_transaction(&self, hash: B256) -> RpcResult<Option<Transaction>>;
-    #[method(name = "eth_getTransactionReceipt")]
+    #[method(name = "eth_getTransactionReceipt", with_extensions)]
     async fn get_receipt(&self, hash: B256) -> RpcResult<Option<TransactionReceipt>>;
 
     #[method(name = "eth_getBalance")]

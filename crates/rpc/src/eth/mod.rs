@@ -9,7 +9,7 @@ mod format;
 mod logs;
 mod streams;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, B256, Bytes, U64, U128, U256, keccak256};
@@ -21,8 +21,9 @@ use interlane_api::ErrorCode;
 use interlane_execution::gas::BASE_FEE;
 use interlane_execution::{ChainBlock, ChainState};
 use interlane_rollup::NotReady;
-use jsonrpsee::PendingSubscriptionSink;
 use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
+use jsonrpsee::types::ErrorObjectOwned;
+use jsonrpsee::{Extensions, PendingSubscriptionSink};
 
 pub(crate) use self::api::EthApiServer;
 use self::api::{Overrides, SubscriptionKind};
@@ -33,6 +34,12 @@ use crate::error::RpcError;
 use crate::view::View;
 
 const MAX_RECEIPT_TIMEOUT: Duration = Duration::from_secs(60);
+/// The error code of EIP-7966 for a transaction that was admitted but has no receipt yet.
+const RECEIPT_TIMEOUT_CODE: i32 = 4;
+
+/// When the batch of a request began. Its entries share one wait for receipts.
+#[derive(Clone, Copy)]
+pub(crate) struct BatchStart(pub Instant);
 
 impl Chain {
     /// Returns what `read` makes of the block with `id`, or `None` if there is no such block.
@@ -136,11 +143,14 @@ impl EthApiServer for Chain {
         Ok(self.query(find_transaction).await?)
     }
 
-    async fn get_receipt(&self, hash: B256) -> RpcResult<Option<TransactionReceipt>> {
-        let find_receipt = move |view: &View| {
-            Ok(view.find_receipt(hash)?.and_then(|(block, index)| format_receipts(&block, index).next()))
-        };
-        Ok(self.query(find_receipt).await?)
+    async fn get_receipt(&self, extensions: &Extensions, hash: B256) -> RpcResult<Option<TransactionReceipt>> {
+        let max_wait = Duration::from_millis(self.config().receipt_wait_ms);
+        let is_imminent = self.node().rollup.genesis().parameters.finality_wait() < max_wait
+            && self.get_handle()?.get_pool_transaction(&hash).is_some();
+        let permit = if is_imminent { self.reserve_subscription().ok() } else { None };
+        let elapsed = extensions.get().map_or(Duration::ZERO, |BatchStart(start)| start.elapsed());
+        let timeout = if permit.is_some() { max_wait.saturating_sub(elapsed) } else { Duration::ZERO };
+        Ok(streams::wait_for_receipt(self, hash, timeout).await?)
     }
 
     async fn get_balance(&self, address: Address, block: Option<BlockId>) -> RpcResult<U128> {
@@ -199,7 +209,11 @@ impl EthApiServer for Chain {
         let _permit = self.reserve_subscription()?;
         let timeout = timeout_ms.map_or(MAX_RECEIPT_TIMEOUT, |timeout_ms| Duration::from_millis(timeout_ms.to()));
         let hash = self.send_transaction(transaction).await?;
-        streams::wait_for_receipt(self, hash, timeout.min(MAX_RECEIPT_TIMEOUT)).await
+        let timeout = timeout.min(MAX_RECEIPT_TIMEOUT);
+        streams::wait_for_receipt(self, hash, timeout).await?.ok_or_else(|| {
+            let message = format!("transaction {hash} was admitted, but was not finalized within {timeout:?}");
+            ErrorObjectOwned::owned(RECEIPT_TIMEOUT_CODE, message, Some(hash))
+        })
     }
 
     async fn get_logs(&self, filter: Filter) -> RpcResult<Vec<Log>> {

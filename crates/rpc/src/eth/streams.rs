@@ -7,18 +7,17 @@ use alloy_rpc_types_eth::{Filter, TransactionReceipt};
 use interlane_api::{ErrorCode, InterlaneApiServer};
 use interlane_primitives::Hash;
 use jsonrpsee::PendingSubscriptionSink;
-use jsonrpsee::core::{RpcResult, SubscriptionResult};
-use jsonrpsee::types::ErrorObjectOwned;
+use jsonrpsee::core::SubscriptionResult;
 use serde_json::{Value, from_value};
+use tokio::time::{Instant, timeout_at};
 
-use super::api::{EthApiServer, SubscriptionKind};
-use super::format::{format_header, format_logs};
+use super::api::SubscriptionKind;
+use super::format::{format_header, format_logs, format_receipts};
 use super::logs::validate_filter;
 use crate::chain::Chain;
+use crate::error::Result;
 use crate::subscription::{Blocks, Start, stream_blocks};
-
-/// The error code of EIP-7966 for a transaction that was admitted but has no receipt yet.
-const RECEIPT_TIMEOUT_CODE: i32 = 4;
+use crate::view::View;
 
 pub(super) async fn run_subscription(
     chain: &Chain,
@@ -62,19 +61,21 @@ async fn stream_logs(chain: &Chain, pending: PendingSubscriptionSink, filter: Fi
     stream_blocks(chain, pending, start, list_logs).await
 }
 
-/// Waits until the transaction with `hash` is finalized.
-pub(super) async fn wait_for_receipt(chain: &Chain, hash: Hash, timeout: Duration) -> RpcResult<TransactionReceipt> {
-    let poll_receipt = async {
-        loop {
-            let searched_number = chain.get_view()?.number();
-            if let Some(receipt) = chain.get_receipt(hash).await? {
-                return Ok(receipt);
-            }
-            chain.wait_for_block(searched_number + 1).await?;
-        }
+/// Returns the receipt with `hash`, if it is finalized within `timeout`.
+pub(super) async fn wait_for_receipt(
+    chain: &Chain,
+    hash: Hash,
+    timeout: Duration,
+) -> Result<Option<TransactionReceipt>> {
+    let deadline = Instant::now() + timeout;
+    let find_receipt = move |view: &View| {
+        Ok((view.number(), view.find_receipt(hash)?.and_then(|(block, index)| format_receipts(&block, index).next())))
     };
-    chain.node().runtime.timeout(timeout, poll_receipt).await.unwrap_or_else(|_| {
-        let message = format!("transaction {hash} was admitted, but was not finalized within {timeout:?}");
-        Err(ErrorObjectOwned::owned(RECEIPT_TIMEOUT_CODE, message, Some(hash)))
-    })
+    loop {
+        let (searched_number, receipt) = chain.query(find_receipt).await?;
+        if receipt.is_some() || Instant::now() >= deadline {
+            return Ok(receipt);
+        }
+        timeout_at(deadline, chain.wait_for_block(searched_number + 1)).await.ok().transpose()?;
+    }
 }

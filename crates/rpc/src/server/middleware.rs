@@ -11,6 +11,7 @@ use jsonrpsee::server::middleware::rpc::{Batch, BatchEntry, Notification, RpcSer
 use jsonrpsee::types::{Id, Request};
 
 use crate::chain::Chain;
+use crate::eth::BatchStart;
 
 #[derive(Clone)]
 pub(super) struct Middleware {
@@ -55,7 +56,7 @@ impl Middleware {
 
     async fn run_batch(&self, batch: Batch<'_>) -> Result<MethodResponse, MethodResponse> {
         let mut responses = BatchResponseBuilder::new_with_limit(self.chain.config().max_response_bytes as usize);
-        let (mut transactions, has_entries) = (Vec::new(), !batch.is_empty());
+        let (mut transactions, has_entries, start) = (Vec::new(), !batch.is_empty(), BatchStart(Instant::now()));
         for entry in batch {
             if let Ok(BatchEntry::Call(request)) = &entry
                 && let Some(transaction) = parse_transaction(request)
@@ -65,7 +66,10 @@ impl Middleware {
             }
             self.admit_transactions(&mut transactions, &mut responses).await?;
             match entry {
-                Ok(BatchEntry::Call(request)) => responses.append(self.call(request).await)?,
+                Ok(BatchEntry::Call(mut request)) => {
+                    request.extensions.insert(start);
+                    responses.append(self.call(request).await)?;
+                }
                 Ok(BatchEntry::Notification(notification)) => drop(self.notification(notification).await),
                 Err(malformed) => {
                     let (error, id) = malformed.into_parts();
