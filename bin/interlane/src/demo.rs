@@ -27,7 +27,7 @@ pub async fn run() -> Result<()> {
     println!("Starting a base layer and {} rollups on this machine.", spec.rollup_loads.len());
     let start = Instant::now();
     let mut devnet = tokio::select! {
-        devnet = Devnet::start(&executable, directory.path(), &spec) => devnet?,
+        devnet = Devnet::start(&executable, directory.path(), &spec, None) => devnet?,
         () = &mut termination => anyhow::bail!("interrupted"),
     };
     println!("{} processes are ready after {:.1?}.", devnet.processes.len(), start.elapsed());

@@ -2,7 +2,7 @@
 
 use std::{io::Write, path::PathBuf, pin::pin};
 
-use futures::future::join_all;
+use futures::{TryFutureExt, future::join_all};
 use interlane_node::{
     NodeProcess, files, listen_for_termination,
     local::{Devnet, LocalSpec},
@@ -41,11 +41,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ..previous
     };
     let (executable, mut termination) = (std::env::current_exe()?, pin!(listen_for_termination()?));
+    let explorer_address = format!("127.0.0.1:{}", spec.base_port);
+    let explorer_listener = crate::explorer::bind_listener(&explorer_address).await;
+    let explorer_url = explorer_listener.is_ok().then(|| format!("http://{explorer_address}"));
     let mut devnet = tokio::select! {
         biased;
         () = &mut termination => return Ok(()),
-        devnet = Devnet::start(&executable, &args.data_dir, &spec) => devnet?,
+        devnet = Devnet::start(&executable, &args.data_dir, &spec, explorer_url) => devnet?,
     };
+    let network_file = devnet.network_file.clone();
+    let explorer = async { anyhow::Ok(interlane_explorer::serve(explorer_listener?, network_file).await?) };
+    tokio::spawn(explorer.map_err(|error| writeln!(std::io::stderr(), "warning: {error:#}")));
     // The network keeps running if nothing reads the output.
     print_summary(&devnet).ok();
     let report_exits = async {

@@ -5,6 +5,7 @@ mod change;
 mod demo;
 mod deployment;
 mod devnet;
+mod explorer;
 mod registry;
 mod relay;
 mod wallet;
@@ -32,6 +33,8 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Serve the web explorer of a running network
+    Explorer(explorer::Args),
     /// Replay the finalized log and check the promises
     Audit(audit::Args),
     /// Relay messages and returns. Needs no key and keeps no state
@@ -61,6 +64,7 @@ fn main() -> ExitCode {
         Command::Wallet(command) => run_async(wallet::run(command)),
         Command::Devnet(args) => run_async(devnet::run(args)),
         Command::Node { config } => interlane_node::run_node(&config).map_err(Into::into),
+        Command::Explorer(args) => run_async(explorer::run(args)),
         Command::Audit(args) => run_async(audit::run(args)),
         Command::Relay(args) => run_async(relay::run(args)),
         Command::Keygen(args) => deployment::generate_keys(args),

@@ -18,8 +18,6 @@ pub enum ErrorCode {
     NotReady = -32002,
     /// The node or chain is overloaded. Retry.
     Overloaded = -32005,
-    /// The node already holds this transaction.
-    AlreadyKnown = -32020,
     /// The sender has already used the transaction's nonce.
     NonceTooLow = -32021,
     InvalidParameters = -32602,
@@ -27,14 +25,13 @@ pub enum ErrorCode {
 }
 
 impl ErrorCode {
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 9] = [
         Self::ExecutionReverted,
         Self::PrunedHistory,
         Self::InvalidInput,
         Self::NotFound,
         Self::NotReady,
         Self::Overloaded,
-        Self::AlreadyKnown,
         Self::NonceTooLow,
         Self::InvalidParameters,
         Self::Internal,

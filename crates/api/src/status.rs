@@ -16,6 +16,8 @@ pub struct NodeStatus {
     pub earliest_block: u64,
     pub finalized_block: u64,
     pub pending_block: u64,
+    /// Signed transactions that the node has finalized since it started. Two readings give a rate.
+    pub transaction_count: u64,
     pub base: BaseProgress,
 }
 

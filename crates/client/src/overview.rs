@@ -94,6 +94,18 @@ impl Client {
         Ok(summaries)
     }
 
+    /// Sends any `request` to the endpoints of `chain`, and returns the first result that is not `None`.
+    pub async fn query_nodes<T, F>(
+        &self,
+        chain: ChainId,
+        request: impl Fn(HttpClient) -> F,
+    ) -> Result<Option<T>, ClientError>
+    where
+        F: Future<Output = Result<Option<T>, ClientError>>,
+    {
+        self.get_endpoints(chain)?.find_answer(request).await
+    }
+
     pub(crate) fn list_chains(&self) -> Vec<ChainId> {
         self.network().iter_chains().map(|chain| chain.chain_id).collect()
     }

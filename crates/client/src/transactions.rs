@@ -98,15 +98,9 @@ impl Client {
 
     /// Hands `transaction` to one node.
     pub async fn submit_transaction(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
-        let submit = async |rpc: HttpClient| match rpc
-            .request::<Hash, _>("eth_sendRawTransaction", [&transaction.raw])
-            .await
-            .map_err(ClientError::from)
-        {
-            Err(error) if !error.has_code(ErrorCode::AlreadyKnown) => Err(error),
-            _ => Ok(()),
-        };
-        self.get_endpoints(transaction.chain)?.fetch_answer(submit).await
+        let submit =
+            async |rpc: HttpClient| Ok(rpc.request::<Hash, _>("eth_sendRawTransaction", [&transaction.raw]).await?);
+        self.get_endpoints(transaction.chain)?.fetch_answer(submit).await.map(drop)
     }
 
     /// Submits `transaction`, again through each other endpoint if need be, and waits for its finalized receipt.

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_channel::QueueAppend;
-use interlane_execution::{BlockHeader, ChainBlock};
+use interlane_execution::{BlockHeader, ChainBlock, Origin};
 use interlane_primitives::{ChainId, Hash, Hashable, Height, codec};
 use interlane_runtime::{RecordLocation, WriteBatch};
 use parking_lot::{MutexGuard, RwLock};
@@ -81,6 +81,7 @@ struct Blocks {
     range: BlockRange,
     /// Consecutive blocks that end in `range.latest`.
     unsynced: VecDeque<Arc<RecentBlock>>,
+    appended_transaction_count: u64,
 }
 
 impl Blocks {
@@ -105,7 +106,7 @@ impl ChainHistory {
         let range = BlockRange::read(&storage.tables, header.chain)?;
         Ok(Self(Arc::new(ChainData {
             genesis: FinalizedHeader { header, commitment: Some(BlockCommitment { state_root, base_height: 0 }) },
-            blocks: RwLock::new(Blocks { range, unsynced: VecDeque::new() }),
+            blocks: RwLock::new(Blocks { range, unsynced: VecDeque::new(), appended_transaction_count: 0 }),
             outbox: Outbox::open(storage.network_id, storage.tables.clone(), header.chain)?,
             storage,
         })))
@@ -124,6 +125,11 @@ impl ChainHistory {
     /// Returns the number from which no block is missing. It is 1 if nothing was pruned or skipped by a snapshot.
     pub fn get_earliest_number(&self) -> u64 {
         self.0.blocks.read().range.earliest
+    }
+
+    /// Returns how many signed transactions were appended since the history was opened.
+    pub fn get_appended_transaction_count(&self) -> u64 {
+        self.0.blocks.read().appended_transaction_count
     }
 
     pub(crate) fn lock_writes(&self) -> MutexGuard<'_, ()> {
@@ -152,6 +158,8 @@ impl ChainHistory {
         let item_count = 1 + block.receipts.len() + outbox.iter().map(|append| append.entries.len()).sum::<usize>();
         self.0.storage.unsynced_item_count.fetch_add(item_count, Ordering::Relaxed);
         blocks.range.latest = actual;
+        let transactions = block.receipts.iter().filter(|receipt| matches!(receipt.origin, Origin::Transaction(_)));
+        blocks.appended_transaction_count += transactions.count() as u64;
         let recent =
             RecentBlock { block, commitment, item_count, postings: OnceLock::new(), location: OnceLock::new() };
         blocks.unsynced.push_back(Arc::new(recent));

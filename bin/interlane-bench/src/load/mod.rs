@@ -114,7 +114,7 @@ pub async fn apply_load(
 
 /// Returns whether `error` says that the node already has, or has executed, a transaction with this nonce.
 fn is_repeat_refusal(error: &ErrorObjectOwned) -> bool {
-    matches!(ErrorCode::from_code(error.code()), Some(ErrorCode::AlreadyKnown | ErrorCode::NonceTooLow))
+    matches!(ErrorCode::from_code(error.code()), Some(ErrorCode::NonceTooLow))
 }
 
 fn handle_event(dispatcher: &mut Dispatcher, event: Event) {

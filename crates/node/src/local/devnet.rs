@@ -27,7 +27,12 @@ pub struct Devnet {
 impl Devnet {
     /// Creates or resumes the network in `directory`, and writes its `network.json` once every node is ready.
     /// `executable` is the `interlane` program.
-    pub async fn start(executable: &Path, directory: &Path, spec: &LocalSpec) -> Result<Self, NodeError> {
+    pub async fn start(
+        executable: &Path,
+        directory: &Path,
+        spec: &LocalSpec,
+        explorer_url: Option<String>,
+    ) -> Result<Self, NodeError> {
         let chain_count = spec.create_topology()?.iter_chains().count();
         std::fs::create_dir_all(directory).map_err(NodeError::for_path(directory))?;
         let pid_file = PidFile::acquire(&directory.join("devnet.pid"))?;
@@ -37,7 +42,8 @@ impl Devnet {
         )?;
         let network = LocalNetwork::prepare(directory, spec, &vec![allocation; chain_count])?;
         files::write_toml(&directory.join(SPEC_FILE), spec)?;
-        let network_file = NetworkFile { accounts: list_devnet_accounts(), ..network.network_file.clone() };
+        let network_file =
+            NetworkFile { accounts: list_devnet_accounts(), explorer_url, ..network.network_file.clone() };
         let mut devnet = Self { network, network_file, processes: Vec::new(), _pid_file: pid_file };
         // Clients take the file's presence as readiness.
         std::fs::remove_file(devnet.get_network_path()).ok();

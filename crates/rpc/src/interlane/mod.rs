@@ -45,6 +45,7 @@ impl InterlaneApiServer for Chain {
             earliest_block: handle.get_history().map_or(1, |history| history.get_earliest_number()),
             finalized_block,
             pending_block: handle.list_pending_blocks().last().map_or(finalized_block, |block| block.header.number),
+            transaction_count: handle.get_history().map_or(0, |history| history.get_appended_transaction_count()),
             base: self.node().get_base_progress(),
         })
     }

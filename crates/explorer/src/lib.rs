@@ -1,0 +1,75 @@
+//! A web explorer whose page is embedded in the program.
+//!
+//! It is an ordinary client of the public RPC. One set of samplers serves every viewer and runs only while a page is
+//! open, so the load on the nodes depends neither on the number of viewers nor on the network's traffic.
+
+mod channels;
+mod health;
+mod overview;
+mod search;
+
+use std::io;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Json, Router};
+use interlane_client::{Client, NetworkFile, Verifier};
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, watch};
+
+use crate::overview::Overview;
+
+const MAX_CONCURRENT_SEARCHES: usize = 8;
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";
+
+/// The path, media type and contents of each file of the page.
+const WEB_FILES: [(&str, &str, &str); 8] = [
+    ("/", "text/html; charset=utf-8", include_str!("../web/index.html")),
+    ("/icon.svg", "image/svg+xml", include_str!("../web/icon.svg")),
+    ("/style.css", "text/css", include_str!("../web/style.css")),
+    ("/main.js", "text/javascript", include_str!("../web/main.js")),
+    ("/elements.js", "text/javascript", include_str!("../web/elements.js")),
+    ("/charts.js", "text/javascript", include_str!("../web/charts.js")),
+    ("/overview.js", "text/javascript", include_str!("../web/overview.js")),
+    ("/messages.js", "text/javascript", include_str!("../web/messages.js")),
+];
+
+struct Explorer {
+    client: Client,
+    verifier: Verifier,
+    overview: Mutex<Overview>,
+    /// Signalled by each request for the overview.
+    viewer_activity: watch::Sender<()>,
+    searches: Semaphore,
+}
+
+/// Serves the explorer of `network` on `listener`. It returns only on an error.
+pub async fn serve(listener: TcpListener, network: NetworkFile) -> io::Result<()> {
+    let explorer = Arc::new(Explorer {
+        verifier: Verifier::new(&network.genesis).map_err(io::Error::other)?,
+        overview: Mutex::new(Overview::new(&network)),
+        client: Client::new(network).map_err(io::Error::other)?,
+        viewer_activity: watch::Sender::new(()),
+        searches: Semaphore::new(MAX_CONCURRENT_SEARCHES),
+    });
+    let mut router =
+        Router::new().route("/api/overview", get(get_overview)).route("/api/search", get(search::search_messages));
+    for (path, media_type, contents) in WEB_FILES {
+        let headers = [(header::CONTENT_TYPE, media_type), (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)];
+        router = router.route(path, get((headers, contents)));
+    }
+    tokio::select! {
+        biased;
+        result = overview::run_samplers(&explorer) => result,
+        result = axum::serve(listener, router.with_state(explorer.clone())) => result,
+    }
+}
+
+async fn get_overview(State(explorer): State<Arc<Explorer>>) -> impl IntoResponse {
+    explorer.viewer_activity.send_replace(());
+    Json(&*explorer.overview.lock()).into_response()
+}

@@ -1,0 +1,95 @@
+/** The front page. */
+
+import { drawHeatMap, drawLines, getOldestAgeMs } from "./charts.js";
+import {
+  createDefinition,
+  createElement,
+  createTable,
+  formatCount,
+  formatDecimal,
+  formatDuration,
+  formatTime,
+  setChildren,
+  shortenHash,
+} from "./elements.js";
+
+const WINDOW_SAMPLES = 60;
+const AVERAGED_SAMPLES = 5;
+const MAX_LISTED_WAITS = 5;
+
+function renderFigures({ base, series, backlog, intervalMs }) {
+  const computeMean = (points = []) => {
+    const recent = points.filter(([time]) => time > base.headTimestampMs - AVERAGED_SAMPLES * intervalMs);
+    return recent.length ? recent.reduce((sum, [, value]) => sum + value, 0) / recent.length : null;
+  };
+  const figures = {
+    "Transactions/s": formatCount(computeMean(series.transactionRate)),
+    "Messages/s": formatCount(computeMean(series.messageRate)),
+    "Open messages": formatCount(backlog),
+    "Finalized height": formatCount(base?.finalizedHeight),
+    "Finality lag": base ? formatDuration(base.headTimestampMs - base.finalizedTimestampMs) : "–",
+    Epoch: formatCount(base?.epoch),
+    "Reorged blocks": formatCount(base?.droppedBlockCount),
+  };
+  setChildren(
+    "figures",
+    ...Object.entries(figures).map((entry) => createElement("div", {}, ...createDefinition(...entry))),
+  );
+}
+
+function renderNodes({ nodes }) {
+  const [unready, ready] = [nodes.filter(({ problem }) => problem), nodes.filter(({ problem }) => !problem)];
+  setChildren("node-count", `${ready.length} of ${nodes.length} ready`);
+  setChildren(
+    "nodes",
+    ...unready.map(({ name, problem }) => createElement("li", { class: "unready" }, `${name}: ${problem}`)),
+    ...ready.map(({ name }) => createElement("li", {}, name)),
+  );
+}
+
+function renderWaits({ channels, base }, getChainName) {
+  const waiting = channels.filter((channel) => channel.backlog + channel.returnBacklog > 0);
+  waiting.sort((left, right) => getOldestAgeMs(right, base) - getOldestAgeMs(left, base));
+  const rows = waiting
+    .slice(0, MAX_LISTED_WAITS)
+    .map((channel) => [
+      `${getChainName(channel.source)} → ${getChainName(channel.destination)}`,
+      formatCount(channel.backlog),
+      formatCount(channel.returnBacklog),
+      getOldestAgeMs(channel, base) == null ? "–" : formatDuration(getOldestAgeMs(channel, base)),
+    ]);
+  setChildren(
+    "waits",
+    createTable(
+      ["Channel", "Undelivered", "Returns unpaid", "Oldest"],
+      rows,
+      "Every sent message has its final outcome.",
+    ),
+  );
+}
+
+export function renderOverview(overview, getChainName) {
+  const { base, series, supply, events } = overview;
+  renderFigures(overview);
+  renderNodes(overview);
+  renderWaits(overview, getChainName);
+  drawHeatMap(overview, getChainName);
+  const period = [base?.headTimestampMs ?? 0, WINDOW_SAMPLES * overview.intervalMs];
+  drawLines("throughput", [series.transactionRate, series.messageRate], ...period);
+  drawLines("latency", [series.medianLatencyMs, series.highestLatencyMs], ...period);
+
+  const supplyRows = supply.map((row) => [
+    row.symbol,
+    ...[row.rollups, row.escrow, row.deposits, row.withdrawals].map(formatDecimal),
+  ]);
+  setChildren(
+    "supply",
+    createTable(["Asset", "On rollups", "In escrow", "Deposits", "Withdrawals"], supplyRows, "Loading…"),
+  );
+  const eventRows = events.map(({ timestampMs, height, text }) => [formatTime(timestampMs), formatCount(height), text]);
+  setChildren(
+    "events",
+    createTable(["Seen at", "Height", "Event"], eventRows, "None since the explorer was first opened."),
+  );
+  setChildren("leader", base?.leader ? `Leader ${shortenHash(base.leader)}` : "");
+}
