@@ -1,4 +1,4 @@
-/** The borsh layouts and hashes of protocol values. `test-vectors/` keeps them equal to those of the Rust crates. */
+/** The borsh layouts and hashes of protocol values. Shared test vectors keep them equal to those of the Rust crates. */
 
 import * as P from "micro-packed";
 import { bytesToHex, concat, hexToBytes, sha256, stringToBytes, type Hash, type Hex } from "viem";

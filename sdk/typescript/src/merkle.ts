@@ -1,6 +1,7 @@
 /** Verifiers for the index tree, the mountain range and the state trie. */
 
-import { concat, hexToBigInt, numberToHex, sha256, zeroHash, type Hash } from "viem";
+import { blake3 } from "@noble/hashes/blake3";
+import { bytesToHex, concat, hexToBigInt, hexToBytes, numberToHex, sha256, zeroHash, type Hash } from "viem";
 import { INDEX_TREE_DEPTH, type IndexProof, type QueueHead, type StateProof } from "./encoding.js";
 import { checkCondition, checkEqual } from "./errors.js";
 
@@ -8,13 +9,17 @@ const NODE_TAGS = {
   indexBranch: "0x80",
   rangeBranch: "0x81",
   rangeRoot: "0x82",
-  stateLeaf: "0x83",
-  stateBranch: "0x84",
 } as const;
+const STATE_LEAF_KEY = new Uint8Array(32).fill(0x83);
+const STATE_BRANCH_KEY = new Uint8Array(32).fill(0x84);
 const KEY_BITS = 256;
 
 function hashNode(tag: keyof typeof NODE_TAGS, left: Hash, right: Hash): Hash {
   return sha256(concat([NODE_TAGS[tag], left, right]));
+}
+
+function hashStateNode(key: Uint8Array, left: Hash, right: Hash): Hash {
+  return bytesToHex(blake3(hexToBytes(concat([left, right])), { key }));
 }
 
 /** Checks that `leaf`, which is not zero, is at `index` under `root`. */
@@ -50,8 +55,10 @@ export function verifyStateProof(root: Hash, key: Hash, { leaf, siblings }: Stat
   checkCondition(siblings.length <= KEY_BITS, "the state proof is longer than its key");
   const keyBits = hexToBigInt(key).toString(2).padStart(KEY_BITS, "0");
   const hashParent = (node: Hash, sibling: Hash, depth: number) =>
-    keyBits[depth] === "1" ? hashNode("stateBranch", sibling, node) : hashNode("stateBranch", node, sibling);
-  const bottom: Hash = leaf ? hashNode("stateLeaf", leaf.key, leaf.value) : zeroHash;
+    keyBits[depth] === "1"
+      ? hashStateNode(STATE_BRANCH_KEY, sibling, node)
+      : hashStateNode(STATE_BRANCH_KEY, node, sibling);
+  const bottom: Hash = leaf ? hashStateNode(STATE_LEAF_KEY, leaf.key, leaf.value) : zeroHash;
   checkEqual("state root", root, siblings.reduceRight(hashParent, bottom));
   return leaf?.key === key ? leaf.value : zeroHash;
 }

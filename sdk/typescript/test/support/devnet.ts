@@ -23,6 +23,7 @@ export const interlaneBinary = process.env.INTERLANE_BINARY ?? join(repositoryRo
 export const runProgram = promisify(execFile);
 
 export type DevnetFile = Required<NetworkFile> & {
+  explorerUrl: string;
   nodes: { name: string; role: string; pid: number; dataDir: string; command: string[] }[];
 };
 

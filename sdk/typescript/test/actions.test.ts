@@ -1,0 +1,141 @@
+/** This package against a devnet: sends, proved outcomes, lying endpoints, self-relay and forced inclusion. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { createWalletClient, encodeFunctionData, keccak256, publicActions, zeroAddress } from "viem";
+import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
+import {
+  createTransport,
+  gatewayAbi,
+  getChain,
+  interlaneActions,
+  InterlaneClient,
+  type NetworkFile,
+  type SendParameters,
+} from "../src/index.js";
+import { startDevnet, waitUntil } from "./support/devnet.js";
+import { startLyingEndpoint } from "./support/lying-endpoint.js";
+import { getResult } from "./support/rpc.js";
+
+const { network, signalRole } = await startDevnet();
+const [source, destination] = network.rollups;
+const token = network.assets[1].symbol;
+const account = privateKeyToAccount(network.accounts[0].privateKey);
+const wallet = createWalletClient({
+  account,
+  chain: getChain(network, source.name),
+  transport: createTransport(network, source.name),
+})
+  .extend(publicActions)
+  .extend(interlaneActions(network));
+const { interlane } = wallet;
+const createAddress = () => privateKeyToAddress(generatePrivateKey());
+
+async function sendPayment(parameters: Partial<SendParameters> = {}) {
+  const recipient = createAddress();
+  const hash = await wallet.sendMessage({ destination: destination.name, recipient, amount: 10n, ...parameters });
+  const [message] = await interlane.waitForMessages({ chain: source.name, hash });
+  return { recipient, hash, message };
+}
+
+function replaceUrls(chain: NetworkFile["base"], rpcUrls: string[]): NetworkFile {
+  return { ...network, rollups: network.rollups.map((entry) => (entry === chain ? { ...entry, rpcUrls } : entry)) };
+}
+
+test("a payment costs at most its quote, and its outcome and balances are proved", async () => {
+  const payment = {
+    destination: ` ${destination.name.toUpperCase()} `,
+    recipient: createAddress(),
+    asset: token.toLowerCase(),
+    amount: 25n,
+  };
+  const getGasBalance = () => interlane.getBalance({ chain: source.chainId, address: account.address });
+  const [quote, initialBalance] = [await wallet.quoteMessage(payment), await getGasBalance()];
+  assert.ok(quote.deadlineMs > Date.now() + 3_000_000);
+  const outcome = await wallet.waitForMessageOutcome({ hash: await wallet.sendMessage(payment) });
+  assert.equal(outcome.status, "executed");
+  assert.equal(await interlane.getBalance({ chain: destination.name, address: payment.recipient, asset: token }), 25n);
+  assert.equal(await interlane.getBalance({ chain: destination.name, address: payment.recipient }), 0n);
+  const fee = initialBalance - (await getGasBalance());
+  assert.ok(fee > 0n && fee <= quote.fee, `fee ${fee}, quote ${quote.fee}`);
+});
+
+test("a send that can never be delivered is refused with its cause", async () => {
+  const payment = { destination: destination.name, recipient: createAddress() };
+  await assert.rejects(wallet.quoteMessage({ ...payment, deadlineMs: 1 }), /DeadlinePassed/);
+  await assert.rejects(wallet.sendMessage({ ...payment, destination: source.name }), /SendToOwnChain/);
+  await assert.rejects(wallet.sendMessage({ ...payment, destination: "nowhere" }), /unknown chain nowhere/);
+  await assert.rejects(wallet.sendMessage({ ...payment, asset: "NONE" }), /unknown asset NONE/);
+});
+
+test("a lying endpoint cannot forge, swap, replay or withhold an answer", async (context) => {
+  const staleProof = await getResult(destination.rpcUrls[0], "interlane_getBalanceProof", account.address, zeroAddress);
+  const [executed, reverted] = [await sendPayment(), await sendPayment({ payload: "0x01" })];
+  assert.equal(await interlane.waitForOutcome(reverted.message), "returned");
+  assert.match((await interlane.describeMessage(reverted.message))?.revertReason ?? "", /RecipientHasNoCode/);
+
+  const forward = (method: string, params: unknown[]) => getResult(destination.rpcUrls[0], method, ...params);
+  const readBalance = (client: InterlaneClient) =>
+    client.getBalance({ chain: destination.name, address: executed.recipient });
+  const readOutcome = (client: InterlaneClient) => client.getOutcome(reverted.message);
+  const raiseBalance = (proof: string) => proof.replace(`${"00".repeat(31)}0a`, `${"00".repeat(31)}ff`);
+  const lies: [typeof forward, (client: InterlaneClient) => Promise<unknown>, RegExp, unknown][] = [
+    [
+      async (method, params) => raiseBalance(await forward(method, params)),
+      readBalance,
+      /wrong (state|index tree) root/,
+      10n,
+    ],
+    [(method, [, asset]) => forward(method, [account.address, asset]), readBalance, /wrong state root/, 10n],
+    [(method, params) => getResult(source.rpcUrls[0], method, ...params), readBalance, /wrong chain/, 10n],
+    [async () => "0x00", readOutcome, /malformed proof/, "returned"],
+  ];
+  for (const [answer, read, pattern, expected] of lies) {
+    const url = await startLyingEndpoint(context, answer);
+    await assert.rejects(read(new InterlaneClient(replaceUrls(destination, [url]))), pattern);
+    assert.equal(await read(new InterlaneClient(replaceUrls(destination, [url, ...destination.rpcUrls]))), expected);
+  }
+
+  const withholdingUrl = await startLyingEndpoint(context, () => null);
+  const client = new InterlaneClient(replaceUrls(destination, [withholdingUrl, ...destination.rpcUrls]));
+  assert.equal(await client.waitForOutcome(executed.message), "executed");
+  const staleNetwork = replaceUrls(destination, [await startLyingEndpoint(context, () => staleProof)]);
+  const staleBalance = new InterlaneClient(staleNetwork, { maxProofAgeMs: 500 }).getBalance({
+    chain: destination.name,
+    address: account.address,
+  });
+  await assert.rejects(staleBalance, /ms old/);
+});
+
+test("with every relayer dead, the sender relays a message and its return", async () => {
+  signalRole("relayer", "SIGKILL");
+  const [earlier, { message }] = [await sendPayment(), await sendPayment({ payload: "0x01" })];
+  await assert.rejects(interlane.waitForOutcome(message, { timeoutMs: 300 }), { name: "TimeoutError" });
+  assert.match((await interlane.describeMessage(message))?.waitingFor ?? "", /a relayer/);
+  assert.deepEqual(await interlane.relayMessage(message), {
+    kind: "messages",
+    start: earlier.message.nonce,
+    end: message.nonce + 1,
+  });
+  await waitUntil("the revert", async () => (await interlane.getOutcome(message)) === "reverted");
+  assert.equal((await interlane.relayMessage(message))?.kind, "returns");
+  assert.equal(await interlane.waitForOutcome(message), "returned");
+  assert.equal(await interlane.getOutcome(earlier.message), "executed");
+  assert.equal(await interlane.relayMessage(message), null);
+});
+
+test("with the operators and sequencers dead too, a withdrawal is forced through the base layer", async () => {
+  signalRole("operator", "SIGKILL");
+  signalRole("sequencer", "SIGKILL");
+  const recipient = createAddress();
+  const args = [BigInt(network.base.chainId), recipient, zeroAddress, 7n, 0n, 0n, "0x"] as const;
+  const data = encodeFunctionData({ abi: gatewayAbi, functionName: "send", args });
+  const serializedTransaction = await wallet.signTransaction(
+    await wallet.prepareTransactionRequest({ to: network.gateway, data, value: 7n }),
+  );
+  await wallet.forceTransaction({ serializedTransaction });
+  const [message] = await interlane.waitForMessages({ chain: source.name, hash: keccak256(serializedTransaction) });
+  await interlane.relayMessage(message, { force: true });
+  assert.equal(await interlane.waitForOutcome(message), "executed");
+  assert.equal(await interlane.getBalance({ chain: network.base.name, address: recipient }), 7n);
+});
