@@ -50,6 +50,19 @@ impl commonware_consensus::Application<Context> for ApplicationAdapter {
         self.0.propose(convert_ancestry(ancestry)).await.map(Entry::from_block)
     }
 
+    async fn prepare(
+        &mut self,
+        context: (Context, Self::Context),
+        ancestry: impl ancestry::Ancestry<Entry>,
+        (): (),
+    ) -> commonware_consensus::Handoff<Digested<Entry>> {
+        use commonware_consensus::Handoff;
+        match std::env::var("INTERLANE_LOG_SCHEDULE").as_deref() {
+            Ok("handoff") => self.propose(context, ancestry, ()).await.map_or(Handoff::Wait, Handoff::Vote),
+            _ => Handoff::Wait,
+        }
+    }
+
     async fn verify(&mut self, _context: (Context, Self::Context), ancestry: impl ancestry::Ancestry<Entry>) -> bool {
         self.0.verify(convert_ancestry(ancestry)).await
     }
