@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use commonware_consensus::Handoff;
 use commonware_consensus::marshal::ancestry;
 use commonware_consensus::simplex::types;
 use commonware_cryptography::sha256::Digest;
@@ -50,17 +51,15 @@ impl commonware_consensus::Application<Context> for ApplicationAdapter {
         self.0.propose(convert_ancestry(ancestry)).await.map(Entry::from_block)
     }
 
+    /// Proposes on a parent that this node has voted for, without waiting for its certificate. That halves the shortest
+    /// block interval, from a round trip to one way (journal/log-leader-schedule.md).
     async fn prepare(
         &mut self,
         context: (Context, Self::Context),
         ancestry: impl ancestry::Ancestry<Entry>,
         (): (),
-    ) -> commonware_consensus::Handoff<Digested<Entry>> {
-        use commonware_consensus::Handoff;
-        match std::env::var("INTERLANE_LOG_SCHEDULE").as_deref() {
-            Ok("handoff") => self.propose(context, ancestry, ()).await.map_or(Handoff::Wait, Handoff::Vote),
-            _ => Handoff::Wait,
-        }
+    ) -> Handoff<Digested<Entry>> {
+        self.propose(context, ancestry, ()).await.map_or(Handoff::Wait, Handoff::Vote)
     }
 
     async fn verify(&mut self, _context: (Context, Self::Context), ancestry: impl ancestry::Ancestry<Entry>) -> bool {

@@ -182,14 +182,7 @@ impl Engine {
         let inline = Inline::new(self.context.clone(), ApplicationAdapter(application), marshal, self.epocher);
         let simplex_config = simplex::Config {
             scheme: self.scheme,
-            elector: match std::env::var("INTERLANE_LOG_SCHEDULE").as_deref() {
-                Ok("stable") => RoundRobin::<Sha256>::default().with_term(
-                    commonware_consensus::types::TermLength::new(100.try_into().expect("100 is not zero")),
-                    certification_timeout * 2,
-                    ViewDelta::new(4),
-                ),
-                _ => RoundRobin::default(),
-            },
+            elector: RoundRobin::<Sha256>::default(),
             blocker: self.transport,
             automaton: inline.clone(),
             relay: inline.clone(),

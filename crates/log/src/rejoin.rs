@@ -34,9 +34,9 @@ use crate::engine::{Marshal, REPLAY_BUFFER_BYTES, WRITE_BUFFER_BYTES};
 use crate::progress::Progress;
 use crate::vote_mark::{VoteId, VoteKind, VoteMark};
 
-/// How far a lost vote can be above the highest certificate of a quorum of peers. A vote in view v follows a
-/// certificate for v-1. One of that certificate's honest signers is in the quorum, and holds one for v-2.
-const VIEW_MARGIN: u64 = 2;
+/// How far a lost vote can be above the highest certificate of a quorum of peers. A proposer votes in view v while it
+/// holds a certificate for v-2. One of that certificate's honest signers is in the quorum, and holds one for v-4.
+const VIEW_MARGIN: u64 = 4;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const ATTEMPTS_PER_WARNING: u64 = 200;
