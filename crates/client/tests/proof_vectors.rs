@@ -46,7 +46,7 @@ where
 fn verify_case(verifier: &Verifier, case: &Case, proof: &Value) -> Result<Value, InvalidAnswer> {
     Ok(match case.kind.as_str() {
         "balance" => {
-            json!(verifier.verify_balance(case.chain, case.asset, case.holder, &decode_proof(proof))?.to_string())
+            json!(verifier.verify_balance(case.chain, case.asset, case.holder, 0, &decode_proof(proof))?.to_string())
         }
         "message" => verifier.verify_message(case.chain, case.hash, decode_proof(proof)).map(|_| json!(case.hash))?,
         "outcome" => match verifier.verify_outcome(case.peer, case.chain, case.nonce, decode_proof(proof))? {
