@@ -10,6 +10,7 @@ use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, ChainId, Para
 use jsonrpsee::core::client::ClientT;
 
 use crate::endpoints::Endpoints;
+use crate::nonces::NonceReservations;
 use crate::parse::{self, ParseError};
 use crate::verifier::check_freshness;
 use crate::{ClientError, Verifier};
@@ -39,6 +40,7 @@ pub struct Client {
     network: NetworkFile,
     pub(crate) options: ClientOptions,
     pub(crate) verifier: Verifier,
+    pub(crate) nonces: NonceReservations,
     endpoints: BTreeMap<ChainId, Endpoints>,
 }
 
@@ -57,6 +59,7 @@ impl Client {
             verifier: Verifier::new(&network.genesis).map_err(ClientError::Genesis)?,
             network,
             options,
+            nonces: NonceReservations::default(),
             endpoints,
         })
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alloy_primitives::Bytes;
 use interlane_api::ErrorCode;
-use interlane_primitives::ChainId;
+use interlane_primitives::{ChainId, Hash};
 use interlane_settlement::ConfigurationError;
 use jsonrpsee::core::ClientError as RpcError;
 
@@ -31,8 +31,10 @@ pub enum ClientError {
     /// The operation may still complete.
     #[error("timed out after {timeout:?} waiting for {operation}, which may still happen")]
     Timeout { operation: String, timeout: Duration },
+    #[error("nonce {nonce} is used and no node has a receipt for {hash}: another transaction of the wallet took it")]
+    NonceTaken { nonce: u64, hash: Hash },
     #[error("transaction {0} reverted")]
-    TransactionReverted(interlane_primitives::Hash),
+    TransactionReverted(Hash),
 }
 
 impl ClientError {

@@ -28,6 +28,7 @@ mod client;
 mod endpoints;
 mod error;
 mod messages;
+mod nonces;
 mod overview;
 pub mod parse;
 mod relay;

@@ -32,6 +32,7 @@ pub struct TransactionRequest {
 #[derive(Clone, Debug)]
 pub struct SignedTransaction {
     pub chain: ChainId,
+    pub sender: Address,
     pub nonce: u64,
     pub hash: Hash,
     pub raw: Bytes,
@@ -80,7 +81,8 @@ impl Client {
         Ok(self.call_method::<U64>(request.chain, "eth_estimateGas", &[call, json!("pending")]).await?.to())
     }
 
-    /// Signs `request` with the wallet's next nonce and an estimated gas limit.
+    /// Signs `request` with the wallet's next nonce and an estimated gas limit. The result must be submitted, because
+    /// the wallet's next transaction may take the nonce after it.
     pub async fn sign_transaction(
         &self,
         wallet: &Wallet,
@@ -91,9 +93,10 @@ impl Client {
             self.call_method::<U64>(chain, "eth_getTransactionCount", &arguments),
             self.estimate_gas(wallet.address(), &request)
         )?;
-        let (nonce, to, value, input) = (nonce.to(), request.to, U256::from(request.value), request.input);
+        let nonce = self.nonces.reserve_nonce((chain, wallet.address()), nonce.to(), self.get_retry_interval());
+        let (to, value, input) = (request.to, U256::from(request.value), request.input);
         let raw = wallet.sign_transaction(UnsignedTransaction { chain, nonce, gas_limit, to, value, input });
-        Ok(SignedTransaction { chain, nonce, hash: keccak256(&raw), raw: raw.into() })
+        Ok(SignedTransaction { chain, sender: wallet.address(), nonce, hash: keccak256(&raw), raw: raw.into() })
     }
 
     /// Hands `transaction` to one node.
@@ -112,22 +115,14 @@ impl Client {
         match self.submit_transaction(transaction).await {
             // A node that did not answer may have accepted it, and the used nonce may be this transaction's own.
             Err(error) if !matches!(error, ClientError::Unavailable(_)) && !error.has_code(ErrorCode::NonceTooLow) => {
+                self.nonces.release_nonce((chain, transaction.sender), transaction.nonce);
                 return Err(error);
             }
             _ => {}
         }
-        let endpoints = self.get_endpoints(chain)?;
-        let resubmit = async {
-            for attempt in 1.. {
-                sleep(self.get_retry_interval()).await;
-                endpoints.prefer_endpoint(attempt);
-                // Only the receipt decides.
-                let _ = self.submit_transaction(transaction).await;
-            }
-        };
         tokio::select! {
             receipt = self.wait_for_receipt(chain, hash) => receipt,
-            () = resubmit => unreachable!("the attempts never end"),
+            Err(error) = self.resubmit_transaction(transaction) => Err(error),
         }
     }
 
@@ -200,6 +195,28 @@ impl Client {
             }
         })
         .await
+    }
+
+    /// Resubmits `transaction` until its nonce is provably used, and fails if no receipt follows.
+    async fn resubmit_transaction(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
+        let &SignedTransaction { chain, sender, nonce, hash, .. } = transaction;
+        let endpoints = self.get_endpoints(chain)?;
+        let fetch_nonce = async |rpc: HttpClient| {
+            Ok(self.verifier.verify_nonce(chain, sender, &rpc.get_balance_proof(sender, Address::ZERO).await?.0)?)
+        };
+        let mut was_nonce_used = false;
+        for attempt in 1.. {
+            sleep(self.get_retry_interval()).await;
+            // The interval since the nonce was proved lets an honest node catch up with a node that hides the receipt.
+            if was_nonce_used && matches!(self.get_receipt(chain, hash).await, Ok(None)) {
+                break;
+            }
+            endpoints.prefer_endpoint(attempt);
+            // Only the receipt decides.
+            let _ = self.submit_transaction(transaction).await;
+            was_nonce_used |= endpoints.fetch_answer(fetch_nonce).await.is_ok_and(|next_nonce| next_nonce > nonce);
+        }
+        Err(ClientError::NonceTaken { nonce, hash })
     }
 
     async fn call_method<T: DeserializeOwned>(

@@ -7,9 +7,9 @@ use interlane_api::{
     BalanceProof, ChainProof, ChannelProof, DeliveryProof, OutcomeProof, RegistryProof, TransactionProof,
 };
 use interlane_channel::{DeliveryError, ProvenDelivery};
-use interlane_execution::ReceiptProof;
+use interlane_execution::{Account, ReceiptProof, derive_account_key};
 use interlane_follower::{FinalizedHeader, LightClient, VerificationError};
-use interlane_merkle::{ProofError, verify_inclusion};
+use interlane_merkle::{ProofError, verify_inclusion, verify_state_proof};
 use interlane_primitives::codec::{self, DecodeError};
 use interlane_primitives::{
     Address, Amount, AssetIndex, ChainId, ChannelRecord, Commitment, FinalityProof, Genesis, Hash, Hashable, Message,
@@ -95,6 +95,13 @@ impl Verifier {
         let state_root = self.verify_commitment(chain, &proof.chain)?.state_root;
         check_freshness(&proof.chain.finality, minimum_ms)?;
         Ok(interlane_execution::verify_balance(state_root, asset, holder, &codec::decode(&proof.state_proof)?)?)
+    }
+
+    /// Returns a finalized nonce of `wallet`. Nonces only grow, so an old proof gives a lower bound.
+    pub fn verify_nonce(&self, chain: ChainId, wallet: Address, proof: &BalanceProof) -> Result<u64, InvalidAnswer> {
+        let state_root = self.verify_commitment(chain, &proof.chain)?.state_root;
+        let value = verify_state_proof(state_root, &derive_account_key(wallet), &codec::decode(&proof.state_proof)?)?;
+        Ok(Account::decode(&value).nonce)
     }
 
     /// Returns the finalized receipt of the transaction with `hash`.

@@ -74,6 +74,7 @@ impl ChainState {
         let registry = self.get_registry_view(registry, registry.chains.len(), registry.assets.len());
         let mut machine = Machine::new(self, registry, request.timestamp_ms.max(self.header().timestamp_ms));
         machine.enable_simulation();
+        machine.issue_new_assets(self);
         let result = machine.run_transaction(TxEnv {
             tx_type: alloy_consensus::TxType::Eip2930 as u8,
             caller: request.from,

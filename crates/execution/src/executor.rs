@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use interlane_channel::QueueAppend;
 use interlane_merkle::compute_list_root;
-use interlane_primitives::{AssetIndex, BlockInput, Hash, Hashable, Header, Height, InputContent, Registry};
+use interlane_primitives::{BlockInput, Hash, Hashable, Header, Height, InputContent, Registry};
 use revm::context::result::EVMError;
 
 use crate::evm::Machine;
@@ -92,22 +92,10 @@ impl<'a> BlockExecutor<'a> {
         if registry.chains.len() < chain_count || registry.assets.len() < asset_count {
             return Err(ExecutionError::StaleRegistry { chain_count, asset_count });
         }
-        let machine =
+        let mut machine =
             Machine::new(parent, parent.get_registry_view(registry, chain_count, asset_count), input.timestamp_ms);
-        let (receipts, skipped, expected_supply_changes) = Default::default();
-        let mut executor = Self { parent, input, base, machine, receipts, skipped, expected_supply_changes };
-        if parent.is_ledger() {
-            executor.issue_new_assets(registry, anchor.asset_count);
-        }
-        Ok(executor)
-    }
-
-    fn issue_new_assets(&mut self, registry: &Registry, asset_count: u16) {
-        for asset in (self.parent.header().asset_count..asset_count).map(AssetIndex) {
-            let spec = &registry.assets[usize::from(asset.0)];
-            self.machine.credit_balance(spec.address, spec.issuer, spec.issued_amount);
-            self.expected_supply_changes.record_change(asset, 0, spec.issued_amount);
-        }
+        let expected_supply_changes = machine.issue_new_assets(parent);
+        Ok(Self { parent, input, base, machine, receipts: Vec::new(), skipped: Vec::new(), expected_supply_changes })
     }
 
     fn execute_batch(&mut self, batch: &PreparedBatch, mut remaining_gas: u64) -> Result<(), ExecutionError> {

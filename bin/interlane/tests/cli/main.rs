@@ -1,5 +1,6 @@
 //! Runs the `interlane` program against networks of real processes.
 
+mod client;
 mod lying_node;
 mod support;
 mod wallet;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use alloy_primitives::{Log, U256};
 use alloy_sol_types::{Revert, SolError, SolEvent};
-use interlane_primitives::{Address, Amount, Bytes, GATEWAY_ADDRESS, Hash, MessageId};
+use interlane_primitives::{Address, Amount, AssetIndex, Bytes, GATEWAY_ADDRESS, Hash, MessageId};
 use revm::context::result::{EVMError, ExecutionResult};
 use revm::context::{BlockEnv, CfgEnv, Context, Evm, FrameStack, Journal, JournalTr, TxEnv};
 use revm::handler::instructions::EthInstructions;
@@ -93,6 +93,19 @@ impl Machine {
 
     pub fn gateway(&mut self) -> &mut GatewayState {
         &mut self.0.ctx.chain
+    }
+
+    /// On the ledger, credits the issuer of each asset that `parent` did not know. Returns what came into being.
+    pub fn issue_new_assets(&mut self, parent: &ChainState) -> SupplyChanges {
+        let mut issued = SupplyChanges::default();
+        if parent.is_ledger() {
+            let registry = self.gateway().registry.clone();
+            for (index, spec) in (0..).zip(&registry.assets).skip(parent.header().asset_count.into()) {
+                self.credit_balance(spec.address, spec.issuer, spec.issued_amount);
+                issued.record_change(AssetIndex(index), 0, spec.issued_amount);
+            }
+        }
+        issued
     }
 
     /// Accepts a gas price of 0, and a contract as the sender.

@@ -53,6 +53,10 @@ fn new_chain_and_asset_exist_from_the_anchor_that_counts_them() {
         "UnknownChain"
     );
 
+    // The issuer's first deposit is estimated before any block has credited the issuer.
+    let query = IERC20::balanceOfCall { account: issuer };
+    assert_eq!(network.query_contract(LEDGER, derive_asset_address(asset), query), U256::from(900));
+
     network.finalize_header();
     network.send_message(A, create_payment(chain, TOKEN, 1));
     network.send_message(LEDGER, create_payment(A, asset, 100));
