@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use interlane_channel::ProvenDelivery;
 use interlane_primitives::{Batch, Bytes, ChainId, Item, NetworkId};
+use interlane_recovery::SignerHint;
 use rayon::prelude::*;
 
 use crate::gas::INVALID_ITEM_GAS;
@@ -11,6 +12,8 @@ use crate::{Transaction, UnrecoveredTransaction};
 
 /// Items of one parallel task: enough to recover senders efficiently, and to outweigh waking a thread.
 const ITEMS_PER_TASK: usize = 2 * interlane_recovery::EFFICIENT_BATCH_SIZE;
+/// Items of one parallel task if most have hints. Larger tasks cost less CPU and take longer; this one takes about 8 ms.
+const HINTED_ITEMS_PER_TASK: usize = 320;
 
 /// An item after decoding and sender recovery.
 #[derive(Clone, Debug)]
@@ -58,28 +61,64 @@ pub fn prepare_items(
     items: &[Item],
     find_recovered: impl Fn(&Bytes) -> Option<Arc<Transaction>> + Sync,
 ) -> PreparedBatch {
-    let prepare_chunk = |items: &[Item]| {
-        let (mut unrecovered, mut unrecovered_indexes) = (Vec::new(), Vec::new());
-        let prepare_item = |(index, item): (usize, &Item)| match item {
-            Item::Delivery(delivery) => ProvenDelivery::new(network_id, delivery.clone())
-                .map(Box::new)
-                .map_or(PreparedItem::Invalid, PreparedItem::Delivery),
-            Item::Transaction(raw) => {
-                if let Some(known) = find_recovered(raw).filter(|known| known.chain == chain && known.raw == *raw) {
-                    return PreparedItem::Transaction(known);
+    let unprepared = UnpreparedBatch { chain, items, signer_hints: &[] };
+    prepare_batches(network_id, &[unprepared], |_, raw| find_recovered(raw)).remove(0)
+}
+
+/// The decoded items of one batch.
+pub struct UnpreparedBatch<'a> {
+    pub chain: ChainId,
+    pub items: &'a [Item],
+    /// By item index. They are untrusted, and never change the result.
+    pub signer_hints: &'a [Option<Arc<SignerHint>>],
+}
+
+/// Like [`prepare_items`], for batches of any chains, whose hints are checked together.
+///
+/// `find_recovered` also receives the index of the batch.
+pub fn prepare_batches(
+    network_id: NetworkId,
+    batches: &[UnpreparedBatch],
+    find_recovered: impl Fn(usize, &Bytes) -> Option<Arc<Transaction>> + Sync,
+) -> Vec<PreparedBatch> {
+    let mut entries = Vec::new();
+    for (batch_index, batch) in batches.iter().enumerate() {
+        let hints = batch.signer_hints.iter().map(Option::as_deref).chain(std::iter::repeat(None));
+        entries.extend(batch.items.iter().zip(hints).map(|(item, hint)| (batch_index, item, hint)));
+    }
+    let prepare_chunk = |entries: &[(usize, &Item, Option<&SignerHint>)]| {
+        let mut prepared = vec![PreparedItem::Invalid; entries.len()];
+        let mut pending = (Vec::new(), Vec::new(), Vec::new());
+        for (&(batch_index, item, hint), output) in entries.iter().zip(&mut prepared) {
+            let chain = batches[batch_index].chain;
+            match item {
+                Item::Delivery(delivery) => {
+                    let proven = ProvenDelivery::new(network_id, delivery.clone());
+                    *output = proven.map(Box::new).map_or(PreparedItem::Invalid, PreparedItem::Delivery);
                 }
-                if let Ok(transaction) = UnrecoveredTransaction::decode(raw.clone(), chain) {
-                    unrecovered.push(transaction);
-                    unrecovered_indexes.push(index);
+                Item::Transaction(raw) => {
+                    let known =
+                        find_recovered(batch_index, raw).filter(|known| known.chain == chain && known.raw == *raw);
+                    if let Some(known) = known {
+                        *output = PreparedItem::Transaction(known);
+                    } else if let Ok(transaction) = UnrecoveredTransaction::decode(raw.clone(), chain) {
+                        pending.extend([(transaction, hint, output)]);
+                    }
                 }
-                PreparedItem::Invalid
             }
-        };
-        let mut prepared: Vec<_> = items.iter().enumerate().map(prepare_item).collect();
-        for (index, result) in unrecovered_indexes.into_iter().zip(UnrecoveredTransaction::recover_all(unrecovered)) {
-            prepared[index] = result.map(Arc::new).map_or(PreparedItem::Invalid, PreparedItem::Transaction);
+        }
+        let (transactions, hints, outputs) = pending;
+        for (output, recovered) in outputs.into_iter().zip(UnrecoveredTransaction::recover_hinted(transactions, &hints))
+        {
+            *output = recovered.map(Arc::new).map_or(PreparedItem::Invalid, PreparedItem::Transaction);
         }
         prepared
     };
-    PreparedBatch { items: items.par_chunks(ITEMS_PER_TASK).flat_map_iter(prepare_chunk).collect() }
+    let hint_count = entries.iter().filter(|(.., hint)| hint.is_some()).count();
+    let task_count =
+        entries.len().div_ceil(if 2 * hint_count > entries.len() { HINTED_ITEMS_PER_TASK } else { ITEMS_PER_TASK });
+    let chunk_size = entries.len().div_ceil(task_count.max(1)).max(1);
+    let prepared: Vec<_> = entries.par_chunks(chunk_size).map(prepare_chunk).collect();
+    let mut prepared = prepared.into_iter().flatten();
+    batches.iter().map(|batch| PreparedBatch { items: prepared.by_ref().take(batch.items.len()).collect() }).collect()
 }

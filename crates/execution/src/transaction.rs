@@ -1,12 +1,14 @@
 //! Decoding of signed Ethereum transactions, sender recovery and the checks that need no state.
 
+use std::sync::Arc;
+
 use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::eip2718::Decodable2718;
 use alloy_eips::eip2930::AccessList;
 use alloy_primitives::{U256, keccak256};
 use interlane_primitives::limits::MAX_TRANSACTION_BYTES;
 use interlane_primitives::{Address, Bytes, ChainId, Hash};
-use interlane_recovery::{recover_signer, recover_signers};
+use interlane_recovery::{SignerHint, recover_and_create_hints, recover_signer, recover_with_hints};
 use revm::context::TxEnv;
 use revm::context::result::InvalidTransaction;
 use revm::primitives::eip3860::MAX_INITCODE_SIZE;
@@ -73,7 +75,7 @@ impl From<InvalidTransaction> for TransactionError {
 }
 
 /// A transaction that passed every stateless check, with its recovered sender.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 #[non_exhaustive]
 pub struct Transaction {
     /// The EIP-2718 encoding.
@@ -92,6 +94,15 @@ pub struct Transaction {
     pub value: U256,
     pub input: alloy_primitives::Bytes,
     pub access_list: AccessList,
+    /// Lets other nodes check `sender` faster. Only the node that admitted the transaction has one.
+    pub signer_hint: Option<Arc<SignerHint>>,
+}
+
+/// Ignores the hint. The remaining fields are decoded from `raw`.
+impl PartialEq for Transaction {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.raw, self.sender) == (&other.raw, other.sender)
+    }
 }
 
 impl Transaction {
@@ -169,12 +180,27 @@ impl UnrecoveredTransaction {
         Ok(self.with_sender(sender.ok_or(TransactionError::InvalidSignature)?))
     }
 
-    /// Recovers the senders of `transactions` of any chains. With AVX-512, eight cost about as much as one.
+    /// Recovers the senders of `transactions` of any chains, and creates their hints.
     pub fn recover_all(transactions: Vec<Self>) -> impl Iterator<Item = Result<Transaction, TransactionError>> {
-        let get_request = |Self { envelope, .. }: &Self| (*envelope.signature(), envelope.signature_hash());
-        let senders = recover_signers(&Vec::from_iter(transactions.iter().map(get_request)));
-        (transactions.into_iter().zip(senders))
-            .map(|(transaction, sender)| Ok(transaction.with_sender(sender.ok_or(TransactionError::InvalidSignature)?)))
+        let results = recover_and_create_hints(&Self::list_signatures(&transactions));
+        transactions.into_iter().zip(results).map(|(transaction, result)| {
+            let (sender, hint) = result.ok_or(TransactionError::InvalidSignature)?;
+            Ok(Transaction { signer_hint: hint.map(Arc::new), ..transaction.with_sender(sender) })
+        })
+    }
+
+    /// Recovers the senders of `transactions`, faster if their untrusted `hints` are right.
+    pub(crate) fn recover_hinted(transactions: Vec<Self>, hints: &[Option<&SignerHint>]) -> Vec<Option<Transaction>> {
+        let senders = recover_with_hints(&Self::list_signatures(&transactions), hints);
+        transactions
+            .into_iter()
+            .zip(senders)
+            .map(|(transaction, sender)| Some(transaction.with_sender(sender?)))
+            .collect()
+    }
+
+    fn list_signatures(transactions: &[Self]) -> Vec<(alloy_primitives::Signature, Hash)> {
+        transactions.iter().map(|Self { envelope, .. }| (*envelope.signature(), envelope.signature_hash())).collect()
     }
 
     /// Trusts `sender`, which this node must have recovered from the same bytes before.
@@ -194,6 +220,7 @@ impl UnrecoveredTransaction {
             value: envelope.value(),
             input: envelope.input().clone(),
             access_list: envelope.access_list().cloned().unwrap_or_default(),
+            signer_hint: None,
         }
     }
 }

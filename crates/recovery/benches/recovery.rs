@@ -1,9 +1,9 @@
-//! Single-threaded cost of sender recovery by batch size. A batch of 1 is plain libsecp256k1.
+//! Single-threaded cost of sender recovery by method and batch size. Add `--features simd-recovery` for that method.
 
 use std::time::Instant;
 
 use alloy_primitives::{Address, B256, Signature};
-use interlane_recovery::{has_simd_support, recover_signers};
+use interlane_recovery::{has_simd_support, recover_and_create_hints, recover_with_hints};
 use secp256k1::{Message, SECP256K1, SecretKey};
 
 const SIGNATURE_COUNT: usize = 16_384;
@@ -19,12 +19,19 @@ fn sign_random_hash() -> ((Signature, B256), Address) {
 
 fn main() {
     let (requests, expected): (Vec<_>, Vec<_>) = (0..SIGNATURE_COUNT).map(|_| sign_random_hash()).unzip();
-    println!("AVX-512 IFMA: {}", has_simd_support());
-    for batch_size in [1, 2, 4, 8, 16, 32, 256] {
+    let started_at = Instant::now();
+    let admitted = recover_and_create_hints(&requests);
+    println!("admission: {:.1?} per signature", started_at.elapsed() / SIGNATURE_COUNT as u32);
+    let hints: Vec<_> = admitted.iter().map(|result| result.as_ref()?.1.as_ref()).collect();
+    // A batch of 1 is plain libsecp256k1.
+    for batch_size in [1, 8, 32, 64, 128, 256, 1024, 1] {
         let started_at = Instant::now();
-        let signers: Vec<_> = requests.chunks(batch_size).flat_map(recover_signers).flatten().collect();
-        let cost_us = started_at.elapsed().as_secs_f64() * 1e6 / SIGNATURE_COUNT as f64;
+        let batches = requests.chunks(batch_size).zip(hints.chunks(batch_size));
+        let signers: Vec<_> =
+            batches.flat_map(|(requests, hints)| recover_with_hints(requests, hints)).flatten().collect();
+        let (cost, method) =
+            (started_at.elapsed() / SIGNATURE_COUNT as u32, if has_simd_support() { "SIMD" } else { "hints" });
         assert!(signers == expected, "wrong signer at batch size {batch_size}");
-        println!("batch of {batch_size}: {cost_us:.2} us/signature");
+        println!("{method}, batch of {batch_size}: {cost:.1?} per signature");
     }
 }

@@ -80,3 +80,85 @@ fn exceptional_additions_match() {
     assert_ne!(recover_with_simd(&requests), Some(expected.clone()), "no valid signature needs the fallback");
     assert_eq!(recover_signers(&requests), expected);
 }
+
+/// Returns valid signatures by `signer_count` keys, with their hints.
+fn sign_hashes(rng: &mut StdRng, signer_count: u8) -> (Vec<(Signature, B256)>, Vec<SignerHint>) {
+    let sign_hash = |_| {
+        let (key, hash) = (SecretKey::from_byte_array([rng.random_range(1..=signer_count); 32]).unwrap(), rng.random());
+        let signature = secp256k1::SECP256K1.sign_ecdsa_recoverable(secp256k1::Message::from_digest(hash), &key);
+        let (recovery_id, bytes) = signature.serialize_compact();
+        (Signature::from_bytes_and_parity(&bytes, recovery_id == RecoveryId::One), B256::new(hash))
+    };
+    let requests: Vec<_> = (0..MIN_HINTED_BATCH_SIZE + 2).map(sign_hash).collect();
+    let hints = requests.iter().map(create_true_hint).collect();
+    (requests, hints)
+}
+
+fn create_true_hint(request: &(Signature, B256)) -> SignerHint {
+    recover_and_create_hints(&[*request])[0].unwrap().1.unwrap()
+}
+
+/// Checks the result against plain recovery, and returns whether the hints were accepted.
+fn check_hinted_recovery(requests: &[(Signature, B256)], hints: &[SignerHint]) -> bool {
+    assert_eq!(recover_with_hints(requests, &Vec::from_iter(hints.iter().map(Some))), recover_separately(requests));
+    hints::verify_hints(&Vec::from_iter(
+        requests.iter().zip(hints).map(|((signature, hash), hint)| (signature, hash, hint)),
+    ))
+}
+
+fn negate_coordinate(bytes: &mut [u8]) {
+    bytes.copy_from_slice(&(U256::from_be_bytes(FIELD_SIZE) - U256::from_be_slice(bytes)).to_be_bytes::<32>());
+}
+
+#[test]
+fn true_hints_are_accepted_and_may_be_incomplete() {
+    for signer_count in [1, 5, 200] {
+        let (requests, hints) = sign_hashes(&mut StdRng::seed_from_u64(3), signer_count);
+        assert!(check_hinted_recovery(&requests, &hints));
+        assert!(check_hinted_recovery(&requests, &hints[..MIN_HINTED_BATCH_SIZE]));
+    }
+}
+
+#[test]
+fn one_false_claim_fails_the_batch() {
+    let alterations: [fn(&mut Signature, &mut B256, &mut SignerHint); 11] = [
+        |_, hash, _| hash.0[31] ^= 1,
+        |_, _, hint| negate_coordinate(&mut hint[32..64]),
+        |_, _, hint| negate_coordinate(&mut hint[64..]),
+        |_, _, hint| hint[..64].fill(0),
+        |_, _, hint| hint[95] ^= 2,
+        |_, _, hint| hint.fill(0xff),
+        |signature, _, _| *signature = Signature::new(signature.r(), U256::ZERO, signature.v()),
+        |signature, _, _| *signature = Signature::new(signature.r(), signature.s() ^ U256::ONE, signature.v()),
+        // The last three satisfy the equation: the key of the other parity, a high `s`, and the key at infinity.
+        |signature, hash, hint| *hint = create_true_hint(&(signature.with_parity(!signature.v()), *hash)),
+        |signature, _, hint| {
+            *signature = Signature::new(signature.r(), ORDER - signature.s(), !signature.v());
+            negate_coordinate(&mut hint[64..]);
+        },
+        |signature, hash, hint| {
+            use secp256k1::constants::{GENERATOR_X, GENERATOR_Y};
+            (*signature, *hash) =
+                (Signature::new(U256::from_be_bytes(GENERATOR_X), U256::ONE, false), B256::with_last_byte(1));
+            hint.copy_from_slice([[0; 32], [0; 32], GENERATOR_Y].as_flattened());
+        },
+    ];
+    let mut rng = StdRng::seed_from_u64(4);
+    for (alteration_index, alter) in alterations.iter().enumerate().cycle().take(8 * alterations.len()) {
+        let signer_count = rng.random_range(1..40);
+        let (mut requests, mut hints) = sign_hashes(&mut rng, signer_count);
+        let index = rng.random_range(0..requests.len());
+        let (signature, hash) = &mut requests[index];
+        alter(signature, hash, &mut hints[index]);
+        assert!(!check_hinted_recovery(&requests, &hints), "alteration {alteration_index}");
+    }
+}
+
+#[test]
+fn errors_that_cancel_without_coefficients_fail_the_batch() {
+    let (mut requests, mut hints) = sign_hashes(&mut StdRng::seed_from_u64(5), 1);
+    let (signature, hash) = (requests[0].0, U256::from_be_bytes(requests[0].1.0));
+    (requests[0], requests[1]) = ((signature, (hash + U256::ONE).into()), (signature, (hash - U256::ONE).into()));
+    hints[1] = hints[0];
+    assert!(!check_hinted_recovery(&requests, &hints));
+}

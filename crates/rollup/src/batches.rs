@@ -7,17 +7,19 @@ use std::time::Duration;
 use alloy_primitives::keccak256;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use interlane_execution::{PreparedBatch, prepare_batch};
+use interlane_execution::{PreparedBatch, UnpreparedBatch, prepare_batches};
 use interlane_primitives::limits::MAX_BATCH_BYTES;
 use interlane_primitives::{Batch, BatchInfo, BlockInput, Bytes, ChainId, Hash, Hashable, InputContent, NodeId};
 use interlane_runtime::Instant;
+use interlane_wire::sequencer::AnnouncedBatch;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tracing::debug;
 
 use crate::ChainHandle;
 use crate::chain::RETRY_DELAY;
 use crate::inputs::ChainInput;
+use crate::node::Node;
 
 /// One sequencer's announced batches that no input has named. Further ones are fetched once they are ordered.
 const MAX_UNORDERED_BYTES: usize = 32 * 1024 * 1024;
@@ -97,22 +99,79 @@ impl BatchCache {
     }
 }
 
+/// A batch, and where its prepared form is awaited.
+struct Preparation {
+    handle: ChainHandle,
+    announced: AnnouncedBatch,
+    output: oneshot::Sender<Arc<PreparedBatch>>,
+}
+
+impl Preparation {
+    fn new(handle: ChainHandle, announced: AnnouncedBatch) -> (Self, BatchFuture) {
+        let (output, receiver) = oneshot::channel();
+        (Self { handle, announced, output }, share_batch(receiver))
+    }
+}
+
+fn share_batch<E>(result: impl Future<Output = Result<Arc<PreparedBatch>, E>> + Send + 'static) -> BatchFuture {
+    let batch = async move {
+        if let Ok(batch) = result.await {
+            return batch;
+        }
+        // The process is stopping.
+        std::future::pending().await
+    };
+    batch.boxed().shared()
+}
+
+/// Prepares the batches together, because checking more signer hints at once costs less for each.
+fn start_preparations(node: &Node, preparations: Vec<Preparation>) {
+    let network_id = node.network.network_id();
+    let prepare = move || {
+        let items =
+            Vec::from_iter(preparations.iter().map(|entry| entry.announced.batch.decode_items().unwrap_or_default()));
+        let batches = Vec::from_iter(preparations.iter().zip(&items).map(|(entry, items)| UnpreparedBatch {
+            chain: entry.handle.id(),
+            items,
+            signer_hints: &entry.announced.signer_hints,
+        }));
+        // The node that admitted a transaction has already recovered its sender.
+        let mempools = preparations.iter().map(|entry| &entry.handle.chain.mempool);
+        let mempools =
+            Vec::from_iter(mempools.map(|mempool| (mempool.read().get_transaction_count() > 0).then_some(mempool)));
+        let find_recovered = |index: usize, raw: &Bytes| {
+            let (mempool, hash) = (mempools[index]?, keccak256(raw));
+            mempool.read().get_transaction(&hash).cloned()
+        };
+        let prepared = prepare_batches(network_id, &batches, find_recovered);
+        for (Preparation { output, .. }, batch) in preparations.into_iter().zip(prepared) {
+            // The batch may have left the cache.
+            drop(output.send(Arc::new(batch)));
+        }
+    };
+    node.runtime.spawn(node.runtime.compute(prepare));
+}
+
+/// Starts to recover the senders of batches that have not been ordered yet.
+pub(crate) fn add_announced_batches(node: &Node, sequencer: NodeId, batches: Vec<(ChainHandle, AnnouncedBatch)>) {
+    let preparations = batches.into_iter().filter_map(|(handle, batch)| handle.cache_announced_batch(sequencer, batch));
+    start_preparations(node, preparations.collect());
+}
+
 impl ChainHandle {
-    /// Starts to recover the senders of a batch that has not been ordered yet.
-    pub(crate) fn add_announced_batch(&self, sequencer: NodeId, batch: Batch) {
-        let key = (self.id(), batch.compute_hash());
-        let byte_count = batch.0.len() + ENTRY_OVERHEAD_BYTES;
+    fn cache_announced_batch(&self, sequencer: NodeId, announced: AnnouncedBatch) -> Option<Preparation> {
+        let key = (self.id(), announced.batch.compute_hash());
+        let batch_bytes = announced.batch.0.len();
+        let byte_count = batch_bytes + size_of_val(&*announced.signer_hints) + ENTRY_OVERHEAD_BYTES;
+        let (preparation, batch) = Preparation::new(self.clone(), announced);
         {
             let Entries { by_digest, unordered_bytes } = &mut *self.node.batches.entries.lock();
             let unordered_bytes = unordered_bytes.entry(sequencer).or_default();
-            if *unordered_bytes >= MAX_UNORDERED_BYTES
-                || batch.0.len() > MAX_BATCH_BYTES
-                || by_digest.contains_key(&key)
+            if *unordered_bytes >= MAX_UNORDERED_BYTES || batch_bytes > MAX_BATCH_BYTES || by_digest.contains_key(&key)
             {
-                return;
+                return None;
             }
             *unordered_bytes += byte_count;
-            let batch = self.start_preparation(batch).boxed().shared();
             by_digest.insert(
                 key,
                 Entry { batch, used_at: self.node.runtime.now(), unordered: Some((sequencer, byte_count)) },
@@ -120,6 +179,7 @@ impl ChainHandle {
         }
         // The preview that names the batch can have arrived first.
         self.chain.update_progress_if(|progress| progress.inputs.get_tip().number > progress.get_tip_number());
+        Some(preparation)
     }
 
     /// Returns the batches of `input`, and starts to fetch those that were not announced.
@@ -145,16 +205,13 @@ impl ChainHandle {
 
     fn start_fetch(&self, digest: Hash) -> BatchFuture {
         let handle = self.clone();
-        let fetch = async move { handle.start_preparation(handle.fetch_batch(digest).await).await };
-        let task = self.node.runtime.spawn(fetch).abort_on_drop();
-        let wait_for_task = async move {
-            match task.await {
-                Ok(batch) => batch,
-                // The process is stopping.
-                Err(_) => std::future::pending().await,
-            }
+        let fetch = async move {
+            let announced = AnnouncedBatch { batch: handle.fetch_batch(digest).await, signer_hints: Arc::default() };
+            let (preparation, batch) = Preparation::new(handle.clone(), announced);
+            start_preparations(&handle.node, vec![preparation]);
+            batch.await
         };
-        wait_for_task.boxed().shared()
+        share_batch(self.node.runtime.spawn(fetch).abort_on_drop())
     }
 
     async fn fetch_batch(&self, digest: Hash) -> Batch {
@@ -168,18 +225,5 @@ impl ChainHandle {
             drop(permit);
             self.node.runtime.sleep(4 * RETRY_DELAY).await;
         }
-    }
-
-    fn start_preparation(&self, batch: Batch) -> impl Future<Output = Arc<PreparedBatch>> + use<> {
-        let (network_id, chain) = (self.node.network.network_id(), self.chain.clone());
-        self.node.runtime.compute(move || {
-            // The node that admitted a transaction has already recovered its sender.
-            let has_admitted = chain.mempool.read().get_transaction_count() > 0;
-            let find_recovered = |raw: &Bytes| {
-                let hash = has_admitted.then(|| keccak256(raw))?;
-                chain.mempool.read().get_transaction(&hash).cloned()
-            };
-            Arc::new(prepare_batch(network_id, chain.id, &batch, find_recovered))
-        })
     }
 }

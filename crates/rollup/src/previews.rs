@@ -7,6 +7,7 @@ use interlane_primitives::{ChainId, NodeId};
 use interlane_wire::sequencer::{SequencerUpdate, SubscribeSequencer};
 use tracing::debug;
 
+use crate::batches::add_announced_batches;
 use crate::chain::RETRY_DELAY;
 use crate::node::Node;
 
@@ -52,12 +53,9 @@ async fn follow_sequencer(node: Arc<Node>, sequencer: NodeId, chains: Vec<ChainI
 fn apply_update(node: &Arc<Node>, sequencer: NodeId, update: SequencerUpdate) {
     match update {
         SequencerUpdate::Batches(batches) => {
-            for (chain, batch) in batches {
-                if let Some(handle) = node.get_chain(chain).filter(|handle| handle.chain.progress.read().has_caught_up)
-                {
-                    handle.add_announced_batch(sequencer, batch);
-                }
-            }
+            let find_chain = |chain| node.get_chain(chain).filter(|handle| handle.chain.progress.read().has_caught_up);
+            let hosted = batches.into_iter().filter_map(|(chain, batch)| Some((find_chain(chain)?, batch)));
+            add_announced_batches(node, sequencer, hosted.collect());
         }
         SequencerUpdate::Slot(slots) => {
             let is_from_leader = node.base.read().head.header.epoch.leader == sequencer;

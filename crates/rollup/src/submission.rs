@@ -12,11 +12,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use interlane_network::NetworkError;
 use interlane_primitives::limits::MAX_BATCH_BYTES;
-use interlane_primitives::{Bytes, ChainId, ChainIndex, NodeId};
+use interlane_primitives::{ChainId, ChainIndex, NodeId};
 use interlane_runtime::Instant;
 use interlane_wire::Refusal;
 use interlane_wire::base::PostLedgerTransactions;
-use interlane_wire::sequencer::SubmitTransactions;
+use interlane_wire::sequencer::{AdmittedTransaction, SubmitTransactions};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tracing::debug;
@@ -81,7 +81,7 @@ struct Part {
     handle: ChainHandle,
     generation: usize,
     released_at: Instant,
-    transactions: Vec<Bytes>,
+    transactions: Vec<AdmittedTransaction>,
 }
 
 struct Answer {
@@ -130,8 +130,9 @@ impl Submitter {
                 (mempool.get_oldest_outgoing_time(), mempool.take_outgoing(call_bytes.min(MAX_BATCH_BYTES)))
             });
             let Some(released_at) = released_at.filter(|_| !transactions.is_empty()) else { continue };
-            call_bytes -= transactions.iter().map(Bytes::len).sum::<usize>();
+            call_bytes -= transactions.iter().map(|transaction| transaction.raw.len()).sum::<usize>();
             if handle.index() == ChainIndex::LEDGER {
+                let transactions = transactions.into_iter().map(|transaction| transaction.raw).collect();
                 self.node.network.broadcast(self.node.base_client.validators(), &PostLedgerTransactions(transactions));
                 continue;
             }

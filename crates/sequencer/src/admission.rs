@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use interlane_channel::ProvenDelivery;
 use interlane_follower::BaseView;
-use interlane_primitives::{Bytes, ChainId, ChainSpec, Delivery, NodeId};
+use interlane_primitives::{ChainId, ChainSpec, Delivery, NodeId};
 use interlane_wire::Refusal;
-use interlane_wire::sequencer::{SubmitDeliveries, SubmitTransactions};
+use interlane_wire::sequencer::{AdmittedTransaction, SubmitDeliveries, SubmitTransactions};
 
 use crate::Sequencer;
 use crate::batcher::has_usable_header;
@@ -31,7 +31,7 @@ pub(crate) fn register_handlers(sequencer: &Arc<Sequencer>) {
 fn admit_transactions(
     sequencer: &Sequencer,
     peer: NodeId,
-    chains: Vec<(ChainId, Vec<Bytes>)>,
+    chains: Vec<(ChainId, Vec<AdmittedTransaction>)>,
 ) -> Result<Vec<(ChainId, Refusal)>, Refusal> {
     sequencer.get_readiness().map_err(Refusal::Unavailable)?;
     let view = sequencer.base.get_view();

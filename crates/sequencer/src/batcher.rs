@@ -6,9 +6,10 @@ use alloy_rlp::Decodable;
 use interlane_channel::DeliveryPool;
 use interlane_follower::BaseView;
 use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_BATCH_GAS, MAX_TRANSACTION_BYTES};
-use interlane_primitives::{BlockRef, Bytes, ChainId, Height, Item, Parameters, QueueId, Usage, codec};
+use interlane_primitives::{BlockRef, ChainId, Height, Item, Parameters, QueueId, Usage, codec};
 use interlane_runtime::Instant;
 use interlane_wire::Refusal;
+use interlane_wire::sequencer::{AdmittedTransaction, SignerHint};
 
 use crate::Config;
 
@@ -23,6 +24,8 @@ const DELIVERY_RETRY_MARGIN_BLOCKS: u64 = 4;
 pub(crate) struct CutBatch {
     pub chain: ChainId,
     pub items: Vec<Item>,
+    /// One for each transaction.
+    pub signer_hints: Vec<Option<SignerHint>>,
     pub gas: u64,
     /// Above 0 exactly for deliveries. They have batches of their own, so no transaction waits for their finality.
     pub min_anchor: Height,
@@ -30,7 +33,7 @@ pub(crate) struct CutBatch {
 
 #[derive(Default)]
 struct TransactionQueue {
-    transactions: VecDeque<(Item, Usage)>,
+    transactions: VecDeque<((Item, Option<SignerHint>), Usage)>,
     usage: Usage,
 }
 
@@ -65,19 +68,21 @@ impl Batcher {
     pub fn queue_transactions(
         &mut self,
         chain: ChainId,
-        transactions: Vec<Bytes>,
+        transactions: Vec<AdmittedTransaction>,
         now: Instant,
     ) -> Result<(), Refusal> {
         let queue = self.transactions.entry(chain).or_default();
         if !queue.usage.fits_within(MAX_QUEUED) {
             return Err(Refusal::Unavailable(format!("{:?} of chain {chain} waits for a batch", queue.usage)));
         }
-        for raw in transactions.into_iter().filter(|raw| raw.len() <= MAX_TRANSACTION_BYTES) {
-            if let Some(gas) = read_gas_limit(&raw).filter(|&gas| gas <= BATCH_BUDGET.gas) {
+        for AdmittedTransaction { raw, signer_hint } in transactions {
+            if let Some(gas) =
+                read_gas_limit(&raw).filter(|&gas| gas <= BATCH_BUDGET.gas && raw.len() <= MAX_TRANSACTION_BYTES)
+            {
                 let item = Item::Transaction(raw);
                 let usage = Usage { bytes: codec::get_encoded_length(&item) as u64, gas };
                 queue.usage = queue.usage.saturating_add(usage);
-                queue.transactions.push_back((item, usage));
+                queue.transactions.push_back(((item, signer_hint), usage));
             }
         }
         self.first_arrival.get_or_insert(now);
@@ -96,7 +101,8 @@ impl Batcher {
                 items.push(item);
             }
             queue.usage = queue.usage.saturating_sub(total);
-            CutBatch { chain, items, gas: total.gas, min_anchor: 0 }
+            let (items, signer_hints) = items.into_iter().unzip();
+            CutBatch { chain, items, signer_hints, gas: total.gas, min_anchor: 0 }
         };
         self.transactions.iter_mut().map(cut_batch).collect()
     }
@@ -114,7 +120,8 @@ impl Batcher {
                 // A delivery must not overtake its predecessor, whose range it continues.
                 let awaited = self.awaited_headers.entry(delivery.queue()).or_insert(finalized);
                 *awaited = delivery.header.max(*awaited);
-                let empty = CutBatch { chain, items: Vec::new(), gas: 0, min_anchor: awaited.height };
+                let empty =
+                    CutBatch { chain, items: Vec::new(), signer_hints: Vec::new(), gas: 0, min_anchor: awaited.height };
                 let batch = batches.entry((chain, awaited.height)).or_insert(empty);
                 batch.gas += delivery.compute_declared_gas();
                 batch.items.push(Item::Delivery(delivery));

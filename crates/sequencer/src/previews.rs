@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use interlane_network::Network;
 use interlane_primitives::limits::MAX_CHAINS;
-use interlane_primitives::{Batch, ChainId, SlotInput};
+use interlane_primitives::{ChainId, SlotInput};
 use interlane_wire::Refusal;
-use interlane_wire::sequencer::{SequencerUpdate, SubscribeSequencer};
+use interlane_wire::sequencer::{AnnouncedBatch, SequencerUpdate, SubscribeSequencer};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -50,8 +50,8 @@ impl Previews {
         Ok(receiver)
     }
 
-    pub fn publish_batches<'a>(&self, batches: impl Iterator<Item = (&'a ChainId, &'a Batch)> + Clone) {
-        self.publish_parts(batches, SequencerUpdate::Batches);
+    pub fn publish_batches(&self, batches: &[(ChainId, AnnouncedBatch)]) {
+        self.publish_parts(batches.iter().map(|(chain, batch)| (chain, batch)), SequencerUpdate::Batches);
     }
 
     pub fn publish_slot(&self, parts: &BTreeMap<ChainId, SlotInput>) {

@@ -9,6 +9,7 @@ use interlane_primitives::limits::{MAX_MANIFEST_BATCHES, MAX_UPLOAD_BYTES};
 use interlane_primitives::{AvailabilityCertificate, Batch, BatchInfo, Hashable, Manifest, Usage};
 use interlane_runtime::Task;
 use interlane_storage::certify_batches;
+use interlane_wire::sequencer::AnnouncedBatch;
 use interlane_wire::sequencer::ShareCertificates;
 use interlane_wire::storage::UploadBatches;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -33,11 +34,14 @@ pub(crate) async fn run_uploads(sequencer: Arc<Sequencer>) {
     let mut groups = BTreeMap::new();
     loop {
         sequencer.batch_signal.notified().await;
-        let (view, batches) = cut_batches(&sequencer);
+        let (view, mut batches) = cut_batches(&sequencer);
         if batches.is_empty() {
             continue;
         }
         let interval = sequencer.runtime().sleep(Duration::from_millis(sequencer.config.batch_interval_ms));
+        let take_hints =
+            |cut: &mut CutBatch| ((cut.chain, cut.min_anchor), Arc::from(std::mem::take(&mut cut.signer_hints)));
+        let mut hints: BTreeMap<_, _> = batches.iter_mut().map(take_hints).collect();
         for (upload, byte_count) in pack_uploads(&sequencer, &view, batches) {
             let create_group =
                 || GroupUploads { capacity: Arc::new(Semaphore::new(MAX_PENDING_BYTES)), last_task: None };
@@ -48,8 +52,11 @@ pub(crate) async fn run_uploads(sequencer: Arc<Sequencer>) {
                 metrics::counter!("interlane_sequencer_dropped_uploads_total").increment(1);
                 continue;
             };
-            let chains = upload.manifest.batches.iter().map(|info| &info.chain);
-            sequencer.previews.publish_batches(chains.zip(&upload.batches));
+            let announced = upload.manifest.batches.iter().zip(upload.batches.clone()).map(|(info, batch)| {
+                let signer_hints = hints.remove(&(info.chain, info.min_anchor)).unwrap_or_default();
+                (info.chain, AnnouncedBatch { batch, signer_hints })
+            });
+            sequencer.previews.publish_batches(&Vec::from_iter(announced));
             let task = complete_upload(sequencer.clone(), upload, group.last_task.take(), permit);
             group.last_task = Some(sequencer.runtime().spawn(task));
         }
@@ -74,7 +81,7 @@ fn cut_batches(sequencer: &Sequencer) -> (Arc<BaseView>, Vec<CutBatch>) {
 fn pack_uploads(sequencer: &Sequencer, view: &BaseView, batches: Vec<CutBatch>) -> Vec<(UploadBatches, usize)> {
     let expiry_height = view.head().header.height.saturating_add(sequencer.parameters().certificate_lifetime);
     let mut groups = BTreeMap::<u16, Vec<(UploadBatches, usize)>>::new();
-    for CutBatch { chain, items, gas, min_anchor } in batches {
+    for CutBatch { chain, items, gas, min_anchor, .. } in batches {
         // A reorg can drop the block that added the chain.
         let Some((_, spec)) = view.registry().find_chain(chain) else { continue };
         let batch = Batch::from_items(&items);

@@ -23,7 +23,31 @@ crate::define_methods! {
 ///
 /// The answer lists the chains whose transactions were all refused.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct SubmitTransactions(pub Vec<(ChainId, Vec<Bytes>)>);
+pub struct SubmitTransactions(pub Vec<(ChainId, Vec<AdmittedTransaction>)>);
+
+/// Untrusted data with which a transaction's sender is checked faster. It is relayed to rollup nodes, and not stored.
+pub type SignerHint = Arc<[u8; 96]>;
+
+/// A signed transaction in its EIP-2718 encoding.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AdmittedTransaction {
+    pub raw: Bytes,
+    pub signer_hint: Option<SignerHint>,
+}
+
+impl From<Bytes> for AdmittedTransaction {
+    fn from(raw: Bytes) -> Self {
+        Self { raw, signer_hint: None }
+    }
+}
+
+/// A batch that has just been cut.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AnnouncedBatch {
+    pub batch: Batch,
+    /// By item index. The list may be shorter than the batch.
+    pub signer_hints: Arc<[Option<SignerHint>]>,
+}
 
 /// Call, from anyone: deliveries, whose headers need not be finalized yet. A duplicate counts as accepted.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -39,7 +63,7 @@ pub struct SubscribeSequencer {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum SequencerUpdate {
     /// Batches that this sequencer has just cut, so that senders are recovered before they are ordered.
-    Batches(Vec<(ChainId, Batch)>),
+    Batches(Vec<(ChainId, AnnouncedBatch)>),
     /// The subscribed chains' parts of one slot. Several sequencers may send the same part.
     Slot(Vec<(ChainId, SlotInput)>),
 }

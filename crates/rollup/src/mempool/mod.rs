@@ -12,8 +12,9 @@ use std::time::Duration;
 use alloy_primitives::U256;
 use alloy_primitives::map::{AddressHashMap, B256HashMap};
 use interlane_execution::{Account, Transaction};
-use interlane_primitives::{Address, Amount, Bytes, Hash};
+use interlane_primitives::{Address, Amount, Hash};
 use interlane_runtime::Instant;
+use interlane_wire::sequencer::AdmittedTransaction;
 
 use crate::error::{AdmissionError, Overload};
 
@@ -78,7 +79,7 @@ pub(crate) struct Mempool {
     by_hash: B256HashMap<Arc<Transaction>>,
     senders: AddressHashMap<SenderQueue>,
     timers: BinaryHeap<Reverse<(Instant, Address)>>,
-    outgoing: VecDeque<(Instant, Bytes)>,
+    outgoing: VecDeque<(Instant, AdmittedTransaction)>,
     used_bytes: usize,
     gapped_bytes: usize,
 }
@@ -186,7 +187,8 @@ impl Mempool {
         let Some(queue) = self.senders.get_mut(&sender) else { return };
         let mut next_nonce = first_nonce;
         while let Some(entry) = queue.transactions.get(&next_nonce) {
-            self.outgoing.push_back((now, self.by_hash[&entry.0].raw.clone()));
+            let Transaction { raw, signer_hint, .. } = &*self.by_hash[&entry.0];
+            self.outgoing.push_back((now, AdmittedTransaction { raw: raw.clone(), signer_hint: signer_hint.clone() }));
             queue.released_at = now;
             next_nonce += 1;
         }
@@ -320,19 +322,19 @@ impl Mempool {
     }
 
     /// Takes released transactions in order, while they fit `remaining_bytes`.
-    pub fn take_outgoing(&mut self, mut remaining_bytes: usize) -> Vec<Bytes> {
+    pub fn take_outgoing(&mut self, mut remaining_bytes: usize) -> Vec<AdmittedTransaction> {
         let mut transactions = Vec::new();
-        while let Some((_, bytes)) = self.outgoing.pop_front_if(|(_, bytes)| bytes.len() <= remaining_bytes) {
-            remaining_bytes -= bytes.len();
-            transactions.push(bytes);
+        while let Some((_, transaction)) = self.outgoing.pop_front_if(|(_, next)| next.raw.len() <= remaining_bytes) {
+            remaining_bytes -= transaction.raw.len();
+            transactions.push(transaction);
         }
         transactions
     }
 
     /// Puts transactions that a batcher refused back at the front of the outgoing queue.
-    pub fn return_outgoing(&mut self, transactions: Vec<Bytes>, released_at: Instant) {
-        for bytes in transactions.into_iter().rev() {
-            self.outgoing.push_front((released_at, bytes));
+    pub fn return_outgoing(&mut self, transactions: Vec<AdmittedTransaction>, released_at: Instant) {
+        for transaction in transactions.into_iter().rev() {
+            self.outgoing.push_front((released_at, transaction));
         }
     }
 

@@ -39,7 +39,7 @@ fn insert_nonces(pool: &mut Mempool, nonces: impl IntoIterator<Item = u64>) -> R
 }
 
 fn take_nonces(pool: &mut Mempool) -> Vec<u8> {
-    pool.take_outgoing(1000).iter().map(|bytes| bytes[0]).collect()
+    pool.take_outgoing(1000).iter().map(|transaction| transaction.raw[0]).collect()
 }
 
 fn fire_timers(pool: &mut Mempool, seconds: u32, state: Account) -> usize {

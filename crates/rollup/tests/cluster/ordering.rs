@@ -14,7 +14,7 @@ use crate::harness::*;
 /// Submits to a batcher directly, so that no rollup node submits the transactions again.
 async fn submit_once(cluster: &mut Cluster, batcher: &str, count: usize) {
     for _ in 0..count {
-        let request = SubmitTransactions(vec![(SOURCE, vec![cluster.sign_payment(SOURCE, SOURCE)])]);
+        let request = SubmitTransactions(vec![(SOURCE, vec![cluster.sign_payment(SOURCE, SOURCE).into()])]);
         let refusals = cluster.networks[OPERATOR].call(cluster.get_node_id(batcher), &request, TIMEOUT).await;
         assert_eq!(refusals, Ok(Vec::new()));
         cluster.sleep_ms(20).await;
@@ -185,7 +185,7 @@ fn a_rollup_at_its_cap_refuses_transactions_and_delays_no_other() {
             ..Default::default()
         };
         let (operator, batcher) = (cluster.networks[OPERATOR].clone(), cluster.get_node_id(SEQUENCERS[0]));
-        let request = SubmitTransactions(vec![(DESTINATION, vec![cluster.wallet.sign_transaction(unsigned)])]);
+        let request = SubmitTransactions(vec![(DESTINATION, vec![cluster.wallet.sign_transaction(unsigned).into()])]);
         let mut refusals = Vec::new();
         for _ in 0..30 {
             refusals = operator.call(batcher, &request, TIMEOUT).await.unwrap();
