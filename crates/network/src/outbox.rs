@@ -79,6 +79,8 @@ impl Outbox {
             record.reserve(size_of::<ChunkHeader>() + chunk.len());
             header.serialize(&mut record).expect("writing to a vector cannot fail");
             record.extend_from_slice(&chunk);
+            metrics::counter!("interlane_network_sent_bytes_total", "method" => method.to_string())
+                .increment(chunk.len() as u64);
             if !header.is_last {
                 queue.queued_bytes += frame.get_cost();
                 queue.frames.push_front(frame);

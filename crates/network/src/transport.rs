@@ -30,11 +30,9 @@ pub(crate) async fn exchange_frames(
 ) -> io::Result<Infallible> {
     let (silent_interval_count, needs_heartbeat) = (AtomicU32::new(0), AtomicBool::new(false));
     let write_records = async {
-        let sent_bytes = metrics::counter!("interlane_network_sent_bytes_total");
         loop {
             let record = outbox.take_record();
             if needs_heartbeat.swap(false, Relaxed) || !record.is_empty() {
-                sent_bytes.increment(record.len() as u64);
                 sender.send(record).await.map_err(io::Error::other)?;
             } else {
                 outbox.writer_signal.notified().await;
