@@ -25,7 +25,7 @@ impl TestDevnet {
         let guard = NETWORK_LOCK.lock().await;
         let (directory, ports) = (TempDir::new().unwrap(), PortReservation::new().unwrap());
         let spec = LocalSpec { base_port: ports.base_port(), ..LocalSpec::default() };
-        let devnet = Devnet::start(PROGRAM.as_ref(), directory.path(), &spec).await.unwrap();
+        let devnet = Devnet::start(PROGRAM.as_ref(), directory.path(), &spec, None).await.unwrap();
         Self { devnet, directory, _reservations: (ports, guard) }
     }
 
