@@ -61,7 +61,13 @@ impl Store {
     pub fn open_keyspace(&self, name: &str) -> io::Result<Keyspace> {
         let backend = match &self.0 {
             Backend::Fjall(database) => {
-                let create_options = || fjall::KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_SIZE_BYTES);
+                // A table's whole filter or index can exceed a cache shard, and is then read again by every lookup.
+                let create_options = || {
+                    fjall::KeyspaceCreateOptions::default()
+                        .max_memtable_size(MEMTABLE_SIZE_BYTES)
+                        .filter_block_partitioning_policy(fjall::config::PartitioningPolicy::all(true))
+                        .index_block_partitioning_policy(fjall::config::PartitioningPolicy::all(true))
+                };
                 Backend::Fjall(database.keyspace(name, create_options).map_err(convert_error)?)
             }
             #[cfg(feature = "simulation")]
