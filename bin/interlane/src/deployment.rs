@@ -3,11 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use futures::future::join_all;
 use interlane_api::NetworkFile;
 use interlane_node::{
     AllocationFile, HostDirectory, PublicKeys, assemble_network, files, get_allocation_path, get_unix_time_ms,
-    import_allocations, keys, listen_for_termination, monitoring, supervise_node, topology::Topology,
+    import_allocations, keys, listen_for_termination, monitoring, supervise_nodes, topology::Topology,
 };
 
 const ALLOCATION_DIRECTORY: &str = "allocations";
@@ -132,7 +131,7 @@ pub async fn run_host(args: HostArgs) -> anyhow::Result<()> {
     tokio::select! {
         biased;
         () = listen_for_termination()? => {}
-        _ = join_all(nodes.iter().map(|node| supervise_node(&executable, node))) => {}
+        result = supervise_nodes(&executable, &directory, &args.host, &nodes) => result?,
     }
     Ok(())
 }

@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 
 use crate::{
     Direction, Encoded, Network, NetworkError,
+    budget::Budget,
     frame::{
         CREDIT_BYTES, Frame, Kind, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, SUBSCRIPTION_WINDOW_BYTES,
         create_protocol_error,
@@ -120,7 +121,7 @@ impl Network {
         let connection = Arc::new(Connection {
             peer,
             dial_time: earliest_dial_time.clamp(now, now + DIAL_INTERVAL),
-            outbox: Outbox::default(),
+            outbox: Outbox::new(Budget::default()),
             streams: Mutex::default(),
             failure: OnceLock::new(),
         });
@@ -295,7 +296,9 @@ impl<T> Subscription<T> {
     fn send_control_frame(&self, kind: Kind) {
         if self.kind == Kind::Subscribe {
             let frame = Frame { kind, method: self.method, stream_id: self.stream_id, payload: Bytes::new() };
-            self.connection.outbox.push(frame, usize::MAX);
+            if !self.connection.outbox.push(frame, usize::MAX) {
+                self.connection.close("the send queues are full".into());
+            }
         }
     }
 }

@@ -6,6 +6,8 @@ use std::{collections::BTreeMap, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes, BytesMut};
 
+use crate::budget::{Budget, Reservation};
+
 /// Encoded size of one request.
 pub const MAX_REQUEST_BYTES: usize = 16 << 20;
 /// Encoded size of one response or subscription item.
@@ -66,12 +68,13 @@ pub(crate) fn create_protocol_error(message: impl Into<String>) -> io::Error {
 pub(crate) struct Reassembler {
     max_frame_bytes: usize,
     partial_payloads: BTreeMap<u16, BytesMut>,
-    partial_bytes: usize,
+    /// Covers `partial_payloads`.
+    reservation: Reservation,
 }
 
 impl Reassembler {
-    pub fn new(max_frame_bytes: usize) -> Self {
-        Self { max_frame_bytes, partial_payloads: BTreeMap::new(), partial_bytes: 0 }
+    pub fn new(max_frame_bytes: usize, budget: &Budget) -> Self {
+        Self { max_frame_bytes, partial_payloads: BTreeMap::new(), reservation: budget.create_reservation() }
     }
 
     /// Removes one chunk from `record`, and returns the frame that it completes.
@@ -86,8 +89,11 @@ impl Reassembler {
         if !is_last || partial_payload.is_some() {
             let mut partial_payload = partial_payload.unwrap_or_default();
             partial_payload.extend_from_slice(&payload);
-            self.partial_bytes += payload.len();
-            if partial_payload.len() > self.max_frame_bytes || self.partial_bytes > 2 * self.max_frame_bytes {
+            if !self.reservation.try_grow(payload.len()) {
+                return Err(io::ErrorKind::OutOfMemory.into());
+            }
+            if partial_payload.len() > self.max_frame_bytes || self.reservation.size_bytes() > 2 * self.max_frame_bytes
+            {
                 return Err(create_protocol_error(format!(
                     "frame of method {method} exceeds {} bytes",
                     self.max_frame_bytes
@@ -97,7 +103,7 @@ impl Reassembler {
                 self.partial_payloads.insert(method, partial_payload);
                 return Ok(None);
             }
-            self.partial_bytes -= partial_payload.len();
+            self.reservation.shrink(partial_payload.len());
             payload = partial_payload.freeze();
         }
         Ok(Some(Frame { kind, method, stream_id, payload }))
@@ -117,14 +123,17 @@ mod tests {
     fn refuses_truncated_chunks() {
         let chunk = encode_chunk(1, true, 4, b"four");
         for length in 0..chunk.len() {
-            assert!(Reassembler::new(10).read_chunk(&mut chunk.slice(..length)).is_err(), "length {length}");
+            assert!(
+                Reassembler::new(10, &Budget::default()).read_chunk(&mut chunk.slice(..length)).is_err(),
+                "length {length}"
+            );
         }
     }
 
     #[test]
     fn bounds_one_frame_and_the_sum_of_incomplete_frames() {
         for methods in [&[1, 1][..], &[1, 2, 3, 4]] {
-            let mut reassembler = Reassembler::new(10);
+            let mut reassembler = Reassembler::new(10, &Budget::default());
             let error_index = methods
                 .iter()
                 .position(|&method| reassembler.read_chunk(&mut encode_chunk(method, false, 6, &[0; 6])).is_err());

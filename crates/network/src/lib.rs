@@ -8,6 +8,7 @@
 //! [`NetworkError::Disconnected`] and its queued notifications are lost; the next use dials again, at a bounded rate.
 //! So a caller recovers by repeating its call, or by subscribing again from its cursor.
 
+mod budget;
 mod client;
 mod frame;
 mod handshake;

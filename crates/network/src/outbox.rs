@@ -1,15 +1,15 @@
 //! The frames that wait to be written to one connection: one queue per method, served round-robin.
 
-use std::{
-    collections::VecDeque,
-    sync::atomic::{AtomicBool, Ordering},
-};
+use std::collections::VecDeque;
 
 use borsh::BorshSerialize;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::frame::{CHUNK_BYTES, ChunkHeader, Frame};
+use crate::{
+    budget::{Budget, Reservation},
+    frame::{CHUNK_BYTES, ChunkHeader, Frame},
+};
 
 struct MethodQueue {
     method: u16,
@@ -18,25 +18,41 @@ struct MethodQueue {
 }
 
 #[derive(Default)]
-pub(crate) struct Outbox {
+struct State {
     /// The queues that are not empty, in service order.
-    queues: Mutex<VecDeque<MethodQueue>>,
+    queues: VecDeque<MethodQueue>,
+    /// Covers every queued frame.
+    reservation: Reservation,
+    is_closed: bool,
+}
+
+pub(crate) struct Outbox {
+    state: Mutex<State>,
+    /// Also covers the connection's incomplete incoming frames.
+    pub budget: Budget,
     /// Wakes the writer.
     pub writer_signal: Notify,
-    is_closed: AtomicBool,
     /// Signalled by `close`.
     pub close_signal: Notify,
 }
 
 impl Outbox {
-    /// Queues `frame`, or returns `false` if its method already has `limit_bytes` queued.
+    pub fn new(budget: Budget) -> Self {
+        let state = Mutex::new(State { reservation: budget.create_reservation(), ..State::default() });
+        Self { state, budget, writer_signal: Notify::new(), close_signal: Notify::new() }
+    }
+
+    /// Queues `frame`, or returns `false` if its method already has `limit_bytes` queued or the budget is exhausted.
     pub fn push(&self, frame: Frame, limit_bytes: usize) -> bool {
-        let mut queues = self.queues.lock();
-        if self.is_closed.load(Ordering::SeqCst) {
-            return true;
+        let mut state = self.state.lock();
+        let State { queues, reservation, is_closed: false } = &mut *state else { return true };
+        let queue = queues.iter_mut().find(|queue| queue.method == frame.method);
+        if queue.as_ref().is_some_and(|queue| queue.queued_bytes >= limit_bytes)
+            || !reservation.try_grow(frame.get_cost())
+        {
+            return false;
         }
-        match queues.iter_mut().find(|queue| queue.method == frame.method) {
-            Some(queue) if queue.queued_bytes >= limit_bytes => return false,
+        match queue {
             Some(queue) => {
                 queue.queued_bytes += frame.get_cost();
                 queue.frames.push_back(frame);
@@ -47,31 +63,30 @@ impl Outbox {
                 frames: [frame].into(),
             }),
         }
-        drop(queues);
+        drop(state);
         self.writer_signal.notify_one();
         true
     }
 
     pub fn get_queued_bytes(&self, method: u16) -> usize {
-        self.queues.lock().iter().find(|queue| queue.method == method).map_or(0, |queue| queue.queued_bytes)
+        self.state.lock().queues.iter().find(|queue| queue.method == method).map_or(0, |queue| queue.queued_bytes)
     }
 
     /// Discards the queued frames and every later one, and ends the connection.
     pub fn close(&self) {
-        self.is_closed.store(true, Ordering::SeqCst);
-        self.queues.lock().clear();
+        *self.state.lock() = State { is_closed: true, ..State::default() };
         self.close_signal.notify_one();
     }
 
     /// Removes the chunks of one record and returns its plaintext, which is empty if nothing is queued.
     pub fn take_record(&self) -> Vec<u8> {
         let mut record = Vec::new();
-        let mut queues = self.queues.lock();
+        let State { queues, reservation, .. } = &mut *self.state.lock();
         while record.len() < CHUNK_BYTES
             && let Some(mut queue) = queues.pop_front()
             && let Some(mut frame) = queue.frames.pop_front()
         {
-            queue.queued_bytes -= frame.get_cost();
+            let mut released_bytes = frame.get_cost();
             let chunk = frame.payload.split_to(frame.payload.len().min(CHUNK_BYTES));
             let Frame { kind, method, stream_id, .. } = frame;
             let header =
@@ -82,9 +97,11 @@ impl Outbox {
             metrics::counter!("interlane_network_sent_bytes_total", "method" => method.to_string())
                 .increment(chunk.len() as u64);
             if !header.is_last {
-                queue.queued_bytes += frame.get_cost();
+                released_bytes = chunk.len();
                 queue.frames.push_front(frame);
             }
+            queue.queued_bytes -= released_bytes;
+            reservation.shrink(released_bytes);
             if !queue.frames.is_empty() {
                 queues.push_back(queue);
             }

@@ -41,7 +41,7 @@ pub(crate) async fn exchange_frames(
     };
     let read_records = async {
         let received_bytes = metrics::counter!("interlane_network_received_bytes_total");
-        let mut reassembler = Reassembler::new(max_frame_bytes);
+        let mut reassembler = Reassembler::new(max_frame_bytes, &outbox.budget);
         loop {
             let mut buffers =
                 receiver.recv().await.map_err(|error| io::Error::other(format!("connection closed ({error})")))?;

@@ -32,7 +32,7 @@ pub use genesis::{PublicKeys, assemble_network, create_network_file, import_allo
 pub use host::{HostDirectory, PreparedNode};
 pub use process::{listen_for_termination, run_node, run_node_with};
 pub use services::{NodeSetup, Services};
-pub use supervisor::{LogTarget, NodeProcess, supervise_node};
+pub use supervisor::{LogTarget, NodeProcess, supervise_nodes};
 
 /// Returns the machine's wall clock as Unix time in milliseconds. Services use their runtime's clock instead.
 pub fn get_unix_time_ms() -> u64 {

@@ -12,7 +12,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{NodeError, PreparedNode, monitoring::fetch_readiness};
+use crate::{HostDirectory, NodeError, PreparedNode, monitoring::fetch_readiness, pid_file::PidFile};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(250);
@@ -93,9 +93,22 @@ impl NodeProcess {
     }
 }
 
-/// Runs `node` and restarts it whenever it exits, with a growing delay while it keeps failing. Dropping the future
-/// kills the node.
-pub async fn supervise_node(executable: &Path, node: &PreparedNode) {
+/// Runs the `nodes` of `host_name`, and restarts each one whenever it exits, with a growing delay while it keeps
+/// failing. Dropping the future kills them.
+pub async fn supervise_nodes(
+    executable: &Path,
+    directory: &HostDirectory,
+    host_name: &str,
+    nodes: &[PreparedNode],
+) -> Result<(), NodeError> {
+    let _pid_file = PidFile::acquire(&directory.path().join(format!("{host_name}.pid")))?;
+    futures::future::join_all(nodes.iter().map(|node| supervise_node(executable, node))).await;
+    Ok(())
+}
+
+async fn supervise_node(executable: &Path, node: &PreparedNode) {
+    // A supervisor that was killed with SIGKILL leaves its nodes running.
+    PidFile::kill_holder(&PidFile::get_node_path(&node.key_path)).await;
     let mut delay = MIN_RESTART_DELAY;
     loop {
         let start = Instant::now();

@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 use super::{MAX_UNREAD_BYTES, Responder, Window};
 use crate::{
     Direction, Network,
+    budget::Budget,
     frame::{CREDIT_BYTES, Frame, Kind, MAX_REQUEST_BYTES, create_protocol_error},
     handshake::Session,
     interceptor::Target,
@@ -38,6 +39,7 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 struct Quota {
     connections: Arc<Semaphore>,
     requests: Arc<Semaphore>,
+    buffers: Budget,
 }
 
 /// The key `None` stands for all anonymous peers.
@@ -86,12 +88,13 @@ impl Network {
         let create_quota = || Quota {
             connections: Semaphore::new(max_connections).into(),
             requests: Semaphore::new(MAX_OPEN_REQUESTS).into(),
+            buffers: Budget::default(),
         };
         let quota = quotas.lock().entry(is_registered.then_some(peer)).or_insert_with(create_quota).clone();
         let Ok(_permit) = quota.connections.try_acquire() else {
             return tracing::debug!(%peer, max_connections, "refused a connection above the limit");
         };
-        let outbox = Arc::new(Outbox::default());
+        let outbox = Arc::new(Outbox::new(quota.buffers));
         let mut connection = Connection {
             network: self.clone(),
             peer,

@@ -12,6 +12,7 @@ use crate::{AllocationFile, HostDirectory, LogTarget, NodeError, NodeProcess, fi
 
 /// The time that a node gets to become ready, on top of a few finality waits.
 const START_TIMEOUT: Duration = Duration::from_secs(180);
+const NETWORK_FILE: &str = "network.json";
 const SPEC_FILE: &str = "devnet.toml";
 
 /// One process per node. Dropping it kills them.
@@ -34,8 +35,12 @@ impl Devnet {
         explorer_url: Option<String>,
     ) -> Result<Self, NodeError> {
         let chain_count = spec.create_topology()?.iter_chains().count();
+        let is_foreign = directory.join(NETWORK_FILE).exists() && !directory.join(SPEC_FILE).exists();
+        require!(!is_foreign, "{} holds the {NETWORK_FILE} of a network that is not a devnet", directory.display());
         std::fs::create_dir_all(directory).map_err(NodeError::for_path(directory))?;
         let pid_file = PidFile::acquire(&directory.join("devnet.pid"))?;
+        // Clients take the file's presence as readiness.
+        std::fs::remove_file(directory.join(NETWORK_FILE)).ok();
         let allocation = AllocationFile::write(
             &HostDirectory::new(directory)?.get_allocation_directory(),
             &create_devnet_allocation(spec.asset_count),
@@ -45,8 +50,6 @@ impl Devnet {
         let network_file =
             NetworkFile { accounts: list_devnet_accounts(), explorer_url, ..network.network_file.clone() };
         let mut devnet = Self { network, network_file, processes: Vec::new(), _pid_file: pid_file };
-        // Clients take the file's presence as readiness.
-        std::fs::remove_file(devnet.get_network_path()).ok();
         // A devnet that was killed with SIGKILL leaves its nodes running.
         devnet.stop_nodes().await;
 
@@ -78,11 +81,12 @@ impl Devnet {
 
     /// Returns the path of `network.json`.
     pub fn get_network_path(&self) -> PathBuf {
-        self.network.directory.path().join("network.json")
+        self.network.directory.path().join(NETWORK_FILE)
     }
 
     /// Stops every node, including those that were restarted by hand, and waits until they have exited.
     pub async fn stop(mut self) {
+        std::fs::remove_file(self.get_network_path()).ok();
         self.stop_nodes().await;
     }
 

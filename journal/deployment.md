@@ -1,0 +1,45 @@
+# From a topology file to running nodes
+
+## Problem
+
+Members who do not trust each other must get from their own keys to one genesis, and later change the network without
+editing every host. The devnet and the benchmark must not use a second path that hides faults in the first.
+
+## Decisions
+
+**Duties come from the registry, not from a node's configuration.** A list of chains in each node file was the obvious
+form. It would be a second copy of the registry that can disagree with it, and adding a rollup would restart its nodes.
+A node file now has only a role, a key, paths and ports.
+
+**Hosts name their nodes and ports.** My first sketch gave counts (`verifiers = 12`) and derived names and ports. Then
+adding or removing one node renumbers others, whose addresses are in the genesis. With `nodes = { verifier-3 = 8530 }`,
+moving a node is moving one entry.
+
+**Placement is greedy:** the busiest rollup first, on the least loaded nodes in different members and zones. Hashing the
+chain id needs no load figures, but traffic is skewed: one rollup has half of the reference load. With 1,000 rollups of
+load rank^-0.6 on 24 hosts, a test holds every node within 5% of its role's mean. The placement balances processes, not
+machines, and cannot split one rollup.
+
+**Members and zones are separate.** Two validators in one member's hands break safety, so that is refused. Two in one
+region only risk a halt, and with three regions no placement avoids it, so that is a warning. One label for both would
+either refuse every three-region network or accept unsafe ones.
+
+**Nodes have no shutdown procedure.** SIGTERM exits at once, and a panic aborts the process. Every restart, including
+those in tests and upgrades, thus exercises crash recovery. The cost is a replay from the last checkpoint, at most 2 s of
+blocks by default.
+
+**A lock sits beside the key,** not in the data directory, which a lost-disk drill deletes. It stops a second process from
+using a validator's key, and it tells a devnet the id of a node that someone restarted by hand, so that it can stop it.
+
+**`change submit` reads the block that applied the change.** Waiting for the registry's counter to pass the change's
+sequence number would report success when a competing change with that number had won.
+
+## Results
+
+The first payment through all roles worked at the first attempt: 571 ms from rollup to rollup, 633 ms for a deposit and
+576 ms for a withdrawal (one sample each, on a machine with a load average of 118). On two shared cores a devnet was ready
+after about 2 s with 3 rollups, and after about 8 s with 1,000, which took 3.3 GB of resident memory against 0.7 GB.
+
+`bin/interlane/tests/operations` deploys the example topology with DNS names, and keeps one verified payment in flight
+on each of 12 channels while it adds a rollup and an asset, replaces a verifier's and a sequencer's key, moves an
+operator and a verifier with only their keys, and stops each host in turn. No payment failed and the audit passed.
