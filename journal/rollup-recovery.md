@@ -1,0 +1,48 @@
+# Persistence, replay and snapshots of a rollup node
+
+## Problem
+
+A node must never lose or change what it reported as final, and must catch up before it answers. One process hosts up to
+1,000 chains, any one of which can be far behind while the others are current.
+
+## No sync before an answer
+
+A finalized block is already durable elsewhere: its input is in the log, and its batches are on 2f+1 disks. So the node
+publishes it from memory and writes all chains every 2 s: history first, then one atomic batch of state. The promise
+is kept by readiness instead of by a sync. After a restart a chain answers only once it has matched the newest
+finalized commitment. The test cuts the power of all four nodes at six points of the checkpoint interval, and checks
+each node's first answer, not its eventual one.
+
+Readiness measures the feed's lag on the monotonic clock against header timestamps. "Time since the last block" was the
+first idea, and is wrong: a node that resumes after a pause receives old blocks quickly and would look current.
+
+## One feed, or two
+
+| Option | Weakness |
+|---|---|
+| One feed from the oldest chain's height | Either it buffers without bound, or the slowest chain delays all |
+| One feed per chain, always | Certificate checks grow with the number of chains, idle ones included |
+| One live feed, and a temporary feed for each chain that is behind | Chosen. At most 16 replay at once |
+
+The live feed keeps each chain's inputs for one proof window and never waits for a chain. A chain that falls out of
+that window takes the same path as after a restart, so that path is the only one.
+
+## Checking a snapshot
+
+1. Ask the validators for the commitment at the snapshot's block. Fails when they have pruned that height, which is
+   exactly when a snapshot is needed.
+2. Load it unchecked, replay, and compare with the next finalized commitment. Needs no old data, but runs the EVM on a
+   state that a liar chose, and every later step must know that the state is on probation.
+3. The snapshot carries its own finality proof and chain record. Chosen: it is checked from the genesis alone, before
+   anything is written.
+
+Two fields are not bound by the commitment. A wrong resume height breaks the input hash chain during replay, and the
+node tries another source. The start of each outbox queue is more dangerous: a snapshot that omits undelivered messages
+verifies perfectly. The receiver therefore asks each consumer for a proof of its counter. If a consumer is unreachable,
+as when all rollup nodes were lost together, it first tries a full replay, and only then takes the snapshot that omits
+the fewest unproved entries. Waiting for the proof instead would deadlock two chains that each wait for the other.
+
+## Replay or snapshot
+
+A snapshot has no old receipts. A node that is at most 4,000 blocks behind replays, so a young network or a short outage
+keeps its full history. Further behind, it loads a snapshot and reports the skipped blocks as pruned.
