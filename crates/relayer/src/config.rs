@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// The relayer is preferred for the chains whose index modulo `count` is `index`. It relays what other chains
-    /// produce only after one of their queues has stopped moving.
+    /// The relayer is preferred for the chains whose index modulo `count` is `index`. The relayers with the
+    /// following indexes step in, one after another, when a queue stops moving.
     pub index: u16,
     pub count: u16,
     /// If not empty, only what these chains produce is relayed.
@@ -24,8 +24,9 @@ impl Default for Config {
 }
 
 impl Config {
-    pub(crate) fn is_preferred(&self, producer: ChainIndex) -> bool {
-        producer.0 % self.count == self.index
+    /// Returns how many relayers come before this one for what `producer` produces.
+    pub(crate) fn get_rank(&self, producer: ChainIndex) -> u64 {
+        (i64::from(self.index) - i64::from(producer.0)).rem_euclid(self.count.into()) as u64
     }
 
     pub(crate) fn includes_chain(&self, chain: ChainId) -> bool {

@@ -10,6 +10,7 @@ mod config;
 mod outboxes;
 mod queue;
 mod relayer;
+mod timeouts;
 mod transfers;
 
 use std::sync::Arc;

@@ -4,12 +4,11 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use interlane_follower::BaseView;
+use interlane_primitives::limits::MAX_DELIVERY_ENTRIES;
 use interlane_primitives::{BlockRef, Delivery, Height, NodeId};
 
 /// Unconsumed deliveries of one queue under finalized headers and any one unfinalized header.
 const WINDOW_DELIVERIES: usize = 24;
-/// Blocks after the finality of an entry's header within which the entry is expected to be ordered.
-const TIMEOUT_BLOCKS: u64 = 4;
 
 /// Where deliveries are submitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,8 +27,10 @@ struct SubmittedRange {
 #[derive(Clone, Copy)]
 struct Deadline {
     consumed_count: u64,
-    finalized_height: Height,
-    /// The consumer's newest block at that height. A consumer that is slow to execute it is waited for, because a
+    /// The head height and epoch at which the deadline was set.
+    start_height: Height,
+    epoch_number: u64,
+    /// The consumer's newest block at the timeout. A consumer that is slow to execute it is waited for, because a
     /// repeated submission would only add to its backlog.
     awaited_block: Option<u64>,
 }
@@ -57,14 +58,15 @@ impl OpenQueue {
         self.leaf_count - self.consumed_count
     }
 
-    /// Records the committed counts. A reorg can lower either.
-    pub fn set_counts(&mut self, leaf_count: u64, consumed_count: u64, head_height: Height) {
+    /// Records the committed counts, which a reorg can lower. If they meet the deadline, returns the blocks that took.
+    pub fn set_counts(&mut self, leaf_count: u64, consumed_count: u64, head_height: Height) -> Option<u64> {
         if self.leaf_count == 0 || consumed_count != self.consumed_count {
             self.progress_height = head_height;
         }
         (self.leaf_count, self.consumed_count) = (leaf_count, consumed_count);
         while self.submitted.pop_front_if(|submitted| submitted.range.end <= consumed_count).is_some() {}
-        self.deadline.take_if(|deadline| deadline.consumed_count <= consumed_count);
+        let met = self.deadline.take_if(|deadline| deadline.consumed_count <= consumed_count)?;
+        Some(head_height.saturating_sub(met.start_height))
     }
 
     /// Records that `header` commits the current leaf count.
@@ -76,11 +78,18 @@ impl OpenQueue {
         }
     }
 
+    pub fn has_route(&self) -> bool {
+        self.route.is_some()
+    }
+
     /// Selects the route among `routes`, which are by preference. A new route knows none of the earlier ranges.
     pub fn select_route(&mut self, routes: &[Route]) -> Route {
         let route = routes[self.route_offset % routes.len()];
-        if self.route.replace(route) != Some(route) {
-            self.rewind_to(0);
+        match self.route.replace(route) {
+            // The deadline so far was another relayer's.
+            None => self.deadline = None,
+            Some(previous) if previous != route => self.rewind_to(0),
+            Some(_) => {}
         }
         route
     }
@@ -141,17 +150,29 @@ impl OpenQueue {
     /// Returns whether the queue has missed its deadline, and sets the next one.
     ///
     /// The consumer's newest block is `input_block`, and the counts are those after its `committed_block`.
-    pub fn check_deadline(&mut self, view: &BaseView, input_block: u64, committed_block: u64) -> bool {
+    pub fn check_deadline(
+        &mut self,
+        view: &BaseView,
+        timeout_blocks: u64,
+        input_block: u64,
+        committed_block: u64,
+    ) -> bool {
+        let head = &view.head().header;
         let deadline = self.deadline.get_or_insert(Deadline {
-            consumed_count: self.leaf_count,
-            finalized_height: view.head().header.height + TIMEOUT_BLOCKS,
+            consumed_count: self.leaf_count.min(self.consumed_count.saturating_add(MAX_DELIVERY_ENTRIES as u64)),
+            start_height: head.height,
+            epoch_number: head.epoch.number,
             awaited_block: None,
         });
+        // A change of leader stops every queue, and each new route starts behind.
+        let has_leader_changed =
+            head.epoch.number != deadline.epoch_number || head.epoch.last_active_height < head.height;
+        let timeout_count = 1 + u64::from(has_leader_changed) + u64::from(self.route_offset > 0);
         // Of a backlog only one delivery is expected in time.
         if let Some(first) = self.submitted.front() {
             deadline.consumed_count = deadline.consumed_count.min(first.range.end);
         }
-        let is_missed = view.finalized().header.height >= deadline.finalized_height
+        let is_missed = view.finalized().header.height >= deadline.start_height + timeout_count * timeout_blocks
             && *deadline
                 .awaited_block
                 .insert(deadline.awaited_block.map_or(input_block, |block| block.min(input_block)))

@@ -21,11 +21,12 @@ use tracing::debug;
 
 use crate::outboxes::{OutboxFollower, OutboxUpdate, RootSpan, find_root};
 use crate::queue::{OpenQueue, Route};
+use crate::timeouts::Timeouts;
 use crate::transfers::{MAX_FETCHED_RANGES, Transfers};
 use crate::{Config, Status};
 
 const UPDATE_QUEUE_CAPACITY: usize = 256;
-/// Finality waits for which a relayer keeps relaying a producer that it has taken over.
+/// Finality waits for which a relayer keeps relaying what it has taken over.
 const TAKEOVER_WAITS: u64 = 120;
 /// Finality waits for which a queue that stays open avoids a route that has timed out.
 const REROUTE_WAITS: u64 = 40;
@@ -43,6 +44,23 @@ struct Fetch {
     started_at: Instant,
 }
 
+/// Which of one producer's queues this relayer relays. It only watches the others.
+#[derive(Default)]
+struct Duty {
+    /// How many relayers come before this one.
+    rank: u64,
+    /// The head height at which any of the queues last met its deadline.
+    progress_height: Height,
+    /// The head heights at which takeovers end: of one queue, or with `None` of all.
+    end_heights: BTreeMap<Option<QueueId>, Height>,
+}
+
+impl Duty {
+    fn includes_queue(&self, queue: QueueId, head_height: Height) -> bool {
+        self.rank == 0 || [None, Some(queue)].iter().any(|scope| self.end_heights.get(scope) > Some(&head_height))
+    }
+}
+
 struct Chain {
     index: ChainIndex,
     /// The node that provided `records`, and their root.
@@ -55,8 +73,7 @@ struct Chain {
     last_fetched: Option<QueueId>,
     /// Set by a failed fetch, until the next base block.
     is_paused: bool,
-    /// The chain's queues are relayed below this head height, and only watched from it.
-    relay_end_height: Height,
+    duty: Duty,
     rotation_signal: Arc<Notify>,
     _follower: Task,
 }
@@ -65,6 +82,7 @@ pub(crate) struct Relayer {
     config: Config,
     parameters: Parameters,
     transfers: Transfers,
+    timeouts: Timeouts,
     base: ViewWatch,
     pub view: Arc<BaseView>,
     chains: BTreeMap<ChainId, Chain>,
@@ -82,6 +100,7 @@ impl Relayer {
     pub async fn connect(network: Network, client: &BaseClient, config: Config) -> Self {
         let base = client.watch_latest(ChainFilter::All).await;
         let parameters = *client.light_client().parameters();
+        let timeouts = Timeouts::new(&parameters);
         let (update_sender, updates) = mpsc::channel(UPDATE_QUEUE_CAPACITY);
         Self {
             config,
@@ -89,8 +108,9 @@ impl Relayer {
             transfers: Transfers {
                 network,
                 validators: client.validators().into(),
-                block_time: parameters.block_time(),
+                timeout: timeouts.get_request_timeout(),
             },
+            timeouts,
             view: base.get_view(),
             base,
             chains: BTreeMap::new(),
@@ -148,7 +168,7 @@ impl Relayer {
         let stall_blocks = queues.map(|queue| head_height.saturating_sub(queue.progress_height)).max().unwrap_or(0);
         metrics::gauge!("interlane_relayer_backlog_entries").set(backlog_count as f64);
         metrics::gauge!("interlane_relayer_longest_stall_seconds")
-            .set(stall_blocks as f64 * self.transfers.block_time.as_secs_f64());
+            .set(stall_blocks as f64 * self.parameters.block_time().as_secs_f64());
         let unknown_chain_count = self.chains.values().filter(|chain| chain.source.is_none()).count();
         Status { backlog_count, submitted_count: self.submitted_count, unknown_chain_count }
     }
@@ -159,6 +179,8 @@ impl Relayer {
         if has_new_registry || self.chains.is_empty() {
             self.follow_registered_chains();
         }
+        self.timeouts.record_block();
+        self.transfers.timeout = self.timeouts.get_request_timeout();
         self.check_deadlines();
         for producer in Vec::from_iter(self.chains.keys().copied()) {
             self.start_fetch(producer);
@@ -188,7 +210,7 @@ impl Relayer {
                     fetch: None,
                     last_fetched: None,
                     is_paused: false,
-                    relay_end_height: if self.config.is_preferred(index) { Height::MAX } else { 0 },
+                    duty: Duty { rank: self.config.get_rank(index), ..Duty::default() },
                     rotation_signal: follower.rotation_signal.clone(),
                     _follower: self.transfers.network.runtime().spawn(follower.run()).abort_on_drop(),
                 }
@@ -202,21 +224,28 @@ impl Relayer {
         };
         let consumer_blocks: BTreeMap<_, _> = self.chains.iter().filter_map(get_blocks).collect();
         let (head_height, wait_blocks) = (self.view.head().header.height, self.parameters.finality_depth + 1);
-        for chain in self.chains.values_mut() {
-            chain.is_paused = false;
-            let is_relayed = head_height < chain.relay_end_height;
-            for (id, queue) in &mut chain.queues {
+        let timeout_blocks = self.timeouts.get_queue_timeout_blocks();
+        for Chain { queues, duty, is_paused, .. } in self.chains.values_mut() {
+            *is_paused = false;
+            for (&id, queue) in queues {
                 queue.apply_view(&self.view);
                 let Some(&(input_block, committed_block)) = consumer_blocks.get(&id.consumer) else { continue };
-                if queue.check_deadline(&self.view, input_block, committed_block) {
-                    debug!(queue = %id, is_relayed, "queue has stopped moving");
-                    let action = if is_relayed { "reroute" } else { "takeover" };
-                    metrics::counter!("interlane_relayer_timeouts_total", "action" => action).increment(1);
-                    chain.relay_end_height = chain.relay_end_height.max(head_height + TAKEOVER_WAITS * wait_blocks);
-                    if is_relayed {
-                        queue.skip_route(head_height + REROUTE_WAITS * wait_blocks);
-                    }
+                let is_relayed = duty.includes_queue(id, head_height);
+                let turn = if is_relayed { 1 } else { duty.rank };
+                if !queue.check_deadline(&self.view, turn * timeout_blocks, input_block, committed_block) {
+                    continue;
                 }
+                let action = if is_relayed && queue.has_route() {
+                    queue.skip_route(head_height + REROUTE_WAITS * wait_blocks);
+                    "reroute"
+                } else {
+                    // While the producer's other queues move, their relayer is running and keeps them.
+                    let scope = (head_height < duty.progress_height + timeout_blocks).then_some(id);
+                    duty.end_heights.insert(scope, head_height + TAKEOVER_WAITS * wait_blocks);
+                    "takeover"
+                };
+                debug!(queue = %id, action, "queue has stopped moving");
+                metrics::counter!("interlane_relayer_timeouts_total", "action" => action).increment(1);
             }
         }
     }
@@ -243,13 +272,19 @@ impl Relayer {
     }
 
     fn refresh_queue(&mut self, id: QueueId) {
-        let backlog = self.get_backlog(id).filter(|backlog| !backlog.is_empty() && self.config.includes_queue(id));
-        let Some(Chain { queues, .. }) = self.chains.get_mut(&id.producer) else { return };
-        match backlog {
-            Some(backlog) => {
-                queues.entry(id).or_default().set_counts(backlog.end, backlog.start, self.view.head().header.height)
-            }
-            None => drop(queues.remove(&id)),
+        let backlog = self.get_backlog(id).filter(|_| self.config.includes_queue(id));
+        let Some(Chain { queues, duty, .. }) = self.chains.get_mut(&id.producer) else { return };
+        let Some(backlog) = backlog.filter(|backlog| !backlog.is_empty() || queues.contains_key(&id)) else {
+            queues.remove(&id);
+            return;
+        };
+        let head_height = self.view.head().header.height;
+        if let Some(block_count) = queues.entry(id).or_default().set_counts(backlog.end, backlog.start, head_height) {
+            self.timeouts.record_delay(block_count.saturating_sub(self.parameters.finality_depth));
+            duty.progress_height = head_height;
+        }
+        if backlog.is_empty() {
+            queues.remove(&id);
         }
     }
 
@@ -258,11 +293,12 @@ impl Relayer {
         let (node, root) = chain.source?;
         let header = find_root(&self.view, chain.index, root)?.first;
         chain.queues.values_mut().for_each(|queue| queue.record_commitment(header));
-        if chain.fetch.is_some() || chain.is_paused || self.view.head().header.height >= chain.relay_end_height {
+        if chain.fetch.is_some() || chain.is_paused {
             return None;
         }
         let mut candidates = Vec::new();
-        for (&id, queue) in &mut chain.queues {
+        let head_height = self.view.head().header.height;
+        for (&id, queue) in chain.queues.iter_mut().filter(|(id, _)| chain.duty.includes_queue(**id, head_height)) {
             queue.select_route(&list_routes(&self.view, &self.failed_batchers, id.consumer));
             if let Some((Range { start, end }, header)) = queue.get_next_range(self.view.finalized().to_ref()) {
                 candidates.push((QueueRange { queue: id, start, end }, header));
@@ -359,7 +395,7 @@ fn list_routes(view: &BaseView, failed_batchers: &BTreeSet<NodeId>, consumer: Ch
 
 async fn probe_batcher(transfers: Transfers, batcher: NodeId) -> Completion {
     while transfers.clone().submit_deliveries(Route::Batcher(batcher), Vec::new()).await.is_err() {
-        transfers.network.runtime().sleep(4 * transfers.block_time).await;
+        transfers.network.runtime().sleep(transfers.timeout).await;
     }
     Completion::Recovery { batcher }
 }

@@ -17,8 +17,6 @@ use crate::queue::Route;
 
 /// Ranges in one fetch. Their deliveries always fit one submission.
 pub(crate) const MAX_FETCHED_RANGES: usize = 60;
-/// A request's timeout is this, plus two block times, plus the time for its bytes.
-const BASE_TIMEOUT: Duration = Duration::from_millis(150);
 /// The lowest transfer rate that a timeout allows for.
 const BYTES_PER_MILLISECOND: usize = 4096;
 /// Stands for the transfer time of a fetch, whose size is not known beforehand.
@@ -28,7 +26,8 @@ const FETCH_TRANSFER_TIME: Duration = Duration::from_secs(2);
 pub(crate) struct Transfers {
     pub network: Network,
     pub validators: Arc<[NodeId]>,
-    pub block_time: Duration,
+    /// The timeout of a request, apart from the time for its bytes.
+    pub timeout: Duration,
 }
 
 impl Transfers {
@@ -80,6 +79,6 @@ impl Transfers {
     }
 
     fn compute_timeout(&self, byte_count: usize) -> Duration {
-        BASE_TIMEOUT + 2 * self.block_time + Duration::from_millis((byte_count / BYTES_PER_MILLISECOND) as u64)
+        self.timeout + Duration::from_millis((byte_count / BYTES_PER_MILLISECOND) as u64)
     }
 }

@@ -17,8 +17,9 @@ use crate::Config;
 const BATCH_BUDGET: Usage = Usage { bytes: MAX_BATCH_BYTES as u64 - 4096, gas: MAX_BATCH_GAS };
 /// A chain with more queued transactions than this takes no more.
 const MAX_QUEUED: Usage = Usage { bytes: 2 * MAX_BATCH_BYTES as u64, gas: 2 * MAX_BATCH_GAS };
-/// A range is accepted again once this many blocks, beyond its two finality waits, have not consumed it.
-const DELIVERY_RETRY_MARGIN_BLOCKS: u64 = 4;
+/// A range is accepted again if it is unconsumed this long after three finality waits. A timeout that is too early
+/// leaves a gap, which stops the queue until finality has caught up, while a lost range has other routes.
+const DELIVERY_RETRY_MARGIN_MS: u64 = 2_000;
 
 /// The items of one batch.
 pub(crate) struct CutBatch {
@@ -52,13 +53,15 @@ pub(crate) struct Batcher {
 
 impl Batcher {
     pub fn new(parameters: Parameters, config: &Config) -> Self {
-        let retry_blocks = 2 * parameters.finality_depth + DELIVERY_RETRY_MARGIN_BLOCKS;
+        // The timeout also confirms consumed ranges, which must happen while their headers are usable.
+        let retry_timeout_ms = (3 * parameters.finality_wait().as_millis() as u64 + DELIVERY_RETRY_MARGIN_MS)
+            .min(parameters.proof_window.saturating_mul(parameters.block_time_ms) / 3);
         Self {
             parameters,
             upload_before_finality: config.upload_before_finality,
             transactions: BTreeMap::new(),
             first_arrival: None,
-            deliveries: DeliveryPool::new(config.delivery_pool_bytes, retry_blocks * parameters.block_time_ms),
+            deliveries: DeliveryPool::new(config.delivery_pool_bytes, retry_timeout_ms),
             awaited_headers: BTreeMap::new(),
             upload_errors: BTreeMap::new(),
         }

@@ -23,7 +23,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            batch_interval_ms: 10,
+            batch_interval_ms: 20,
             slot_interval_ms: 10,
             silence_timeout_ms: 150,
             censorship_timeout_ms: 300,

@@ -22,7 +22,7 @@ use std::time::Duration;
 pub use config::Config;
 use interlane_follower::{BaseClient, ViewWatch};
 use interlane_network::Network;
-use interlane_primitives::{Genesis, Parameters};
+use interlane_primitives::{Genesis, NodeId, Parameters, Registry};
 use interlane_runtime::{Instant, Runtime};
 use interlane_settlement::ConfigurationError;
 use interlane_wire::base::ChainFilter;
@@ -88,7 +88,7 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
     let handle = Handle(Arc::default());
     let (runtime, network, cell) = (network.runtime(), network.clone(), handle.0.clone());
     runtime.spawn(async move {
-        let base = client.watch_latest(ChainFilter::All).await;
+        let base = client.watch_latest(select_chains(&genesis.registry, network.node_id())).await;
         let sequencer = Arc::new(Sequencer {
             order_book: Mutex::new(OrderBook::new(
                 network.network_id(),
@@ -113,4 +113,12 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
         cell.get_or_init(|| sequencer);
     });
     Ok(handle)
+}
+
+/// A sequencer that never leads needs the records of only the chains that it batches.
+fn select_chains(registry: &Registry, node: NodeId) -> ChainFilter {
+    if !registry.sequencers[registry.leaders().len()..].contains(&node) {
+        return ChainFilter::All;
+    }
+    ChainFilter::select_with_future_chains(registry, |spec| registry.iter_batchers(spec).any(|batcher| batcher == node))
 }

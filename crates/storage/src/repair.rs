@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use interlane_follower::{BaseBlock, FinalizedState, Pruned};
-use interlane_primitives::limits::MAX_CHAINS;
-use interlane_primitives::{BatchInfo, ChainIndex, ChainSpec, Height, InputContent, NodeId, Signed};
+use interlane_primitives::{BatchInfo, ChainSpec, Height, InputContent, NodeId, Signed};
 use interlane_wire::Refusal;
 use interlane_wire::base::ChainFilter;
 use interlane_wire::storage::SnapshotDescriptor;
@@ -62,11 +61,9 @@ pub(crate) async fn repair_batches(node: Arc<StorageNode>) {
     }
 }
 
-/// Selects the node's rollups, and every chain that may be added later.
 fn create_filter(node: &StorageNode) -> ChainFilter {
     let registry = node.get_registry();
-    let unassigned = (registry.chains.len()..MAX_CHAINS).map(|index| ChainIndex(index as u16));
-    ChainFilter::Only(node.iter_rollups(&registry).map(|(index, _)| index).chain(unassigned).collect())
+    ChainFilter::select_with_future_chains(&registry, |spec| node.find_rollup(&registry, spec.id).is_ok())
 }
 
 fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState) {

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_primitives::limits::MAX_CHAINS;
 use interlane_primitives::{
-    ApprovedChange, Attestation, Block, BlockInput, BlockRef, Bytes, ChainIndex, ChainRecord, ChainSet,
+    ApprovedChange, Attestation, Block, BlockInput, BlockRef, Bytes, ChainIndex, ChainRecord, ChainSet, ChainSpec,
     CommitmentReport, Delivery, EpochVote, FaultRequest, FinalityProof, Hash, Header, Height, Inclusion, Registry,
     Signed, Slot, SlotHeader,
 };
@@ -36,6 +37,12 @@ pub enum ChainFilter {
 }
 
 impl ChainFilter {
+    /// Selects the chains of `registry` that pass `predicate`, and every chain that is added later.
+    pub fn select_with_future_chains(registry: &Registry, predicate: impl Fn(&ChainSpec) -> bool) -> Self {
+        let indexes = (0..MAX_CHAINS).filter(|&index| registry.chains.get(index).is_none_or(&predicate));
+        Self::Only(indexes.map(|index| ChainIndex(index as u16)).collect())
+    }
+
     /// Returns whether the filter selects `index`.
     pub fn contains(&self, index: ChainIndex) -> bool {
         match self {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use alloy_primitives::U256;
 use alloy_sol_types::SolCall;
@@ -10,6 +11,7 @@ use interlane_execution::abi::IGateway;
 use interlane_network::Direction;
 use interlane_primitives::{Address, ChainId, ChainIndex, Fault, GATEWAY_ADDRESS, QueueEntries};
 use interlane_relayer::{Config, clear_channel};
+use interlane_runtime::simulation::LinkConfig;
 use interlane_wire::base::PostDeliveries;
 use interlane_wire::rollup::{GetDeliveries, SubscribeChannels};
 use interlane_wire::sequencer::SubmitDeliveries;
@@ -217,5 +219,28 @@ fn clears_one_message_and_then_its_channel() {
         let error = clear_messages(DESTINATION, Some(5)).await.unwrap_err();
         assert_eq!(error.to_string(), "no message with nonce 5 is committed: the channel has 5 messages");
         assert_eq!(clear_messages(ChainId(7), None).await.unwrap_err().to_string(), "unknown chain 7");
+    });
+}
+
+#[test]
+fn f26_slow_commitments_cause_no_repeated_submission() {
+    run_cluster(async |mut cluster| {
+        let start_relayer = |index| {
+            cluster.start_relayer(&cluster.connect_relayer(index), Config { index, count: 4, ..Config::default() })
+        };
+        let relayers = [0, 1, 2, 3].map(start_relayer);
+        let link = LinkConfig { latency: Duration::from_millis(300), ..LinkConfig::default() };
+        cluster
+            .run_traffic(async |cluster| {
+                for (verifier, validator) in
+                    VERIFIERS.iter().flat_map(|verifier| VALIDATORS.map(|validator| (verifier, validator)))
+                {
+                    cluster.simulation.set_link(verifier, validator, link);
+                }
+            })
+            .await;
+        let report = cluster.run_traffic(async |_| {}).await;
+        assert_eq!(relayers.map(|relayer| relayer.get_status().unwrap().submitted_count), [0, 200, 0, 0]);
+        assert!(report.max_stall < Duration::from_millis(200), "{report:?}");
     });
 }
