@@ -119,7 +119,12 @@ impl Storage {
         }
         let blocks: Vec<_> = unsynced.iter().flat_map(|data| &data.blocks).collect();
         let unwritten: Vec<_> = blocks.iter().filter(|recent| recent.location.get().is_none()).collect();
-        let records: Vec<_> = unwritten.iter().map(|recent| encode_receipts(&recent.block.receipts)).collect();
+        let mut records = Vec::with_capacity(unwritten.len());
+        for recent in &unwritten {
+            records.push(encode_receipts(&recent.block.receipts));
+            // Computed now, while the block is in the CPU's cache.
+            recent.get_postings(self.index_seed);
+        }
         for (recent, location) in unwritten.iter().zip(self.log.append_all(&records)?) {
             recent.location.get_or_init(|| location);
         }

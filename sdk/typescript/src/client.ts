@@ -65,16 +65,23 @@ export class InterlaneClient {
     return found;
   }
 
-  /** Returns the proved finalized balance of `address`, by default in the native asset. */
+  /** Returns the proved finalized balance of `address`, which reflects every outcome that this client has proved. */
   async getBalance(parameters: { chain: ChainSelector; address: Address; asset?: string }): Promise<bigint> {
     const endpoints = this.#getEndpoints(parameters.chain);
     const holder = getAddress(parameters.address);
     const asset = await this.resolveAsset(parameters.asset ?? zeroAddress);
+    const minBlockNumber = this.lightClient.getNewestBlockNumber(endpoints.entry.chainId);
     const maxAgeMs = this.options.maxProofAgeMs ?? 60_000 + 8 * this.#finalityWaitMs;
     return endpoints.request("interlane_getBalanceProof", [holder, asset.address], (proof: Hex) => {
-      const { balance, header } = this.lightClient.verifyBalance(proof, endpoints.entry.chainId, asset.index, holder);
+      const { balance, blockNumber, header } = this.lightClient.verifyBalance(
+        proof,
+        endpoints.entry.chainId,
+        asset.index,
+        holder,
+      );
       const ageMs = Date.now() - Number(header.timestampMs);
       checkCondition(ageMs <= maxAgeMs, `the proof is ${ageMs} ms old by the local clock, maximum ${maxAgeMs}`);
+      checkCondition(blockNumber >= minBlockNumber, `the proof is of block ${blockNumber}, minimum ${minBlockNumber}`);
       return balance;
     });
   }

@@ -48,6 +48,7 @@ function deriveBalanceKey(assetIndex: number, holder: Address): Hash {
 export class LightClient {
   readonly networkId: Hash;
   readonly #validators: Hash[];
+  readonly #newestBlockNumbers = new Map<number, bigint>();
 
   constructor(genesis: Genesis) {
     checkEqual("protocol version", encoding.PROTOCOL_VERSION, genesis.protocolVersion);
@@ -55,12 +56,17 @@ export class LightClient {
     this.#validators = [...new Set(genesis.validators.map((id) => id.toLowerCase() as Hash))].sort();
   }
 
-  /** Returns the balance of `holder` on `chainId`, and the finalized base header at which it held. */
+  /** Returns the highest block of `chainId` that any proof so far has shown to be final. */
+  getNewestBlockNumber(chainId: number): bigint {
+    return this.#newestBlockNumbers.get(chainId) ?? 0n;
+  }
+
+  /** Returns the balance of `holder` on `chainId`, and the block and finalized base header at which it held. */
   verifyBalance(proof: Hex, chainId: number, assetIndex: number, holder: Address) {
     const { chain, stateProof } = decodeProof(encoding.balanceProofCoder, proof);
     const { header, commitment } = this.#verifyChain(chain, chainId);
     const value = verifyStateProof(commitment.stateRoot, deriveBalanceKey(assetIndex, holder), stateProof);
-    return { balance: hexToBigInt(slice(value, 16)), header };
+    return { balance: hexToBigInt(slice(value, 16)), blockNumber: commitment.blockNumber, header };
   }
 
   /** Returns the finalized receipt of the transaction with `hash` on `chainId`. */
@@ -165,6 +171,8 @@ export class LightClient {
     const { header, hash } = this.#verifyFinality(finality);
     verifyIndexProof(header.chainsRoot, hashInDomain("chain", encoding.chainRecordCoder.encode(record)), proof);
     checkEqual("chain", BigInt(chainId), record.commitment.chain);
+    const { blockNumber } = record.commitment;
+    if (blockNumber > this.getNewestBlockNumber(chainId)) this.#newestBlockNumbers.set(chainId, blockNumber);
     return { header, hash, commitment: record.commitment };
   }
 

@@ -105,6 +105,15 @@ test("a lying endpoint cannot forge, swap, replay or withhold an answer", async 
     address: account.address,
   });
   await assert.rejects(staleBalance, /ms old/);
+  const replayingUrl = await startLyingEndpoint(context, (method, params) =>
+    method === "interlane_getBalanceProof" ? staleProof : forward(method, params),
+  );
+  const informedClient = new InterlaneClient(replaceUrls(destination, [replayingUrl]));
+  await readOutcome(informedClient);
+  await assert.rejects(
+    informedClient.getBalance({ chain: destination.name, address: account.address }),
+    /the proof is of block/,
+  );
 });
 
 test("with every relayer dead, the sender relays a message and its return", async () => {

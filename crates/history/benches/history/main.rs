@@ -15,6 +15,9 @@ use std::time::{Duration, Instant};
 
 use interlane_runtime::{Runtime, RuntimeConfig};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs `job` in a process-like runtime on `directory`, whose store is closed when this returns.
 fn run_with_runtime<T>(directory: &Path, job: impl FnOnce(&Runtime) -> T) -> T {
     let executor = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();

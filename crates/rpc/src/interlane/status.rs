@@ -90,8 +90,8 @@ impl View {
     fn add_peer_steps(&self, mut status: MessageStatus) -> Result<MessageStatus> {
         let peer_id = if status.source == self.chain_id() { status.destination } else { status.source };
         let Ok(peer) = self.node.get_view(peer_id) else {
-            if !status.status.is_terminal() && status.status != Status::Pending {
-                status.waiting_for = Some(format!("chain {peer_id}, which this node cannot see; ask one of its nodes"));
+            if let Some(text) = status.waiting_for.as_mut().filter(|_| status.status != Status::Pending) {
+                text.push_str(&format!(" (the answering node does not follow chain {peer_id})"));
             }
             return Ok(status);
         };
