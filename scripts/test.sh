@@ -1,10 +1,17 @@
 #!/usr/bin/env bash
-# Builds Interlane and runs every test. Needs Rust, a C compiler, Node.js 20, Python 3 with venv, and Chromium.
+# Installs what the tests need besides Rust, builds Interlane, and runs every test.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-cargo test --release --workspace --locked
+scripts/install-packages.sh 'build-essential:cc --version' 'perl:perl -MFindBin -e 1' 'nodejs:node --version' \
+  'npm:npm --version' 'python3-venv:python3 -m ensurepip --version' 'chromium:chromium --version' \
+  'curl:curl --version' 'jq:jq --version'
 
+cargo test --release --workspace --locked --no-fail-fast
+
+# These suites drive the binary that the Rust tests have just built.
 cd sdk/typescript
-npm ci --ignore-scripts
+npm ci --ignore-scripts --engine-strict
+python3 -m venv .venv
+.venv/bin/pip install --quiet --requirement test/tools/requirements.txt
 npm test

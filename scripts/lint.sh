@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# Runs the formatters' checks, the linters and the type checker. Run scripts/test.sh first, which installs most of them.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+scripts/install-packages.sh 'shellcheck:shellcheck --version'
+tools=sdk/typescript
+"$tools/.venv/bin/pip" install --quiet ruff==0.17.9
+
+cargo fmt --all --check
+cargo clippy --release --workspace --all-targets --locked -- --deny warnings
+npm --prefix "$tools" run check
+"$tools/node_modules/.bin/oxlint" --deny-warnings
+"$tools/node_modules/.bin/solhint" --disc --noPoster --max-warnings 0 --config contracts/.solhint.json \
+  'contracts/{src,examples,test}/**/*.sol' 'bin/**/*.sol' "$tools/test/**/*.sol"
+"$tools/.venv/bin/ruff" check --no-cache
+git ls-files -z '*.sh' .ci/run | xargs -0 shellcheck
