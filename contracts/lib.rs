@@ -15,9 +15,9 @@ impl Artifact {
     pub const REWARDS: Self = Self(include_str!("artifacts/Rewards.json"));
     /// `test/ScriptRunner.sol`.
     pub const SCRIPT_RUNNER: Self = Self(include_str!("artifacts/ScriptRunner.json"));
-    /// The token of `test/OpenZeppelin.sol`.
+    /// `test/CrosschainToken.sol`.
     pub const CROSSCHAIN_TOKEN: Self = Self(include_str!("artifacts/CrosschainToken.json"));
-    /// The recipient of `test/OpenZeppelin.sol`.
+    /// `test/LoggingRecipient.sol`.
     pub const LOGGING_RECIPIENT: Self = Self(include_str!("artifacts/LoggingRecipient.json"));
 
     /// Returns the artifact, which has the fields `abi` and `bytecode`.

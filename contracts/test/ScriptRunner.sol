@@ -1,6 +1,9 @@
 // SPDX-License-Identifier: MIT OR Apache-2.0
 pragma solidity ^0.8.27;
 
+// CALLCODE, raw return data and an endless loop need assembly.
+/* solhint-disable no-inline-assembly, no-empty-blocks */
+
 /// @title A test contract that runs a script when called, as a recipient, or in its callback
 contract ScriptRunner {
     enum Action {

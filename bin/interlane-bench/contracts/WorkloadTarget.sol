@@ -1,6 +1,9 @@
 // SPDX-License-Identifier: MIT OR Apache-2.0
 pragma solidity 0.8.39;
 
+// Message statuses show string reasons without the ABI.
+/* solhint-disable gas-custom-errors, gas-small-strings, reason-string */
+
 // WorkloadTarget.hex is the deployed bytecode, compiled with the optimizer at 1,000 runs and without metadata:
 //   solc --optimize --optimize-runs 1000 --via-ir --no-cbor-metadata --bin-runtime WorkloadTarget.sol
 

@@ -3,13 +3,13 @@ pragma solidity ^0.8.27;
 
 import {Rewards} from "../examples/Rewards.sol";
 
-interface Cheatcodes {
+interface ICheatcodes {
     function broadcast() external;
 }
 
 contract Deploy {
     function run() external {
-        Cheatcodes(address(uint160(uint256(keccak256("hevm cheat code"))))).broadcast();
+        ICheatcodes(address(uint160(uint256(keccak256("hevm cheat code"))))).broadcast();
         new Rewards();
     }
 }
