@@ -10,6 +10,8 @@ use interlane_primitives::{
     Signed, Slot, SlotHeader,
 };
 
+use crate::compression::{compress_field, decompress_field};
+
 crate::define_methods! {
     100: SubscribeBase => BaseUpdate,
     101: GetBaseStatus => BaseStatus,
@@ -70,6 +72,7 @@ pub struct BaseUpdate {
     /// The log's certificate. A block without one is authenticated by its first descendant that has one.
     pub certificate: Option<Bytes>,
     /// The subscribed members of `header.changed_chains`, by increasing index.
+    #[borsh(serialize_with = "compress_field", deserialize_with = "decompress_field")]
     pub chains: Vec<ChainUpdate>,
     /// Present exactly when `header.registry_hash` differs from the parent's.
     pub registry: Option<Arc<Registry>>,
@@ -184,6 +187,7 @@ pub struct PostSlots(pub Vec<Arc<Slot>>);
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PostAttestation {
     pub attestation: Arc<Signed<Attestation>>,
+    #[borsh(serialize_with = "compress_field", deserialize_with = "decompress_field")]
     pub reports: Vec<CommitmentReport>,
 }
 

@@ -1,0 +1,44 @@
+//! LZ4 for one field of a message: `#[borsh(serialize_with = "compress_field", deserialize_with = "decompress_field")]`.
+//!
+//! It suits lists of proofs, which repeat their upper nodes, and of amounts, which are mostly zero bytes. The encoding
+//! is not canonical, so a compressed field must not be hashed or signed.
+
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_primitives::codec;
+
+const MAX_UNCOMPRESSED_BYTES: usize = 64 << 20;
+/// No LZ4 block expands more than this, so a larger stated length is refused before it is allocated.
+const MAX_EXPANSION_RATIO: usize = 256;
+
+pub(crate) fn compress_field<T: BorshSerialize>(value: &T, writer: &mut impl Write) -> io::Result<()> {
+    lz4_flex::compress_prepend_size(&codec::encode(value)).serialize(writer)
+}
+
+pub(crate) fn decompress_field<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
+    let bytes = Vec::<u8>::deserialize_reader(reader)?;
+    let (length, block) = lz4_flex::block::uncompressed_size(&bytes).map_err(io::Error::other)?;
+    let limit = MAX_UNCOMPRESSED_BYTES.min(block.len().saturating_mul(MAX_EXPANSION_RATIO));
+    if length > limit {
+        return Err(io::Error::other(format!("uncompressed length {length} exceeds the limit of {limit}")));
+    }
+    borsh::from_slice(&lz4_flex::decompress(block, length).map_err(io::Error::other)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restores_the_value_and_refuses_a_false_length() -> io::Result<()> {
+        let (value, mut bytes) = (vec![0_u128; 100_000], Vec::new());
+        compress_field(&value, &mut bytes)?;
+        assert_eq!(decompress_field::<Vec<u128>>(&mut &bytes[..])?, value);
+        for length in [1, 32 << 20, u32::MAX] {
+            bytes[4..8].copy_from_slice(&length.to_le_bytes());
+            assert!(decompress_field::<Vec<u128>>(&mut &bytes[..]).is_err());
+        }
+        Ok(())
+    }
+}

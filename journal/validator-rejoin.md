@@ -1,0 +1,54 @@
+# A validator with a lost or old disk never votes twice
+
+## Problem
+
+Simplex syncs each vote to a journal and trusts that journal at start. With an empty or restored data directory it signs
+a second, different vote in an open view, and four validators tolerate only one such fault. But when all validators
+lose power together, they must all vote again at once, because no other node can advance the log for them. So a
+starting node has to tell "my journal is current" from "my journal is intact but old".
+
+## Options for the mark beside the key
+
+These were compared by reasoning; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A marker file in the data directory | A restored backup has the marker too |
+| A lease: "I may have voted up to view v + 64", synced rarely | A current journal never reaches the lease, so a restart of all validators waits forever |
+| The highest view voted in | Too coarse. A copy taken between the notarize and the finalize vote of one view reaches it, and the node then votes to nullify that view |
+| The last vote, synced in parallel with the journal | After a power loss the mark can be ahead of an intact journal, on all nodes at once |
+| The last vote, synced after the journal | Exact, but it adds three syncs to the five on each block's path |
+| **The last 8 votes, written before each is sent, synced every 500 ms** | Chosen. One `pwrite` a vote |
+
+The journal is current if each marked vote is in it, or lies at or below a finalization in it. It takes several votes,
+because nullify votes are resent, so the vote sent last need not be the one journaled last. A power loss can only make the
+mark older, so an intact journal always passes.
+
+Otherwise the node asks 2f+1 of the others for their highest certificate. Answers are verified certificates, so a liar
+cannot push the threshold out of reach; the transport's fresh session keys stand in for a challenge. The node follows
+the log without a voter, and starts simplex from the first finalization at least 4 views higher. A leader can vote two
+views above its own highest certificate, and an honest signer of that certificate can be two further behind.
+
+## What remains unsafe
+
+In each case the validator counts as the one Byzantine node for a few views.
+
+- A power loss, followed by the restoration of a copy that was taken in the 500 ms before it.
+- Restoring the key's directory together with the data directory.
+- Losing both directories before the network's first certificate.
+
+And two costs: a new network of four starts only when all four are up, and if two of four lose their disks together the
+log halts for good. That is beyond f, and either of them may have held the only other copy of a committed block.
+
+## Joining after pruning
+
+A header does not commit to the whole settlement state, so a snapshot cannot be checked against one. All validators
+snapshot the same finalized heights (multiples of 256) into identical bytes, and the joining node takes one whose hash
+f+1 of them list. It takes the oldest usable one, not the newest; otherwise replacing the validators in turn would erase
+the history that rollups need for a rebuild. While f+1 peers have not pruned, it replays from the genesis instead.
+
+## Evidence
+
+The tests of `crates/log` check every vote that leaves a replica against all its earlier ones. 200 seeds of 8 random
+kills, power losses, wipes and restored copies on lossy links gave no conflict, and 30 power losses of all four
+replicas, 200 µs apart across one round, lost no committed entry.
