@@ -12,6 +12,8 @@ use std::{
 };
 
 use bytes::Bytes;
+use fjall::Readable;
+use parking_lot::Mutex;
 
 #[cfg(feature = "simulation")]
 use crate::simulation::Disk;
@@ -22,7 +24,9 @@ const CACHE_BYTES_PER_CORE: u64 = 4 << 20;
 const MEMTABLE_SIZE_BYTES: u64 = 16 << 20;
 /// Bounds the journal that a restart replays.
 const MAX_JOURNAL_SIZE_BYTES: u64 = 128 << 20;
-const BACKGROUND_THREAD_COUNT: usize = 2;
+/// fjall's first worker requeues compactions in a busy loop while all the others are compacting, and a single worker can
+/// block on its own full queue (`journal/retention.md`).
+const BACKGROUND_THREAD_COUNT: usize = 4;
 
 /// Keys and values in ascending key order; use `rev()` for descending order. It reads from one consistent snapshot.
 pub type Entries = Box<dyn DoubleEndedIterator<Item = io::Result<(Bytes, Bytes)>> + Send>;
@@ -34,9 +38,25 @@ pub(crate) enum Backend<T> {
     Simulated(Disk),
 }
 
+/// A fjall database whose readers see only whole batches.
+///
+/// fjall's plain reads see writes as they are made, and a compaction can publish a half-applied batch to a new snapshot.
+/// So all reads use a snapshot that was taken between two commits (`journal/retention.md`).
+pub(crate) struct Database {
+    engine: fjall::Database,
+    commit_lock: Mutex<()>,
+    snapshot: Mutex<Arc<fjall::Snapshot>>,
+}
+
+impl Database {
+    fn get_snapshot(&self) -> Arc<fjall::Snapshot> {
+        self.snapshot.lock().clone()
+    }
+}
+
 /// A handle of the store.
 #[derive(Clone)]
-pub struct Store(pub(crate) Backend<fjall::Database>);
+pub struct Store(pub(crate) Backend<Arc<Database>>);
 
 fn convert_error(error: fjall::Error) -> io::Error {
     match error {
@@ -54,7 +74,9 @@ impl Store {
             .cache_size(MIN_CACHE_SIZE_BYTES.max(core_count as u64 * CACHE_BYTES_PER_CORE))
             .max_journaling_size(MAX_JOURNAL_SIZE_BYTES)
             .worker_threads(BACKGROUND_THREAD_COUNT);
-        Ok(Self(Backend::Fjall(builder.open().map_err(convert_error)?)))
+        let engine = builder.open().map_err(convert_error)?;
+        let snapshot = Mutex::new(Arc::new(engine.snapshot()));
+        Ok(Self(Backend::Fjall(Arc::new(Database { engine, commit_lock: Mutex::default(), snapshot }))))
     }
 
     /// Opens or creates a keyspace. Each one has its own memtable, so use a few, with a key prefix per chain.
@@ -68,7 +90,10 @@ impl Store {
                         .filter_block_partitioning_policy(fjall::config::PartitioningPolicy::all(true))
                         .index_block_partitioning_policy(fjall::config::PartitioningPolicy::all(true))
                 };
-                Backend::Fjall(database.keyspace(name, create_options).map_err(convert_error)?)
+                Backend::Fjall((
+                    database.clone(),
+                    database.engine.keyspace(name, create_options).map_err(convert_error)?,
+                ))
             }
             #[cfg(feature = "simulation")]
             Backend::Simulated(disk) => Backend::Simulated(disk.clone()),
@@ -80,10 +105,10 @@ impl Store {
     pub fn commit(&self, batch: WriteBatch) -> io::Result<()> {
         match &self.0 {
             Backend::Fjall(database) => {
-                let mut fjall_batch = database.batch();
+                let mut fjall_batch = database.engine.batch();
                 for (keyspace, mut writes) in batch.writes {
                     let keyspace = match &keyspace.0.1 {
-                        Backend::Fjall(keyspace) => keyspace,
+                        Backend::Fjall((_, keyspace)) => keyspace,
                         #[cfg(feature = "simulation")]
                         Backend::Simulated(_) => return Err(io::Error::other("keyspace belongs to another store")),
                     };
@@ -99,7 +124,10 @@ impl Store {
                         }
                     }
                 }
-                fjall_batch.commit().map_err(convert_error)
+                let _guard = database.commit_lock.lock();
+                fjall_batch.commit().map_err(convert_error)?;
+                *database.snapshot.lock() = Arc::new(database.engine.snapshot());
+                Ok(())
             }
             #[cfg(feature = "simulation")]
             Backend::Simulated(disk) => disk.commit(batch),
@@ -109,7 +137,7 @@ impl Store {
     /// Makes every committed batch durable.
     pub fn sync(&self) -> io::Result<()> {
         match &self.0 {
-            Backend::Fjall(database) => database.persist(fjall::PersistMode::SyncData).map_err(convert_error),
+            Backend::Fjall(database) => database.engine.persist(fjall::PersistMode::SyncData).map_err(convert_error),
             #[cfg(feature = "simulation")]
             Backend::Simulated(disk) => {
                 disk.sync_store();
@@ -121,7 +149,9 @@ impl Store {
 
 /// One ordered map of a [`Store`]. Keys have 1 to 65,535 bytes.
 #[derive(Clone)]
-pub struct Keyspace(Arc<(String, Backend<fjall::Keyspace>)>);
+pub struct Keyspace(Arc<(String, Backend<FjallKeyspace>)>);
+
+type FjallKeyspace = (Arc<Database>, fjall::Keyspace);
 
 impl Keyspace {
     /// Returns the name that the keyspace was opened with.
@@ -132,8 +162,9 @@ impl Keyspace {
     /// Returns the value of `key`.
     pub fn get(&self, key: impl AsRef<[u8]>) -> io::Result<Option<Bytes>> {
         match &self.0.1 {
-            Backend::Fjall(keyspace) => {
-                Ok(keyspace.get(key).map_err(convert_error)?.map(|value| Bytes::copy_from_slice(&value)))
+            Backend::Fjall((database, keyspace)) => {
+                let value = database.get_snapshot().get(keyspace, key).map_err(convert_error)?;
+                Ok(value.map(|value| Bytes::copy_from_slice(&value)))
             }
             #[cfg(feature = "simulation")]
             Backend::Simulated(disk) => Ok(disk.get_value(self.name(), key.as_ref())),
@@ -144,10 +175,12 @@ impl Keyspace {
     pub fn scan_range<K: AsRef<[u8]>>(&self, range: impl RangeBounds<K>) -> Entries {
         let bounds = (range.start_bound().map(AsRef::as_ref), range.end_bound().map(AsRef::as_ref));
         match &self.0.1 {
-            Backend::Fjall(keyspace) => Box::new(keyspace.range::<&[u8], _>(bounds).map(|entry| {
-                let (key, value) = entry.into_inner().map_err(convert_error)?;
-                Ok((Bytes::copy_from_slice(&key), Bytes::copy_from_slice(&value)))
-            })),
+            Backend::Fjall((database, keyspace)) => {
+                Box::new(database.get_snapshot().range::<&[u8], _>(keyspace, bounds).map(|entry| {
+                    let (key, value) = entry.into_inner().map_err(convert_error)?;
+                    Ok((Bytes::copy_from_slice(&key), Bytes::copy_from_slice(&value)))
+                }))
+            }
             #[cfg(feature = "simulation")]
             Backend::Simulated(disk) => disk.scan_range(self.name(), bounds),
         }

@@ -175,3 +175,21 @@ fn killing_a_process_drops_its_nested_tasks() {
         simulation.wait_until(Duration::from_secs(1), || Arc::strong_count(&marker) == 1).await;
     });
 }
+
+#[test]
+fn scan_does_not_see_later_commits() {
+    run_on_both_runtimes(async |runtime| {
+        let store = runtime.open_store().unwrap();
+        let keyspace = store.open_keyspace("values").unwrap();
+        let set_all_values = |value: u8| {
+            let mut batch = WriteBatch::new();
+            (0..100).for_each(|key| batch.insert(&keyspace, [key], [value]));
+            store.commit(batch).unwrap();
+        };
+        set_all_values(1);
+        let mut entries = keyspace.scan_prefix([]);
+        entries.next().unwrap().unwrap();
+        set_all_values(2);
+        assert_eq!(collect_entries(entries), Vec::from_iter((1..100).map(|key| (vec![key], vec![1]))));
+    });
+}
