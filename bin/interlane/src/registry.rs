@@ -1,15 +1,21 @@
 //! `interlane registry`, and the connection to the base validators that `interlane change` shares.
 
-use std::path::PathBuf;
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::Context;
 use interlane_api::NetworkFile;
-use interlane_follower::{BaseClient, FinalizedState};
+use interlane_follower::{BaseClient, FetchError, FinalizedState};
 use interlane_network::Network;
 use interlane_node::create_network_file;
 use interlane_primitives::{ChainSet, Genesis};
 use interlane_runtime::Runtime;
 use interlane_wire::base::ChainFilter;
+
+const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,8 +41,20 @@ impl Validators {
 
     /// Returns the newest finalized header and registry, verified from the genesis.
     pub async fn fetch_state(&self) -> anyhow::Result<FinalizedState> {
-        let state = self.client.fetch_latest_state(&ChainFilter::Only(ChainSet::default())).await;
+        let state =
+            retry_fetch(async || self.client.fetch_latest_state(&ChainFilter::Only(ChainSet::default())).await).await;
         state.context("cannot fetch the registry from the base validators")
+    }
+}
+
+/// Repeats `fetch` for a few seconds. A validator refuses requests while it lags, and blocks that it has not stored yet.
+pub async fn retry_fetch<T>(fetch: impl AsyncFn() -> Result<T, FetchError>) -> Result<T, FetchError> {
+    let start = Instant::now();
+    loop {
+        match fetch().await {
+            Err(_) if start.elapsed() < RETRY_TIMEOUT => tokio::time::sleep(RETRY_INTERVAL).await,
+            result => return result,
+        }
     }
 }
 

@@ -129,6 +129,10 @@ async fn query_members<T, F: Future<Output = Option<T>>>(
     }
 }
 
+/// The rate from one verifier to one member. A growing state then makes snapshots rarer instead of taking more of the
+/// network and the disks (`journal/retention.md`).
+const SNAPSHOT_BYTES_PER_SECOND: f64 = 5e6;
+
 /// Stores this verifier's snapshot of `chain` after block `block_number` on at least a quorum of `group`.
 ///
 /// The inputs of all later blocks must be above the finalized `base_height`.
@@ -162,7 +166,10 @@ async fn send_snapshot(
     for (hash, chunk) in descriptor.chunk_hashes.iter().zip(chunks) {
         if missing.contains(hash) {
             let request = UploadSnapshotChunk { chain: descriptor.chain, chunk: chunk.clone() };
+            let pause =
+                network.runtime().sleep(Duration::from_secs_f64(chunk.len() as f64 / SNAPSHOT_BYTES_PER_SECOND));
             network.call(member, &request, TRANSFER_TIMEOUT).await?;
+            pause.await;
         }
     }
     match network.call(member, offer, TRANSFER_TIMEOUT).await?.len() {

@@ -10,11 +10,13 @@ use std::{
 use anyhow::{Context, ensure};
 use futures::future::join_all;
 use interlane_api::NetworkFile;
+use interlane_follower::VerificationError;
+use interlane_network::NetworkError;
 use interlane_node::{files, keys};
-use interlane_primitives::{ApprovedChange, Genesis, Hashable, Height, RegistryChange, SignatureVerifier};
+use interlane_primitives::{ApprovedChange, Block, Genesis, Hash, Hashable, Height, RegistryChange, SignatureVerifier};
 use interlane_wire::base::{ChainFilter, GetBlocks, PostChange};
 
-use crate::registry::Validators;
+use crate::registry::{Validators, retry_fetch};
 
 /// The time allowed for a change to be finalized, on top of a few finality waits.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -99,9 +101,9 @@ async fn submit_change(genesis: &Genesis, approved: ApprovedChange) -> anyhow::R
     let results =
         join_all(genesis.validators.iter().map(|&peer| validators.network.call(peer, &request, CALL_TIMEOUT))).await;
     // A refusal names the cause, so prefer it to the error of a validator that is down.
-    let result = results.into_iter().min_by_key(|result| {
-        result.as_ref().err().map(|error| !matches!(error, interlane_network::NetworkError::Refused(_)))
-    });
+    let result = results
+        .into_iter()
+        .min_by_key(|result| result.as_ref().err().map(|error| !matches!(error, NetworkError::Refused(_))));
     result.transpose().context("no validator accepted the change")?;
 
     let mut feed = validators.client.follow(state, ChainFilter::Only(Default::default()), false);
@@ -134,21 +136,13 @@ async fn submit_change(genesis: &Genesis, approved: ApprovedChange) -> anyhow::R
 async fn fetch_changes(
     validators: &Validators,
     height: Height,
-    body_hash: interlane_primitives::Hash,
+    body_hash: Hash,
 ) -> anyhow::Result<Vec<ApprovedChange>> {
-    let verify_body = |blocks: Vec<interlane_primitives::Block>| {
+    let verify_body = |blocks: Vec<Block>| {
         let block = blocks.into_iter().find(|block| block.body.compute_hash() == body_hash);
-        block.map(|block| block.body.changes).ok_or(interlane_follower::VerificationError::BrokenLink { height })
+        block.map(|block| block.body.changes).ok_or(VerificationError::BrokenLink { height })
     };
-    // A validator serves a block only once it has stored it.
-    let mut attempt_count = 0;
-    loop {
-        match validators.client.fetch(&GetBlocks { start_height: height, count: 1 }, verify_body).await {
-            Err(_) if attempt_count < 50 => attempt_count += 1,
-            result => {
-                return result.with_context(|| format!("cannot fetch base block {height}, which applied a change"));
-            }
-        }
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
+    let request = GetBlocks { start_height: height, count: 1 };
+    let changes = retry_fetch(async || validators.client.fetch(&request, verify_body).await).await;
+    changes.with_context(|| format!("cannot fetch base block {height}, which applied a change"))
 }

@@ -27,7 +27,7 @@ struct Deployment {
 
 impl Deployment {
     async fn start() -> Self {
-        let workspace = Workspace::new();
+        let workspace = Workspace::new().await;
         let mut topology =
             Topology::read(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/topology.toml").as_ref()).unwrap();
         (topology.test_network, topology.verifier_change_delay) = (true, Some(40));

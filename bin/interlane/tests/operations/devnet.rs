@@ -31,7 +31,7 @@ async fn start_devnet(workspace: &Workspace, options: &str) -> (Daemon, Client, 
 
 #[tokio::test]
 async fn devnet_stops_every_node_and_resumes_from_its_directory() {
-    let workspace = Workspace::new();
+    let workspace = Workspace::new().await;
     let (mut devnet, client, payment) = start_devnet(&workspace, "--rollups 2").await;
     execute_payment(&client, &get_wallet(0), &payment).await;
     tokio::join!(
@@ -66,7 +66,7 @@ async fn devnet_stops_every_node_and_resumes_from_its_directory() {
 
 #[tokio::test]
 async fn devnet_names_the_cause_of_a_failed_start() {
-    let workspace = Workspace::new();
+    let workspace = Workspace::new().await;
     let command = format!("devnet --data-dir devnet --base-port {}", workspace.ports.base_port());
     for (option, expected) in [
         ("--rollups 0", "number of rollups is 0"),
@@ -83,7 +83,7 @@ async fn devnet_names_the_cause_of_a_failed_start() {
 
 #[tokio::test]
 async fn fresh_relayer_resolves_a_message_a_channel_or_everything() {
-    let workspace = Workspace::new();
+    let workspace = Workspace::new().await;
     let (_devnet, client, payment) = start_devnet(&workspace, "--rollups 2").await;
     client
         .network()

@@ -9,8 +9,12 @@ use std::{
 use interlane_node::local::PortReservation;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use tokio::sync::{Mutex, MutexGuard};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// One network runs at a time, so that the tests pass on two cores.
+static NETWORK_LOCK: Mutex<()> = Mutex::const_new(());
 
 /// Repeats `check` until it succeeds, and panics with its last error after the timeout.
 pub async fn wait_until<T, E: std::fmt::Debug>(check: impl AsyncFn() -> Result<T, E>) -> T {
@@ -50,11 +54,13 @@ impl Drop for Daemon {
 pub struct Workspace {
     directory: TempDir,
     pub ports: PortReservation,
+    _guard: MutexGuard<'static, ()>,
 }
 
 impl Workspace {
-    pub fn new() -> Self {
-        Self { directory: tempfile::tempdir().unwrap(), ports: PortReservation::new().unwrap() }
+    pub async fn new() -> Self {
+        let guard = NETWORK_LOCK.lock().await;
+        Self { directory: tempfile::tempdir().unwrap(), ports: PortReservation::new().unwrap(), _guard: guard }
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {

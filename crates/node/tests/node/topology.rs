@@ -66,7 +66,7 @@ fn wrong_or_unsafe_topology_is_refused_with_its_cause() {
         (|topology| topology.hosts[1].nodes.extend([("base-../x".into(), 9000)]), "only letters"),
         (|topology| topology.rollups[1].chain_id = topology.rollups[0].chain_id, "52001 appears twice"),
         (|topology| topology.rollups[1].load = Some(f64::NAN), "expected a positive number"),
-        (|topology| topology.rollups[1].operators = vec!["verifier-0".into()], "which no host has"),
+        (|topology| topology.rollups[1].operators = vec!["relayer-0".into()], "which no host has"),
         (|topology| topology.rollups[1].fee_account = list_devnet_accounts()[3].address, "private key is public"),
     ];
     for (mutate, expected) in cases {
