@@ -4,6 +4,7 @@
 //! [`BaseFeed`] fetch that data, and move on from any validator that is silent or fails a check.
 
 mod client;
+mod consumed_counts;
 mod error;
 mod feed;
 mod light_client;
@@ -11,6 +12,7 @@ mod view;
 mod watch;
 
 pub use client::BaseClient;
+pub use consumed_counts::fetch_consumed_counts;
 pub use error::{FetchError, Pruned, VerificationError};
 pub use feed::BaseFeed;
 pub use light_client::{FinalizedHeader, FinalizedState, LightClient};

@@ -5,6 +5,7 @@
 //! to a batcher or to the validators (`transfers`). A range that is not consumed in time is fetched again and takes the
 //! next route (`queue`), so nothing depends on any one notification or reply.
 
+mod chain;
 mod clearing;
 mod config;
 mod outboxes;

@@ -1,25 +1,30 @@
-//! Follows one chain's channel records through whichever of its nodes is correct and up to date.
+//! Follows the channel records of several chains through one subscription to one of their nodes.
 //!
 //! No node is trusted: the records count only once their root is the outbox root of a commitment on the base layer.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use interlane_follower::{BaseView, ViewWatch};
 use interlane_merkle::IndexTree;
 use interlane_network::{Network, NetworkError};
 use interlane_primitives::limits::MAX_CHAINS;
-use interlane_primitives::{BlockRef, ChainId, ChainIndex, ChannelRecord, Hash, Hashable, NodeId};
+use interlane_primitives::{BlockRef, ChainId, ChainIndex, ChannelRecord, Hash, Hashable, Height, NodeId};
 use interlane_wire::rollup::{ChainChannels, SubscribeChannels};
-use tokio::sync::{Notify, mpsc};
-use tracing::debug;
+use tokio::sync::mpsc;
 
 /// Base blocks for which a node's records may be out of date. Each node that fails in a row adds one, up to twice this.
 const MAX_LAG_BLOCKS: u64 = 4;
 
+/// What a follower reports about one chain. After an error it reports no more.
+pub(crate) struct OutboxEvent {
+    pub chain: ChainId,
+    /// The [`FollowedChain::attempt`] that the event belongs to.
+    pub attempt: usize,
+    pub result: Result<OutboxUpdate, FollowError>,
+}
+
 /// Verified changes to a chain's channel records.
 pub(crate) struct OutboxUpdate {
-    pub chain: ChainId,
     /// The node that provided the records, and can prove their entries.
     pub node: NodeId,
     pub root: Hash,
@@ -29,11 +34,9 @@ pub(crate) struct OutboxUpdate {
 }
 
 #[derive(Debug, thiserror::Error)]
-enum FollowError {
+pub(crate) enum FollowError {
     #[error(transparent)]
     Network(#[from] NetworkError),
-    #[error("channel index {0} is not below {MAX_CHAINS}")]
-    Index(ChainIndex),
     #[error("the records have not matched the committed outbox root for {0} base blocks")]
     Stale(u64),
     #[error("the node did not prove a committed range")]
@@ -75,14 +78,11 @@ struct ReceivedRecords {
 }
 
 impl ReceivedRecords {
-    fn apply_changes(&mut self, changes: ChainChannels) -> Result<(), FollowError> {
+    fn apply_changes(&mut self, changes: ChainChannels) {
         if changes.is_complete {
             *self = Self::default();
         }
-        for (index, record) in changes.channels {
-            if usize::from(index.0) >= MAX_CHAINS {
-                return Err(FollowError::Index(index));
-            }
+        for (index, record) in changes.channels.into_iter().filter(|(index, _)| usize::from(index.0) < MAX_CHAINS) {
             self.tree.set(index, record.compute_hash());
             self.unreported.insert(index, record);
         }
@@ -91,78 +91,87 @@ impl ReceivedRecords {
         if !is_genesis {
             self.root = self.tree.root();
         }
-        Ok(())
     }
 
-    fn has_unreported(&self) -> bool {
-        !self.has_reported || !self.unreported.is_empty()
+    fn take_update(&mut self, node: NodeId) -> Option<OutboxUpdate> {
+        let is_complete = !std::mem::replace(&mut self.has_reported, true);
+        let records: Vec<_> = std::mem::take(&mut self.unreported).into_values().collect();
+        (is_complete || !records.is_empty()).then_some(OutboxUpdate { node, root: self.root, is_complete, records })
     }
 }
 
-pub(crate) struct OutboxFollower {
-    pub network: Network,
-    pub base: ViewWatch,
-    pub chain: ChainId,
-    pub index: ChainIndex,
-    pub updates: mpsc::Sender<OutboxUpdate>,
-    /// Asks the follower to move to the chain's next node.
-    pub rotation_signal: Arc<Notify>,
+/// One chain of a subscription.
+pub(crate) struct FollowedChain {
+    index: ChainIndex,
+    /// How many nodes the relayer has tried for the chain before this one.
+    attempt: usize,
+    max_lag_blocks: u64,
+    records: ReceivedRecords,
+    /// The newest height at which the records were the committed ones.
+    matched_height: Height,
 }
 
-impl OutboxFollower {
-    pub async fn run(mut self) {
-        let mut failure_count = 0;
-        for attempt in 0.. {
-            let view = self.base.wait_for_change().await;
-            let Some((_, spec)) = view.registry().find_chain(self.chain) else { continue };
-            let nodes = [&spec.operators[..], &spec.verifiers[..]].concat();
-            let node = nodes[attempt % nodes.len()];
-            let Err(error) = self.follow_node(node, &mut failure_count).await;
-            debug!(chain = %self.chain, %node, %error, "moving to the chain's next node");
-            metrics::counter!("interlane_relayer_node_changes_total").increment(1);
-            failure_count += 1;
-        }
+impl FollowedChain {
+    pub fn new(index: ChainIndex, attempt: usize, failure_count: u64, head_height: Height) -> Self {
+        let max_lag_blocks = MAX_LAG_BLOCKS + MAX_LAG_BLOCKS.min(failure_count);
+        Self { index, attempt, max_lag_blocks, records: ReceivedRecords::default(), matched_height: head_height }
     }
 
-    async fn follow_node(
-        &mut self,
-        node: NodeId,
-        failure_count: &mut u64,
-    ) -> Result<std::convert::Infallible, FollowError> {
-        let mut subscription = self.network.subscribe(node, &SubscribeChannels { chains: vec![self.chain] });
-        let rotation_signal = self.rotation_signal.clone();
-        let mut rotation = std::pin::pin!(rotation_signal.notified());
-        let mut records = ReceivedRecords::default();
-        let (mut claimed_height, mut matched_height) = (0, self.base.get_view().head().header.height);
-        loop {
-            let view = self.base.get_view();
-            let head_height = view.head().header.height;
-            if let Some(span) = find_root(&view, self.index, records.root) {
-                matched_height = span.last.height.max(matched_height);
-                if records.has_unreported() {
-                    let is_complete = !std::mem::replace(&mut records.has_reported, true);
-                    let (root, records) =
-                        (records.root, std::mem::take(&mut records.unreported).into_values().collect());
-                    self.updates.send(OutboxUpdate { chain: self.chain, node, root, is_complete, records }).await.ok();
-                    *failure_count = 0;
-                }
-            }
-            let lag_blocks = head_height.saturating_sub(matched_height);
-            if lag_blocks > MAX_LAG_BLOCKS + MAX_LAG_BLOCKS.min(*failure_count) {
-                return Err(FollowError::Stale(lag_blocks));
+    fn verify_records(&mut self, view: &BaseView, node: NodeId) -> Option<Result<OutboxUpdate, FollowError>> {
+        let update = find_root(view, self.index, self.records.root).and_then(|span| {
+            self.matched_height = span.last.height.max(self.matched_height);
+            self.records.take_update(node)
+        });
+        let lag_blocks = view.head().header.height.saturating_sub(self.matched_height);
+        if lag_blocks > self.max_lag_blocks { Some(Err(FollowError::Stale(lag_blocks))) } else { update.map(Ok) }
+    }
+}
+
+/// Reports the records of `chains` from `node`, until each chain has had an error.
+pub(crate) async fn follow_node(
+    network: Network,
+    mut base: ViewWatch,
+    node: NodeId,
+    mut chains: BTreeMap<ChainId, FollowedChain>,
+    events: mpsc::Sender<OutboxEvent>,
+) {
+    let mut subscription = network.subscribe(node, &SubscribeChannels { chains: chains.keys().copied().collect() });
+    let (mut view, mut claimed_height) = (base.get_view(), 0);
+    while !chains.is_empty() {
+        let affected: Vec<_> = tokio::select! {
+            biased;
+            changed = base.wait_for_change() => {
+                view = changed;
+                chains.keys().copied().collect()
             }
             // Records from a node that is ahead of the view wait for their block, or none would ever be verified.
-            let is_ahead = records.has_unreported() && claimed_height > head_height;
-            tokio::select! {
-                biased;
-                () = &mut rotation => return Err(FollowError::NoProof),
-                _ = self.base.wait_for_change() => {}
-                update = subscription.next(), if !is_ahead => {
-                    let update = update?;
+            update = subscription.next(), if claimed_height <= view.head().header.height => match update {
+                Ok(update) => {
                     claimed_height = update.header.height;
-                    update.chains.into_iter().try_for_each(|changes| records.apply_changes(changes))?;
+                    update.chains.into_iter().filter_map(|changes| apply_changes(&mut chains, changes)).collect()
                 }
+                Err(error) => {
+                    for (chain, FollowedChain { attempt, .. }) in chains {
+                        events.send(OutboxEvent { chain, attempt, result: Err(error.clone().into()) }).await.ok();
+                    }
+                    return;
+                }
+            },
+        };
+        for chain in affected {
+            let Some(followed) = chains.get_mut(&chain) else { continue };
+            let Some(result) = followed.verify_records(&view, node) else { continue };
+            let attempt = followed.attempt;
+            if result.is_err() {
+                chains.remove(&chain);
             }
+            events.send(OutboxEvent { chain, attempt, result }).await.ok();
         }
     }
+}
+
+fn apply_changes(chains: &mut BTreeMap<ChainId, FollowedChain>, changes: ChainChannels) -> Option<ChainId> {
+    let chain = changes.chain.record.commitment.chain;
+    chains.get_mut(&chain)?.records.apply_changes(changes);
+    Some(chain)
 }

@@ -10,22 +10,20 @@ use futures::{FutureExt, StreamExt};
 use interlane_channel::ProvenDelivery;
 use interlane_follower::{BaseClient, BaseView, ViewWatch};
 use interlane_network::{Network, NetworkError};
-use interlane_primitives::{
-    ChainId, ChainIndex, ChannelRecord, Delivery, Hash, Height, NodeId, Parameters, QueueId, QueueKind,
-};
-use interlane_runtime::{Instant, Task};
+use interlane_primitives::{ChainId, Delivery, NodeId, Parameters, QueueId, QueueKind};
 use interlane_wire::base::ChainFilter;
 use interlane_wire::rollup::QueueRange;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 use tracing::debug;
 
-use crate::outboxes::{OutboxFollower, OutboxUpdate, RootSpan, find_root};
+use crate::chain::{Chain, Fetch};
+use crate::outboxes::{FollowError, OutboxEvent, RootSpan, find_root, follow_node};
 use crate::queue::{OpenQueue, Route};
 use crate::timeouts::Timeouts;
 use crate::transfers::{MAX_FETCHED_RANGES, Transfers};
 use crate::{Config, Status};
 
-const UPDATE_QUEUE_CAPACITY: usize = 256;
+const EVENT_QUEUE_CAPACITY: usize = 256;
 /// Finality waits for which a relayer keeps relaying what it has taken over.
 const TAKEOVER_WAITS: u64 = 120;
 /// Finality waits for which a queue that stays open avoids a route that has timed out.
@@ -38,46 +36,6 @@ enum Completion {
     Recovery { batcher: NodeId },
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Fetch {
-    node: NodeId,
-    started_at: Instant,
-}
-
-/// Which of one producer's queues this relayer relays. It only watches the others.
-#[derive(Default)]
-struct Duty {
-    /// How many relayers come before this one.
-    rank: u64,
-    /// The head height at which any of the queues last met its deadline.
-    progress_height: Height,
-    /// The head heights at which takeovers end: of one queue, or with `None` of all.
-    end_heights: BTreeMap<Option<QueueId>, Height>,
-}
-
-impl Duty {
-    fn includes_queue(&self, queue: QueueId, head_height: Height) -> bool {
-        self.rank == 0 || [None, Some(queue)].iter().any(|scope| self.end_heights.get(scope) > Some(&head_height))
-    }
-}
-
-struct Chain {
-    index: ChainIndex,
-    /// The node that provided `records`, and their root.
-    source: Option<(NodeId, Hash)>,
-    records: BTreeMap<ChainId, ChannelRecord>,
-    /// The open queues that the chain produces.
-    queues: BTreeMap<QueueId, OpenQueue>,
-    fetch: Option<Fetch>,
-    /// The first queue of the previous fetch. The next one starts after it, so that no queue is starved.
-    last_fetched: Option<QueueId>,
-    /// Set by a failed fetch, until the next base block.
-    is_paused: bool,
-    duty: Duty,
-    rotation_signal: Arc<Notify>,
-    _follower: Task,
-}
-
 pub(crate) struct Relayer {
     config: Config,
     parameters: Parameters,
@@ -86,8 +44,8 @@ pub(crate) struct Relayer {
     base: ViewWatch,
     pub view: Arc<BaseView>,
     chains: BTreeMap<ChainId, Chain>,
-    update_sender: mpsc::Sender<OutboxUpdate>,
-    updates: mpsc::Receiver<OutboxUpdate>,
+    event_sender: mpsc::Sender<OutboxEvent>,
+    events: mpsc::Receiver<OutboxEvent>,
     requests: FuturesUnordered<BoxFuture<'static, Completion>>,
     /// The batchers that have failed a request, and have not answered a probe since.
     failed_batchers: BTreeSet<NodeId>,
@@ -101,7 +59,7 @@ impl Relayer {
         let base = client.watch_latest(ChainFilter::All).await;
         let parameters = *client.light_client().parameters();
         let timeouts = Timeouts::new(&parameters);
-        let (update_sender, updates) = mpsc::channel(UPDATE_QUEUE_CAPACITY);
+        let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         Self {
             config,
             parameters,
@@ -114,8 +72,8 @@ impl Relayer {
             view: base.get_view(),
             base,
             chains: BTreeMap::new(),
-            update_sender,
-            updates,
+            event_sender,
+            events,
             requests: FuturesUnordered::new(),
             failed_batchers: BTreeSet::new(),
             submitted_count: 0,
@@ -129,7 +87,7 @@ impl Relayer {
             tokio::select! {
                 biased;
                 view = self.base.wait_for_change() => return self.apply_view(view),
-                Some(update) = self.updates.recv() => self.apply_update(update),
+                Some(event) = self.events.recv() => self.apply_event(event),
                 Some(completion) = self.requests.next() => match completion {
                     Completion::Fetch { producer, fetch, range_count, deliveries } => {
                         self.complete_fetch(producer, fetch, range_count, deliveries);
@@ -177,8 +135,9 @@ impl Relayer {
         let has_new_registry = view.head().header.registry_hash != self.view.head().header.registry_hash;
         self.view = view;
         if has_new_registry || self.chains.is_empty() {
-            self.follow_registered_chains();
+            self.apply_registry();
         }
+        self.start_followers();
         self.timeouts.record_block();
         self.transfers.timeout = self.timeouts.get_request_timeout();
         self.check_deadlines();
@@ -187,34 +146,28 @@ impl Relayer {
         }
     }
 
-    fn follow_registered_chains(&mut self) {
+    fn apply_registry(&mut self) {
         let registry = self.view.registry();
         // A reorg can drop the block that added a chain.
         self.chains
             .retain(|&id, chain| registry.chains.get(usize::from(chain.index.0)).is_some_and(|spec| spec.id == id));
         for (index, spec) in registry.iter_chains().filter(|(_, spec)| self.config.includes_chain(spec.id)) {
-            self.chains.entry(spec.id).or_insert_with(|| {
-                let follower = OutboxFollower {
-                    network: self.transfers.network.clone(),
-                    base: self.base.clone(),
-                    chain: spec.id,
-                    index,
-                    updates: self.update_sender.clone(),
-                    rotation_signal: Arc::default(),
-                };
-                Chain {
-                    index,
-                    source: None,
-                    records: BTreeMap::new(),
-                    queues: BTreeMap::new(),
-                    fetch: None,
-                    last_fetched: None,
-                    is_paused: false,
-                    duty: Duty { rank: self.config.get_rank(index), ..Duty::default() },
-                    rotation_signal: follower.rotation_signal.clone(),
-                    _follower: self.transfers.network.runtime().spawn(follower.run()).abort_on_drop(),
-                }
-            });
+            self.chains.entry(spec.id).or_insert_with(|| Chain::new(index, self.config.get_rank(index)));
+        }
+    }
+
+    /// Gives the chains without a follower one subscription for each node that is next in their turn.
+    fn start_followers(&mut self) {
+        let mut groups = BTreeMap::<NodeId, Vec<_>>::new();
+        for (&id, chain) in self.chains.iter_mut().filter(|(_, chain)| chain.follower.is_none()) {
+            groups.entry(chain.select_node(self.view.registry())).or_default().push((id, chain));
+        }
+        let (network, head_height) = (&self.transfers.network, self.view.head().header.height);
+        for (node, chains) in groups {
+            let followed = chains.iter().map(|(id, chain)| (*id, chain.to_followed(head_height))).collect();
+            let follower = follow_node(network.clone(), self.base.clone(), node, followed, self.event_sender.clone());
+            let task = Arc::new(network.runtime().spawn(follower).abort_on_drop());
+            chains.into_iter().for_each(|(_, chain)| chain.follower = Some(task.clone()));
         }
     }
 
@@ -225,8 +178,7 @@ impl Relayer {
         let consumer_blocks: BTreeMap<_, _> = self.chains.iter().filter_map(get_blocks).collect();
         let (head_height, wait_blocks) = (self.view.head().header.height, self.parameters.finality_depth + 1);
         let timeout_blocks = self.timeouts.get_queue_timeout_blocks();
-        for Chain { queues, duty, is_paused, .. } in self.chains.values_mut() {
-            *is_paused = false;
+        for Chain { queues, duty, .. } in self.chains.values_mut() {
             for (&id, queue) in queues {
                 queue.apply_view(&self.view);
                 let Some(&(input_block, committed_block)) = consumer_blocks.get(&id.consumer) else { continue };
@@ -250,25 +202,23 @@ impl Relayer {
         }
     }
 
-    fn apply_update(&mut self, update: OutboxUpdate) {
-        let Some(chain) = self.chains.get_mut(&update.chain) else { return };
-        chain.source = Some((update.node, update.root));
-        chain.fetch.take_if(|fetch| fetch.node != update.node);
-        if update.is_complete {
-            chain.records.clear();
-        }
-        chain.records.extend(update.records.iter().map(|record| (record.peer, *record)));
-        let peers: Vec<_> = match update.is_complete {
-            true => self.chains.keys().copied().collect(),
-            false => update.records.iter().map(|record| record.peer).collect(),
+    fn apply_event(&mut self, OutboxEvent { chain: id, attempt, result }: OutboxEvent) {
+        let Some(chain) = self.chains.get_mut(&id).filter(|chain| chain.attempt == attempt) else { return };
+        let is_first = chain.source.is_none();
+        let mut peers = match result {
+            Ok(update) => chain.apply_update(update),
+            Err(error) => return chain.abandon_node(&error),
         };
+        if is_first {
+            peers.extend(self.chains.iter().filter(|(_, peer)| peer.records.contains_key(&id)).map(|(&peer, _)| peer));
+        }
         for peer in peers {
             for kind in QueueKind::ALL {
-                self.refresh_queue(QueueId { producer: update.chain, consumer: peer, kind });
-                self.refresh_queue(QueueId { producer: peer, consumer: update.chain, kind });
+                self.refresh_queue(QueueId { producer: id, consumer: peer, kind });
+                self.refresh_queue(QueueId { producer: peer, consumer: id, kind });
             }
         }
-        self.start_fetch(update.chain);
+        self.start_fetch(id);
     }
 
     fn refresh_queue(&mut self, id: QueueId) {
@@ -293,7 +243,7 @@ impl Relayer {
         let (node, root) = chain.source?;
         let header = find_root(&self.view, chain.index, root)?.first;
         chain.queues.values_mut().for_each(|queue| queue.record_commitment(header));
-        if chain.fetch.is_some() || chain.is_paused {
+        if !chain.can_fetch() {
             return None;
         }
         let mut candidates = Vec::new();
@@ -336,8 +286,7 @@ impl Relayer {
             self.view.get_chains_root(header).is_some_and(|root| proven.check_header(header.hash, root).is_ok())
         });
         if fetched.len() < range_count {
-            chain.is_paused = true;
-            chain.rotation_signal.notify_waiters();
+            chain.abandon_node(&FollowError::NoProof);
         }
 
         let mut submissions = BTreeMap::<Route, Vec<Arc<Delivery>>>::new();

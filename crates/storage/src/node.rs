@@ -34,6 +34,7 @@ pub(crate) struct StorageNode {
     pub base: OnceLock<ViewWatch>,
     genesis_registry: Arc<Registry>,
     disk_requests: Semaphore,
+    snapshot_writer: Semaphore,
 }
 
 impl StorageNode {
@@ -55,6 +56,7 @@ impl StorageNode {
             base: OnceLock::new(),
             genesis_registry: Arc::new(genesis.registry.clone()),
             disk_requests: Semaphore::new(DISK_REQUEST_COUNT),
+            snapshot_writer: Semaphore::new(1),
         })
     }
 
@@ -96,6 +98,15 @@ impl StorageNode {
     ) -> Result<T, Refusal> {
         let (_permit, node) = (self.disk_requests.acquire().await, self.clone());
         self.runtime().run_blocking(move || job(&node)).await.map_err(|error| convert_disk_error(&error))
+    }
+
+    /// Like [`Self::access_disk`], one at a time, so that many uploading verifiers delay no reader of batches.
+    pub async fn write_snapshots<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&SnapshotStore) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let _permit = self.snapshot_writer.acquire().await;
+        self.access_disk(|node| job(&node.snapshots)).await
     }
 
     pub fn get_readiness(&self) -> Result<(), String> {

@@ -17,6 +17,7 @@ use crate::batch_store::BatchRecord;
 use crate::node::StorageNode;
 use crate::retention::Progress;
 use crate::server::check_descriptor;
+use crate::snapshot_store::SnapshotStore;
 use crate::uploads::store_records;
 use crate::{FetchError, fetch_batches, fetch_snapshot_chunk, list_snapshots};
 
@@ -192,11 +193,11 @@ async fn copy_snapshot(
 ) -> Result<(), RepairError> {
     check_descriptor(node.network.network_id(), spec, &descriptor)?;
     let (chain, signer) = (spec.id, descriptor.signature.signer);
-    let offer_snapshot = move |node: &StorageNode| node.snapshots.offer_snapshot(descriptor);
-    for hash in node.access_disk(offer_snapshot.clone()).await? {
+    let offer_snapshot = move |snapshots: &SnapshotStore| snapshots.offer_snapshot(descriptor);
+    for hash in node.write_snapshots(offer_snapshot.clone()).await? {
         let chunk = fetch_snapshot_chunk(&node.network, group, chain, hash).await?;
-        node.access_disk(move |node| node.snapshots.write_chunk(chain, signer, &chunk)).await?;
+        node.write_snapshots(move |snapshots| snapshots.write_chunk(chain, signer, &chunk)).await?;
     }
-    node.access_disk(offer_snapshot).await?;
+    node.write_snapshots(offer_snapshot).await?;
     Ok(())
 }

@@ -62,12 +62,12 @@ async fn offer_snapshot(node: Arc<StorageNode>, peer: NodeId, request: OfferSnap
     }
     let registry = node.get_registry();
     check_descriptor(node.network.network_id(), node.find_rollup(&registry, descriptor.value.chain)?, &descriptor)?;
-    node.access_disk(|node| node.snapshots.offer_snapshot(descriptor)).await
+    node.write_snapshots(|snapshots| snapshots.offer_snapshot(descriptor)).await
 }
 
 async fn write_chunk(node: Arc<StorageNode>, peer: NodeId, request: UploadSnapshotChunk) -> Result<(), Refusal> {
     check_limit("chunk size", request.chunk.len(), MAX_SNAPSHOT_CHUNK_BYTES)?;
-    node.access_disk(move |node| node.snapshots.write_chunk(request.chain, peer, &request.chunk)).await
+    node.write_snapshots(move |snapshots| snapshots.write_chunk(request.chain, peer, &request.chunk)).await
 }
 
 async fn read_chunk(node: Arc<StorageNode>, _: NodeId, request: GetStoredSnapshotChunk) -> Result<Bytes, Refusal> {
