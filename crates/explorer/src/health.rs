@@ -93,7 +93,7 @@ impl HealthSampler {
 
         let mut overview = explorer.overview.lock();
         overview.nodes = rows;
-        // The median, so that no single lagging or lying node sets the page's clock.
+        // The median, so that no single lagging or lying node decides what the page shows.
         if let Some(median) = bases.get(bases.len() / 2) {
             overview.update_base(median.clone());
         }

@@ -71,5 +71,7 @@ pub async fn serve(listener: TcpListener, network: NetworkFile) -> io::Result<()
 
 async fn get_overview(State(explorer): State<Arc<Explorer>>) -> impl IntoResponse {
     explorer.viewer_activity.send_replace(());
-    Json(&*explorer.overview.lock()).into_response()
+    let mut overview = explorer.overview.lock();
+    overview.now_ms = overview::get_unix_time_ms();
+    Json(&*overview).into_response()
 }

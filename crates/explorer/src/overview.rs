@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use interlane_api::{BaseProgress, NetworkFile};
 use interlane_client::ClientError;
@@ -53,6 +53,8 @@ struct Event {
 pub(crate) struct Overview {
     network_id: NetworkId,
     interval_ms: u128,
+    /// The explorer's clock at the time of the answer.
+    pub now_ms: u64,
     chains: Vec<(ChainId, String)>,
     pub base: Option<BaseProgress>,
     /// Newest first.
@@ -61,10 +63,14 @@ pub(crate) struct Overview {
     pub channels: Vec<ChannelRow>,
     pub backlog: u64,
     supply: Vec<SupplyRow>,
-    /// Base-layer timestamps with values, oldest first.
+    /// Times by the explorer's clock with values, oldest first.
     series: BTreeMap<Series, VecDeque<(u64, f64)>>,
     /// Why a section shows old data.
     errors: BTreeMap<&'static str, String>,
+}
+
+pub(crate) fn get_unix_time_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 fn compute_interval(network: &NetworkFile) -> Duration {
@@ -82,9 +88,8 @@ impl Overview {
     }
 
     pub fn add_point(&mut self, series: Series, value: f64) {
-        let Some(base) = &self.base else { return };
         let points = self.series.entry(series).or_default();
-        points.push_back((base.head_timestamp_ms, value));
+        points.push_back((get_unix_time_ms(), value));
         points.drain(..points.len().saturating_sub(MAX_SERIES_POINTS));
     }
 

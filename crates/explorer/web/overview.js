@@ -17,9 +17,9 @@ const WINDOW_SAMPLES = 60;
 const AVERAGED_SAMPLES = 5;
 const MAX_LISTED_WAITS = 5;
 
-function renderFigures({ base, series, backlog, intervalMs }) {
+function renderFigures({ base, series, backlog, intervalMs, nowMs }) {
   const computeMean = (points = []) => {
-    const recent = points.filter(([time]) => time > base.headTimestampMs - AVERAGED_SAMPLES * intervalMs);
+    const recent = points.filter(([time]) => time > nowMs - AVERAGED_SAMPLES * intervalMs);
     return recent.length ? recent.reduce((sum, [, value]) => sum + value, 0) / recent.length : null;
   };
   const figures = {
@@ -74,7 +74,7 @@ export function renderOverview(overview, getChainName) {
   renderNodes(overview);
   renderWaits(overview, getChainName);
   drawHeatMap(overview, getChainName);
-  const period = [base?.headTimestampMs ?? 0, WINDOW_SAMPLES * overview.intervalMs];
+  const period = [overview.nowMs, WINDOW_SAMPLES * overview.intervalMs];
   drawLines("throughput", [series.transactionRate, series.messageRate], ...period);
   drawLines("latency", [series.medianLatencyMs, series.highestLatencyMs], ...period);
 
