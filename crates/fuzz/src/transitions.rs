@@ -1,0 +1,153 @@
+//! No input, even with valid signatures, stops a state transition or makes it inconsistent.
+
+use std::sync::{Arc, LazyLock};
+
+use alloy_primitives::U256;
+use alloy_sol_types::SolCall;
+use interlane_execution::abi::{IGateway, encode_interoperable_address};
+use interlane_execution::{AccountGroup, Allocation, BaseView, ChainState, UnsignedTransaction, Wallet};
+use interlane_primitives::*;
+use interlane_settlement::Settlement;
+use interlane_settlement::testing::TestNetwork;
+
+use crate::{Target, proofs};
+
+pub const LEDGER: ChainId = TestNetwork::LEDGER;
+const ROLLUP: ChainId = ChainId(LEDGER.0 + 1);
+
+static WALLET: LazyLock<Wallet> = LazyLock::new(|| Wallet::from_private_key(Hash::repeat_byte(1)).unwrap());
+pub static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| {
+    let mut network = TestNetwork::new(2);
+    for chain in &mut network.genesis.registry.chains {
+        chain.genesis = create_allocation().compute_genesis().unwrap();
+    }
+    network
+});
+static SETTLEMENT: LazyLock<Settlement> = LazyLock::new(|| Settlement::from_genesis(&NETWORK.genesis).unwrap());
+static STATES: LazyLock<[ChainState; 2]> = LazyLock::new(|| {
+    [LEDGER, ROLLUP].map(|chain| ChainState::from_genesis(NETWORK.id(), SETTLEMENT.registry(), chain, &create_allocation()).unwrap())
+});
+
+/// The base layer at its genesis. It accepts every signature, which a fuzzer could not forge.
+struct GenesisBase;
+
+impl SignatureVerifier for GenesisBase {
+    fn verify_signature(&self, _: Hash, _: &NodeSignature) -> Result<(), SignatureError> {
+        Ok(())
+    }
+}
+
+impl BaseView for GenesisBase {
+    fn get_finalized_header(&self, height: Height) -> Option<(Hash, Arc<Header>)> {
+        (height == 0).then(|| (SETTLEMENT.head().hash, Arc::new(SETTLEMENT.header().clone())))
+    }
+
+    fn get_registry(&self) -> &Registry {
+        SETTLEMENT.registry()
+    }
+
+    fn get_proof_window(&self) -> u64 {
+        SETTLEMENT.parameters().proof_window
+    }
+}
+
+pub fn create_allocation() -> Allocation {
+    Allocation { groups: vec![AccountGroup::new(vec![WALLET.address()], vec![(AssetIndex::NATIVE, 1 << 60)])] }
+}
+
+pub fn sign_gateway_call(chain: ChainId, input: &[u8]) -> Bytes {
+    let (to, input) = (Some(GATEWAY_ADDRESS), input.to_vec().into());
+    WALLET.sign_transaction(UnsignedTransaction { chain, gas_limit: 10_000_000, to, input, ..Default::default() })
+}
+
+pub fn list_gateway_inputs() -> Vec<Vec<u8>> {
+    let (destination, recipient, payload) = (ROLLUP.0 + 1, WALLET.address(), alloy_primitives::Bytes::from("payload"));
+    let attribute = [&alloy_primitives::keccak256("minGasLimit(uint256)")[..4], &Hash::with_last_byte(200)[..]].concat();
+    let remote_recipient = encode_interoperable_address(ChainId(destination), recipient);
+    let item = codec::encode(&Item::Delivery(proofs::create_delivery(0..1)));
+    vec![
+        IGateway::sendCall::new((destination, recipient, Address::ZERO, U256::ZERO, 9, 9, payload.clone())).abi_encode(),
+        IGateway::sendMessageCall::new((remote_recipient, payload, vec![attribute.into()])).abi_encode(),
+        IGateway::forceIncludeCall::new((ROLLUP.0, item.into())).abi_encode(),
+        IGateway::forceTransactionCall::new((ROLLUP.0, sign_gateway_call(ROLLUP, &[]).into())).abi_encode(),
+    ]
+}
+
+/// Returns the state after a call of the gateway, if the call succeeds. The block itself must never fail.
+fn call_gateway(state: &ChainState, input: &[u8]) -> Option<ChainState> {
+    let chain = state.header().chain;
+    let batch = ForcedBatch { chain, gas: u64::MAX, items: vec![Item::Transaction(sign_gateway_call(chain, input))] };
+    let input = state.header().input_cursor().advance(1, SETTLEMENT.head(), InputContent::Forced(batch));
+    let executed = state.execute_block(&input, &[], &GenesisBase).unwrap();
+    let is_success = executed.block.receipts.iter().any(|receipt| receipt.is_success);
+    assert!(is_success || executed.outbox.is_empty());
+    is_success.then_some(executed.state)
+}
+
+pub const GATEWAY_CALLS: Target = Target {
+    check: |bytes| STATES.iter().filter_map(|state| call_gateway(state, bytes)).count() > 0,
+    list_seeds: list_gateway_inputs,
+};
+
+static CHECKPOINT: LazyLock<Vec<u8>> = LazyLock::new(|| call_gateway(&STATES[1], &list_gateway_inputs()[0]).unwrap().encode_checkpoint());
+
+/// A commitment binds every byte of a checkpoint that survives loading.
+pub const CHECKPOINTS: Target = Target {
+    check: |bytes| {
+        let restore = |bytes| STATES[1].restore(std::iter::empty::<(Hash, Hash)>(), bytes);
+        let Ok(state) = restore(bytes) else { return false };
+        let is_accepted = state.compute_report() == restore(&CHECKPOINT).unwrap().compute_report();
+        assert_eq!(is_accepted, state.encode_checkpoint() == *CHECKPOINT);
+        is_accepted
+    },
+    list_seeds: || vec![CHECKPOINT.clone()],
+};
+
+/// A proposer skips refused operations, and every validator must accept the block that results.
+pub const BASE_BLOCKS: Target = Target {
+    check: |bytes| {
+        let Ok(body) = codec::decode::<Body>(bytes) else { return false };
+        let Body { fault, slots, forced, attestations, commitments, epoch_end, changes } = body.clone();
+        let Ok(mut builder) = SETTLEMENT.begin_block(1_000, fault, &GenesisBase) else { return false };
+        slots.into_iter().for_each(|slot| drop(builder.add_slot(slot)));
+        forced.into_iter().for_each(|batch| drop(builder.add_forced(batch)));
+        attestations.into_iter().for_each(|attestation| drop(builder.add_attestation(attestation)));
+        commitments.into_iter().for_each(|report| drop(builder.add_commitment(report)));
+        epoch_end.into_iter().for_each(|grounds| drop(builder.end_epoch(grounds)));
+        changes.into_iter().for_each(|change| drop(builder.add_change(change)));
+        let block = builder.finish().block;
+        assert_eq!(SETTLEMENT.apply(&block, &GenesisBase).unwrap().block, block);
+        block.body == body
+    },
+    list_seeds: || list_bodies().iter().map(codec::encode).collect(),
+};
+
+fn list_bodies() -> Vec<Body> {
+    let (network_id, genesis) = (NETWORK.id(), SETTLEMENT.header());
+    let sign_all = |keys: &[NodeKey], hash| keys.iter().map(|key| key.sign_hash(network_id, hash)).collect();
+    let batch = BatchInfo { chain: ROLLUP, digest: Hash::ZERO, usage: Usage { bytes: 1, gas: 1 }, min_anchor: 0 };
+    let entries = vec![NETWORK.certify_batches(vec![batch], 9)];
+    let slot = Slot::sign(&NETWORK.sequencers[0], network_id, genesis.epoch.id, &genesis.slot_tip, 1, SETTLEMENT.head(), entries);
+    let input = STATES[1].header().input_cursor().advance(1, SETTLEMENT.head(), InputContent::Batches(vec![batch]));
+    let totals = vec![AssetTotals { sent: 5, ..AssetTotals::default() }];
+    let (input_hash, totals_hash) = (input.compute_hash(), hash_totals(&totals));
+    let commitment = Commitment { chain: ROLLUP, block_number: 1, input_hash, totals_hash, ..Commitment::default() };
+    let attest = |key: &NodeKey| Arc::new(key.sign(network_id, Attestation { commitment_hashes: vec![commitment.compute_hash()] }));
+    let chain = ChainSpec { id: ChainId(7), name: "added".into(), genesis: Allocation::default().compute_genesis().unwrap(), ..SETTLEMENT.registry().chains[1].clone() };
+    let change = RegistryChange { sequence: 0, operations: vec![RegistryOperation::AddChain(chain)] };
+    let votes = sign_all(&NETWORK.sequencers, EpochVote { epoch_id: genesis.epoch.id }.compute_hash());
+    vec![
+        Body {
+            slots: vec![Arc::new(slot)],
+            attestations: NETWORK.verifiers.iter().map(attest).collect(),
+            commitments: vec![CommitmentReport { commitment, totals }],
+            ..Body::default()
+        },
+        Body {
+            forced: vec![ForcedBatch { chain: ROLLUP, gas: 1, items: vec![Item::Transaction(Bytes::new())] }],
+            epoch_end: Some(EpochEnd::Votes(votes)),
+            changes: vec![ApprovedChange { signatures: sign_all(&NETWORK.governors, change.compute_hash()), change }],
+            ..Body::default()
+        },
+    ]
+}
