@@ -4,6 +4,7 @@
 //! node's own key. Each effect is counted, also as the metric `interlane_faults_<effect>_total`.
 
 mod censorship;
+mod corruption;
 mod equivocation;
 mod false_roots;
 mod forged_deliveries;
@@ -41,6 +42,8 @@ pub enum Lie {
     UnfinalizedRoot,
     /// Claims refunds for messages that were not returned, repeats refunds, and delivers refunded messages.
     FalseRefund,
+    /// A node of any role changes one bit in half of its requests and answers.
+    CorruptMessages,
 }
 
 /// Controls one node's lies. The node is honest until [`Liar::set_lies`] names some.
@@ -67,6 +70,7 @@ impl Liar {
         equivocation::install(&liar, network);
         false_roots::install(&liar, network);
         forged_deliveries::install(&liar, network);
+        corruption::install(&liar, network);
 
         let (client, observer) = (BaseClient::new(&liar.network, &liar.genesis)?, liar.clone());
         network.runtime().spawn(async move {

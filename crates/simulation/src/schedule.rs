@@ -23,13 +23,32 @@ pub enum DiskOutcome {
 /// A failure that lasts for a time.
 #[derive(Clone, Debug)]
 pub enum Fault {
-    Crash { hosts: Vec<Host>, disk: DiskOutcome },
+    Crash {
+        hosts: Vec<Host>,
+        disk: DiskOutcome,
+    },
     /// Blocks what `hosts` send to all others and, unless `is_one_way`, the reverse.
-    Partition { hosts: Vec<Host>, is_one_way: bool },
-    DegradeLinks { host: Host, jitter_ms: u64, loss_ratio: f64, reset_ratio: f64 },
-    SkewClock { host: Host, offset_ms: i64 },
-    FillDisk { host: Host },
-    Lie { hosts: Vec<Host>, lie: Lie },
+    Partition {
+        hosts: Vec<Host>,
+        is_one_way: bool,
+    },
+    DegradeLinks {
+        host: Host,
+        jitter_ms: u64,
+        loss_ratio: f64,
+        reset_ratio: f64,
+    },
+    SkewClock {
+        host: Host,
+        offset_ms: i64,
+    },
+    FillDisk {
+        host: Host,
+    },
+    Lie {
+        hosts: Vec<Host>,
+        lie: Lie,
+    },
     Base(BaseFault),
 }
 
@@ -64,6 +83,16 @@ impl Schedule {
             let period = start_ms..start_ms + rng.random_range(20..max_duration_ms);
             faults.push((period.clone(), generate_fault(rng, &parameters, &members, period.end - start_ms)));
         }
+        if parameters.block_time_ms >= 250 && rng.random_ratio(1, 5) {
+            // An outage that can outlast availability certificates and the proof window.
+            let (start_ms, mut hosts) = (rng.random_range(0..LOAD_DURATION_MS), generate_hosts(rng));
+            hosts.retain(|host| !VALIDATORS.contains(host) || *host == members.validator);
+            let outage = match rng.random() {
+                true => Fault::Crash { hosts, disk: DiskOutcome::UnsyncedWritesLost },
+                false => Fault::Partition { hosts, is_one_way: false },
+            };
+            faults.push((start_ms..start_ms + rng.random_range(10_000..50_000), outage));
+        }
         faults.sort_by_key(|(period, _)| period.start);
         let lost_hosts = match rng.random_range(0..8) {
             0 => SEQUENCERS.to_vec(),
@@ -88,7 +117,7 @@ impl Schedule {
 
 fn generate_fault(rng: &mut StdRng, parameters: &Parameters, members: &FaultyMembers, duration_ms: u64) -> Fault {
     let (host, mut hosts) = (choose(rng, &list_hosts()), generate_hosts(rng));
-    match rng.random_range(0..20) {
+    match rng.random_range(0..22) {
         0..4 => Fault::Crash { hosts, disk: choose(rng, &[DiskOutcome::Intact, DiskOutcome::UnsyncedWritesLost]) },
         4..6 => {
             hosts.iter_mut().filter(|host| VALIDATORS.contains(host)).for_each(|host| *host = members.validator);
@@ -101,11 +130,11 @@ fn generate_fault(rng: &mut StdRng, parameters: &Parameters, members: &FaultyMem
         }
         9 => {
             let is_trusted = VALIDATORS.contains(&host) && host != members.validator;
-            let bound_ms = if is_trusted { parameters.max_clock_skew_ms as i64 / 2 } else { choose(rng, &[1_000, 3_600_000]) };
+            let bound_ms =
+                if is_trusted { parameters.max_clock_skew_ms as i64 / 2 } else { choose(rng, &[1_000, 3_600_000]) };
             Fault::SkewClock { host, offset_ms: rng.random_range(-bound_ms..bound_ms) }
         }
-        // On a validator, the consensus library panics at a failed write. That is a crash, which is covered above.
-        10 => Fault::FillDisk { host: choose(rng, &[&VERIFIERS[..], &[OPERATOR]].concat()) },
+        10 => Fault::FillDisk { host: choose(rng, &[&VALIDATORS[..], &VERIFIERS, &[OPERATOR]].concat()) },
         11..13 => Fault::Base(BaseFault::Reorg { depth: rng.random_range(1..=parameters.finality_depth) }),
         13 => Fault::Base(BaseFault::StallFinality { duration_ms }),
         _ => generate_lie(rng, members),
@@ -116,12 +145,22 @@ fn generate_lie(rng: &mut StdRng, members: &FaultyMembers) -> Fault {
     let [source, destination] = ROLLUPS.choose_multiple_array(rng).expect("there are at least two rollups");
     let sequencer_count = rng.random_range(1..=SEQUENCERS.len());
     let sequencers = SEQUENCERS[..sequencer_count].to_vec();
-    match rng.random_range(0..8) {
-        0..2 => Fault::Lie { hosts: sequencers, lie: Lie::Equivocate },
-        2 => Fault::Lie { hosts: sequencers, lie: Lie::Censor { chain: source } },
-        3 => Fault::Lie { hosts: vec![OPERATOR, members.verifier, members.validator], lie: Lie::BadRoot { chain: None } },
+    match rng.random_range(0..10) {
+        0 => Fault::Lie { hosts: vec![OPERATOR, members.verifier, members.validator], lie: Lie::CorruptMessages },
+        1 => Fault::Lie { hosts: [&sequencers[..], &RELAYERS].concat(), lie: Lie::CorruptMessages },
+        2..4 => Fault::Lie { hosts: sequencers, lie: Lie::Equivocate },
+        4 => Fault::Lie { hosts: sequencers, lie: Lie::Censor { chain: source } },
+        5 => {
+            Fault::Lie { hosts: vec![OPERATOR, members.verifier, members.validator], lie: Lie::BadRoot { chain: None } }
+        }
         _ => {
-            let lies = [Lie::BadProof, Lie::Replay, Lie::Withhold { source, destination }, Lie::UnfinalizedRoot, Lie::FalseRefund];
+            let lies = [
+                Lie::BadProof,
+                Lie::Replay,
+                Lie::Withhold { source, destination },
+                Lie::UnfinalizedRoot,
+                Lie::FalseRefund,
+            ];
             Fault::Lie { hosts: choose(rng, &[&SEQUENCERS[..], &RELAYERS]).to_vec(), lie: choose(rng, &lies) }
         }
     }
@@ -131,7 +170,9 @@ fn generate_lie(rng: &mut StdRng, members: &FaultyMembers) -> Fault {
 fn generate_hosts(rng: &mut StdRng) -> Vec<Host> {
     match rng.random_range(0..10) {
         0..4 => vec![choose(rng, &list_hosts())],
-        4..7 => choose(rng, &[&VALIDATORS[..], &SEQUENCERS, &RELAYERS, &[&VERIFIERS[..], &[OPERATOR]].concat()]).to_vec(),
+        4..7 => {
+            choose(rng, &[&VALIDATORS[..], &SEQUENCERS, &RELAYERS, &[&VERIFIERS[..], &[OPERATOR]].concat()]).to_vec()
+        }
         7..9 => list_hosts().into_iter().filter(|_| rng.random_ratio(1, 3)).collect(),
         _ => list_hosts(),
     }

@@ -1,0 +1,19 @@
+#!/usr/bin/env bash
+# Checks that the simulation finds each bug in crates/simulation/planted-bugs. A patch is applied only during its build.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+seed_count=${1:-100}
+
+for patch in crates/simulation/planted-bugs/*.patch; do
+  echo "== $patch"
+  (
+    git apply "$patch"
+    trap 'git apply --reverse "$patch"' EXIT
+    cargo build --quiet --release --example simulate
+  )
+  if target/release/examples/simulate search 0 "$seed_count"; then
+    echo "the first $seed_count seeds did not find $patch" >&2
+    exit 1
+  fi
+done
+echo "The simulation found every planted bug."
