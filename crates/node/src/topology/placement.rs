@@ -121,7 +121,6 @@ impl Topology {
         let batchers: Vec<_> = placement.sequencers.iter().rev().copied().collect();
         let (mut loads, mut fallback_loads) = (Loads::default(), Loads::default());
         let mut group_loads = vec![0.0_f64; placement.storage_groups.len()];
-        let mut batcher_groups = BTreeMap::new();
         for (load, rollup, chain) in rollups {
             for (role, names, replica_count, replicas) in [
                 (Role::Operator, &rollup.operators, self.operators_per_rollup, &mut chain.operators),
@@ -144,14 +143,14 @@ impl Topology {
                     loads.add_replicas(replicas, replica_count, &candidates, load);
                 }
             }
-            loads.add_replicas(&mut chain.batchers, 1, &batchers, load);
-            fallback_loads.add_replicas(&mut chain.batchers, BATCHERS_PER_ROLLUP, &batchers, load);
             chain.storage_group = (0..group_loads.len()).min_by_key(|&group| group_loads[group].to_bits()).unwrap_or(0);
-            // A batcher needs one certificate for each group that it uploads to, and every certificate enters the log.
-            if let Some(batcher) = chain.batchers.first().filter(|_| batchers.len() >= 2 * group_loads.len()) {
-                chain.storage_group = *batcher_groups.entry(batcher.name).or_insert(chain.storage_group);
-            }
             group_loads[chain.storage_group] += load;
+            // A batcher needs one certificate for each group that it uploads to, and every certificate enters the log.
+            let stride = if batchers.len() >= 2 * group_loads.len() { group_loads.len() } else { 1 };
+            let candidates: Vec<_> =
+                batchers.iter().copied().skip(chain.storage_group % stride).step_by(stride).collect();
+            loads.add_replicas(&mut chain.batchers, 1, &candidates, load);
+            fallback_loads.add_replicas(&mut chain.batchers, BATCHERS_PER_ROLLUP, &batchers, load);
         }
         Ok(())
     }
