@@ -138,7 +138,7 @@ impl<'a> BlockExecutor<'a> {
 
     fn finish_block(self) -> Result<ExecutedBlock, ExecutionError> {
         let Self { parent, input, machine, receipts, skipped, mut expected_supply_changes, .. } = self;
-        let (changes, supply_changes) = machine.collect_changes()?;
+        let (mut changes, supply_changes) = machine.collect_changes()?;
         let gateway = machine.into_gateway_state();
         expected_supply_changes.record_flows(parent.totals(), &gateway.totals);
         supply_changes.check_against(&expected_supply_changes)?;
@@ -155,8 +155,9 @@ impl<'a> BlockExecutor<'a> {
             receipt_count: receipts.len() as u32,
             gas_used: receipts.iter().map(|receipt| receipt.gas_used).sum(),
         };
-        let (hash, changes) = (header.compute_hash(), Arc::new(changes));
         let (channels, outbox) = gateway.channels.finish();
+        changes.insert_changed_channels(parent.channels(), &channels);
+        let (hash, changes) = (header.compute_hash(), Arc::new(changes));
         let state = ChainState(Arc::new(StateVersion {
             context: parent.0.context.clone(),
             registry: gateway.registry,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use interlane_channel::{Channel, Channels};
+use interlane_primitives::codec::DecodeError;
 use interlane_primitives::{Amount, AssetIndex, AssetTotals, Bytes, ChainIndex, Hash, Hashable, codec};
 
 use crate::layered_trie::LayeredTrie;
@@ -13,16 +14,19 @@ use crate::state::StateVersion;
 use crate::{BlockHeader, ChainState, RestoreError};
 
 /// Version of the checkpoint and of the entries that go with it.
-pub const CHECKPOINT_VERSION: u8 = 1;
+pub const CHECKPOINT_VERSION: u8 = 2;
 
-/// The key of a bytecode entry: the code's hash and a zero byte. Every other key is a trie key.
+/// The key of a bytecode entry: the code's hash and a zero byte.
 type CodeKey = [u8; 33];
+/// The key of a channel's entry: the peer's big-endian index. Every other key is a trie key.
+type ChannelKey = [u8; 2];
 
 /// The entries that one block wrote.
 #[derive(Debug, Default)]
 pub struct StateChanges {
     pub(crate) values: HashMap<Hash, Hash>,
     codes: Vec<(CodeKey, Bytes)>,
+    channels: Vec<(ChannelKey, Vec<u8>)>,
 }
 
 impl StateChanges {
@@ -30,7 +34,8 @@ impl StateChanges {
     /// zero value overrides the genesis.
     pub fn iter_entries(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         let values = self.values.iter().map(|(key, value)| (&key[..], &value[..]));
-        values.chain(self.codes.iter().map(|(key, code)| (&key[..], &code[..])))
+        let channels = self.channels.iter().map(|(key, channel)| (&key[..], &channel[..]));
+        values.chain(channels).chain(self.codes.iter().map(|(key, code)| (&key[..], &code[..])))
     }
 
     /// Returns each changed balance as its asset, its amount in `parent` and its new amount, in no fixed order.
@@ -40,6 +45,13 @@ impl StateChanges {
         })
     }
 
+    pub(crate) fn insert_changed_channels(&mut self, parent: &Channels, channels: &Channels) {
+        let encode_channel =
+            |index: ChainIndex| Some((index.0.to_be_bytes(), codec::encode(channels.get_channel(index)?)));
+        self.channels
+            .extend(channels.list_changed_records(parent).into_iter().filter_map(|(index, _)| encode_channel(index)));
+    }
+
     pub(crate) fn insert_code(&mut self, hash: Hash, code: Bytes) {
         let mut key = [0; 33];
         key[..32].copy_from_slice(hash.as_slice());
@@ -47,19 +59,23 @@ impl StateChanges {
     }
 }
 
-/// Everything outside the trie. A commitment binds each field.
+/// Returns the peer's index and the channel in an entry of [`StateChanges::iter_entries`], if the entry is a channel's.
+pub fn decode_channel_entry(key: &[u8], value: &[u8]) -> Option<Result<(ChainIndex, Channel), DecodeError>> {
+    let index = ChainIndex(u16::from_be_bytes(ChannelKey::try_from(key).ok()?));
+    Some(codec::decode(value).map(|channel| (index, channel)))
+}
+
+/// Everything outside the entries. A commitment binds each field.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Checkpoint {
     header: BlockHeader,
-    channels: Vec<(ChainIndex, Channel)>,
     totals: Vec<AssetTotals>,
 }
 
 impl ChainState {
-    /// Encodes the header, the channels and the totals.
+    /// Encodes the header and the totals.
     pub fn encode_checkpoint(&self) -> Vec<u8> {
-        let channels = self.0.channels.iter_channels().map(|(index, channel)| (index, channel.clone())).collect();
-        let checkpoint = Checkpoint { header: self.0.header, channels, totals: self.0.totals.clone() };
+        let checkpoint = Checkpoint { header: self.0.header, totals: self.0.totals.clone() };
         codec::encode_versioned(CHECKPOINT_VERSION, &checkpoint)
     }
 
@@ -71,7 +87,7 @@ impl ChainState {
         entries: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
         checkpoint: &[u8],
     ) -> Result<Self, RestoreError> {
-        let Checkpoint { header, channels, totals } = codec::decode_versioned(CHECKPOINT_VERSION, checkpoint)?;
+        let Checkpoint { header, totals } = codec::decode_versioned(CHECKPOINT_VERSION, checkpoint)?;
         let genesis = &*self.0;
         if header.chain != genesis.header.chain {
             return Err(RestoreError::WrongChain { expected: genesis.header.chain, actual: header.chain });
@@ -79,10 +95,14 @@ impl ChainState {
         // The hash of block 0 does not cover its header.
         let header = if header.number == 0 { genesis.header } else { header };
         let mut values = Vec::new();
+        let mut channels: Vec<_> =
+            genesis.channels.iter_channels().map(|(index, channel)| (index, channel.clone())).collect();
         for (key, value) in entries {
             let (key, value) = (key.as_ref(), value.as_ref());
             if let (Ok(key), Ok(value)) = (Hash::try_from(key), Hash::try_from(value)) {
                 values.push((key, value));
+            } else if let Some(channel) = decode_channel_entry(key, value) {
+                channels.push(channel?);
             } else if key.len() != size_of::<CodeKey>()
                 || genesis.context.insert_code(Bytes::copy_from_slice(value)) != key[..32]
             {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use alloy_primitives::map::DefaultHashBuilder;
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_execution::{ChainState, StateChanges};
+use interlane_execution::{ChainState, StateChanges, decode_channel_entry};
 use interlane_primitives::{Bytes, ChainIndex, ChannelRecord, Height, codec};
 use interlane_runtime::{Keyspace, Runtime, Store, WriteBatch};
 use tracing::error;
@@ -19,7 +19,7 @@ use crate::chain::FinalizedBlock;
 use crate::node::Node;
 
 /// Version of [`StoredHead`] and of the key layout.
-const STATE_VERSION: u8 = 1;
+const STATE_VERSION: u8 = 2;
 /// The head of an idle chain, in which only the resume height changes, is written at one checkpoint in this many.
 const IDLE_CHECKPOINT_PERIOD: u64 = 16;
 
@@ -29,8 +29,6 @@ pub(crate) struct StoredHead {
     pub block_number: u64,
     pub commit_height: Height,
     pub resume_height: Height,
-    /// Tells a snapshot which outbox entries belong to this block.
-    pub channels: Vec<ChannelRecord>,
     /// The result of [`ChainState::encode_checkpoint`].
     checkpoint: Vec<u8>,
 }
@@ -41,7 +39,6 @@ impl StoredHead {
             block_number: state.header().number,
             commit_height: *commit_height,
             resume_height: *resume_height,
-            channels: state.channels().iter_records().map(|(_, record)| *record).collect(),
             checkpoint: state.encode_checkpoint(),
         };
         codec::encode_versioned(STATE_VERSION, &head)
@@ -56,6 +53,12 @@ pub(crate) struct StoredState {
 }
 
 impl StoredState {
+    /// Returns the channel records, which tell a snapshot which outbox entries belong to this block.
+    pub fn list_channel_records(&self) -> Result<Vec<ChannelRecord>, StorageError> {
+        let channels = self.entries.iter().filter_map(|(key, value)| decode_channel_entry(key, value));
+        channels.map(|entry| Ok(entry?.1.compute_record())).collect()
+    }
+
     /// Applies the entries to `genesis`.
     pub fn restore(&self, genesis: &ChainState) -> Result<FinalizedBlock, StorageError> {
         let state = genesis.restore(self.entries.iter().map(|(key, value)| (key, value)), &self.head.checkpoint)?;

@@ -159,3 +159,15 @@ fn allocation_is_checked_and_deploys_contracts() {
     assert_eq!(network.get_run_count(A, RECIPIENT), 9);
     assert_eq!(network.registry.chains[1].genesis.supplies, [0, 4]);
 }
+
+#[test]
+fn f28_idle_channels_are_not_written_again() {
+    let mut network = Network::new();
+    let mut sizes = Vec::new();
+    for destination in [B, C, LEDGER] {
+        network.send_message(A, create_payment(destination, TOKEN, 1));
+        let executed = &network.blocks.last().unwrap().executed;
+        sizes.push((executed.changes.iter_entries().count(), executed.state.encode_checkpoint().len()));
+    }
+    assert_eq!(sizes, [sizes[0]; 3]);
+}

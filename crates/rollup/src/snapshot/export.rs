@@ -56,7 +56,7 @@ impl ChainHandle {
         let state = self.node.runtime.run_blocking(move || handle.node.store.read_state(handle.index())).await?;
         let state = state.ok_or(SnapshotError::NotStored)?;
         let (record, finality) = self.prove_head(&state.head).await?;
-        let queues = list_queues(self.id(), state.head.channels.iter());
+        let queues = list_queues(self.id(), state.list_channel_records()?.iter());
         let consumers = queues.iter().map(|(queue, _)| queue.consumer).collect();
         self.node.refresh_consumed_counts(consumers, MAX_COUNT_AGE).await;
 

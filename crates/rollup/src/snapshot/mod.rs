@@ -17,7 +17,7 @@ use crate::StorageError;
 use crate::persistence::StoredState;
 
 /// Version of [`Snapshot`].
-const SNAPSHOT_VERSION: u8 = 1;
+const SNAPSHOT_VERSION: u8 = 2;
 const CHUNK_BYTES: usize = 2 * 1024 * 1024;
 /// About 100 million changed state entries.
 const MAX_SNAPSHOT_BYTES: u64 = 8 << 30;
