@@ -13,6 +13,8 @@ use crate::NodeError;
 /// 3f+1 for f = 1.
 pub(super) const MIN_GROUP_SIZE: usize = 4;
 const BATCHERS_PER_ROLLUP: usize = 3;
+/// An operator's CPU per transaction, relative to a verifier's: it also serves RPC and recovers senders without hints.
+const OPERATOR_COST: f64 = 1.7;
 
 /// The nodes that serve one rollup.
 #[derive(Clone, Debug, Default)]
@@ -38,9 +40,12 @@ pub struct Placement<'a> {
     pub rollups: Vec<ChainPlacement<'a>>,
 }
 
-/// The load assigned so far, by node name.
+/// The load assigned so far. The nodes of one host compete for its cores, so hosts are balanced before nodes.
 #[derive(Default)]
-struct Loads<'a>(BTreeMap<&'a str, f64>);
+struct Loads<'a> {
+    by_host: BTreeMap<&'a str, f64>,
+    by_node: BTreeMap<&'a str, f64>,
+}
 
 impl<'a> Loads<'a> {
     /// Extends `replicas` to `replica_count` nodes, if there are enough `candidates`, and adds `load` to each new one.
@@ -58,11 +63,13 @@ impl<'a> Loads<'a> {
                     replicas.iter().filter(|replica| replica.host.member() == node.host.member()).count();
                 let zone_count = replicas.iter().filter(|replica| replica.host.zone() == node.host.zone()).count();
                 // The bit patterns of non-negative floats sort like their values.
-                (member_count, zone_count, self.0.get(node.name).map_or(0, |load| load.to_bits()))
+                let loads = [self.by_host.get(node.host.name.as_str()), self.by_node.get(node.name)];
+                (member_count, zone_count, loads.map(|load| load.map_or(0, |load| load.to_bits())))
             }) else {
                 return;
             };
-            *self.0.entry(node.name).or_default() += load;
+            *self.by_host.entry(&node.host.name).or_default() += load;
+            *self.by_node.entry(node.name).or_default() += load;
             replicas.push(node);
         }
     }
@@ -119,7 +126,7 @@ impl Topology {
         rollups.sort_by(|left, right| right.0.total_cmp(&left.0));
         // Ties go to the sequencers that do not lead.
         let batchers: Vec<_> = placement.sequencers.iter().rev().copied().collect();
-        let (mut loads, mut fallback_loads) = (Loads::default(), Loads::default());
+        let [mut execution_loads, mut batcher_loads, mut fallback_loads]: [Loads; 3] = Default::default();
         let mut group_loads = vec![0.0_f64; placement.storage_groups.len()];
         for (load, rollup, chain) in rollups {
             for (role, names, replica_count, replicas) in [
@@ -140,7 +147,8 @@ impl Topology {
                         rollup.name,
                         candidates.len()
                     );
-                    loads.add_replicas(replicas, replica_count, &candidates, load);
+                    let cost = if role == Role::Operator { OPERATOR_COST } else { 1.0 };
+                    execution_loads.add_replicas(replicas, replica_count, &candidates, cost * load);
                 }
             }
             chain.storage_group = (0..group_loads.len()).min_by_key(|&group| group_loads[group].to_bits()).unwrap_or(0);
@@ -149,7 +157,7 @@ impl Topology {
             let stride = if batchers.len() >= 2 * group_loads.len() { group_loads.len() } else { 1 };
             let candidates: Vec<_> =
                 batchers.iter().copied().skip(chain.storage_group % stride).step_by(stride).collect();
-            loads.add_replicas(&mut chain.batchers, 1, &candidates, load);
+            batcher_loads.add_replicas(&mut chain.batchers, 1, &candidates, load);
             fallback_loads.add_replicas(&mut chain.batchers, BATCHERS_PER_ROLLUP, &batchers, load);
         }
         Ok(())

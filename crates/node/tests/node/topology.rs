@@ -105,7 +105,13 @@ fn placement_balances_skewed_load_and_spreads_replicas_over_zones() {
         for replicas in [&chain.verifiers, &chain.batchers, storage_group] {
             assert_eq!(BTreeSet::from_iter(replicas.iter().map(|node| node.host.zone())).len(), 3);
         }
-        for node in [&chain.operators, &chain.verifiers, &chain.batchers[..1], storage_group].concat() {
+        for (nodes, cost) in [(&chain.operators, 1.7), (&chain.verifiers, 1.0)] {
+            for node in nodes {
+                *loads.entry(Role::Verifier).or_default().entry(&node.host.name).or_default() +=
+                    cost * rollup.load.unwrap();
+            }
+        }
+        for node in [&chain.batchers[..1], storage_group].concat() {
             *loads.entry(node.role).or_default().entry(node.name).or_default() += rollup.load.unwrap();
         }
     }
