@@ -1,14 +1,15 @@
 //! Checks clients' transactions and adds them to their chain's pool.
 //!
-//! Overload is refused first, before any signature is recovered. The requests of all chains are then recovered
-//! together, because eight signatures cost about as much as one.
+//! Overload is refused first, before any signature is recovered. The queued requests are then recovered in
+//! rounds. A round takes a bounded share from each chain, so a flooded chain delays the others by one share at most.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use interlane_execution::{Account, ChainState, Transaction, UnrecoveredTransaction};
-use interlane_primitives::{Bytes, ChainIndex, Hash};
+use interlane_primitives::{Bytes, ChainId, ChainIndex, Hash};
 use interlane_runtime::Instant;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -18,9 +19,11 @@ use crate::node::{Node, record_stage};
 use crate::{AdmissionError, ChainHandle, NotReady, Overload};
 
 /// One chain's transactions that wait for recovery.
-const MAX_QUEUED_TRANSACTIONS: usize = 32_768;
+const MAX_QUEUED_TRANSACTIONS: usize = 16_384;
 /// Transactions that one thread recovers in one step.
-const RECOVERY_CHUNK_SIZE: usize = 128;
+const RECOVERY_CHUNK_SIZE: usize = 32;
+/// A round takes no further request of a chain once it has this many of its transactions.
+const ROUND_SHARE: usize = 256;
 /// How far execution, commitments or submission may lag before new transactions are refused.
 const MAX_PIPELINE_LAG: Duration = Duration::from_millis(600);
 
@@ -36,8 +39,23 @@ struct Request {
 
 #[derive(Default)]
 pub(crate) struct AdmissionQueue {
-    requests: Mutex<Vec<Request>>,
+    requests: Mutex<BTreeMap<ChainId, VecDeque<Request>>>,
     pushed: Notify,
+}
+
+impl AdmissionQueue {
+    fn take_round(&self) -> Vec<Request> {
+        let mut round = Vec::new();
+        self.requests.lock().retain(|_, queue| {
+            let mut transaction_count = 0;
+            while let Some(request) = queue.pop_front_if(|_| transaction_count < ROUND_SHARE) {
+                transaction_count += request.transactions.len();
+                round.push(request);
+            }
+            !queue.is_empty()
+        });
+        round
+    }
 }
 
 impl ChainHandle {
@@ -66,7 +84,8 @@ impl ChainHandle {
         self.chain.admission_count.fetch_add(transactions.len(), Ordering::Relaxed);
         let (reply, receiver) = oneshot::channel();
         let queue = &self.node.admissions;
-        queue.requests.lock().push(Request { handle: self.clone(), state, transactions, received_at, reply });
+        let request = Request { handle: self.clone(), state, transactions, received_at, reply };
+        queue.requests.lock().entry(self.id()).or_default().push_back(request);
         queue.pushed.notify_one();
         Ok(receiver)
     }
@@ -112,11 +131,12 @@ impl ChainHandle {
 
 pub(crate) async fn run_admission(node: Arc<Node>) {
     loop {
-        node.admissions.pushed.notified().await;
-        let requests = std::mem::take(&mut *node.admissions.requests.lock());
+        let requests = node.admissions.take_round();
         if let Some(received_at) = requests.first().map(|request| request.received_at) {
             node.runtime.compute(move || admit_requests(requests)).await;
             record_stage("admission", node.runtime.now() - received_at);
+        } else {
+            node.admissions.pushed.notified().await;
         }
     }
 }

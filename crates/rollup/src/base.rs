@@ -14,6 +14,8 @@ use crate::node::Node;
 
 /// The node is unready once its feed is this much, plus four block times, behind the base layer.
 const MAX_FEED_LAG: Duration = Duration::from_secs(2);
+/// A stale feed counts as current again below this lag.
+const RECOVERED_FEED_LAG: Duration = Duration::from_millis(200);
 /// Measured lag decays by one part in this many of the elapsed time, so that clock drift cannot accumulate.
 const LAG_DECAY_DIVISOR: u32 = 20;
 
@@ -24,6 +26,9 @@ pub(crate) struct BaseStatus {
     has_caught_up: bool,
     /// When `head` was produced, estimated on the monotonic clock, so that a wrong wall clock has no effect.
     head_produced_at: Instant,
+    head_received_at: Instant,
+    /// Set once the lag has passed its limit, until the feed is at the head again.
+    is_stale: bool,
 }
 
 impl BaseStatus {
@@ -31,14 +36,23 @@ impl BaseStatus {
         let chains = ChainFilter::Only(Default::default());
         let view = BaseView::new(light_client.get_genesis_state(&chains), light_client.parameters(), chains, false);
         let head = view.head().clone();
-        Self { finalized: head.clone(), head, has_caught_up: false, head_produced_at: Instant::default() }
+        Self {
+            finalized: head.clone(),
+            head,
+            has_caught_up: false,
+            head_produced_at: Instant::default(),
+            head_received_at: Instant::default(),
+            is_stale: false,
+        }
     }
 
-    fn apply_view(&mut self, view: &BaseView, has_caught_up: bool, now: Instant) {
+    fn apply_view(&mut self, view: &BaseView, has_caught_up: bool, was_stale: bool, now: Instant) {
         let elapsed =
             Duration::from_millis(view.head().header.timestamp_ms.saturating_sub(self.head.header.timestamp_ms));
-        let estimate = self.head_produced_at + elapsed + elapsed / LAG_DECAY_DIVISOR;
+        let estimate = self.head_produced_at + elapsed + elapsed.min(now - self.head_received_at) / LAG_DECAY_DIVISOR;
         self.head_produced_at = if self.has_caught_up { estimate.min(now) } else { now };
+        self.head_received_at = now;
+        self.is_stale = was_stale && now > self.head_produced_at + RECOVERED_FEED_LAG;
         self.has_caught_up |= has_caught_up;
         self.head = view.head().clone();
         self.finalized = view.finalized().clone();
@@ -52,7 +66,7 @@ impl Node {
         let lag = self.runtime.now().duration_since(status.head_produced_at);
         if !status.has_caught_up {
             Err(NotReady::Starting)
-        } else if lag > MAX_FEED_LAG + 4 * self.parameters.block_time() {
+        } else if status.is_stale || lag > MAX_FEED_LAG + 4 * self.parameters.block_time() {
             Err(NotReady::BaseFeedStale { lag })
         } else {
             Ok(())
@@ -86,10 +100,14 @@ pub(crate) async fn follow_base(node: Arc<Node>) {
             for block in &event.finalized {
                 node.headers.insert(block.hash, &block.header);
             }
+            let was_stale = node.check_base_feed().is_err();
             for handle in &chains {
                 handle.apply_base_event(&event);
+                if was_stale {
+                    handle.chain.progress.write().require_catch_up();
+                }
             }
-            node.base.write().apply_view(feed.view(), feed.has_caught_up(), node.runtime.now());
+            node.base.write().apply_view(feed.view(), feed.has_caught_up(), was_stale, node.runtime.now());
             node.head_changed.notify_waiters();
             let registry = &feed.view().finalized().registry;
             if !Arc::ptr_eq(registry, &node.get_registry()) {

@@ -23,8 +23,9 @@ pub struct Config {
     pub checkpoint_interval: Duration,
     /// Time between a verifier's snapshots for the storage group. It is cut to half of `retention`.
     pub snapshot_interval: Duration,
-    /// A node that is more blocks behind than this prefers a snapshot, and then lacks the skipped blocks' receipts.
-    pub max_replay_blocks: u64,
+    /// A node whose replay would take longer than this loads a snapshot, and then lacks the skipped blocks' receipts.
+    /// Clients rely on an operator's receipts, so one that still has its disk replays eight times as long.
+    pub max_replay_duration: Duration,
 }
 
 impl Config {
@@ -39,7 +40,7 @@ impl Config {
             pool_capacity_bytes: buffered_seconds * 64 * 1024 * 1024,
             checkpoint_interval: Duration::from_secs(2),
             snapshot_interval: Duration::from_secs(600),
-            max_replay_blocks: 4_000,
+            max_replay_duration: Duration::from_secs(6),
         }
     }
 }

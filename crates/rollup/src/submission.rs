@@ -25,8 +25,8 @@ use crate::ChainHandle;
 use crate::mempool::Mempool;
 use crate::node::Node;
 
-/// Least time between two calls to one batcher.
-const SEND_INTERVAL: Duration = Duration::from_millis(1);
+/// Least time between two calls to one batcher, which cuts a batch only every 10 ms or more.
+const SEND_INTERVAL: Duration = Duration::from_millis(4);
 /// Time between checks of the resubmission timers. Refused transactions are sent again at the next check.
 const TIMER_INTERVAL: Duration = Duration::from_millis(25);
 /// A batcher that does not answer within this time plus one block time is replaced.

@@ -142,14 +142,21 @@ impl Runtime {
         task
     }
 
-    /// Starts the CPU-bound `job` on the process's rayon pool at once, and returns its result. `job` may use
+    /// Starts the CPU-bound `job` on the process's compute threads at once, and returns its result. `job` may use
     /// parallel iterators. The caller bounds the number of jobs that it has outstanding.
     pub fn compute<T, F>(&self, job: F) -> impl Future<Output = T> + Send + Unpin + 'static + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
-        self.start_job(job, |_, job| rayon::spawn_fifo(job))
+        // Most jobs are short and sequential, and an idle rayon thread spins for longer than such a job takes. So jobs
+        // start on threads that park at once, and only parallel iterators wake rayon. See `journal/rollup-node-cpu.md`.
+        static JOB_POOL: std::sync::LazyLock<tokio::runtime::Runtime> = std::sync::LazyLock::new(|| {
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            builder.worker_threads(rayon::current_num_threads()).thread_name("job").global_queue_interval(1);
+            builder.build().expect("a runtime without I/O and timers opens no resources")
+        });
+        self.start_job(job, |_, job| drop(JOB_POOL.spawn(async { job() })))
     }
 
     /// Starts `job`, which may block on the disk or run for long, on a thread of its own, and returns its result.

@@ -24,7 +24,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             batch_interval_ms: 20,
-            slot_interval_ms: 10,
+            slot_interval_ms: 25,
             silence_timeout_ms: 150,
             censorship_timeout_ms: 300,
             upload_before_finality: true,

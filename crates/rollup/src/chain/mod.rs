@@ -27,7 +27,7 @@ use crate::mempool::{Mempool, PoolLimits};
 use crate::node::wait_until;
 use crate::{ChainHandle, Config, ProvedState};
 
-/// A chain is unready once a finalized commitment has waited this long for the node's own result.
+/// A chain is unready once a finalized commitment has waited this long, and one block time, for the node's own result.
 pub(crate) const MAX_CHAIN_LAG: Duration = Duration::from_secs(1);
 /// Pause before a failed request to other nodes is repeated.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);

@@ -68,6 +68,7 @@ pub(crate) struct Progress {
     pub finalized_height: Height,
     /// How often `records` has been rewound.
     pub reorg_count: u64,
+    reorged_at: Instant,
     /// `None` until a state has been loaded.
     pub finalized: Option<FinalizedBlock>,
     /// The consecutive blocks after `finalized`.
@@ -88,6 +89,7 @@ impl Progress {
             unchecked: VecDeque::new(),
             finalized_height: 0,
             reorg_count: 0,
+            reorged_at: Instant::default(),
             finalized: None,
             pending: VecDeque::new(),
             unpersisted: Vec::new(),
@@ -103,12 +105,17 @@ impl Progress {
         let (Some(finalized), Some(record)) = (&self.finalized, self.records.front()) else {
             return Err(NotReady::Loading { chain });
         };
-        if !self.has_caught_up || self.unchecked.front().is_some_and(|oldest| now > oldest.finalized_at + MAX_CHAIN_LAG)
-        {
+        let max_lag = MAX_CHAIN_LAG.max(self.parameters.block_time());
+        if !self.has_caught_up || self.unchecked.front().is_some_and(|oldest| now > oldest.finalized_at + max_lag) {
             let expected = record.chain.record.commitment.block_number;
             return Err(NotReady::CatchingUp { chain, expected, actual: finalized.state.header().number });
         }
         Ok(())
+    }
+
+    /// Keeps the chain unready until it has matched every finalized commitment, which a stale feed delivered late.
+    pub fn require_catch_up(&mut self) {
+        self.has_caught_up &= self.unchecked.is_empty();
     }
 
     pub fn halt(&mut self, reason: String) {
@@ -132,7 +139,10 @@ impl Progress {
         let update = event.block.find_chain(index);
         let before = (self.inputs.start().number, self.inputs.get_tip(), self.records.len());
         self.inputs.apply_base_block(header, update.map_or(&[], |update| &update.inputs), now);
-        self.reorg_count += u64::from(!event.dropped.is_empty());
+        if !event.dropped.is_empty() {
+            self.reorg_count += 1;
+            self.reorged_at = now;
+        }
         self.records.retain(|record| record.header.height < header.height);
         if let Some(update) = update {
             let number = update.chain.record.commitment.block_number;
@@ -213,9 +223,13 @@ impl Progress {
         common.or((finalized_number >= start_number).then_some(finalized_number))
     }
 
-    /// Returns when the oldest input after block `number` reached this node through the base layer.
+    /// Returns when the oldest input after block `number` reached this node through the base layer. A reorg
+    /// can drop the commitment to an old input, so no input counts as older than the last reorg.
     pub fn get_arrival_after(&self, number: u64) -> Option<Instant> {
-        self.inputs.get_input(number + 1).filter(|input| input.base_height.is_some()).map(|input| input.received_at)
+        self.inputs
+            .get_input(number + 1)
+            .filter(|input| input.base_height.is_some())
+            .map(|input| input.received_at.max(self.reorged_at))
     }
 
     /// Returns the finalized block with the highest `resume_height` that the feed supports.

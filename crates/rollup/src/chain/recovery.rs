@@ -6,11 +6,15 @@ use interlane_execution::{ChainState, GenesisError};
 use tracing::{info, warn};
 
 use super::replay::ReplayError;
-use super::{FinalizedBlock, Halt};
+use super::{FinalizedBlock, Halt, Progress};
 use crate::{ChainHandle, StorageError};
 
 /// Pause after every source of a chain's state has failed.
 const RECOVERY_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// See [`crate::Config::max_replay_duration`].
+const OPERATOR_REPLAY_FACTOR: u32 = 8;
+/// How often a replay's speed is checked within its time limit.
+const REPLAY_CHECK_COUNT: u32 = 4;
 
 impl ChainHandle {
     /// Builds block 0 from the allocation file. It blocks on the disk.
@@ -66,41 +70,64 @@ impl ChainHandle {
 
     /// Returns once the chain's next input is in the live feed's window.
     pub(super) async fn catch_up(&self) -> Result<(), Halt> {
-        let (mut has_replay_failed, mut has_loaded_snapshot) = (false, false);
-        loop {
-            let (start, missing_count) = self
-                .chain
-                .wait_until(|progress| {
-                    progress.records.front()?;
-                    let missing_count = progress.inputs.start().number.saturating_sub(progress.get_finalized_number());
-                    Some((progress.finalized.clone()?, missing_count))
-                })
-                .await;
-            if missing_count == 0 {
-                return Ok(());
-            }
-            let number = start.state.header().number;
-            info!(chain = %self.id(), number, missing_count, "catching up");
-            self.chain.progress.write().has_caught_up = false;
-            self.roll_back(number);
+        let mut has_tried_snapshot = false;
+        while let Some(start) = self.find_replay_start().await {
             let permit = self.node.recovery_permits.acquire().await;
-            let skipped_base_blocks = self.node.headers.get_newest_height().saturating_sub(start.resume_height);
-            let is_far_behind =
-                !has_loaded_snapshot && missing_count.max(skipped_base_blocks / 4) > self.node.config.max_replay_blocks;
-            if (is_far_behind || has_replay_failed)
-                && self.load_snapshot(self.load_genesis_state().await?, &start, has_replay_failed).await
-            {
-                (has_replay_failed, has_loaded_snapshot) = (false, true);
-                continue;
-            }
-            match self.replay_blocks(start).await {
-                Ok(()) => return Ok(()),
-                Err(ReplayError::Halt(halt)) => return Err(halt),
-                Err(error) => warn!(chain = %self.id(), %error, "failed to replay"),
-            }
+            let prefers_replay = start.state.header().number > 0 && (start.state.is_ledger() || !self.is_verifier());
+            let limit = self.node.config.max_replay_duration * if prefers_replay { OPERATOR_REPLAY_FACTOR } else { 1 };
+            let has_replay_failed = tokio::select! {
+                biased;
+                () = self.wait_for_slow_replay(limit), if !has_tried_snapshot => false,
+                result = self.replay_blocks(start) => match result {
+                    Ok(()) => break,
+                    Err(ReplayError::Halt(halt)) => return Err(halt),
+                    Err(error) => {
+                        warn!(chain = %self.id(), %error, "failed to replay");
+                        true
+                    }
+                },
+            };
+            let Some(current) = self.find_replay_start().await else { break };
+            has_tried_snapshot = true;
+            let has_loaded = self.load_snapshot(self.load_genesis_state().await?, &current, has_replay_failed).await;
             drop(permit);
-            if std::mem::replace(&mut has_replay_failed, true) {
+            if has_replay_failed && !has_loaded {
                 self.node.runtime.sleep(RECOVERY_RETRY_DELAY).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Rolls back to the finalized block and returns it, if that is before the live feed's window.
+    async fn find_replay_start(&self) -> Option<FinalizedBlock> {
+        let find_start = |progress: &Progress| {
+            progress.records.front()?;
+            Some((progress.finalized.clone()?, progress.inputs.start().number))
+        };
+        let (start, window_number) = self.chain.wait_until(find_start).await;
+        let number = start.state.header().number;
+        if number >= window_number {
+            return None;
+        }
+        info!(chain = %self.id(), number, missing_count = window_number - number, "catching up");
+        self.chain.progress.write().has_caught_up = false;
+        self.roll_back(number);
+        Some(start)
+    }
+
+    /// Returns once the replay, at its speed so far, would need more than `limit` to reach the base layer's head.
+    ///
+    /// The number of missing blocks does not tell, because a block can hold one transaction or thousands.
+    async fn wait_for_slow_replay(&self, limit: Duration) {
+        let count_missing_blocks = || {
+            let progress = self.chain.progress.read();
+            progress.inputs.get_confirmed_tip().number.saturating_sub(progress.get_tip_number())
+        };
+        let initial_count = count_missing_blocks();
+        for remaining_checks in (0..REPLAY_CHECK_COUNT).rev() {
+            self.node.runtime.sleep(limit / REPLAY_CHECK_COUNT).await;
+            if count_missing_blocks() > initial_count * u64::from(remaining_checks) / u64::from(REPLAY_CHECK_COUNT) {
+                return;
             }
         }
     }

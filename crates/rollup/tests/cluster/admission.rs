@@ -1,10 +1,13 @@
 //! Admission, overload and resubmission.
 
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use interlane_execution::TransactionError;
 use interlane_network::Direction;
 use interlane_primitives::Fault;
 use interlane_rollup::{AdmissionError, NotReady, Overload};
-use interlane_wire::sequencer::SubmitTransactions;
+use interlane_wire::sequencer::{SubmitTransactions, SubscribeSequencer};
+use interlane_wire::storage::GetBatches;
 
 use crate::harness::*;
 
@@ -99,5 +102,33 @@ fn f32_node_with_a_frozen_feed_reports_itself_unready() {
         cluster.sleep_ms(1_000).await;
         cluster.simulation.heal_partitions();
         cluster.assert_first_balance(OPERATOR, 5).await;
+    });
+}
+
+#[test]
+fn f27_flooded_chain_is_refused_and_does_not_delay_another() {
+    run_cluster(async |mut cluster| {
+        let (flooded, other) = (cluster.get_chain(OPERATOR, SOURCE), cluster.get_chain(OPERATOR, DESTINATION));
+        let submit_flood = |_| flooded.submit_transactions(vec![Default::default(); 256]);
+        let mut flood: FuturesUnordered<_> = (0..65).map(submit_flood).collect();
+        let refused = flood.next().now_or_never().flatten().unwrap();
+        assert!(matches!(refused[0], Err(AdmissionError::Overloaded(Overload::AdmissionQueueFull { .. }))));
+        other.submit_transactions(vec![cluster.sign_payment(DESTINATION, DESTINATION)]).await.remove(0).unwrap();
+        while flood.next().now_or_never().flatten().is_some() {}
+        assert!(flood.len() > 32, "only {} requests of the flood are still queued", flood.len());
+    });
+}
+
+#[test]
+fn f32_node_stays_unready_after_a_partition_until_it_has_executed() {
+    run_cluster(async |mut cluster| {
+        cluster.networks[OPERATOR].intercept_responses::<SubscribeSequencer>(Direction::Incoming, |_, _| None);
+        cluster.networks[OPERATOR].intercept_responses::<GetBatches>(Direction::Incoming, |_, _| None);
+        cluster.simulation.set_isolated(OPERATOR, true);
+        cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 5).await;
+        cluster.sleep_ms(3_000).await;
+        cluster.simulation.heal_partitions();
+        cluster.wait_for_balance(&[OPERATOR], DESTINATION, 0).await;
+        assert_eq!(cluster.get_balance(OPERATOR, SOURCE), None);
     });
 }

@@ -74,7 +74,7 @@ fn old_and_empty_disks_replay_from_the_base_layer_and_attest() {
 #[test]
 fn altered_snapshots_are_refused_and_a_correct_one_is_loaded() {
     run_configured_cluster(
-        |config| config.max_replay_blocks = 0,
+        |config| config.max_replay_duration = std::time::Duration::ZERO,
         async |mut cluster| {
             cluster.send_payments(OPERATOR, SOURCE, SOURCE, 60).await;
             cluster.simulation.wipe_disk(VERIFIERS[0]);
