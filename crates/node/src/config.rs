@@ -62,7 +62,7 @@ pub struct RollupSettings {
     pub pool_capacity_bytes: Option<usize>,
     pub checkpoint_interval_ms: Option<u64>,
     pub snapshot_interval_ms: Option<u64>,
-    pub max_replay_blocks: Option<u64>,
+    pub max_replay_ms: Option<u64>,
 }
 
 /// Threads and logs.

@@ -92,6 +92,6 @@ fn start_chains(setup: &NodeSetup) -> Result<RollupHandle, NodeError> {
     config.checkpoint_interval =
         rollup.checkpoint_interval_ms.map_or(config.checkpoint_interval, Duration::from_millis);
     config.snapshot_interval = rollup.snapshot_interval_ms.map_or(config.snapshot_interval, Duration::from_millis);
-    config.max_replay_blocks = rollup.max_replay_blocks.unwrap_or(config.max_replay_blocks);
+    config.max_replay_duration = rollup.max_replay_ms.map_or(config.max_replay_duration, Duration::from_millis);
     interlane_rollup::start(&network, base_client, config).map_err(NodeError::for_component("the node's chains"))
 }

@@ -54,16 +54,22 @@ pub struct Cluster {
 impl Cluster {
     /// Creates the genesis, with `allocation` on every chain, and starts nothing.
     pub fn new(simulation: Simulation, schedule: &Schedule, allocation: Allocation) -> anyhow::Result<Self> {
-        let TestNetwork { mut genesis, validators, sequencers, verifiers, operator, fault_key, .. } = TestNetwork::new(ROLLUPS.len() as u64);
+        let TestNetwork { mut genesis, validators, sequencers, verifiers, operator, fault_key, .. } =
+            TestNetwork::new(ROLLUPS.len() as u64);
         (genesis.timestamp_ms, genesis.parameters) = (START_TIME_MS, schedule.parameters);
         for chain in &mut genesis.registry.chains {
             chain.genesis = allocation.compute_genesis()?;
         }
-        let keys = [(Role::Base, validators), (Role::Sequencer, sequencers), (Role::Verifier, verifiers), (Role::Operator, vec![operator])];
+        let keys = [
+            (Role::Base, validators),
+            (Role::Sequencer, sequencers),
+            (Role::Verifier, verifiers),
+            (Role::Operator, vec![operator]),
+        ];
         let identities = keys.into_iter().flat_map(|(role, keys)| keys.into_iter().map(move |key| (role, Some(key))));
 
         let mut settings = Settings { retention_ms: schedule.retention_ms, ..Settings::default() };
-        settings.rollup.max_replay_blocks = schedule.max_replay_blocks;
+        settings.rollup.max_replay_ms = schedule.max_replay_ms;
         // Small values, so that a run of seconds has several checkpoints and segments.
         settings.rollup.checkpoint_interval_ms = Some(700);
         settings.storage.segment_size_bytes = 16 * 1024;
@@ -74,7 +80,10 @@ impl Cluster {
             fault_key,
             allocations: Arc::new(move |_| Ok(allocation.clone())),
             processes: BTreeMap::new(),
-            identities: list_hosts().into_iter().zip(identities.chain(std::iter::repeat((Role::Relayer, None)))).collect(),
+            identities: list_hosts()
+                .into_iter()
+                .zip(identities.chain(std::iter::repeat((Role::Relayer, None))))
+                .collect(),
             settings,
         })
     }
@@ -89,11 +98,13 @@ impl Cluster {
         let liar = can_lie.then(|| Liar::install(&network, self.genesis.clone())).transpose()?;
         let mut settings = self.settings.clone();
         settings.relayer.index = RELAYERS.iter().position(|relayer| *relayer == host).unwrap_or(0) as u16;
-        let setup = NodeSetup { role, network, genesis: self.genesis.clone(), allocations: self.allocations.clone(), settings };
+        let setup =
+            NodeSetup { role, network, genesis: self.genesis.clone(), allocations: self.allocations.clone(), settings };
         let services = Arc::new(OnceLock::new());
         let started_services = services.clone();
         runtime.spawn(async move {
-            let services = Services::start(&setup).await.unwrap_or_else(|error| panic!("{host} did not start: {error}"));
+            let services =
+                Services::start(&setup).await.unwrap_or_else(|error| panic!("{host} did not start: {error}"));
             started_services.get_or_init(|| services);
         });
         self.processes.insert(host, Process { runtime, services, liar });
@@ -102,7 +113,8 @@ impl Cluster {
 
     /// Returns every chain of every running node.
     pub fn list_chain_handles(&self) -> Vec<(Host, ChainHandle)> {
-        let nodes = self.processes.iter().filter_map(|(host, process)| Some((*host, process.services.get()?.rollup.as_ref()?)));
+        let nodes =
+            self.processes.iter().filter_map(|(host, process)| Some((*host, process.services.get()?.rollup.as_ref()?)));
         nodes.flat_map(|(host, node)| node.list_chains().into_iter().map(move |chain| (host, chain))).collect()
     }
 

@@ -59,7 +59,7 @@ pub struct Schedule {
     pub link_latency_us: u64,
     pub retention_ms: Option<u64>,
     /// A low value makes restarted rollup nodes load snapshots.
-    pub max_replay_blocks: Option<u64>,
+    pub max_replay_ms: Option<u64>,
     /// Each fault with its active period, in milliseconds from the start of the load.
     pub faults: Vec<(Range<u64>, Fault)>,
     /// Killed when the last fault ends, and never restarted. The network must resolve everything without them.
@@ -103,7 +103,7 @@ impl Schedule {
             parameters,
             link_latency_us: choose(rng, &[100, 1_000, 10_000]),
             retention_ms: rng.random_ratio(1, 4).then_some(3_000),
-            max_replay_blocks: rng.random_ratio(1, 3).then_some(3),
+            max_replay_ms: rng.random_ratio(1, 3).then_some(3),
             faults,
             lost_hosts,
         }
