@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
-use interlane_execution::{Allocation, BaseView, ChainBlock, ChainState, ExecutionError, Origin, prepare_batch};
+use interlane_execution::{
+    Allocation, BaseView, ChainBlock, ChainState, ExecutionError, Origin, PreparedBatch, prepare_batch,
+};
 use interlane_follower::BaseBlock;
 use interlane_primitives::{
-    Batch, BlockInput, Body, ChainId, ChainSpec, Genesis, Hash, Header, Height, InputContent, NetworkId, Parameters,
-    Registry, SlotTip, codec,
+    Batch, BlockInput, Body, ChainId, ChainIndex, ChainSpec, Genesis, Hash, Header, Height, InputContent, NetworkId,
+    Parameters, Registry, SlotTip, codec,
 };
 use interlane_settlement::Settlement;
 use interlane_wire::base::ChainUpdate;
@@ -31,6 +33,22 @@ pub struct FinalizedBlock {
 pub struct LogPage {
     pub blocks: Vec<FinalizedBlock>,
     pub batches: HashMap<Hash, Batch>,
+}
+
+impl LogPage {
+    /// Recovers the senders of all of one chain's batches at once, so that a busy chain can use every core.
+    fn prepare_batches(
+        &self,
+        network_id: NetworkId,
+        chain: ChainId,
+        index: ChainIndex,
+    ) -> HashMap<Hash, Arc<PreparedBatch>> {
+        let inputs =
+            self.blocks.iter().filter_map(|block| block.base.find_chain(index)).flat_map(|update| &update.inputs);
+        let prepare =
+            |digest| Some((digest, Arc::new(prepare_batch(network_id, chain, self.batches.get(&digest)?, |_| None))));
+        Vec::from_iter(inputs.flat_map(list_digests)).into_par_iter().filter_map(prepare).collect()
+    }
 }
 
 /// A finalized base block, and the chain blocks that its commitments made final.
@@ -65,7 +83,7 @@ struct FinalizedBase {
 
 struct ChainReplay {
     state: ChainState,
-    uncommitted: VecDeque<(BlockInput, Vec<Batch>)>,
+    uncommitted: VecDeque<(BlockInput, Vec<Arc<PreparedBatch>>)>,
 }
 
 impl Replayer {
@@ -111,8 +129,9 @@ impl Replayer {
         let indexes: Vec<_> = self.base.registry.iter_chains().map(|(index, _)| index).collect();
         let mut results: Vec<VecDeque<_>> = (self.chains.par_iter_mut().zip(indexes))
             .map(|(chain, index)| {
+                let batches = page.prepare_batches(self.base.network_id, chain.state.header().chain, index);
                 let replay_update = |FinalizedBlock { base, .. }: &FinalizedBlock| {
-                    Some(chain.apply_update(base.header.height, base.find_chain(index)?, &page.batches, &self.base))
+                    Some(chain.apply_update(base.header.height, base.find_chain(index)?, &batches, &self.base))
                 };
                 page.blocks.iter().filter_map(replay_update).collect()
             })
@@ -201,7 +220,7 @@ impl ChainReplay {
         &mut self,
         height: Height,
         update: &ChainUpdate,
-        batches: &HashMap<Hash, Batch>,
+        batches: &HashMap<Hash, Arc<PreparedBatch>>,
         base: &FinalizedBase,
     ) -> Result<Vec<(Arc<ChainBlock>, BlockEffects)>, AuditError> {
         let get_batch = |digest| batches.get(&digest).cloned().ok_or(AuditError::MissingBatch { digest });
@@ -213,9 +232,7 @@ impl ChainReplay {
         while let Some((input, batches)) =
             self.uncommitted.pop_front_if(|(input, _)| input.number <= actual.block_number)
         {
-            let prepare = |batch| Arc::new(prepare_batch(base.network_id, chain, batch, |_| None));
-            let prepared: Vec<_> = batches.par_iter().map(prepare).collect();
-            let executed = self.state.execute_block(&input, &prepared, base).map_err(|error| {
+            let executed = self.state.execute_block(&input, &batches, base).map_err(|error| {
                 let is_supply =
                     matches!(error, ExecutionError::SupplyMismatch { .. } | ExecutionError::BalanceOverflow(_));
                 let promise = if is_supply { Promise::Supply } else { Promise::CorrectCommitment };
