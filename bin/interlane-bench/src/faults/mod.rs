@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 pub use base_observer::BaseObserver;
 use control::NodeControl;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use interlane_node::local::LocalNetwork;
 use interlane_node::monitoring::fetch_readiness;
 use interlane_primitives::Fault as BaseFault;
@@ -92,6 +92,12 @@ impl FaultInjector<'_> {
             return report;
         }
         report.targets = targets.iter().map(|node| node.name().to_owned()).collect();
+        if let FaultAction::StaleDisk { .. } = fault.action {
+            if let Err(error) = try_join_all(targets.iter().copied().map(copy_data_directory)).await {
+                return FaultReport { reason: Some(format!("{error:#}")), ..report };
+            }
+            self.clock.sleep_until(fault.at_s).await;
+        }
 
         let head_before = self.base.get_head();
         // A scrape can wait for a paused node, so it must not delay the fault.
@@ -129,12 +135,6 @@ impl FaultInjector<'_> {
 
     /// Starts the fault and ends it after its duration. Returns false for an action that one machine cannot apply.
     async fn apply_action(&self, fault: &Fault, targets: &[&ClusterNode]) -> Result<bool> {
-        if let FaultAction::StaleDisk { .. } = fault.action {
-            for node in targets {
-                copy_data_directory(node).await?;
-            }
-            self.clock.sleep_until(fault.at_s).await;
-        }
         eprintln!(
             "fault {} starts on {}",
             fault.name,
@@ -144,7 +144,7 @@ impl FaultInjector<'_> {
         match fault.action {
             FaultAction::Kill {} | FaultAction::WipeDisk {} | FaultAction::StaleDisk { .. } => {
                 join_all(targets.iter().map(|node| self.cluster.kill_node(node))).await;
-                targets.iter().try_for_each(|node| replace_data_directory(node, &fault.action))?;
+                try_join_all(targets.iter().map(|node| replace_data_directory(node, &fault.action))).await?;
                 end.await;
                 targets.iter().try_for_each(|node| node.restart_process())?;
             }
@@ -215,13 +215,13 @@ fn copy_directory(source: &Path, destination: &Path) -> std::io::Result<()> {
     Ok(())
 }
 
-fn replace_data_directory(node: &ClusterNode, action: &FaultAction) -> std::io::Result<()> {
+async fn replace_data_directory(node: &ClusterNode, action: &FaultAction) -> std::io::Result<()> {
     let path = &node.local.node.data_directory;
-    match action {
-        FaultAction::WipeDisk {} => std::fs::remove_dir_all(path),
-        FaultAction::StaleDisk { .. } => {
-            std::fs::remove_dir_all(path).and_then(|()| std::fs::rename(get_stale_copy_path(node), path))
-        }
-        _ => Ok(()),
+    if let FaultAction::WipeDisk {} | FaultAction::StaleDisk { .. } = action {
+        tokio::fs::remove_dir_all(path).await?;
     }
+    if let FaultAction::StaleDisk { .. } = action {
+        tokio::fs::rename(get_stale_copy_path(node), path).await?;
+    }
+    Ok(())
 }
