@@ -88,12 +88,21 @@ impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for ActivityRepo
                 metrics::counter!("interlane_log_skipped_views_total").increment(1);
                 self.progress.observe_certificate(Certificate::Nullification(value.clone()));
             }
-            Activity::ConflictingNotarize(_) | Activity::ConflictingFinalize(_) | Activity::NullifyFinalize(_) => {
-                metrics::counter!("interlane_log_conflicting_votes_total").increment(1);
-                tracing::error!(view = activity.view().get(), "a validator sent conflicting votes");
-            }
+            Activity::ConflictingNotarize(votes) => report_conflict(votes),
+            Activity::ConflictingFinalize(votes) => report_conflict(votes),
+            Activity::NullifyFinalize(votes) => report_conflict(votes),
             _ => {}
         }
         self.inner.report(activity)
     }
+}
+
+/// `signer_index` counts the validators in the order of their public keys.
+fn report_conflict(votes: &(impl Viewable + commonware_consensus::simplex::types::Attributable)) {
+    metrics::counter!("interlane_log_conflicting_votes_total").increment(1);
+    tracing::error!(
+        signer_index = votes.signer().get(),
+        view = votes.view().get(),
+        "a validator sent conflicting votes"
+    );
 }

@@ -14,31 +14,35 @@ use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
-/// The only error that a node may log under the simulated faults.
-const DISK_FULL_ERROR: &str = "no storage space";
-
 /// The errors that nodes have logged on this thread, such as a validator's conflicting votes.
 pub struct Alarms {
     messages: Arc<Mutex<Vec<String>>>,
+    expected_fragments: Vec<String>,
     _subscriber: DefaultGuard,
 }
 
 impl Alarms {
     /// Captures this thread's logs until the result is dropped. `RUST_LOG` selects what is printed.
-    pub fn install(runtime: Runtime) -> Self {
+    ///
+    /// An error that contains one of `expected_fragments` is no failure.
+    pub fn install(runtime: Runtime, expected_fragments: Vec<String>) -> Self {
         let messages = Arc::new(Mutex::new(Vec::new()));
         let filter = EnvFilter::builder().with_default_directive(LevelFilter::OFF.into()).from_env_lossy();
         // The executor logs while it holds its clock's lock, which the timestamp needs.
         let filter = filter.add_directive("commonware_runtime=off".parse().expect("the directive is valid"));
-        let printer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_ansi(false).with_timer(VirtualClock(runtime));
+        let printer = tracing_subscriber::fmt::layer()
+            .with_writer(std::io::stderr)
+            .with_ansi(false)
+            .with_timer(VirtualClock(runtime));
         let subscriber = tracing_subscriber::registry()
             .with(printer.with_filter(filter))
             .with(ErrorRecorder(messages.clone()).with_filter(LevelFilter::ERROR));
-        Self { messages, _subscriber: tracing::subscriber::set_default(subscriber) }
+        Self { messages, expected_fragments, _subscriber: tracing::subscriber::set_default(subscriber) }
     }
 
     pub fn check(&self) -> anyhow::Result<()> {
-        let alarm = self.messages.lock().drain(..).find(|message| !message.contains(DISK_FULL_ERROR));
+        let is_expected = |message: &String| self.expected_fragments.iter().any(|fragment| message.contains(fragment));
+        let alarm = self.messages.lock().drain(..).find(|message| !is_expected(message));
         alarm.map_or(Ok(()), |message| Err(anyhow::anyhow!("a node logged an error: {message}")))
     }
 }

@@ -51,15 +51,17 @@ pub fn run_seed(seed: u64, skipped_faults: &[usize]) -> anyhow::Result<RunSummar
         schedule.faults.get_mut(index).with_context(|| format!("seed {seed} has no fault {index}"))?.0 = 0..0;
     }
     Simulation::run(seed, |simulation| async move {
-        let alarms = Alarms::install(simulation.runtime().clone());
         let mut clients = Clients::new(rng)?;
         let cluster = Cluster::new(simulation.clone(), &schedule, clients.create_allocation())?;
+        let alarms =
+            Alarms::install(simulation.runtime().clone(), schedule.list_expected_errors(&cluster.genesis.validators));
         let network = Network::from_genesis(&simulation.start_process("auditor"), &cluster.genesis, None);
         let auditor = Auditor::new(&network, &cluster.genesis, cluster.allocations.clone()).await?;
 
         let progress = Progress::default();
         let driver = Driver { cluster, clients: &mut clients, progress: &progress, alarms: &alarms };
-        let (auditor, mut summary) = futures::try_join!(audit_heights(auditor, &simulation, &progress), driver.run(&schedule))?;
+        let (auditor, mut summary) =
+            futures::try_join!(audit_heights(auditor, &simulation, &progress), driver.run(&schedule))?;
         clients.check_balances(auditor.replayer())?;
         let (report, header) = (auditor.replayer().compute_report()?, &progress.monitor.borrow().header);
         let counts = [
@@ -102,7 +104,8 @@ impl Driver<'_> {
         for elapsed_ms in (0..schedule.get_end_ms() + TICK_MS).step_by(TICK_MS as usize) {
             injector.advance_to(elapsed_ms, &mut self.cluster)?;
             if elapsed_ms < LOAD_DURATION_MS {
-                self.clients.create_operation(OPERATIONS_PER_TICK, self.cluster.simulation.runtime().get_unix_time_ms());
+                self.clients
+                    .create_operation(OPERATIONS_PER_TICK, self.cluster.simulation.runtime().get_unix_time_ms());
             }
             self.run_tick().await?;
         }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use interlane_faults::Lie;
-use interlane_primitives::{Fault as BaseFault, Parameters};
+use interlane_primitives::{Fault as BaseFault, NodeId, Parameters};
 use rand::prelude::*;
 
 use crate::cluster::{Host, OPERATOR, RELAYERS, ROLLUPS, SEQUENCERS, VALIDATORS, VERIFIERS, list_hosts};
@@ -107,6 +107,22 @@ impl Schedule {
             faults,
             lost_hosts,
         }
+    }
+
+    /// Returns a fragment of each error that a correct node may log under these faults.
+    pub fn list_expected_errors(&self, validator_ids: &[NodeId]) -> Vec<String> {
+        let describe_error = |fault: &Fault| match fault {
+            Fault::FillDisk { .. } => Some("no storage space".into()),
+            Fault::Lie { hosts, lie: Lie::CorruptMessages } => {
+                let liar_id = validator_ids[VALIDATORS.iter().position(|host| hosts.contains(host))?];
+                Some(format!(
+                    "conflicting votes signer_index={}",
+                    validator_ids.iter().filter(|id| **id < liar_id).count()
+                ))
+            }
+            _ => None,
+        };
+        self.faults.iter().filter_map(|(_, fault)| describe_error(fault)).collect()
     }
 
     /// Returns the time at which the load and every fault have ended.
