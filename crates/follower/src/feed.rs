@@ -98,7 +98,7 @@ impl BaseFeed {
         std::future::poll_fn(|context| self.poll_next(context)).await
     }
 
-    fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<BaseEvent, Pruned>> {
+    pub(crate) fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<BaseEvent, Pruned>> {
         // Rotation keeps every subscription drained, even while one always has the next block ready.
         self.sources.rotate_left(1);
         for index in 0..self.sources.len() {

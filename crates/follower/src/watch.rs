@@ -1,6 +1,8 @@
 //! The newest view of the base layer, for services that act on current state and need not see every block.
 
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
 
 use interlane_wire::base::ChainFilter;
 use parking_lot::Mutex;
@@ -66,7 +68,13 @@ impl BaseClient {
 
     async fn wait_for_view(&self, feed: &mut BaseFeed, chains: &ChainFilter) -> Arc<BaseView> {
         loop {
-            match feed.next().await {
+            // The update that shows the head to be reached may repeat a known block, which is no event.
+            let had_caught_up = feed.has_caught_up();
+            let progress = poll_fn(|context| match feed.poll_next(context) {
+                Poll::Pending if feed.has_caught_up() != had_caught_up => Poll::Ready(Ok(())),
+                event => event.map_ok(drop),
+            });
+            match progress.await {
                 Ok(_) if feed.has_caught_up() => return Arc::new(feed.view().clone()),
                 Ok(_) => {}
                 Err(error) => {

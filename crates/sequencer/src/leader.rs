@@ -12,7 +12,7 @@ use tracing::info;
 
 use crate::batcher::has_usable_header;
 use crate::order_book::{OrderBook, Selection};
-use crate::watchdog::Watchdog;
+use crate::watchdog::{HEARTBEAT_INTERVAL, Watchdog};
 use crate::{Sequencer, peers};
 
 /// What the entries of a slot may use. The rest is left to its header.
@@ -24,6 +24,7 @@ pub(crate) async fn run_ordering(sequencer: Arc<Sequencer>) {
     let (runtime, mut base) = (sequencer.runtime(), sequencer.base.clone());
     let mut watchdog = Watchdog::default();
     let mut next_slot_at = runtime.now();
+    let mut heartbeat = runtime.sleep(HEARTBEAT_INTERVAL);
     loop {
         let wait_for_certificate = async {
             if next_slot_at > runtime.now() {
@@ -31,18 +32,23 @@ pub(crate) async fn run_ordering(sequencer: Arc<Sequencer>) {
             }
             sequencer.slot_signal.notified().await;
         };
-        let is_new_block = tokio::select! {
+        let allow_empty = tokio::select! {
             biased;
             view = base.wait_for_change() => {
                 apply_view(&sequencer, view);
                 watchdog.check_leader(&sequencer);
                 true
             }
+            () = &mut heartbeat => {
+                heartbeat = runtime.sleep(HEARTBEAT_INTERVAL);
+                watchdog.check_heartbeat(&sequencer);
+                true
+            }
             () = wait_for_certificate => false,
         };
         // Each base block gets a slot at once: it carries the deliveries that the block has made final, and it shows
         // that an idle leader is running.
-        if let Some(slot) = sign_slot(&sequencer, is_new_block) {
+        if let Some(slot) = sign_slot(&sequencer, allow_empty) {
             next_slot_at = runtime.now() + Duration::from_millis(sequencer.config.slot_interval_ms);
             publish_slot(&sequencer, slot);
         }

@@ -51,6 +51,8 @@ pub(crate) struct OrderBook {
     view_received_at: Instant,
     chain_indexes: BTreeMap<ChainId, ChainIndex>,
     certificates: CertificatePool,
+    /// A certificate that expires earlier predates the sequencer, which cannot tell which of its batches are ordered.
+    min_expiry_height: Height,
     /// Finalized heights with their slot numbers, for one certificate lifetime. Slots up to the first are forgotten.
     finalized_tips: VecDeque<(Height, u64)>,
     /// Every later slot by number, whichever branch it is on.
@@ -68,6 +70,7 @@ impl OrderBook {
         let finalized_tips = [get_finalized_tip(&view)].into();
         let chain_indexes = index_rollups(&view);
         Self {
+            min_expiry_height: view.finalized().header.height.saturating_add(parameters.certificate_lifetime),
             network_id,
             parameters,
             view,
@@ -115,7 +118,8 @@ impl OrderBook {
         is_verified: bool,
         now: Instant,
     ) -> Option<Arc<PooledCertificate>> {
-        if certificate.manifest.expiry_height > self.parameters.get_max_expiry_height(self.head().height) {
+        let expiry_heights = self.min_expiry_height..=self.parameters.get_max_expiry_height(self.head().height);
+        if !expiry_heights.contains(&certificate.manifest.expiry_height) {
             return None;
         }
         self.certificates.insert_certificate(certificate, source, is_verified, now)

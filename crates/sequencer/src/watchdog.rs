@@ -1,11 +1,13 @@
 //! Votes against a leader that is silent or leaves batches unordered.
 //!
 //! Both timeouts count base blocks, not time, so a stalled base layer or a paused voter accuses nobody. Silence is
-//! judged by what the base layer accepted, so it also covers a leader that is cut off or signs invalid slots.
+//! judged by what the base layer accepted, so it also covers a leader that is cut off or signs invalid slots. With slow
+//! base blocks that costs several of them, so missed heartbeats of the leader are a reason to vote too.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use interlane_primitives::{EpochVote, Header};
+use interlane_primitives::{EpochVote, Hash, Header, Height};
 use interlane_wire::base::PostEpochVote;
 use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareLosingSlot};
 use tracing::debug;
@@ -17,14 +19,23 @@ use crate::{Sequencer, peers};
 /// Certificates in one notification. The largest certificate has about 128 KiB.
 const MAX_SHARED_CERTIFICATES: usize = 64;
 
+/// The longest time between two slots of a running leader, and the time between checks of that.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_MISSED_HEARTBEATS: u64 = 3;
+
 #[derive(Default)]
 pub(crate) struct Watchdog {
     previous_head: Header,
+    /// The first head that the sequencer saw. Earlier silence does not count: the leader may have started with it.
+    start_height: Option<Height>,
     /// Epochs that have begun since the last slot. Each extends the silence timeout, so that a leader whose first slot
     /// needs longer than the timeout is not replaced forever.
     empty_epoch_count: u64,
     /// For each batch that the leader could order: the base blocks of this epoch for which that has been so.
     waiting_blocks: BTreeMap<BatchKey, u64>,
+    /// The epoch id and slot hash at the last check of the heartbeat.
+    last_heartbeat: (Hash, Hash),
+    missed_heartbeat_count: u64,
 }
 
 impl Watchdog {
@@ -54,13 +65,22 @@ impl Watchdog {
         let silence_limit =
             count_blocks(sequencer, sequencer.config.silence_timeout_ms).max(2) + self.empty_epoch_count;
         let is_censoring = self.check_censorship(sequencer, &order_book);
-        let is_silent = head.height - head.epoch.last_active_height >= silence_limit;
-        if (is_silent || is_censoring) && registry.leaders().contains(&network.node_id()) {
-            let reason = if is_silent { "silence" } else { "censorship" };
-            debug!(reason, epoch = head.epoch.number, height = head.height, "voting to end the epoch");
-            metrics::counter!("interlane_sequencer_epoch_votes_total", "reason" => reason).increment(1);
-            let vote = network.key().sign(network.network_id(), EpochVote { epoch_id: head.epoch.id });
-            network.broadcast(&sequencer.genesis.validators, &PostEpochVote(vote));
+        let active_height = head.epoch.last_active_height.max(*self.start_height.get_or_insert(head.height));
+        let is_silent = head.height >= active_height + silence_limit;
+        if is_silent || is_censoring {
+            post_vote(sequencer, &order_book, if is_silent { "silence" } else { "censorship" });
+        }
+    }
+
+    /// Judges the leader between base blocks. It must be called once per [`HEARTBEAT_INTERVAL`].
+    pub fn check_heartbeat(&mut self, sequencer: &Sequencer) {
+        let is_ready = sequencer.get_readiness().is_ok();
+        let order_book = sequencer.order_book.lock();
+        let heartbeat = (order_book.head().epoch.id, order_book.get_tip().hash);
+        let is_missed = std::mem::replace(&mut self.last_heartbeat, heartbeat) == heartbeat && is_ready;
+        self.missed_heartbeat_count = if is_missed { self.missed_heartbeat_count + 1 } else { 0 };
+        if self.missed_heartbeat_count >= MAX_MISSED_HEARTBEATS {
+            post_vote(sequencer, &order_book, "heartbeat");
         }
     }
 
@@ -84,6 +104,16 @@ impl Watchdog {
             peers::notify_others(sequencer, leaders, &ShareCertificates(certificates.to_vec()));
         }
         self.waiting_blocks.values().any(|&block_count| block_count >= limit)
+    }
+}
+
+fn post_vote(sequencer: &Sequencer, order_book: &OrderBook, reason: &'static str) {
+    let (head, network) = (order_book.head(), &sequencer.network);
+    if order_book.view().registry().leaders().contains(&network.node_id()) {
+        debug!(reason, epoch = head.epoch.number, height = head.height, "voting to end the epoch");
+        metrics::counter!("interlane_sequencer_epoch_votes_total", "reason" => reason).increment(1);
+        let vote = network.key().sign(network.network_id(), EpochVote { epoch_id: head.epoch.id });
+        network.broadcast(&sequencer.genesis.validators, &PostEpochVote(vote));
     }
 }
 

@@ -70,6 +70,7 @@ pub fn run_configured_cluster(configure: impl FnOnce(&mut Config), test: impl As
     );
     config.checkpoint_interval = Duration::from_millis(500);
     configure(&mut config);
+    keys.genesis.clone_from(&config.genesis);
     Simulation::run(1, |simulation| async move {
         let client = Network::from_genesis(simulation.runtime(), &keys.genesis, None);
         let (networks, nodes, nonces) = Default::default();

@@ -5,11 +5,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use interlane_network::Direction;
-use interlane_primitives::{BatchInfo, Fault, Hash, Slot, Usage};
-use interlane_wire::base::PostSlots;
+use interlane_primitives::{BatchInfo, Fault, Hash, Parameters, Slot, Usage};
+use interlane_wire::base::{PostEpochVote, PostSlots};
 use interlane_wire::sequencer::{ShareCertificates, ShareSlot, SubmitTransactions};
 
 use crate::harness::*;
+use crate::traffic::count_requests;
 
 /// Submits to a batcher directly, so that no rollup node submits the transactions again.
 async fn submit_once(cluster: &mut Cluster, batcher: &str, count: usize) {
@@ -39,7 +40,14 @@ fn f22_a_killed_leader_is_replaced_and_rejoins() {
         cluster.start_default_relayer();
         let report = cluster.run_traffic(async |cluster| cluster.simulation.kill_process(SEQUENCERS[0])).await;
         assert!(report.max_stall < Duration::from_millis(500), "{report:?}");
-        cluster.run_traffic(async |cluster| cluster.start_host(SEQUENCERS[0]).await).await;
+        let mut vote_count = Arc::default();
+        cluster
+            .run_traffic(async |cluster| {
+                cluster.start_host(SEQUENCERS[0]).await;
+                vote_count = count_requests::<PostEpochVote>(&cluster.networks[SEQUENCERS[0]]);
+            })
+            .await;
+        assert_eq!(vote_count.load(Relaxed), 0);
         assert_eq!(cluster.get_base_head().epoch.number, 1);
     });
 }
@@ -203,5 +211,20 @@ fn a_rollup_at_its_cap_refuses_transactions_and_delays_no_other() {
 
         let refusals = cluster.client.call(batcher, &request, TIMEOUT).await.unwrap();
         assert!(refusals[0].1.to_string().contains("not an operator or verifier"), "{refusals:?}");
+    });
+}
+
+#[test]
+fn with_slow_blocks_the_next_block_replaces_a_killed_leader() {
+    let use_slow_blocks = |config: &mut interlane_rollup::Config| {
+        Arc::make_mut(&mut config.genesis).parameters = Parameters::new(6_000, 1)
+    };
+    run_configured_cluster(use_slow_blocks, async |cluster| {
+        let height = cluster.get_base_head().height + 3;
+        cluster.simulation.wait_until(TIMEOUT, || cluster.get_base_head().height == height).await;
+        assert_eq!(cluster.get_base_head().epoch.number, 0);
+        cluster.simulation.kill_process(SEQUENCERS[0]);
+        cluster.simulation.wait_until(TIMEOUT, || cluster.get_base_head().height > height).await;
+        assert_eq!(cluster.get_base_head().epoch.number, 1);
     });
 }
