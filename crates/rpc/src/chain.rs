@@ -80,6 +80,7 @@ struct ChainData {
     queued_queries: Semaphore,
     query_threads: Arc<Semaphore>,
     subscriptions: Arc<Semaphore>,
+    outcome_streams: Semaphore,
     filters: Filters,
     /// States that were served as `latest`, oldest first, each with the time at which it last was.
     retained_states: Mutex<VecDeque<(Instant, ChainState)>>,
@@ -96,6 +97,7 @@ impl Chain {
             queued_queries: Semaphore::new(node.config.max_queued_queries as usize),
             query_threads: Arc::new(Semaphore::new(node.config.query_threads.get().div_ceil(2))),
             subscriptions: Arc::new(Semaphore::new(node.config.max_subscriptions_per_chain as usize)),
+            outcome_streams: Semaphore::new(node.config.max_outcome_streams_per_chain as usize),
             filters: Filters::default(),
             retained_states: Mutex::default(),
             node,
@@ -156,6 +158,13 @@ impl Chain {
         self.0.subscriptions.clone().try_acquire_owned().map_err(|_| {
             let limit = self.config().max_subscriptions_per_chain;
             RpcError::new(ErrorCode::Overloaded, format!("the chain already has {limit} subscriptions"))
+        })
+    }
+
+    pub fn reserve_outcome_stream(&self) -> Result<SemaphorePermit<'_>> {
+        self.0.outcome_streams.try_acquire().map_err(|_| {
+            let limit = self.config().max_outcome_streams_per_chain;
+            RpcError::new(ErrorCode::Overloaded, format!("the chain already has {limit} streams of all transactions"))
         })
     }
 

@@ -18,6 +18,8 @@ pub struct Config {
     pub max_batch_entries: u32,
     pub max_subscriptions_per_connection: u32,
     pub max_subscriptions_per_chain: u32,
+    /// Subscriptions that report every transaction. Each is serialized separately, so they are the costly ones.
+    pub max_outcome_streams_per_chain: u32,
     pub max_filters_per_chain: usize,
     /// Threads that run calls and read history at one time. One chain can occupy half of them.
     pub query_threads: NonZeroUsize,
@@ -47,6 +49,7 @@ impl Default for Config {
             max_batch_entries: 4096,
             max_subscriptions_per_connection: 1024,
             max_subscriptions_per_chain: 4096,
+            max_outcome_streams_per_chain: 32,
             max_filters_per_chain: 4096,
             query_threads: const { NonZeroUsize::new(4).unwrap() },
             max_queued_queries: 1024,

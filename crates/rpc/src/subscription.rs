@@ -1,7 +1,7 @@
 //! Streams finalized blocks to a subscriber.
 //!
-//! A subscription is a cursor into history. It queues nothing of its own, so a slow subscriber costs no memory, delays
-//! nobody else and misses no block.
+//! A subscription is a cursor into history. It holds the items of one step at most, so a slow subscriber takes
+//! bounded memory, blocks nobody else and misses no block.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;

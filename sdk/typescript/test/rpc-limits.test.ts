@@ -50,6 +50,7 @@ test("a log query over a limit names a range that fits, and a selective one cove
 test("subscriptions are refused at the limit, and admitted again after one ends", async (context) => {
   const { reply, sendRequest } = await openSubscription(context, url, "eth_subscribe", "newHeads");
   assert.equal((await sendRequest("eth_subscribe", ["newHeads"])).error.code, -32005);
+  assert.match((await sendRequest("interlane_subscribeOutcomes", [])).error.message, /streams of all transactions/);
   await sendRequest("eth_unsubscribe", [reply.result]);
   await waitUntil("a new subscription", async () => (await sendRequest("eth_subscribe", ["newHeads"])).result);
 });

@@ -152,7 +152,11 @@ impl InterlaneApiServer for Chain {
                 blocks.iter().filter_map(|(_, block)| outcomes::list_outcomes(block, messages_only)).collect();
             ControlFlow::Continue(if item.is_empty() { Vec::new() } else { vec![item] })
         };
-        stream_blocks(self, pending, Start::at_block(self, from_block), list_items).await
+        let (_permit, start) = match (!messages_only).then(|| self.reserve_outcome_stream()).transpose() {
+            Ok(permit) => (permit, Start::at_block(self, from_block)),
+            Err(error) => (None, Err(error)),
+        };
+        stream_blocks(self, pending, start, list_items).await
     }
 
     async fn subscribe_message(&self, pending: PendingSubscriptionSink, id: MessageId) -> SubscriptionResult {
