@@ -52,3 +52,5 @@ the history that rollups need for a rebuild. While f+1 peers have not pruned, it
 The tests of `crates/log` check every vote that leaves a replica against all its earlier ones. 200 seeds of 8 random
 kills, power losses, wipes and restored copies on lossy links gave no conflict, and 30 power losses of all four
 replicas, 200 µs apart across one round, lost no committed entry.
+
+With the journal check disabled, three of the six tests fail, two of them on a real pair of conflicting votes.

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use interlane_channel::DeliveryPool;
 use interlane_execution::{ForcedItem, TransactionError, UnrecoveredTransaction};
 use interlane_primitives::limits::{MAX_BODY_BYTES, MAX_FORCED_BYTES, MAX_FORCED_GAS};
-use interlane_primitives::{Address, BlockRef, Bytes, ChainId, ForcedBatch, Item, Usage, codec};
+use interlane_primitives::{Address, BlockRef, Bytes, ChainId, ForcedBatch, Item, NodeId, Usage, codec};
 use interlane_settlement::{BlockBuilder, Settlement};
 
 use crate::branch::{Branch, PostedItems};
 use crate::chain::CommittedBlock;
 
-const MAX_TRANSACTION_POOL_BYTES: usize = 32 << 20;
+/// The transactions that one validator's ledger node has admitted.
+const MAX_ORIGIN_BYTES: usize = 16 << 20;
 const MAX_DELIVERY_POOL_BYTES: usize = 32 << 20;
 /// All chains' forced items in one block.
 const BLOCK_BYTES: u64 = MAX_BODY_BYTES as u64 / 4;
@@ -23,6 +24,7 @@ const EMPTY_BATCH_USAGE: Usage = Usage { bytes: 4, gas: 0 };
 
 /// A transaction that a validator's ledger node has admitted.
 pub(crate) struct LedgerTransaction {
+    origin: NodeId,
     raw: Bytes,
     gas_limit: u64,
     forced: Option<ForcedItem>,
@@ -30,9 +32,9 @@ pub(crate) struct LedgerTransaction {
 
 impl LedgerTransaction {
     /// Decodes `raw`. Ordering does not depend on the sender, so its recovery is left to the ledger's execution.
-    pub fn decode(raw: Bytes, ledger: ChainId) -> Result<Self, TransactionError> {
+    pub fn decode(origin: NodeId, raw: Bytes, ledger: ChainId) -> Result<Self, TransactionError> {
         let transaction = UnrecoveredTransaction::decode(raw.clone(), ledger)?.with_sender(Address::ZERO);
-        Ok(Self { raw, gas_limit: transaction.gas_limit, forced: transaction.validate_for_ledger()? })
+        Ok(Self { origin, raw, gas_limit: transaction.gas_limit, forced: transaction.validate_for_ledger()? })
     }
 }
 
@@ -40,7 +42,7 @@ pub(crate) struct ForcedPool {
     /// In order of arrival, which keeps each sender's nonces in order.
     transactions: VecDeque<LedgerTransaction>,
     known_transactions: HashSet<Bytes>,
-    transaction_bytes: usize,
+    origin_bytes: BTreeMap<NodeId, usize>,
     /// Its consumed counts are finalized ones. Proposals take from a copy, so it never has a range in flight.
     pub deliveries: DeliveryPool,
 }
@@ -50,18 +52,19 @@ impl Default for ForcedPool {
         Self {
             transactions: VecDeque::new(),
             known_transactions: HashSet::new(),
-            transaction_bytes: 0,
+            origin_bytes: BTreeMap::new(),
             deliveries: DeliveryPool::new(MAX_DELIVERY_POOL_BYTES, u64::MAX),
         }
     }
 }
 
 impl ForcedPool {
-    /// Returns `false` if the pool is full. The ledger node then submits the transaction again.
+    /// Returns `false` if the origin's quota is full. The ledger node then submits the transaction again.
     pub fn insert_transaction(&mut self, transaction: LedgerTransaction) -> bool {
-        let has_capacity = self.transaction_bytes + transaction.raw.len() <= MAX_TRANSACTION_POOL_BYTES;
+        let origin_bytes = self.origin_bytes.entry(transaction.origin).or_default();
+        let has_capacity = *origin_bytes + transaction.raw.len() <= MAX_ORIGIN_BYTES;
         if has_capacity && self.known_transactions.insert(transaction.raw.clone()) {
-            self.transaction_bytes += transaction.raw.len();
+            *origin_bytes += transaction.raw.len();
             self.transactions.push_back(transaction);
         }
         has_capacity
@@ -113,10 +116,21 @@ impl ForcedPool {
     }
 
     /// A transaction and the item that it pays for go into the same block, or neither does.
+    ///
+    /// Each origin stops once it has used an equal share of the capacity, so a faulty validator cannot starve the others.
     fn select_transactions(&self, selection: &mut Selection, parent: &Branch) {
         let ledger = parent.settlement.registry().chains[0].id;
         let posted: HashSet<_> = parent.posted.iter().flat_map(|items| &items.ledger_transactions).collect();
-        for transaction in self.transactions.iter().filter(|transaction| !posted.contains(&transaction.raw)) {
+        let pending = self.transactions.iter().filter(|transaction| !posted.contains(&transaction.raw));
+        let mut origin_usages: BTreeMap<_, _> =
+            pending.clone().map(|transaction| (transaction.origin, Usage::default())).collect();
+        let (capacity, origin_count) = (selection.get_capacity(ledger), origin_usages.len().max(1) as u64);
+        let share = Usage { bytes: capacity.bytes / origin_count, gas: capacity.gas / origin_count };
+        for transaction in pending {
+            let origin_usage = origin_usages.entry(transaction.origin).or_default();
+            if !origin_usage.fits_within(share) {
+                continue;
+            }
             let item = Item::Transaction(transaction.raw.clone());
             // A call that names no rollup reverts on the ledger, and forces nothing.
             let forced = (transaction.forced.as_ref())
@@ -133,6 +147,7 @@ impl ForcedPool {
                 selection.add_item(forced.chain, forced.item.clone(), forced.declared_gas);
             }
             selection.add_item(ledger, item, transaction.gas_limit);
+            *origin_usage = origin_usage.saturating_add(usage);
         }
     }
 
@@ -142,11 +157,11 @@ impl ForcedPool {
         let heights = first.header.height..=last.header.height;
         for items in head.posted.iter().filter(|items| heights.contains(&items.height)) {
             consume_ranges(&mut self.deliveries, items);
-            self.transactions.retain(|LedgerTransaction { raw, .. }| {
+            self.transactions.retain(|LedgerTransaction { origin, raw, .. }| {
                 let is_finalized = items.ledger_transactions.contains(raw);
                 if is_finalized {
                     self.known_transactions.remove(raw);
-                    self.transaction_bytes -= raw.len();
+                    self.origin_bytes.entry(*origin).and_modify(|byte_count| *byte_count -= raw.len());
                 }
                 !is_finalized
             });

@@ -22,10 +22,21 @@ const LEDGER: ChainId = TestNetwork::LEDGER;
 const PROPAGATION_DELAY: Duration = Duration::from_millis(10);
 
 fn sign_transaction(chain: ChainId, nonce: u64, to: Address, input: Vec<u8>) -> Bytes {
-    let gas_limit = if chain == LEDGER { 1_000_000 } else { 21_000 };
+    let gas_limit = if chain == LEDGER { 8_000_000 } else { 21_000 };
     let fields =
         UnsignedTransaction { chain, nonce, gas_limit, to: Some(to), input: input.into(), ..Default::default() };
     Wallet::from_private_key(Hash::repeat_byte(1)).unwrap().sign_transaction(fields)
+}
+
+/// Has validator 0 post 15 MB of incompressible transactions, which fill the ledger's share of 15 blocks.
+pub fn flood_ledger(cluster: &Cluster) {
+    let mut rng = cluster.simulation.runtime().create_rng();
+    let transactions = (0..150).map(|nonce| {
+        let mut input = vec![0; 100_000];
+        rand::RngCore::fill_bytes(&mut rng, &mut input);
+        sign_transaction(LEDGER, nonce, Address::ZERO, input)
+    });
+    cluster.validators[&0].1.broadcast(cluster.client.validators(), &PostLedgerTransactions(transactions.collect()));
 }
 
 async fn list_forced_items(cluster: &Cluster, chain: ChainId) -> Vec<Item> {
@@ -148,5 +159,22 @@ fn f19_delivery_against_a_dropped_root_is_never_posted() {
 
         cluster.finalize_blocks(20).await;
         assert_eq!(list_forced_items(&cluster, LEDGER).await, [Item::Delivery(renewed.0[0].clone())]);
+    });
+}
+
+#[test]
+fn flood_from_one_validator_does_not_delay_the_transactions_of_another() {
+    Simulation::run(4, |simulation| async move {
+        let mut cluster = Cluster::start(simulation).await;
+        flood_ledger(&cluster);
+        cluster.wait_until(|view| view.get_record(ChainIndex::LEDGER).unwrap().input.number == 1).await;
+        let transaction = sign_transaction(LEDGER, 0, Address::ZERO, Vec::new());
+        cluster.validators[&1]
+            .1
+            .broadcast(cluster.client.validators(), &PostLedgerTransactions(vec![transaction.clone()]));
+
+        cluster.finalize_blocks(2).await;
+        let items = list_forced_items(&cluster, LEDGER).await;
+        assert!(items.len() < 150 && items.contains(&Item::Transaction(transaction)));
     });
 }

@@ -4,5 +4,6 @@ mod cluster;
 mod commitments;
 mod epochs;
 mod forced;
+mod lying_validators;
 mod recovery;
 mod reorgs;

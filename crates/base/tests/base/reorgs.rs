@@ -1,10 +1,11 @@
 //! Reorgs and finality stalls.
 
-use interlane_primitives::{Fault, FaultRequest, Hash};
+use interlane_primitives::{ChainIndex, Fault, FaultRequest, Hash};
 use interlane_runtime::simulation::Simulation;
 use interlane_wire::base::{ChainFilter, GetHeaders, PostFault, PostSlots};
 
 use crate::cluster::{Cluster, HOSTS, ROLLUP_INDEX, assert_refused, follow_from_genesis};
+use crate::forced::flood_ledger;
 
 #[test]
 fn f20_reorgs_of_every_depth_twice_in_a_row_and_with_a_crash_equal_a_fresh_replay() {
@@ -73,5 +74,28 @@ fn every_height_around_a_finality_stall_and_a_reorg_has_a_finality_proof() {
             let state = cluster.client.fetch_state_at(header.height, &ChainFilter::All).await.unwrap();
             assert_eq!(*state.header.header(), header);
         }
+    });
+}
+
+#[test]
+fn subscriber_that_stalls_on_a_dropped_block_continues_from_the_branch_point() {
+    Simulation::run(4, |simulation| async move {
+        let mut cluster = Cluster::start(simulation).await;
+        let mut view = cluster.feed.view().clone();
+        let mut subscription = cluster.network.subscribe(cluster.keys.validators[0].id(), &view.to_subscription());
+        // The subscription's window is full after the ninth of these blocks.
+        flood_ledger(&cluster);
+        cluster.wait_until(|view| view.get_record(ChainIndex::LEDGER).unwrap().input.number == 11).await;
+        cluster.cause_reorg(4).await;
+        cluster.finalize_blocks(100).await;
+
+        let mut dropped_count = 0;
+        while view.head().hash != cluster.feed.view().head().hash {
+            let update = subscription.next().await.unwrap();
+            if update.header.log_index > view.head().header.log_index {
+                dropped_count += view.apply(update).unwrap().dropped.len();
+            }
+        }
+        assert!((1..4).contains(&dropped_count), "the subscriber saw {dropped_count} of 4 dropped blocks");
     });
 }
