@@ -4,6 +4,9 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 seed_count=${1:-100}
 
+# The same seeds must pass without a patch, or a failure would prove nothing.
+cargo run --quiet --release --example simulate -- search 0 "$seed_count"
+
 for patch in crates/simulation/planted-bugs/*.patch; do
   echo "== $patch"
   (

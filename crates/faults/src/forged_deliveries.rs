@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use interlane_channel::ProvenDelivery;
 use interlane_follower::BaseView;
 use interlane_network::{Direction, Network};
 use interlane_primitives::{
@@ -85,6 +86,9 @@ impl Forger {
         if self.liar.is_active(Lie::BadProof) {
             forgeries.push(Forgery::new(alter_delivery(original)));
         }
+        if self.liar.is_active(Lie::BadProof) || self.liar.is_active(Lie::Replay) {
+            forgeries.extend(skip_first_entry(self.liar.network.network_id(), original).map(Forgery::new));
+        }
         if self.liar.is_active(Lie::Replay) {
             forgeries.extend(old.clone().map(Forgery::new));
             forgeries.push(Forgery::new(reorder_entries(original)));
@@ -128,6 +132,11 @@ pub(crate) fn alter_delivery(original: &Delivery) -> Delivery {
         _ => delivery.channel.proof.siblings[0].0[0] ^= 1,
     }
     delivery
+}
+
+/// Returns a correctly proved range that leaves a gap.
+fn skip_first_entry(network_id: NetworkId, original: &Arc<Delivery>) -> Option<Arc<Delivery>> {
+    ProvenDelivery::new(network_id, original.clone()).ok()?.trim(original.start + 1..original.end()).ok()
 }
 
 fn reorder_entries(original: &Delivery) -> Delivery {

@@ -12,7 +12,8 @@ use crate::Target;
 const NETWORK_ID: NetworkId = NetworkId(Hash::repeat_byte(1));
 
 static HASHES: LazyLock<Vec<Hash>> = LazyLock::new(|| (0..21u8).map(|index| hash_value("fuzz", &index)).collect());
-static TRIE: LazyLock<StateTrie> = LazyLock::new(|| StateTrie::from_entries(HASHES[3..].iter().map(|key| (*key, !*key)).collect()));
+static TRIE: LazyLock<StateTrie> =
+    LazyLock::new(|| StateTrie::from_entries(HASHES[3..].iter().map(|key| (*key, !*key)).collect()));
 static CHAINS_ROOT: LazyLock<Hash> = LazyLock::new(|| {
     let chain = &create_delivery(0..1).chain;
     compute_index_root(chain.record.compute_hash(), &chain.proof).unwrap()
@@ -29,7 +30,8 @@ pub fn create_delivery(range: Range<u64>) -> Arc<Delivery> {
     let mut store = MemoryOutboxStore::default();
     store.extend(appends);
     let commitment = Commitment { chain: source, outbox_root: channels.outbox_root(), ..Commitment::default() };
-    let chain = Inclusion { record: ChainRecord { commitment, ..ChainRecord::default() }, proof: IndexProof::default() };
+    let chain =
+        Inclusion { record: ChainRecord { commitment, ..ChainRecord::default() }, proof: IndexProof::default() };
     let channel = channels.prove_record(ChainIndex(1)).unwrap();
     Arc::new(build_delivery(&store, BlockRef::default(), chain, channel, QueueKind::Messages, range).unwrap())
 }
@@ -38,7 +40,8 @@ pub const DELIVERIES: Target = Target {
     check: |bytes| {
         let Ok((delivery, start, end)) = codec::decode::<(Arc<Delivery>, u64, u64)>(bytes) else { return false };
         let Ok(proven) = ProvenDelivery::new(NETWORK_ID, delivery.clone()) else { return false };
-        let (trimmed, is_valid) = (proven.trim(start..end), proven.check_header(Hash::ZERO, *CHAINS_ROOT).is_ok());
+        let (trimmed, is_valid) =
+            (proven.trim(start..end), proven.verify_finality(0, 0, |_| (Hash::ZERO, *CHAINS_ROOT)).is_ok());
         if is_valid {
             assert_eq!(delivery, create_delivery(delivery.start..delivery.end()));
             assert!(trimmed.into_iter().all(|trimmed| trimmed == create_delivery(start..end)));
@@ -62,5 +65,7 @@ pub const LIST_PROOFS: Target = Target {
         let result = verify_list_element(compute_list_root(&HASHES), leaf, &proof);
         result.inspect(|()| assert_eq!(leaf, HASHES[proof.index as usize])).is_ok()
     },
-    list_seeds: || [0, 20].map(|index| codec::encode(&(HASHES[index], prove_list_element(&HASHES, index).unwrap()))).to_vec(),
+    list_seeds: || {
+        [0, 20].map(|index| codec::encode(&(HASHES[index], prove_list_element(&HASHES, index).unwrap()))).to_vec()
+    },
 };
