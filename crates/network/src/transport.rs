@@ -4,6 +4,7 @@ use std::{
     convert::Infallible,
     io,
     sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    task::{Context, Poll},
     time::Duration,
 };
 
@@ -11,7 +12,7 @@ use bytes::Buf;
 use interlane_runtime::Runtime;
 
 use crate::{
-    frame::{Frame, Reassembler},
+    frame::{CHUNK_BYTES, Frame, Reassembler},
     handshake::Session,
     outbox::Outbox,
 };
@@ -19,6 +20,19 @@ use crate::{
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Counting intervals, instead of comparing times, keeps a process that was itself paused from blaming its peers.
 const MAX_SILENT_INTERVAL_COUNT: u32 = 4;
+
+/// Both directions run in one task. During a bulk transfer its direction is always ready, and would starve the other.
+async fn yield_after_full_record(length: usize) {
+    let mut should_yield = length >= CHUNK_BYTES;
+    let poll_once = |context: &mut Context<'_>| match std::mem::take(&mut should_yield) {
+        true => {
+            context.waker().wake_by_ref();
+            Poll::Pending
+        }
+        false => Poll::Ready(()),
+    };
+    std::future::poll_fn(poll_once).await;
+}
 
 /// Runs the connection until it fails, and returns the cause.
 pub(crate) async fn exchange_frames(
@@ -33,7 +47,9 @@ pub(crate) async fn exchange_frames(
         loop {
             let record = outbox.take_record();
             if needs_heartbeat.swap(false, Relaxed) || !record.is_empty() {
+                let length = record.len();
                 sender.send(record).await.map_err(io::Error::other)?;
+                yield_after_full_record(length).await;
             } else {
                 outbox.writer_signal.notified().await;
             }
@@ -47,12 +63,14 @@ pub(crate) async fn exchange_frames(
                 receiver.recv().await.map_err(|error| io::Error::other(format!("connection closed ({error})")))?;
             let mut record = buffers.copy_to_bytes(buffers.remaining());
             silent_interval_count.store(0, Relaxed);
-            received_bytes.increment(record.len() as u64);
+            let length = record.len();
+            received_bytes.increment(length as u64);
             while !record.is_empty() {
                 if let Some(frame) = reassembler.read_chunk(&mut record)? {
                     handle_frame(frame)?;
                 }
             }
+            yield_after_full_record(length).await;
         }
     };
     let monitor_liveness = async {

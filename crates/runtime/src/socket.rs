@@ -12,6 +12,9 @@ use tokio::{
 use crate::simulation::{PipeReader, PipeWriter};
 
 const LISTEN_BACKLOG: u32 = 4096;
+/// Bytes in the kernel's send queue cannot be overtaken by a later control message (`journal/transport.md`).
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
 
 /// Accepts connections.
 pub enum Listener {
@@ -62,6 +65,9 @@ pub struct Socket {
 impl Socket {
     pub(crate) fn from_tcp(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
+        // Only latency depends on it, so a kernel without the option is not an error.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
         let (reader, writer) = stream.into_split();
         Ok(Self { reader: SocketReader::Tcp(reader), writer: SocketWriter::Tcp(writer) })
     }
