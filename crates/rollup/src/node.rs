@@ -27,7 +27,8 @@ use crate::{ChainHandle, Config, RollupHandle, StorageError};
 /// Chains that load their state or replay old blocks at one time.
 const MAX_RECOVERING_CHAINS: usize = 16;
 /// Snapshots that are made at one time.
-const MAX_CONCURRENT_EXPORTS: usize = 4;
+/// Each export takes a core, at a time when the node that asks for it does not verify (`journal/retention.md`).
+const MAX_CONCURRENT_EXPORTS: usize = 1;
 
 pub(crate) struct Node {
     pub runtime: Runtime,

@@ -23,6 +23,8 @@ use crate::{FetchError, fetch_batches, fetch_snapshot_chunk, list_snapshots};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// An unpaced copy fills the link that a validator's votes and new uploads also use (`journal/retention.md`).
+const SNAPSHOT_COPY_BYTES_PER_SECOND: f64 = 25e6;
 /// Finalized blocks that are compared with the disk in one step.
 const MAX_STEP_BLOCKS: usize = 128;
 /// Batches that are held in memory between their fetch and their write.
@@ -196,6 +198,7 @@ async fn copy_snapshot(
     let offer_snapshot = move |snapshots: &SnapshotStore| snapshots.offer_snapshot(descriptor);
     for hash in node.write_snapshots(offer_snapshot.clone()).await? {
         let chunk = fetch_snapshot_chunk(&node.network, group, chain, hash).await?;
+        node.runtime().sleep(Duration::from_secs_f64(chunk.len() as f64 / SNAPSHOT_COPY_BYTES_PER_SECOND)).await;
         node.write_snapshots(move |snapshots| snapshots.write_chunk(chain, signer, &chunk)).await?;
     }
     node.write_snapshots(offer_snapshot).await?;
