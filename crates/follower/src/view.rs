@@ -1,8 +1,9 @@
 //! A follower's verified copy of the canonical chain, limited to the chains that it follows.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use imbl::OrdMap;
 use interlane_primitives::{
     BlockRef, Bytes, ChainIndex, ChainRecord, Hash, Hashable, Header, Height, Parameters, Registry,
 };
@@ -55,9 +56,10 @@ pub struct BaseView {
     include_inputs: bool,
     /// The finalized block, then each unfinalized one.
     blocks: VecDeque<Arc<BaseBlock>>,
-    finalized_records: BTreeMap<ChainIndex, ChainRecord>,
+    /// Both maps are persistent, because a watcher clones the view after every block.
+    finalized_records: OrdMap<ChainIndex, ChainRecord>,
     /// The hash and `chains_root` of each block that the view has seen and a proof may still cite.
-    chains_roots: BTreeMap<Height, (Hash, Hash)>,
+    chains_roots: OrdMap<Height, (Hash, Hash)>,
     retained_root_count: u64,
 }
 
@@ -69,7 +71,7 @@ impl BaseView {
             chains,
             include_inputs,
             finalized_records: start.chains.into_iter().map(|chain| (chain.proof.index, chain.record)).collect(),
-            chains_roots: [(header.height, (hash, header.chains_root))].into(),
+            chains_roots: OrdMap::unit(header.height, (hash, header.chains_root)),
             retained_root_count: parameters.proof_window.saturating_add(parameters.max_anchor_lag),
             blocks: [Arc::new(BaseBlock {
                 header,
@@ -142,10 +144,12 @@ impl BaseView {
             return Err(VerificationError::WrongInputs { index: update.chain.proof.index, height });
         }
 
-        let dropped = self.blocks.drain(parent_position + 1..).collect();
+        let dropped: Vec<_> = self.blocks.drain(parent_position + 1..).collect();
         let block = Arc::new(BaseBlock { hash: header.compute_hash(), header, certificate, registry, chains });
         self.blocks.push_back(block.clone());
-        self.chains_roots.split_off(&height);
+        for block in &dropped {
+            self.chains_roots.remove(&block.header.height);
+        }
         self.chains_roots.insert(height, (block.hash, block.header.chains_root));
         Ok(BaseEvent { dropped, finalized: self.finalize(block.header.finalized.height), block })
     }

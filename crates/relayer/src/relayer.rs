@@ -172,10 +172,13 @@ impl Relayer {
     }
 
     fn check_deadlines(&mut self) {
-        let get_blocks = |(&id, chain): (&ChainId, &Chain)| {
-            Some((id, (self.view.get_record(chain.index)?.input.number, self.find_records(id)?.block_number)))
+        let get_blocks = |id: ChainId| {
+            let input_number = self.view.get_record(self.chains.get(&id)?.index)?.input.number;
+            Some((id, (input_number, self.find_records(id)?.block_number)))
         };
-        let consumer_blocks: BTreeMap<_, _> = self.chains.iter().filter_map(get_blocks).collect();
+        let consumers = self.chains.values().flat_map(|chain| chain.queues.keys()).map(|queue| queue.consumer);
+        let consumer_blocks: BTreeMap<_, _> =
+            BTreeSet::from_iter(consumers).into_iter().filter_map(get_blocks).collect();
         let (head_height, wait_blocks) = (self.view.head().header.height, self.parameters.finality_depth + 1);
         let timeout_blocks = self.timeouts.get_queue_timeout_blocks();
         for Chain { queues, duty, .. } in self.chains.values_mut() {

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use interlane_channel::Channels;
 use interlane_network::Publisher;
 use interlane_primitives::limits::MAX_CHAINS;
@@ -56,25 +56,26 @@ async fn publish_channels(
     mut publisher: Publisher<ChannelsUpdate>,
 ) -> Result<(), Refusal> {
     check_count("chains", request.chains.len(), MAX_CHAINS)?;
-    let mut published: BTreeMap<ChainId, Option<(u64, Channels)>> =
-        request.chains.into_iter().map(|chain| (chain, None)).collect();
-    let handles = published.keys().map(|&chain| node.require_chain(chain)).collect::<Result<Vec<_>, _>>()?;
-    loop {
-        let mut changes =
-            FuturesUnordered::from_iter(handles.iter().map(|handle| handle.chain.commitment_changed.notified()));
+    let chains = BTreeSet::from_iter(request.chains);
+    let handles = chains.into_iter().map(|chain| node.require_chain(chain)).collect::<Result<Vec<_>, _>>()?;
+    let mut published = vec![None; handles.len()];
+    // Only the chains that signalled are read again, so idle ones cost nothing.
+    let (mut changed_indexes, mut signals) = (Vec::from_iter(0..handles.len()), FuturesUnordered::new());
+    while !changed_indexes.is_empty() {
         let mut updates = BTreeMap::<BlockRef, Vec<ChainChannels>>::new();
-        for (&chain, previous) in &mut published {
-            if let Some((header, update)) = find_channel_changes(&node.require_chain(chain)?, previous) {
+        for index in changed_indexes {
+            signals.push(handles[index].chain.commitment_changed.notified().map(move |()| index));
+            let handle = node.require_chain(handles[index].id())?;
+            if let Some((header, update)) = find_channel_changes(&handle, &mut published[index]) {
                 updates.entry(header).or_default().push(update);
             }
         }
         for (header, chains) in updates {
             publisher.send(&ChannelsUpdate { header, chains }).await;
         }
-        if changes.next().await.is_none() {
-            return Ok(());
-        }
+        changed_indexes = signals.by_ref().ready_chunks(MAX_CHAINS).next().await.unwrap_or_default();
     }
+    Ok(())
 }
 
 /// Returns how the newest executed commitment's outbox differs from `published`, and updates that.

@@ -1,0 +1,63 @@
+# 400 and 1,000 rollups on one machine
+
+## Question
+
+No process's CPU or traffic should grow with the network's total transactions or with its idle channels. Does it?
+
+## Method
+
+`workloads/many-rollups.toml` on one 8-core VM, with `rollups.count` and `rollups.traffic_share` set to each size. Its five
+phases last 12 s each: idle; 1,000 tx/s on ten rollups; 1,000 tx/s over all; 500 payments/s between random rollups; idle
+again, with up to 7,000 channels opened. One rollup has processes of its own. The figures are means per process over 7.5 s
+of each phase, from `/proc` and `interlane_network_received_bytes_total`. **Each configuration ran once.** Byte counts
+repeated within about 5% between the last two builds, and CPU within about 10%. Rollup nodes' CPU includes serving the load
+generator's connections, one set per rollup.
+
+## Results
+
+Cores / received kB per second. A verifier hosts all rollups but one, and an operator a quarter of them.
+
+| Phase | Rollups | Node of one rollup | Validator | Sequencer | Operator | Verifier | Relayer |
+|---|---|---|---|---|---|---|---|
+| Idle | 40 | 0.017 / 26 | 0.24 / 141 | 0.023 / 30 | 0.020 / 26 | 0.021 / 26 | 0.013 / 26 |
+| | 400 | 0.018 / 26 | 0.25 / 140 | 0.024 / 30 | 0.029 / 26 | 0.034 / 26 | 0.019 / 26 |
+| | 1,000 | 0.018 / 26 | 0.25 / 141 | 0.024 / 30 | 0.051 / 26 | 0.060 / 26 | 0.032 / 26 |
+| Ten busy | 40 | 0.017 / 26 | 0.46 / 1,645 | 0.17 / 451 | 0.37 / 213 | 0.49 / 702 | 0.032 / 293 |
+| | 400 | 0.016 / 26 | 0.45 / 1,615 | 0.16 / 456 | 0.36 / 217 | 0.49 / 701 | 0.041 / 298 |
+| | 1,000 | 0.016 / 26 | 0.44 / 1,612 | 0.16 / 454 | 0.37 / 215 | 0.50 / 691 | 0.051 / 293 |
+| All active | 40 | 0.078 / 56 | 0.48 / 2,567 | 0.17 / 759 | 0.36 / 313 | 0.52 / 1,049 | 0.038 / 556 |
+| | 400 | 0.032 / 36 | 0.50 / 2,955 | 0.17 / 1,262 | 0.36 / 481 | 0.58 / 1,632 | 0.055 / 1,038 |
+| | 1,000 | 0.021 / 33 | 0.53 / 2,974 | 0.17 / 1,388 | 0.36 / 520 | 0.61 / 1,766 | 0.073 / 1,152 |
+| Idle again | 1,000 | 0.018 / 26 | 0.29 / 164 | 0.029 / 30 | 0.070 / 26 | 0.079 / 26 | 0.032 / 26 |
+
+| Rollups | Ready after | Memory of all nodes | Cross-rollup p50 | p99 |
+|---|---|---|---|---|
+| 40 | 1.5 s | 3.3 GiB | 558 ms | 653 ms |
+| 400 | 4.3 s | 4.7 GiB | 625 ms | 743 ms |
+| 1,000 | 7.4 s | 4.9 GiB | 753 ms | 1,038 ms |
+
+Every run passed the audit and resolved every operation. The last row misses the workload's p99 of 1 s; two earlier builds
+gave 978 and 876 ms.
+
+- A node whose rollup is idle does not notice the others' transactions, nor their number.
+- Idle rollups add no traffic. They cost up to 0.04 cores per 1,000 on a process that hosts or relays them, because each
+  base block still visits every chain.
+
+## What grew, and was changed
+
+| Cause | Change | Effect with 1,000 rollups |
+|---|---|---|
+| The relayer woke one task per chain in every block | One subscription per node | Idle relayer: 0.089 to 0.038 cores |
+| It looked up every chain's blocks, and each watcher copied every chain's record, in every block | Only chains with open queues; persistent maps | Together: idle relayer 0.038 to 0.032, sequencer 0.030 to 0.024 |
+| Proofs in the base feed repeat their upper nodes | LZ4 | A validator's feeds, all active: 6.8 to 3.7 MB/s |
+| Every checkpoint rewrote all channels of a chain | One stored entry per channel | Found by reading; a test shows that idle channels are not written. Not timed |
+| One chain's commitment made a channel subscription scan all of its chains | Read only those that signalled | No measurable gain at this rate |
+
+## What still grows
+
+- Validators, leading sequencers and relayers follow every chain that changed in a block. That is bounded by busy rollups
+  times the block rate, not by transactions.
+- Every relayer receives every changed channel record, so that it can take over. Relayers shard proof fetching and
+  submission, but this part of their traffic follows the network's total cross-rollup activity.
+- Rollup nodes use 0.02 cores more in the second idle phase than in the first, and latency rises with the number of
+  lightly active rollups although half of the cores are free. Neither has been explained.
