@@ -48,7 +48,7 @@ function isPortFree(port: number): Promise<boolean> {
 }
 
 /** Returns the first of `PORT_COUNT` free ports, below the range that outgoing connections use. */
-async function findBasePort(): Promise<number> {
+export async function findBasePort(): Promise<number> {
   return waitUntil("a free port range", async () => {
     const basePort = randomInt(28_000, 32_000);
     const results = await Promise.all(Array.from({ length: PORT_COUNT }, (_, offset) => isPortFree(basePort + offset)));

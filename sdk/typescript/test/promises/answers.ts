@@ -1,0 +1,222 @@
+/** Compares one recorded reply with the replay. */
+
+import { isDeepStrictEqual } from "node:util";
+import { isHex, keccak256, type Hex } from "viem";
+import type { Freshness } from "./freshness.js";
+import {
+  getEventStatus,
+  MAX_CLOCK_SKEW_MS,
+  parseGatewayEvents,
+  parseStateRead,
+  type ChainModel,
+  type Message,
+  type Model,
+  type Report,
+} from "./model.js";
+import { ERROR_CODES, GATEWAY, type Exchange } from "./record.js";
+
+const DELIVERY_METHODS = ["interlane_getDeliveryProof", "interlane_submitDelivery", "interlane_forceDelivery"];
+
+export class AnswerCheck {
+  private readonly chain: ChainModel;
+  private readonly minimumNumber: number;
+  private readonly maximumNumber: number;
+
+  constructor(
+    private readonly exchange: Exchange,
+    private readonly model: Model,
+    private readonly assets: Hex[],
+    freshness: Freshness,
+    private readonly report: Report,
+  ) {
+    this.chain = model.chains.get(exchange.chainId)!;
+    this.minimumNumber = freshness.getMinimumNumber(exchange);
+    this.maximumNumber = Math.max(this.minimumNumber, freshness.getMaximumNumber(exchange));
+  }
+
+  checkReply() {
+    const { chain, exchange } = this;
+    const { method, params, result, error } = exchange;
+    if (error) return this.checkError(error);
+    const read = parseStateRead(exchange);
+    if (read) return this.checkValue(read.key, read.block, BigInt(result));
+    const receipt = chain.receipts.get(params[0]);
+    switch (method) {
+      case "eth_blockNumber":
+        return this.checkLatestNumber(Number(result));
+      case "eth_getBlockByNumber":
+        if (!result) return this.checkAbsence("the block", isHex(params[0]) ? params[0] : 0);
+        if (!isHex(params[0])) this.checkLatestNumber(Number(result.number));
+        return this.checkEquality(result, chain.blocks[Number(isHex(params[0]) ? params[0] : result.number)]?.header);
+      case "eth_getBlockReceipts":
+        if (!result) return this.checkAbsence("the receipt list", params[0]);
+        return this.checkEquality(result, chain.blocks[Number(params[0])].receipts);
+      case "eth_getTransactionReceipt":
+        return result ? this.checkEquality(result, receipt) : this.checkAbsence("the receipt", receipt?.blockNumber);
+      case "eth_getTransactionByHash":
+        if (!result?.blockHash) return this.checkAbsence("the transaction", receipt?.blockNumber);
+        return this.checkEquality(
+          [result.blockHash, result.transactionIndex],
+          [receipt?.blockHash, receipt?.transactionIndex],
+        );
+      case "eth_getLogs":
+        return this.checkLogs(params[0], result);
+      case "interlane_getSupply":
+        return this.assets.forEach((asset, index) =>
+          this.checkValue(`supply/${asset}`, "latest", BigInt(result[index].supply)),
+        );
+      case "interlane_getMessageStatus":
+        return this.checkStatus(result, this.model.messages.get(params[0]));
+      case "interlane_getMessageByNonce":
+        return this.checkStatus(
+          result,
+          this.findSentMessage(({ args }) => Number(args.nonce) === params[1] && Number(args.peer) === params[0]),
+        );
+      case "interlane_getMessagesByTransaction":
+        if (!result) return this.checkAbsence("the transaction", receipt?.blockNumber);
+        return this.checkStatus(
+          result[0],
+          this.findSentMessage((event) => event.transactionHash === params[0]),
+        );
+      case "interlane_getMessagesByWallet":
+        return this.checkWalletPage(params[0], result);
+      case "interlane_subscribeOutcomes":
+        return result.forEach((item: any, index: number) => this.checkOutcomes(item, params[0].fromBlock + index));
+    }
+  }
+
+  private findSentMessage(isMatch: (event: ChainModel["events"][number]) => boolean): Message | undefined {
+    const event = this.chain.events.find((event) => event.eventName === "MessageQueued" && isMatch(event));
+    return event && this.model.messages.get(event.args.id);
+  }
+
+  private checkEquality(actual: any, expected: any) {
+    if (isDeepStrictEqual(actual, expected)) return;
+    let path = "result";
+    while (actual && expected && typeof actual === "object" && typeof expected === "object") {
+      const key = Object.keys({ ...actual, ...expected }).find(
+        (key) => !isDeepStrictEqual(actual[key], expected[key]),
+      )!;
+      [actual, expected, path] = [actual[key], expected[key], `${path}.${key}`];
+    }
+    this.report("finality", `${path} is ${JSON.stringify(actual)}, expected ${JSON.stringify(expected)}`);
+  }
+
+  private checkAbsence(subject: string, blockNumber: unknown) {
+    if (Number(blockNumber) <= this.minimumNumber) {
+      this.report(
+        "omission",
+        `${subject} of block ${Number(blockNumber)} is missing, although block ${this.minimumNumber} is final`,
+      );
+    }
+  }
+
+  private checkLatestNumber(number: number) {
+    if (number < this.minimumNumber)
+      this.report("freshness", `the latest block is ${number}, expected at least ${this.minimumNumber}`);
+  }
+
+  private checkValue(key: string, block: string, actual: bigint) {
+    const [first, last] = isHex(block) ? [Number(block), Number(block)] : [this.minimumNumber, this.maximumNumber];
+    const expected = this.chain.getValues(key, first, last);
+    if (expected.includes(actual)) return;
+    const isStale = !isHex(block) && this.chain.getValues(key, 0, first).includes(actual);
+    this.report(
+      isStale ? "freshness" : "balance",
+      `${key} is ${actual}, expected ${expected.slice(0, 3)} (blocks ${first} to ${last})`,
+    );
+  }
+
+  private checkLogs({ fromBlock, toBlock, topics }: any, logs: any[]) {
+    const [first, last] = [BigInt(fromBlock), isHex(toBlock) ? BigInt(toBlock) : Infinity];
+    const events = this.chain.events.filter(
+      ({ args, blockNumber }) =>
+        (!topics || args.id === topics[1]) && Number(blockNumber) >= first && Number(blockNumber) <= last,
+    );
+    const hashes = [...new Set(events.map((event) => event.transactionHash))];
+    const expected = hashes
+      .flatMap((hash) => this.chain.receipts.get(hash).logs)
+      .filter((log) => log.address === GATEWAY);
+    this.checkEquality(logs, expected.slice(0, logs.length));
+    if (logs.length >= expected.length) return;
+    // A range that ends at a block number must be answered in full or refused.
+    if (isHex(toBlock)) this.report("omission", `${logs.length} logs, expected ${expected.length}`);
+    else this.checkAbsence("a log", expected[logs.length].blockNumber);
+  }
+
+  private checkStatus(answer: any, message: Message | undefined) {
+    const isFinal = answer && answer.status !== "pending";
+    if (!message)
+      return isFinal
+        ? this.report("finality", `message ${answer.id} is ${answer.status}, but in no final block`)
+        : undefined;
+    const { id, source, destination, nonce, sender, recipient, amount, deadlineMs } = message;
+    let expectedStatus: string | undefined = "sent";
+    for (const name of ["queued", "delivered", "returned"] as const) {
+      const [actual, expected] = [isFinal && answer[name], message[name]];
+      if (actual) {
+        this.checkEquality(
+          [actual.blockNumber, actual.transactionHash],
+          [expected?.blockNumber, expected?.transactionHash],
+        );
+        expectedStatus = expected?.status;
+      } else if (this.chain.chainId === (name === "delivered" ? destination : source)) {
+        this.checkAbsence(`the step "${name}" (status ${answer?.status ?? null})`, expected?.blockNumber);
+      }
+    }
+    if (!isFinal) return;
+    this.checkEquality(answer, { ...answer, id, source, destination, nonce, status: expectedStatus });
+    const { content } = answer;
+    if (content)
+      this.checkEquality(content, { ...content, sender, recipient, amount: `${amount}`, deadlineMs: `${deadlineMs}` });
+  }
+
+  private checkWalletPage(wallet: Hex, { messages, nextCursor }: any) {
+    for (const answer of messages) this.checkStatus(answer, this.model.messages.get(answer.id));
+    if (nextCursor) return;
+    const missing = this.findSentMessage(
+      ({ args }) =>
+        this.model.messages.get(args.id)?.sender === wallet && !messages.some(({ id }: any) => id === args.id),
+    );
+    this.checkAbsence("a message", missing?.queued.blockNumber);
+  }
+
+  private checkOutcomes(item: any, expectedNumber: number) {
+    if (item.number !== expectedNumber)
+      this.report("omission", `the subscription gave block ${item.number}, expected ${expectedNumber}`);
+    const { header, receipts, outcomes } = this.chain.blocks[item.number];
+    if (item !== outcomes) return this.checkEquality(item, outcomes);
+    if (!header || !receipts) return;
+    const events = parseGatewayEvents(receipts.flatMap(({ logs }) => logs));
+    this.checkEquality(
+      [item.hash, Math.floor(item.timestampMs / 1000), item.messages.map(({ id, status }: any) => [id, status])],
+      [header.hash, Number(header.timestamp), events.map((event) => [event.args.id, getEventStatus(event)])],
+    );
+  }
+
+  private checkError({ code, message }: NonNullable<Exchange["error"]>) {
+    const { method, params, endMs } = this.exchange;
+    const { transport, notReady, overloaded, pruned, invalid, unknown, nonceTooLow } = ERROR_CODES;
+    if ([transport, notReady, overloaded, pruned].includes(code)) return;
+    // The notification that ends a subscription has a text and no code.
+    if (method === "interlane_subscribeOutcomes" && code === undefined) return;
+    // The load corrupts deliveries, and asks for ranges past the end of a queue.
+    if (DELIVERY_METHODS.includes(method) && [invalid, unknown, -32602].includes(code)) return;
+    const requestedNumber = Number(params[0]?.toBlock ?? params[0]?.fromBlock ?? parseStateRead(this.exchange)?.block);
+    if (code === unknown && requestedNumber > this.minimumNumber) return;
+    if (method === "eth_sendRawTransaction" && [invalid, nonceTooLow].includes(code)) {
+      const hash = keccak256(params[0]);
+      const receipt = this.chain.receipts.get(hash);
+      if (!receipt) return;
+      // Of two transactions with one nonce, the one that this node refused can win through another node.
+      if (code === invalid && /replace/.test(message)) return;
+      const { header, outcomes } = this.chain.blocks[Number(receipt.blockNumber)];
+      if (
+        code === nonceTooLow &&
+        (outcomes?.timestampMs ?? Number(header.timestamp) * 1000) <= endMs + MAX_CLOCK_SKEW_MS
+      )
+        return;
+    }
+    this.report("refusal", `error ${code}: ${message}`);
+  }
+}

@@ -1,0 +1,106 @@
+/** Checks a record against every promise. A pure function of the record. */
+
+import { AnswerCheck } from "./answers.js";
+import { Freshness } from "./freshness.js";
+import { Model, parseStateRead, type CHECKS, type Report } from "./model.js";
+import type { Entry, Exchange, Setup } from "./record.js";
+
+export type Violation = { check: keyof typeof CHECKS; detail: string; exchange?: Exchange };
+
+/** Adds up the first answer for each holder's balance of `asset` on each chain. */
+function sumBalances(exchanges: Exchange[], asset: string) {
+  const balances = new Map<string, bigint>();
+  for (const exchange of exchanges) {
+    const key = `${exchange.chainId}/${parseStateRead(exchange)?.key}`;
+    if (exchange.result && key.endsWith(asset) && !balances.has(key)) balances.set(key, BigInt(exchange.result));
+  }
+  return { balanceCount: balances.size, total: [...balances.values()].reduce((sum, balance) => sum + balance, 0n) };
+}
+
+/** Nothing is in escrow at the final read, so the balances alone must add up. This does not use the replay. */
+function checkSupply(setup: Setup, exchanges: Exchange[], finalExchanges: Exchange[], report: Report) {
+  const expectedCount = setup.holders.length * setup.chainIds.length;
+  for (const asset of setup.assets) {
+    const expected = sumBalances(exchanges, asset).total;
+    const { balanceCount, total } = sumBalances(finalExchanges, asset);
+    if (balanceCount !== expectedCount)
+      report("coverage", `${balanceCount} final balances of ${asset}, expected ${expectedCount}`);
+    else if (total !== expected) report("supply", `the balances of ${asset} add up to ${total}, expected ${expected}`);
+  }
+}
+
+function checkDurability(model: Model, finalExchanges: Exchange[], report: Report) {
+  const answers = finalExchanges.filter(({ method, result }) => method === "eth_getBlockReceipts" && result);
+  const served = new Set(answers.map(({ chainId, params }) => `${chainId}/${Number(params[0])}`));
+  for (const { chainId, blocks } of model.chains.values()) {
+    for (let number = 1; number < blocks.length; number++) {
+      if (!served.has(`${chainId}/${number}`))
+        report("durability", `no endpoint has the receipts of block ${number} of chain ${chainId}`);
+    }
+  }
+}
+
+/** A message's status on one endpoint never returns to an earlier stage. */
+function checkStatusOrder(exchanges: Exchange[], report: Report) {
+  const stages = [["pending"], ["sent"], ["executed", "reverted", "expired"], ["returned", "refunded"]];
+  const getStage = ({ result }: Exchange) => stages.findIndex((statuses) => statuses.includes(result.status));
+  const furthestAnswers = new Map<string, Exchange>();
+  for (const exchange of exchanges.filter(({ result }) => result?.id && result.status)) {
+    const { node, chainId, result, startMs } = exchange;
+    const key = `${node}/${chainId}/${result.id}`;
+    const previous = furthestAnswers.get(key);
+    if (!previous || getStage(exchange) > getStage(previous)) furthestAnswers.set(key, exchange);
+    else if (getStage(exchange) < getStage(previous) && startMs > previous.endMs) {
+      report("finality", `message ${result.id} was ${previous.result.status} and is now ${result.status}`, exchange);
+    }
+  }
+}
+
+function countOutcomes({ chainIds: [baseChainId] }: Setup, model: Model): Record<string, number> {
+  const messages = [...model.messages.values()];
+  const executed = messages.filter(({ delivered }) => delivered?.status === "executed");
+  return {
+    transactions: model.transactions.size,
+    messages: messages.length,
+    deposits: executed.filter(({ source }) => source === baseChainId).length,
+    withdrawals: executed.filter(({ destination }) => destination === baseChainId).length,
+    calls: executed.filter(({ isCall }) => isCall).length,
+    metDeadlines: executed.filter(({ deadlineMs }) => deadlineMs > 0).length,
+    returned: messages.filter(({ returned }) => returned?.status === "returned").length,
+    refunded: messages.filter(({ returned }) => returned?.status === "refunded").length,
+  };
+}
+
+export function checkRecord(entries: Entry[]) {
+  const violations: Violation[] = [];
+  const report: Report = (check, detail, exchange) => void violations.push({ check, detail, exchange });
+  const setup = entries.find((entry) => entry.type === "setup")!;
+  const events = entries.filter((entry) => entry.type === "event");
+  const exchanges = entries.filter((entry) => entry.type === "exchange");
+  const finalReadMs = events.find(({ action }) => action === "final-read")?.timeMs ?? Infinity;
+  const finalExchanges = exchanges.filter(({ startMs }) => startMs >= finalReadMs);
+
+  for (const { action, subject } of events) {
+    if (action === "timeout") report("resolution", `timed out waiting for ${subject}`);
+    if (action === "exit") report("resolution", `${subject} exited by itself`);
+  }
+  const model = new Model(setup, exchanges, report);
+  const freshness = new Freshness(exchanges, events);
+  for (const exchange of exchanges) {
+    new AnswerCheck(exchange, model, setup.assets, freshness, (check, detail) =>
+      report(check, detail, exchange),
+    ).checkReply();
+  }
+  checkSupply(setup, exchanges, finalExchanges, report);
+  checkStatusOrder(exchanges, report);
+  checkDurability(model, finalExchanges, report);
+
+  const counts = { exchanges: exchanges.length, ...countOutcomes(setup, model) };
+  for (const [name, count] of Object.entries(counts)) if (count === 0) report("coverage", `the count of ${name} is 0`);
+  const listSubjects = ({ method, node, chainId }: Exchange) => [method, `chain ${chainId} on ${node}`];
+  const answered = new Set(exchanges.filter(({ error }) => !error).flatMap(listSubjects));
+  for (const subject of new Set(exchanges.flatMap(listSubjects))) {
+    if (!answered.has(subject)) report("coverage", `every request for ${subject} failed`);
+  }
+  return { violations, counts: { ...counts, restarts: events.filter(({ action }) => action === "start").length } };
+}

@@ -1,0 +1,90 @@
+/** The fault schedule: every scenario in a seeded order, repeated until the time is over. */
+
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Cluster, Disk, Node } from "./cluster.js";
+import type { Random } from "./random.js";
+import { getTimeMs } from "./record.js";
+
+const ROLES = ["base", "sequencer", "operator", "verifier", "relayer"];
+
+function createScenarios(cluster: Cluster, random: Random): Record<string, () => Promise<unknown>> {
+  const pickOnePerRole = () => ROLES.map((role) => random.pickItem(cluster.getNodes(role)));
+  const restartNodes = async (nodes: Node[], disk: Disk = "current", downtimeMs = random.drawInteger(0, 3_000)) => {
+    await Promise.all(nodes.map((node) => cluster.killNode(node)));
+    await sleep(downtimeMs);
+    await Promise.all(
+      nodes.map((node) => sleep(random.drawInteger(0, 1_000)).then(() => cluster.startNode(node, disk))),
+    );
+  };
+  const pauseNodes = async (nodes: Node[], durationMs = random.drawInteger(500, 9_000)) => {
+    nodes.forEach((node) => cluster.signalNode(node, "pause", "SIGSTOP"));
+    await sleep(durationMs);
+    nodes.forEach((node) => cluster.signalNode(node, "resume", "SIGCONT"));
+  };
+  return {
+    "kill-one-per-role": () => restartNodes(pickOnePerRole()),
+    "pause-one-per-role": () => pauseNodes(pickOnePerRole()),
+    "wipe-one-per-role": () => restartNodes(pickOnePerRole(), "empty"),
+    "restore-one-per-role": async () => {
+      await restartNodes(pickOnePerRole(), "old");
+      await Promise.all(pickOnePerRole().map((node) => cluster.backUpDisk(node)));
+    },
+    "kill-during-recovery": async () => {
+      const nodes = pickOnePerRole();
+      for (const disk of ["empty", "current", "current"] as const) {
+        await restartNodes(nodes, disk, 0);
+        await sleep(random.drawInteger(0, 800));
+      }
+    },
+    // The restarted nodes can at first reach only a validator that is behind.
+    "restart-beside-lagging-validator": async () => {
+      const [lagging, ...others] = random.shuffleItems(cluster.getNodes("base"));
+      await pauseNodes([lagging], random.drawInteger(1_000, 3_000));
+      await Promise.all([pauseNodes(others, 4_000), restartNodes(cluster.getNodes("operator"), "old", 0)]);
+    },
+    "kill-all-sequencers": () => restartNodes(cluster.getNodes("sequencer"), "current", 7_000),
+    "pause-all-sequencers": () => pauseNodes(cluster.getNodes("sequencer")),
+    "kill-all-relayers": () => restartNodes(cluster.getNodes("relayer"), "empty", 4_000),
+    "wipe-all-rollup-nodes": () => restartNodes(cluster.getNodes("operator", "verifier"), "empty"),
+    "kill-all-validators": () => restartNodes(cluster.getNodes("base")),
+    "kill-all": () => restartNodes(cluster.network.nodes),
+    // The nodes with old disks run alone at first, so no peer can tell them what they lack.
+    "kill-all-and-start-old-disks-first": async () => {
+      const restored = pickOnePerRole();
+      await Promise.all(
+        cluster.network.nodes.map((node) =>
+          restored.includes(node) ? restartNodes([node], "old", 0) : restartNodes([node], "current", 3_000),
+        ),
+      );
+    },
+    // The rebuild succeeds only if each validator had its batches back when it reported readiness.
+    "wipe-each-validator-then-rollup-nodes": async () => {
+      for (const node of random.shuffleItems(cluster.getNodes("base"))) {
+        await restartNodes([node], "empty", 0);
+        if (!(await cluster.waitUntilReady())) return;
+      }
+      await restartNodes(cluster.getNodes("operator", "verifier"), "empty");
+    },
+    // Longer than the certificate lifetime and the proof window.
+    "kill-all-verifiers-for-35-s": () => restartNodes(cluster.getNodes("verifier"), "current", 35_000),
+  };
+}
+
+/** Every node is ready before the next scenario starts, so at most one validator at a time lacks its data. */
+export async function injectFaults(cluster: Cluster, random: Random, durationMs: number, selectedNames?: string[]) {
+  const deadlineMs = getTimeMs() + durationMs;
+  const scenarios = createScenarios(cluster, random);
+  const unknownName = selectedNames?.find((name) => !(name in scenarios));
+  if (unknownName) throw new Error(`unknown scenario ${unknownName}; expected one of ${Object.keys(scenarios)}`);
+  await sleep(4_000);
+  for (const node of cluster.network.nodes) await cluster.backUpDisk(node);
+  for (;;) {
+    for (const name of random.shuffleItems(selectedNames ?? Object.keys(scenarios))) {
+      console.log(`${new Date().toISOString()} ${name}`);
+      await scenarios[name]();
+      if (!(await cluster.waitUntilReady())) return;
+      await sleep(random.drawInteger(500, 3_000));
+      if (getTimeMs() > deadlineMs) return;
+    }
+  }
+}

@@ -1,0 +1,193 @@
+/** Wallets that send mixed operations through every endpoint, and a client that repeats old deliveries. */
+
+import { setTimeout as sleep } from "node:timers/promises";
+import {
+  bytesToHex,
+  encodeFunctionData,
+  erc20Abi,
+  getContractAddress,
+  hexToBytes,
+  keccak256,
+  zeroAddress,
+  type Hex,
+} from "viem";
+import { privateKeyToAccount } from "viem/accounts";
+import { deliveryCoder, deliveryProofCoder } from "../../src/encoding.js";
+import type { Cluster } from "./cluster.js";
+import { Random } from "./random.js";
+import { GATEWAY, GATEWAY_ABI, type Endpoint } from "./record.js";
+import type { Recorder } from "./recorder.js";
+
+const SENDERS_PER_CHAIN = 6;
+// Both recipients increment storage slot 0. The first then returns the call's selector, and the second reverts.
+const RECIPIENT_CODES = ["5f546001015f5560045f5f3760205ff3", "5f546001015f555f5ffd000000000000"];
+/** Returns the creation code for 16 bytes of runtime code. */
+const createInitCode = (code: string): Hex => `0x6f${code}5f5260106010f3`;
+
+type Call = { to?: Hex; value?: bigint; data?: Hex };
+/** The transactions that compete for one nonce, and the process that accepted the first of them. */
+type Submission = { variants: Hex[]; acceptor?: { node: string; pid: number } };
+
+export class Load {
+  isStopping = false;
+  /** Transactions with a receipt, by chain id. */
+  readonly confirmed = new Map<number, { raw: Hex; hash: Hex }[]>();
+  readonly wallets: Hex[];
+  readonly contracts: Hex[];
+  private readonly forcedCalls: Call[] = [];
+
+  constructor(
+    private readonly cluster: Cluster,
+    private readonly recorder: Recorder,
+    private readonly seed: number,
+  ) {
+    this.wallets = cluster.network.accounts.map(({ address }) => address);
+    const from = this.wallets[SENDERS_PER_CHAIN];
+    this.contracts = [0n, 1n].map((nonce) => getContractAddress({ from, nonce }).toLowerCase() as Hex);
+    for (const chainId of cluster.chainIds) this.confirmed.set(chainId, []);
+  }
+
+  async deployRecipients() {
+    const account = privateKeyToAccount(this.cluster.network.accounts[SENDERS_PER_CHAIN].privateKey);
+    const deployments = this.cluster.chainIds.slice(1).flatMap((chainId) =>
+      RECIPIENT_CODES.map(async (code, nonce) => {
+        const raw = await account.signTransaction({
+          chainId,
+          nonce,
+          gas: 200_000n,
+          maxFeePerGas: 1n,
+          data: createInitCode(code),
+        });
+        await this.waitForReceipt(chainId, { variants: [raw] }, new Random(`${this.seed}/deploy`));
+      }),
+    );
+    await Promise.all(deployments);
+  }
+
+  /** Resolves once `isStopping` is set and every signed nonce has a receipt. */
+  async runClients() {
+    const senders = this.cluster.chainIds.flatMap((chainId) =>
+      Array.from({ length: SENDERS_PER_CHAIN }, (_, index) => this.runSender(chainId, index)),
+    );
+    await Promise.all([...senders, this.repeatDeliveries()]);
+  }
+
+  private createCall(chainId: number, random: Random): Call {
+    const { chainIds, network } = this.cluster;
+    if (chainId === chainIds[0] && this.forcedCalls.length > 0) return this.forcedCalls.shift()!;
+    const asset = random.pickItem(network.assets).address;
+    // A token amount above every balance makes the transaction revert on its source.
+    const amount =
+      asset !== zeroAddress && random.drawBoolean(3) ? 10n ** 20n : BigInt(random.drawInteger(1, 1_000_000));
+    const value = asset === zeroAddress ? amount : 0n;
+    const wallet = random.pickItem(this.wallets);
+    if (random.drawBoolean(15)) {
+      if (asset === zeroAddress) return { to: wallet, value };
+      return {
+        to: asset,
+        data: encodeFunctionData({ abi: erc20Abi, functionName: "transfer", args: [wallet, amount] }),
+      };
+    }
+    const destination = random.pickItem(chainIds.filter((id) => id !== chainId));
+    const isCall = destination !== chainIds[0] && chainId !== chainIds[0] && random.drawBoolean(50);
+    const recipient = isCall ? random.pickItem([this.contracts[0], ...this.contracts, wallet]) : wallet;
+    const lifetimeMs = random.drawInteger(0, random.pickItem([1_000, 2_000, 8_000]));
+    const deadlineMs = random.drawBoolean(50) ? BigInt(Date.now() + lifetimeMs) : 0n;
+    const args = [
+      BigInt(destination),
+      recipient,
+      asset,
+      amount,
+      deadlineMs,
+      isCall ? 100_000n : 0n,
+      isCall ? "0x01" : "0x",
+    ] as const;
+    return { to: GATEWAY, value, data: encodeFunctionData({ abi: GATEWAY_ABI, functionName: "send", args }) };
+  }
+
+  private async runSender(chainId: number, accountIndex: number) {
+    const random = new Random(`${this.seed}/sender/${chainId}/${accountIndex}`);
+    const account = privateKeyToAccount(this.cluster.network.accounts[accountIndex].privateKey);
+    const pickEndpoint = () => random.pickItem(this.cluster.getEndpoints(chainId));
+    const sendCopy = (raw: Hex) => void this.recorder.sendRequest(pickEndpoint(), "eth_sendRawTransaction", raw);
+    const signCall = (nonce: number) =>
+      account.signTransaction({ chainId, nonce, gas: 300_000n, maxFeePerGas: 1n, ...this.createCall(chainId, random) });
+    for (let nonce = 0; !this.isStopping; await sleep(random.drawInteger(0, 600))) {
+      const submissions: Submission[] = [];
+      const endpoint = pickEndpoint();
+      for (const endNonce = nonce + random.drawInteger(1, 5); nonce < endNonce;) {
+        const raw = await signCall(nonce);
+        const submission: Submission = { variants: random.drawBoolean(5) ? [raw, await signCall(nonce)] : [raw] };
+        submissions.push(submission);
+        nonce++;
+        submission.variants.slice(1).forEach(sendCopy);
+        if (random.drawBoolean(15)) sendCopy(raw);
+        if (!(await this.submitTransaction(endpoint, submission))) break;
+        if (chainId !== this.cluster.chainIds[0] && random.drawBoolean(4)) {
+          const { result } = await this.recorder.sendRequest(endpoint, "interlane_encodeForcedTransaction", raw);
+          if (result) this.forcedCalls.push({ to: GATEWAY, data: result });
+        }
+      }
+      for (const submission of submissions) await this.waitForReceipt(chainId, submission, random);
+      if (random.drawBoolean(15)) sendCopy(random.pickItem(this.confirmed.get(chainId)!).raw);
+    }
+  }
+
+  private getPid(name: string): number {
+    return this.cluster.network.nodes.find((node) => node.name === name)!.pid;
+  }
+
+  private async submitTransaction(endpoint: Endpoint, submission: Submission): Promise<boolean> {
+    const acceptor = { node: endpoint.node, pid: this.getPid(endpoint.node) };
+    const { error } = await this.recorder.sendRequest(endpoint, "eth_sendRawTransaction", submission.variants[0]);
+    if (!error) submission.acceptor = acceptor;
+    return !error;
+  }
+
+  /** Sends again only if the accepting process was restarted, so a transaction that a live node drops never resolves. */
+  private async waitForReceipt(chainId: number, submission: Submission, random: Random) {
+    for (; ; await sleep(200)) {
+      const endpoint = random.pickItem(this.cluster.getEndpoints(chainId));
+      const { acceptor, variants } = submission;
+      if (!acceptor || acceptor.pid !== this.getPid(acceptor.node)) await this.submitTransaction(endpoint, submission);
+      for (const raw of variants) {
+        const hash = keccak256(raw);
+        const { result } = await this.recorder.sendRequest(endpoint, "eth_getTransactionReceipt", hash);
+        if (result) return void this.confirmed.get(chainId)!.push({ raw, hash });
+      }
+    }
+  }
+
+  /** Submits proved ranges again: unchanged, with one bit flipped, or to another chain. */
+  private async repeatDeliveries() {
+    const random = new Random(`${this.seed}/deliveries`);
+    const pickEndpoint = (chainId: number) => random.pickItem(this.cluster.getEndpoints(chainId));
+    const nextIndexes = new Map<string, number>();
+    for (; !this.isStopping; await sleep(100)) {
+      const [producer, consumer, otherChain] = random.shuffleItems(this.cluster.chainIds);
+      const queue = random.pickItem(["messages", "returns"]);
+      const key = `${producer}/${consumer}/${queue}`;
+      const start = Math.max(0, (nextIndexes.get(key) ?? 0) - random.drawInteger(0, 4));
+      const count = random.drawInteger(1, 24);
+      const { result } = await this.recorder.sendRequest(
+        pickEndpoint(producer),
+        "interlane_getDeliveryProof",
+        consumer,
+        queue,
+        start,
+        count,
+      );
+      if (!result) continue;
+      nextIndexes.set(key, start + count);
+      // The SDK only cuts the delivery out of the proof here. It judges nothing.
+      const bytes = deliveryCoder.encode(deliveryProofCoder.decode(hexToBytes(result)).delivery);
+      if (random.drawBoolean(25)) bytes[random.drawInteger(0, bytes.length)] ^= 1;
+      const method = random.pickItem(["interlane_submitDelivery", "interlane_forceDelivery"]);
+      void this.recorder.sendRequest(
+        pickEndpoint(random.drawBoolean(10) ? otherChain : consumer),
+        method,
+        bytesToHex(bytes),
+      );
+    }
+  }
+}

@@ -1,0 +1,133 @@
+/** A black-box check of the promises under load and faults. `docs/promises.md` describes its options. */
+
+import { randomInt } from "node:crypto";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { parseArgs } from "node:util";
+import { findBasePort, interlaneBinary } from "../support/devnet.js";
+import { checkRecord, type Violation } from "./check.js";
+import { Cluster } from "./cluster.js";
+import { injectFaults } from "./faults.js";
+import { Load } from "./load.js";
+import { CHECKS, getEventStatus, parseGatewayEvents } from "./model.js";
+import { checkMutations } from "./mutations.js";
+import { Random } from "./random.js";
+import { ChainReader } from "./readers.js";
+import { getTimeMs, readRecord, type Setup } from "./record.js";
+import { Recorder } from "./recorder.js";
+
+/** The final read starts once no chain has made a block for this long. */
+const IDLE_PERIOD_MS = 3_000;
+
+const { values: options } = parseArgs({
+  options: {
+    seed: { type: "string", default: String(randomInt(1_000_000)) },
+    duration: { type: "string", default: "200" },
+    scenario: { type: "string", multiple: true },
+    settings: { type: "string" },
+    record: { type: "string" },
+    mutate: { type: "boolean" },
+    keep: { type: "boolean" },
+  },
+});
+
+function parseInteger(name: "seed" | "duration"): number {
+  if (!/^\d+$/.test(options[name])) throw new Error(`--${name} is "${options[name]}", expected a whole number`);
+  return Number(options[name]);
+}
+
+async function waitForOutcomes(recorder: Recorder, readers: ChainReader[]) {
+  let [blockCount, changeMs, unresolvedCount] = [0, 0, 0];
+  await recorder.waitUntil("the outcome of every message", () => {
+    for (const status of parseGatewayEvents(readers.flatMap((reader) => reader.gatewayLogs.splice(0))).map(
+      getEventStatus,
+    )) {
+      if (status === "sent") unresolvedCount++;
+      if (["executed", "returned", "refunded"].includes(status)) unresolvedCount--;
+    }
+    const newBlockCount = readers.reduce((sum, reader) => sum + reader.recordedNumber, 0);
+    if (newBlockCount !== blockCount) [blockCount, changeMs] = [newBlockCount, getTimeMs()];
+    return unresolvedCount === 0 && getTimeMs() > changeMs + IDLE_PERIOD_MS;
+  });
+}
+
+async function recordRun(seed: number, durationMs: number, outputDirectory: string): Promise<string> {
+  console.log(`seed ${seed}; the record and the nodes' logs are in ${outputDirectory}`);
+  const recordPath = join(outputDirectory, "record.jsonl");
+  const recorder = new Recorder(recordPath);
+  const waitForTask = (subject: string, task: Promise<void>) => {
+    let isDone = false;
+    void task.then(() => (isDone = true));
+    return recorder.waitUntil(subject, () => isDone);
+  };
+  const basePort = process.env.INTERLANE_BASE_PORT ?? String(await findBasePort());
+  const settings = options.settings ? ["--settings", resolve(options.settings)] : [];
+  const cluster = await Cluster.startDevnet(
+    [interlaneBinary, "devnet", "--base-port", basePort, ...settings],
+    outputDirectory,
+    recorder,
+  );
+  const { chainIds, network } = cluster;
+  const load = new Load(cluster, recorder, seed);
+  const genesisBlocks = await Promise.all(
+    chainIds.map((chainId) =>
+      recorder.sendRequest(cluster.getEndpoints(chainId)[0], "eth_getBlockByNumber", "latest", false),
+    ),
+  );
+  const holders = [
+    ...new Set([...load.wallets, ...load.contracts, ...genesisBlocks.map(({ result }) => result.miner)]),
+  ];
+  const setup: Setup = { type: "setup", seed, chainIds, assets: network.assets.map(({ address }) => address), holders };
+  recorder.addEntry(setup);
+  const readers = chainIds.map(
+    (chainId) => new ChainReader(chainId, cluster.getEndpoints(chainId), recorder, setup, load),
+  );
+  await Promise.all(readers.map((reader) => reader.readBalances()));
+  readers.forEach((reader) => reader.startReaders());
+  await waitForTask("the deployment of the recipients", load.deployRecipients());
+
+  const clients = load.runClients();
+  await injectFaults(cluster, new Random(`${seed}/faults`), durationMs, options.scenario);
+  load.isStopping = true;
+  await waitForTask("a receipt for every signed nonce", clients);
+  await waitForOutcomes(recorder, readers);
+
+  readers.forEach((reader) => (reader.isStopping = true));
+  recorder.addEvent("final-read", "every endpoint");
+  await Promise.all(readers.map((reader) => reader.readBalances().then(() => reader.readHistory())));
+  await cluster.waitUntilReady();
+  await recorder.closeFile();
+  await cluster.stopNodes();
+  return recordPath;
+}
+
+/** Prints the result of each check, with the first violation for each method. */
+function printViolations(violations: Violation[]) {
+  for (const [check, description] of Object.entries(CHECKS)) {
+    const matches = violations.filter((violation) => violation.check === check);
+    console.log(`${matches.length === 0 ? "passed" : `FAILED ${matches.length} times`}: ${check} (${description})`);
+    for (const method of new Set(matches.map(({ exchange }) => exchange?.method))) {
+      const group = matches.filter(({ exchange }) => exchange?.method === method);
+      for (const { detail, exchange } of group.slice(0, method ? 1 : 4)) {
+        console.log(`  ${detail.slice(0, 300)} (1 of ${group.length})`);
+        if (!exchange) continue;
+        const { startMs, node, chainId, params } = exchange;
+        console.log(
+          `    ${new Date(startMs).toISOString()} ${node}/${chainId} ${method} ${JSON.stringify(params).slice(0, 200)}`,
+        );
+      }
+    }
+  }
+}
+
+for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
+const [seed, durationMs] = [parseInteger("seed"), parseInteger("duration") * 1000];
+const outputDirectory = options.record ? undefined : mkdtempSync(join(tmpdir(), "interlane-promises-"));
+const entries = await readRecord(options.record ?? (await recordRun(seed, durationMs, outputDirectory!)));
+const { violations, counts } = checkRecord(entries);
+console.log(JSON.stringify(counts));
+printViolations(violations);
+const hasPassed = (!options.mutate || checkMutations(entries, violations)) && violations.length === 0;
+if (hasPassed && outputDirectory && !options.keep) rmSync(outputDirectory, { recursive: true });
+process.exit(hasPassed ? 0 : 1);

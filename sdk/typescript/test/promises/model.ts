@@ -1,0 +1,284 @@
+/**
+ * Replays the first recorded version of each block, and checks P1 to P4 on the way.
+ * Amounts, recipients and deadlines come from the bytes that the wallets signed, never from a node.
+ */
+
+import {
+  decodeFunctionData,
+  erc20Abi,
+  keccak256,
+  parseEventLogs,
+  parseTransaction,
+  toFunctionSelector,
+  zeroAddress,
+  type Hex,
+} from "viem";
+import { GATEWAY, GATEWAY_ABI, type Exchange, type Setup } from "./record.js";
+
+export const MAX_CLOCK_SKEW_MS = 500;
+const SEND_SELECTOR = toFunctionSelector(GATEWAY_ABI[0]);
+
+export const CHECKS = {
+  resolution: "P1: every transaction and message resolves, and every node recovers",
+  origin: "P2: only signed transactions and sent messages execute",
+  once: "P2: nothing executes or is paid back twice",
+  order: "P3: channel and account nonces are consecutive",
+  outcome: "P4: a message executes or is refunded, never both",
+  deadline: "P4: a message executes before its deadline, and expires only after it",
+  supply: "P5: real balances add up to the initial supply",
+  balance: "P5: each balance, nonce and call count equals the replay",
+  finality: "P6: a final answer never changes",
+  omission: "P6: a final item is never answered with null or left out",
+  durability: "P6: some endpoint still serves each final block",
+  freshness: "P6: no answer is stale",
+  refusal: "an error is documented, and a permanent one is true",
+  coverage: "the run exercised every outcome and endpoint",
+};
+export type Report = (check: keyof typeof CHECKS, detail: string, exchange?: Exchange) => void;
+
+type Step = { status: string; blockNumber: number; transactionHash: Hex };
+type Content = { sender: Hex; recipient: Hex; asset: Hex; amount: bigint; deadlineMs: number; isCall: boolean };
+export type Message = Content & {
+  id: Hex;
+  source: number;
+  destination: number;
+  nonce: number;
+  queued: Step;
+  delivered?: Step;
+  returned?: Step;
+};
+type Block = { header?: any; receipts?: any[]; outcomes?: any; firstSeenMs: number };
+
+/** Returns the state key and the block parameter of a read of one value. */
+export function parseStateRead({ method, params }: Exchange): { key: string; block: string } | undefined {
+  const block = params.at(-1);
+  if (method === "eth_getBalance") return { key: `${params[0]}/${zeroAddress}`, block };
+  if (method === "eth_call") return { key: `0x${params[0].data.slice(-40)}/${params[0].to}`, block };
+  if (method === "eth_getTransactionCount") return { key: `${params[0]}/nonce`, block };
+  if (method === "eth_getStorageAt") return { key: `${params[0]}/calls`, block };
+}
+
+export const parseGatewayEvents = (logs: any[]) =>
+  parseEventLogs({ abi: GATEWAY_ABI, logs: logs.filter(({ address }) => address === GATEWAY) });
+type GatewayEvent = ReturnType<typeof parseGatewayEvents>[number];
+
+export function getEventStatus(event: GatewayEvent): string {
+  if (event.eventName === "MessageExecuted") return event.args.success ? "executed" : "reverted";
+  return { MessageQueued: "sent", MessageExpired: "expired", MessageRefunded: "refunded", ValueReturned: "returned" }[
+    event.eventName
+  ];
+}
+
+export const RETURN_STATUSES: Record<string, string | undefined> = { expired: "refunded", reverted: "returned" };
+
+export class ChainModel {
+  readonly blocks: Block[] = [];
+  readonly receipts = new Map<Hex, any>();
+  readonly events: GatewayEvent[] = [];
+  acceptingContract?: Hex;
+  private readonly versions = new Map<string, { blockNumber: number; value: bigint }[]>();
+
+  constructor(readonly chainId: number) {}
+
+  /** Adds `amount` to the value of `key`, and returns the previous value. */
+  addValue(key: string, blockNumber: number, amount: bigint): bigint {
+    const versions = this.versions.get(key) ?? [{ blockNumber: 0, value: 0n }];
+    const previous = versions.at(-1)!;
+    if (previous.blockNumber === blockNumber) versions.pop();
+    versions.push({ blockNumber, value: previous.value + amount });
+    this.versions.set(key, versions);
+    return previous.value;
+  }
+
+  addBalance(holder: string, asset: string, blockNumber: number, amount: bigint) {
+    for (const owner of [holder, "supply"]) this.addValue(`${owner}/${asset}`.toLowerCase(), blockNumber, amount);
+  }
+
+  /** Returns each value that `key` has at the end of a block from `first` to `last`. */
+  getValues(key: string, first: number, last: number): bigint[] {
+    const versions = this.versions.get(key) ?? [{ blockNumber: 0, value: 0n }];
+    return versions
+      .filter(({ blockNumber }, index) => blockNumber <= last && (versions[index + 1]?.blockNumber ?? Infinity) > first)
+      .map(({ value }) => value);
+  }
+}
+
+export class Model {
+  readonly chains: Map<number, ChainModel>;
+  readonly messages = new Map<Hex, Message>();
+  readonly transactions = new Map<Hex, ReturnType<typeof parseTransaction>>();
+
+  constructor(
+    setup: Setup,
+    exchanges: Exchange[],
+    private readonly report: Report,
+  ) {
+    this.chains = new Map(setup.chainIds.map((chainId) => [chainId, new ChainModel(chainId)]));
+    this.collectInputs(exchanges);
+    for (const chain of this.chains.values()) this.indexBlocks(chain);
+    for (const chain of this.chains.values()) {
+      chain.blocks.forEach(({ header, receipts }, number) => {
+        for (const receipt of header ? (receipts ?? []) : []) {
+          if (receipt.from !== GATEWAY) this.applyTransaction(chain, number, receipt);
+          for (const event of parseGatewayEvents(receipt.logs)) this.applyEvent(chain, number, event);
+        }
+      });
+    }
+    for (const { id, delivered, returned } of this.messages.values()) {
+      const expected = delivered && RETURN_STATUSES[delivered.status];
+      const status = delivered?.status ?? "sent";
+      if (returned && returned.status !== expected)
+        report("outcome", `message ${id} is ${status} and ${returned.status}`);
+      if (!delivered || (expected && !returned)) report("resolution", `message ${id} stays ${status}`);
+    }
+  }
+
+  private collectInputs(exchanges: Exchange[]) {
+    for (const exchange of exchanges) {
+      const { chainId, method, params, result, endMs } = exchange;
+      const chain = this.chains.get(chainId)!;
+      const getBlock = (number: unknown) => (chain.blocks[Number(number)] ??= { firstSeenMs: endMs });
+      if (method === "eth_sendRawTransaction") this.transactions.set(keccak256(params[0]), parseTransaction(params[0]));
+      if (!result) continue;
+      if (method === "eth_getBlockByNumber") getBlock(result.number).header ??= result;
+      if (method === "eth_getBlockReceipts") getBlock(params[0]).receipts ??= result;
+      if (method === "interlane_subscribeOutcomes") for (const item of result) getBlock(item.number).outcomes ??= item;
+      const key = this.transactions.size === 0 && parseStateRead(exchange)?.key;
+      if (key && chain.getValues(key, 0, 0)[0] === 0n)
+        chain.addBalance(key.split("/")[0], key.split("/")[1], 0, BigInt(result));
+    }
+  }
+
+  private indexBlocks(chain: ChainModel) {
+    for (let number = 1; number < chain.blocks.length; number++) {
+      const { header, receipts } = chain.blocks[number] ?? {};
+      const subject = `block ${number} of chain ${chain.chainId}`;
+      if (!header || !receipts) {
+        this.report("durability", `no endpoint served ${subject}`);
+        continue;
+      }
+      const parent = chain.blocks[number - 1]?.header;
+      if (parent && parent.hash !== header.parentHash)
+        this.report("finality", `${subject} does not extend ${parent.hash}`);
+      if (Number(parent?.timestamp) > Number(header.timestamp))
+        this.report("deadline", `${subject} is older than its parent`);
+      if (String(receipts.map((receipt) => receipt.transactionHash)) !== String(header.transactions)) {
+        this.report("finality", `the receipts and the transactions of ${subject} differ`);
+      }
+      for (const receipt of receipts) {
+        const hash = receipt.transactionHash;
+        if (chain.receipts.has(hash)) this.report("once", `transaction ${hash} executes again in ${subject}`);
+        chain.receipts.set(hash, receipt);
+        const events = parseGatewayEvents(receipt.logs);
+        chain.events.push(...events);
+        this.indexMessage(
+          chain.chainId,
+          receipt,
+          events.filter(({ eventName }) => eventName === "MessageQueued"),
+        );
+      }
+    }
+  }
+
+  private indexMessage(source: number, receipt: any, events: GatewayEvent[]) {
+    const { transactionHash, from: sender } = receipt;
+    const data = this.transactions.get(transactionHash)?.data;
+    const expectedCount = data?.startsWith(SEND_SELECTOR) && receipt.status === "0x1" ? 1 : 0;
+    if (events.length !== expectedCount) {
+      return this.report(
+        "origin",
+        `transaction ${transactionHash} queued ${events.length} messages, expected ${expectedCount}`,
+      );
+    }
+    if (expectedCount === 0) return;
+    const [destination, recipient, asset, amount, deadlineMs, gasLimit] = decodeFunctionData({
+      abi: GATEWAY_ABI,
+      data: data!,
+    }).args;
+    const { id, nonce } = events[0].args;
+    if (this.messages.has(id)) this.report("once", `two messages have the id ${id}`);
+    this.messages.set(id, {
+      id,
+      source,
+      destination: Number(destination),
+      nonce: Number(nonce),
+      sender,
+      recipient: recipient.toLowerCase() as Hex,
+      asset,
+      amount,
+      deadlineMs: Number(deadlineMs),
+      isCall: gasLimit > 0n,
+      queued: { status: "sent", blockNumber: Number(receipt.blockNumber), transactionHash },
+    });
+  }
+
+  private applyTransaction(chain: ChainModel, number: number, receipt: any) {
+    const { transactionHash: hash, from } = receipt;
+    const transaction = this.transactions.get(hash);
+    if (transaction?.chainId !== chain.chainId)
+      return this.report("origin", `no wallet signed ${hash} for chain ${chain.chainId}`);
+    const { nonce = 0, to, value = 0n, data } = transaction;
+    const expectedNonce = Number(chain.addValue(`${from}/nonce`, number, 1n));
+    if (nonce !== expectedNonce)
+      this.report("order", `transaction ${hash} has nonce ${nonce}, expected ${expectedNonce}`);
+    const transferValue = (recipient: Hex, asset: Hex, amount: bigint) => {
+      chain.addBalance(from, asset, number, -amount);
+      chain.addBalance(recipient, asset, number, amount);
+    };
+    transferValue(chain.blocks[number].header.miner, zeroAddress, BigInt(receipt.gasUsed));
+    if (receipt.status !== "0x1" || to === GATEWAY) return;
+    if (!to) chain.acceptingContract ??= receipt.contractAddress;
+    else if (!data) transferValue(to, zeroAddress, value);
+    else {
+      const [recipient, amount] = decodeFunctionData({ abi: erc20Abi, data }).args as [Hex, bigint];
+      transferValue(recipient, to, amount);
+    }
+  }
+
+  private applyEvent(chain: ChainModel, blockNumber: number, event: GatewayEvent) {
+    const { id, peer, nonce } = event.args;
+    const status = getEventStatus(event);
+    const isDelivery = ["executed", "reverted", "expired"].includes(status);
+    const [source, destination] = isDelivery ? [Number(peer), chain.chainId] : [chain.chainId, Number(peer)];
+    const subject = `message ${id} (${source} to ${destination}, nonce ${nonce})`;
+    if (isDelivery || status === "sent") {
+      const expectedNonce = chain.addValue(`channel/${source}/${destination}`, blockNumber, 1n);
+      if (nonce !== expectedNonce) this.report("order", `${subject} is ${status}, expected nonce ${expectedNonce}`);
+    }
+    const message = this.messages.get(id);
+    if (message?.source !== source || message.destination !== destination || message.nonce !== Number(nonce)) {
+      return this.report("origin", `${subject} is ${status}, but no final transaction sent it`);
+    }
+    const { sender, recipient, asset, amount, isCall } = message;
+    if (status === "sent") return chain.addBalance(sender, asset, blockNumber, -amount);
+    const stepName = isDelivery ? "delivered" : "returned";
+    if (message[stepName]) this.report("once", `${subject} is ${message[stepName].status} and again ${status}`);
+    message[stepName] = { status, blockNumber, transactionHash: event.transactionHash };
+    if (!isDelivery) return chain.addBalance(sender, asset, blockNumber, amount);
+    this.checkDeadline(message, chain.blocks[blockNumber], status);
+    const expectedStatus = isCall && recipient !== chain.acceptingContract ? "reverted" : "executed";
+    if (status !== "expired" && status !== expectedStatus)
+      this.report("outcome", `${subject} is ${status}, expected ${expectedStatus}`);
+    if (status !== "executed") return;
+    chain.addBalance(recipient, asset, blockNumber, amount);
+    if (isCall) chain.addValue(`${recipient}/calls`, blockNumber, 1n);
+  }
+
+  private checkDeadline({ id, deadlineMs, source, queued }: Message, block: Block, status: string) {
+    // A header has seconds. The subscription adds the milliseconds.
+    const getTimeRange = ({ header, outcomes }: Block): number[] =>
+      [0, 999].map((offsetMs) => outcomes?.timestampMs ?? Number(header.timestamp) * 1000 + offsetMs);
+    const [earliestMs, latestMs] = getTimeRange(block);
+    const [sentMs] = getTimeRange(this.chains.get(source)!.blocks[queued.blockNumber]);
+    const isAllowed =
+      status === "expired"
+        ? deadlineMs !== 0 && Math.min(latestMs, block.firstSeenMs + MAX_CLOCK_SKEW_MS) >= deadlineMs
+        : deadlineMs === 0 || earliestMs < deadlineMs;
+    if (!isAllowed || latestMs < sentMs) {
+      this.report(
+        "deadline",
+        `message ${id}, sent at ${sentMs} with deadline ${deadlineMs}, is ${status} at ${earliestMs}`,
+      );
+    }
+  }
+}

@@ -1,0 +1,131 @@
+/** Shows that every check can fail: each mutation alters a real record, and its check must report more violations. */
+
+import { encodeEventTopics, pad, toHex, zeroHash } from "viem";
+import { checkRecord, type Violation } from "./check.js";
+import { GATEWAY_ABI, type Entry, type Exchange } from "./record.js";
+
+type EventName = Extract<(typeof GATEWAY_ABI)[number], { type: "event" }>["name"];
+const getTopic = (eventName: EventName) => encodeEventTopics({ abi: GATEWAY_ABI, eventName })[0];
+
+/** A copy of a record. An exchange is cloned when it is selected for a change. */
+class RecordCopy {
+  constructor(readonly entries: Entry[]) {}
+
+  selectExchanges(method: string, isMatch: (exchange: Exchange) => boolean = () => true, limit = Infinity): Exchange[] {
+    const selected: Exchange[] = [];
+    for (const [index, entry] of this.entries.entries()) {
+      if (
+        selected.length < limit &&
+        entry.type === "exchange" &&
+        entry.method === method &&
+        entry.result &&
+        isMatch(entry)
+      ) {
+        selected.push((this.entries[index] = structuredClone(entry)));
+      }
+    }
+    return selected;
+  }
+
+  selectLast(method: string): Exchange {
+    return this.selectExchanges(method, ({ result }) => result.length !== 0).at(-1)!;
+  }
+
+  /** Selects the first recorded log of `eventName`, with the list that holds it. */
+  selectLog(eventName: EventName) {
+    const topic = getTopic(eventName);
+    const isMatch = (log: any) => log.topics[0] === topic;
+    const findReceipt = ({ result }: Exchange) => result.find(({ logs }: any) => logs.some(isMatch));
+    const { logs } = findReceipt(this.selectExchanges("eth_getBlockReceipts", findReceipt, 1)[0]);
+    return { log: logs.find(isMatch), logs };
+  }
+
+  repeatLog(eventName: EventName) {
+    const { log, logs } = this.selectLog(eventName);
+    logs.push(log);
+  }
+
+  selectFinalReads(method: string): Exchange[] {
+    const event = this.entries.filter((entry) => entry.type === "event").find(({ action }) => action === "final-read")!;
+    return this.selectExchanges(method, ({ startMs }) => startMs >= event.timeMs);
+  }
+
+  shiftTimestamps(offsetMs: number) {
+    for (const { result } of this.selectExchanges("interlane_subscribeOutcomes"))
+      for (const item of result) item.timestampMs += offsetMs;
+  }
+}
+
+const incrementResult = (exchange: Exchange) => (exchange.result = toHex(BigInt(exchange.result) + 1n));
+
+const MUTATIONS: [Violation["check"], string, (record: RecordCopy) => unknown][] = [
+  ["resolution", "a refund is missing", (record) => record.selectLog("MessageRefunded").logs.splice(0)],
+  ["origin", "an unsent message executes", (record) => (record.selectLog("MessageExecuted").log.topics[1] = zeroHash)],
+  ["once", "a message executes twice", (record) => record.repeatLog("MessageExecuted")],
+  ["once", "a refund is paid twice", (record) => record.repeatLog("MessageRefunded")],
+  ["order", "a nonce is skipped", (record) => (record.selectLog("MessageExpired").log.data = pad("0xffffff"))],
+  [
+    "outcome",
+    "a call that ran is refunded",
+    (record) => (record.selectLog("ValueReturned").log.topics[0] = getTopic("MessageRefunded")),
+  ],
+  ["deadline", "blocks are 100 ms later", (record) => record.shiftTimestamps(100)],
+  ["deadline", "blocks are 100 ms earlier", (record) => record.shiftTimestamps(-100)],
+  ["supply", "one unit appears", (record) => incrementResult(record.selectFinalReads("eth_getBalance")[0])],
+  ["balance", "a recipient runs once more", (record) => incrementResult(record.selectLast("eth_getStorageAt"))],
+  ["finality", "a block hash changes", (record) => (record.selectLast("eth_getBlockByNumber").result.hash = zeroHash)],
+  [
+    "finality",
+    "a receipt changes",
+    (record) => (record.selectLast("eth_getTransactionReceipt").result.gasUsed = "0x1"),
+  ],
+  [
+    "finality",
+    "a status changes",
+    (record) =>
+      (record.selectExchanges(
+        "interlane_getMessageStatus",
+        ({ result }) => result.status === "executed",
+        1,
+      )[0].result.status = "expired"),
+  ],
+  ["omission", "a receipt becomes null", (record) => (record.selectLast("eth_getTransactionReceipt").result = null)],
+  ["omission", "a log is left out", (record) => record.selectLast("eth_getLogs").result.pop()],
+  [
+    "omission",
+    "a subscription skips a block",
+    (record) => record.selectLast("interlane_subscribeOutcomes").params[0].fromBlock--,
+  ],
+  [
+    "durability",
+    "every endpoint loses its receipts",
+    (record) => record.selectFinalReads("eth_getBlockReceipts").forEach((exchange) => (exchange.result = null)),
+  ],
+  ["freshness", "the block number goes back", (record) => (record.selectLast("eth_blockNumber").result = "0x1")],
+  [
+    "refusal",
+    "a read gets an internal error",
+    (record) => (record.selectLast("eth_getLogs").error = { code: -32603, message: "internal error" }),
+  ],
+  [
+    "coverage",
+    "a method is always refused",
+    (record) =>
+      record
+        .selectExchanges("interlane_getSupply")
+        .forEach((exchange) => (exchange.error = { code: -32002, message: "not ready" })),
+  ],
+];
+
+/** Returns whether every mutation was detected. `violations` are those of the unaltered record. */
+export function checkMutations(entries: Entry[], violations: Violation[]): boolean {
+  const results = MUTATIONS.map(([check, description, mutateRecord]) => {
+    const record = new RecordCopy([...entries]);
+    mutateRecord(record);
+    const countViolations = (list: Violation[]) => list.filter((violation) => violation.check === check).length;
+    const isDetected = countViolations(checkRecord(record.entries).violations) > countViolations(violations);
+    console.log(`${isDetected ? "detected" : "NOT DETECTED"} by ${check}: ${description}`);
+    return isDetected;
+  });
+  return results.every(Boolean);
+}

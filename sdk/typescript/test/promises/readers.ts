@@ -1,0 +1,186 @@
+/** Clients that read new and old blocks, receipts, logs, statuses and balances from every endpoint. They judge nothing. */
+
+import { setTimeout as sleep } from "node:timers/promises";
+import { encodeFunctionData, erc20Abi, toHex, zeroAddress, type Hex } from "viem";
+import WebSocket from "ws";
+import type { Load } from "./load.js";
+import { Random } from "./random.js";
+import { ERROR_CODES, GATEWAY, getTimeMs, type Endpoint, type Exchange, type Setup } from "./record.js";
+import type { Recorder, Request } from "./recorder.js";
+
+const BATCH_SIZE = 100;
+const RETRYABLE_CODES = [ERROR_CODES.transport, ERROR_CODES.notReady, ERROR_CODES.overloaded];
+
+const isRetryable = ({ error }: Exchange) => error !== undefined && RETRYABLE_CODES.includes(error.code);
+
+const createBlockRequests = (number: number): Request[] => [
+  ["eth_getBlockByNumber", toHex(number), false],
+  ["eth_getBlockReceipts", toHex(number)],
+];
+
+const createLogRequest = (first: number, last: number): Request => [
+  "eth_getLogs",
+  { address: GATEWAY, fromBlock: toHex(first), toBlock: toHex(last) },
+];
+
+function createBalanceRequest(holder: Hex, asset: Hex, block: string): Request {
+  if (asset === zeroAddress) return ["eth_getBalance", holder, block];
+  return [
+    "eth_call",
+    { to: asset, data: encodeFunctionData({ abi: erc20Abi, functionName: "balanceOf", args: [holder] }) },
+    block,
+  ];
+}
+
+/** The readers of one chain. */
+export class ChainReader {
+  isStopping = false;
+  /** The record has every block up to this number, with its receipts. */
+  recordedNumber = 0;
+  /** The messages with an event on this chain. */
+  readonly messageIds: Hex[] = [];
+  readonly gatewayLogs: any[] = [];
+
+  constructor(
+    readonly chainId: number,
+    private readonly endpoints: Endpoint[],
+    private readonly recorder: Recorder,
+    private readonly setup: Setup,
+    private readonly load: Load,
+  ) {}
+
+  startReaders() {
+    for (const endpoint of this.endpoints) {
+      void this.followBlocks(endpoint);
+      void this.followOutcomes(endpoint);
+      void this.sampleAnswers(endpoint);
+    }
+  }
+
+  async readBalances() {
+    await Promise.all(
+      this.endpoints.map((endpoint) => this.readWithRetries(endpoint, this.createStateRequests("latest"))),
+    );
+  }
+
+  /** Reads every block, receipt, log and status again, from every endpoint. */
+  async readHistory() {
+    const requests: Request[] = [];
+    for (let number = 1; number <= this.recordedNumber; number++) {
+      requests.push(...createBlockRequests(number));
+      if (number % 20 === 1) requests.push(createLogRequest(number, Math.min(number + 19, this.recordedNumber)));
+    }
+    for (const { hash } of this.load.confirmed.get(this.chainId)!) requests.push(["eth_getTransactionReceipt", hash]);
+    for (const id of new Set(this.messageIds)) requests.push(["interlane_getMessageStatus", id]);
+    await Promise.all(this.endpoints.map((endpoint) => this.readWithRetries(endpoint, requests)));
+  }
+
+  private createStateRequests(block: string): Request[] {
+    const { holders, assets } = this.setup;
+    return [
+      ...holders.flatMap((holder) => assets.map((asset) => createBalanceRequest(holder, asset, block))),
+      ...this.load.contracts.map((contract): Request => ["eth_getStorageAt", contract, "0x0", block]),
+    ];
+  }
+
+  private async readWithRetries(endpoint: Endpoint, requests: Request[]) {
+    for (let offset = 0; offset < requests.length; offset += BATCH_SIZE) {
+      let remaining = requests.slice(offset, offset + BATCH_SIZE);
+      const isAnswered = await this.recorder.waitUntil(
+        `answers of ${endpoint.node} for chain ${this.chainId}`,
+        async () => {
+          const exchanges = await this.recorder.sendBatch(endpoint, remaining);
+          remaining = remaining.filter((_, index) => isRetryable(exchanges[index]));
+          return remaining.length === 0;
+        },
+      );
+      if (!isAnswered) return;
+    }
+  }
+
+  /** Polls often, to get the first answers of a restarted node. */
+  private async followBlocks(endpoint: Endpoint) {
+    for (; !this.isStopping; await sleep(80)) {
+      const latestNumber = Number((await this.recorder.sendRequest(endpoint, "eth_blockNumber")).result ?? 0);
+      const length = Math.min(latestNumber - this.recordedNumber, BATCH_SIZE / 2);
+      if (length <= 0) continue;
+      const numbers = Array.from({ length }, (_, index) => this.recordedNumber + 1 + index);
+      const exchanges = await this.recorder.sendBatch(endpoint, numbers.flatMap(createBlockRequests));
+      for (const [index, number] of numbers.entries()) {
+        const receipts = exchanges[2 * index + 1].result;
+        if (number !== this.recordedNumber + 1 || !exchanges[2 * index].result || !receipts) continue;
+        this.recordedNumber = number;
+        const logs = receipts.flatMap((receipt: any) => receipt.logs).filter((log: any) => log.address === GATEWAY);
+        this.gatewayLogs.push(...logs);
+        this.messageIds.push(...logs.map((log: any) => log.topics[1]));
+      }
+    }
+  }
+
+  /** Records each item with the block number that it must start at. Runs until the process exits. */
+  private async followOutcomes({ node, chainId, url }: Endpoint) {
+    const method = "interlane_subscribeOutcomes";
+    for (const cursor = { fromBlock: 1 }; ; await sleep(300)) {
+      const socket = new WebSocket(url.replace("http", "ws"));
+      socket.on("open", () => socket.send(JSON.stringify({ jsonrpc: "2.0", id: 1, method, params: [cursor] })));
+      socket.on("error", () => socket.terminate());
+      socket.on("message", (data) => {
+        const reply = JSON.parse(String(data));
+        const [result, error, timeMs] = [reply.params?.result, reply.error ?? reply.params?.error, getTimeMs()];
+        if (!result && !error) return;
+        this.recorder.addEntry({
+          type: "exchange",
+          node,
+          chainId,
+          method,
+          params: [cursor],
+          startMs: timeMs,
+          endMs: timeMs,
+          result,
+          error,
+        });
+        if (result?.length) cursor.fromBlock = result.at(-1).number + 1;
+        if (error?.code === ERROR_CODES.pruned) cursor.fromBlock = Math.max(cursor.fromBlock, this.recordedNumber);
+        if (error) socket.terminate();
+      });
+      await new Promise((resolve) => socket.on("close", resolve));
+    }
+  }
+
+  private async sampleAnswers(endpoint: Endpoint) {
+    const random = new Random(`${this.setup.seed}/reader/${this.chainId}/${endpoint.node}`);
+    const pickOldOrRecent = <T>(items: T[]) => random.pickItem(random.drawBoolean(50) ? items : items.slice(-10));
+    const confirmed = this.load.confirmed.get(this.chainId)!;
+    for (; !this.isStopping; await sleep(300)) {
+      if (confirmed.length === 0 || this.messageIds.length === 0) continue;
+      const number = random.drawInteger(1, this.recordedNumber + 1);
+      const wallet = random.pickItem(this.load.wallets);
+      const { hash } = pickOldOrRecent(confirmed);
+      const id = pickOldOrRecent(this.messageIds);
+      const [{ result: latestBlock }] = await this.recorder.sendBatch(endpoint, [
+        ["eth_getBlockByNumber", random.pickItem(["latest", "safe", "finalized"]), false],
+        ...createBlockRequests(number),
+        createLogRequest(Math.max(1, number - 3), number),
+        [
+          "eth_getLogs",
+          { address: GATEWAY, topics: [null, id], fromBlock: random.pickItem(["0x0", "0x1"]), toBlock: "latest" },
+        ],
+        createBalanceRequest(wallet, random.pickItem(this.setup.assets), "latest"),
+        ["eth_getTransactionCount", wallet, "latest"],
+        ["eth_getTransactionReceipt", hash],
+        ["eth_getTransactionByHash", hash],
+        ["interlane_getMessagesByTransaction", hash],
+        ["interlane_getMessageStatus", id],
+        [
+          "interlane_getMessageByNonce",
+          random.pickItem(this.setup.chainIds.filter((peer) => peer !== this.chainId)),
+          number >> 2,
+        ],
+        ["interlane_getMessagesByWallet", wallet, { limit: 3 }],
+        ["interlane_getSupply"],
+      ]);
+      if (latestBlock && random.drawBoolean(10))
+        await this.recorder.sendBatch(endpoint, this.createStateRequests(latestBlock.number));
+    }
+  }
+}

@@ -1,0 +1,55 @@
+/** The record of a run: all that the checks may read. On disk it is JSON Lines, in order of completion. */
+
+import { createReadStream } from "node:fs";
+import { createInterface } from "node:readline";
+import { parseAbi, type Hex } from "viem";
+
+export const GATEWAY = "0x0000000000000000000000000000000000007786";
+export const GATEWAY_ABI = parseAbi([
+  "function send(uint64 destination, address recipient, address asset, uint256 amount, uint64 deadlineMs, uint64 gasLimit, bytes payload) payable returns (bytes32)",
+  "event MessageQueued(bytes32 indexed id, uint64 indexed peer, uint64 nonce)",
+  "event MessageExecuted(bytes32 indexed id, uint64 indexed peer, uint64 nonce, bool success)",
+  "event MessageExpired(bytes32 indexed id, uint64 indexed peer, uint64 nonce)",
+  "event MessageRefunded(bytes32 indexed id, uint64 indexed peer, uint64 nonce)",
+  "event ValueReturned(bytes32 indexed id, uint64 indexed peer, uint64 nonce)",
+]);
+export const ERROR_CODES = {
+  transport: 0,
+  pruned: 4444,
+  invalid: -32000,
+  unknown: -32001,
+  notReady: -32002,
+  overloaded: -32005,
+  nonceTooLow: -32021,
+};
+
+export type Endpoint = { node: string; chainId: number; url: string };
+
+/** One request with its reply, or one subscription item. */
+export type Exchange = {
+  type: "exchange";
+  node: string;
+  chainId: number;
+  method: string;
+  params: any[];
+  startMs: number;
+  endMs: number;
+  result?: any;
+  error?: { code: number; message: string };
+};
+
+export type Setup = { type: "setup"; seed: number; chainIds: number[]; assets: Hex[]; holders: Hex[] };
+
+/** `exit` is a stop that the run did not cause. `final-read` follows the last fault and the last transaction. */
+export type Action = "kill" | "start" | "pause" | "resume" | "wipe" | "restore" | "exit" | "timeout" | "final-read";
+export type RunEvent = { type: "event"; action: Action; subject: string; timeMs: number };
+export type Entry = Setup | Exchange | RunEvent;
+
+/** Unix time from a monotonic clock. */
+export const getTimeMs = () => performance.timeOrigin + performance.now();
+
+export async function readRecord(path: string): Promise<Entry[]> {
+  const entries = [];
+  for await (const line of createInterface({ input: createReadStream(path) })) entries.push(JSON.parse(line));
+  return entries;
+}
