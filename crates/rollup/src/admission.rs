@@ -1,36 +1,38 @@
 //! Checks clients' transactions and adds them to their chain's pool.
 //!
-//! Overload is refused first, before any signature is recovered. The queued requests are then recovered in
-//! rounds. A round takes a bounded share from each chain, so a flooded chain delays the others by one share at most.
+//! Overload is refused first, before any signature is recovered. Each chain has its own queue and a bounded number
+//! of jobs, so a flooded chain does not delay the others. The jobs can finish in any order; the pool sorts by nonce.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use interlane_execution::{Account, ChainState, Transaction, UnrecoveredTransaction};
-use interlane_primitives::{Bytes, ChainId, ChainIndex, Hash};
+use interlane_primitives::{Bytes, ChainIndex, Hash};
 use interlane_runtime::Instant;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::{Notify, oneshot};
 
-use crate::node::{Node, record_stage};
+use crate::node::record_stage;
 use crate::{AdmissionError, ChainHandle, NotReady, Overload};
 
 /// One chain's transactions that wait for recovery.
 const MAX_QUEUED_TRANSACTIONS: usize = 16_384;
-/// Transactions that one thread recovers in one step.
-const RECOVERY_CHUNK_SIZE: usize = 32;
-/// A round takes no further request of a chain once it has this many of its transactions.
-const ROUND_SHARE: usize = 256;
+/// One chain's concurrent jobs.
+const MAX_JOBS: usize = 8;
+/// A job takes no further request once it has this many transactions. It takes more the longer the queue is.
+const MIN_JOB_SIZE: usize = 32;
+const MAX_JOB_SIZE: usize = 256;
 /// How far execution, commitments or submission may lag before new transactions are refused.
 const MAX_PIPELINE_LAG: Duration = Duration::from_millis(600);
 
 type AdmissionResult = Result<Hash, AdmissionError>;
 
 struct Request {
-    handle: ChainHandle,
     state: ChainState,
     transactions: Vec<Bytes>,
     received_at: Instant,
@@ -39,22 +41,42 @@ struct Request {
 
 #[derive(Default)]
 pub(crate) struct AdmissionQueue {
-    requests: Mutex<BTreeMap<ChainId, VecDeque<Request>>>,
+    requests: Mutex<QueuedRequests>,
     pushed: Notify,
 }
 
+#[derive(Default)]
+struct QueuedRequests {
+    requests: VecDeque<Request>,
+    transaction_count: usize,
+}
+
 impl AdmissionQueue {
-    fn take_round(&self) -> Vec<Request> {
-        let mut round = Vec::new();
-        self.requests.lock().retain(|_, queue| {
-            let mut transaction_count = 0;
-            while let Some(request) = queue.pop_front_if(|_| transaction_count < ROUND_SHARE) {
-                transaction_count += request.transactions.len();
-                round.push(request);
-            }
-            !queue.is_empty()
-        });
-        round
+    fn push_request(&self, request: Request) -> Result<(), Overload> {
+        let mut queue = self.requests.lock();
+        if queue.transaction_count >= MAX_QUEUED_TRANSACTIONS {
+            return Err(Overload::AdmissionQueueFull { limit: MAX_QUEUED_TRANSACTIONS });
+        }
+        queue.transaction_count += request.transactions.len();
+        queue.requests.push_back(request);
+        self.pushed.notify_one();
+        Ok(())
+    }
+
+    /// Returns the requests of the next job. While one is running, small requests wait to be merged.
+    fn take_job(&self, running_count: usize) -> Option<Vec<Request>> {
+        let mut queue = self.requests.lock();
+        if running_count >= MAX_JOBS || (running_count > 0 && queue.transaction_count < MIN_JOB_SIZE) {
+            return None;
+        }
+        let job_size = (queue.transaction_count / MAX_JOBS).clamp(MIN_JOB_SIZE, MAX_JOB_SIZE);
+        let (mut job, mut taken_count) = (Vec::new(), 0);
+        while let Some(request) = queue.requests.pop_front_if(|_| taken_count < job_size) {
+            taken_count += request.transactions.len();
+            job.push(request);
+        }
+        queue.transaction_count -= taken_count;
+        (!job.is_empty()).then_some(job)
     }
 }
 
@@ -69,7 +91,12 @@ impl ChainHandle {
             Err(error) => Err(error),
         };
         result.unwrap_or_else(|error| {
-            metrics::counter!("interlane_rollup_retryable_refusals_total").increment(transaction_count as u64);
+            let reason: &'static str = match &error {
+                AdmissionError::Overloaded(overload) => overload.get_label(),
+                _ => "not_ready",
+            };
+            metrics::counter!("interlane_rollup_retryable_refusals_total", "reason" => reason)
+                .increment(transaction_count as u64);
             vec![Err(error); transaction_count]
         })
     }
@@ -81,12 +108,8 @@ impl ChainHandle {
         let state = self.get_pending_state()?;
         let received_at = self.node.runtime.now();
         self.check_load(received_at)?;
-        self.chain.admission_count.fetch_add(transactions.len(), Ordering::Relaxed);
         let (reply, receiver) = oneshot::channel();
-        let queue = &self.node.admissions;
-        let request = Request { handle: self.clone(), state, transactions, received_at, reply };
-        queue.requests.lock().entry(self.id()).or_default().push_back(request);
-        queue.pushed.notify_one();
+        self.chain.admissions.push_request(Request { state, transactions, received_at, reply })?;
         Ok(receiver)
     }
 
@@ -97,9 +120,6 @@ impl ChainHandle {
         if head.header.height - finalized_height > parameters.finality_depth.midpoint(parameters.max_unfinalized_blocks)
         {
             return Err(Overload::FinalityStall { finalized_height });
-        }
-        if self.chain.admission_count.load(Ordering::Relaxed) >= MAX_QUEUED_TRANSACTIONS {
-            return Err(Overload::AdmissionQueueFull { limit: MAX_QUEUED_TRANSACTIONS });
         }
         let find_lag = |since: Option<Instant>, block_count: u32| {
             let limit = MAX_PIPELINE_LAG + block_count * parameters.block_time();
@@ -127,53 +147,65 @@ impl ChainHandle {
         }
         Ok(())
     }
-}
 
-pub(crate) async fn run_admission(node: Arc<Node>) {
-    loop {
-        let requests = node.admissions.take_round();
-        if let Some(received_at) = requests.first().map(|request| request.received_at) {
-            node.runtime.compute(move || admit_requests(requests)).await;
-            record_stage("admission", node.runtime.now() - received_at);
-        } else {
-            node.admissions.pushed.notified().await;
+    /// Works off the chain's admission queue.
+    pub(crate) async fn run_admission(&self) -> Infallible {
+        let (runtime, queue) = (&self.node.runtime, &self.chain.admissions);
+        let mut jobs = FuturesUnordered::new();
+        loop {
+            while let Some(requests) = queue.take_job(jobs.len()) {
+                let (handle, received_at) = (self.clone(), requests[0].received_at);
+                jobs.push(runtime.compute(move || handle.admit_requests(requests)).map(move |()| received_at));
+            }
+            tokio::select! {
+                biased;
+                Some(received_at) = jobs.next() => record_stage("admission", runtime.now() - received_at),
+                () = queue.pushed.notified() => {}
+            }
+        }
+    }
+
+    /// Refuses the queued requests of a chain that has stopped.
+    pub(crate) fn clear_admissions(&self) {
+        *self.chain.admissions.requests.lock() = QueuedRequests::default();
+    }
+
+    fn admit_requests(&self, requests: Vec<Request>) {
+        let items: Vec<_> =
+            requests.iter().flat_map(|request| request.transactions.iter().map(move |raw| (request, raw))).collect();
+        let recovered: Vec<_> = items.par_chunks(2 * MAX_JOB_SIZE).map(|items| recover_chunk(self, items)).collect();
+        let mut recovered = recovered.into_iter().flatten();
+        let now = self.node.runtime.now();
+        for Request { transactions, reply, .. } in requests {
+            let results = self.update_mempool(|mempool| {
+                let insert = |result: Result<(Arc<Transaction>, Account), AdmissionError>| {
+                    let (transaction, account) = result?;
+                    let hash = transaction.hash;
+                    mempool.insert(transaction, account, now).map(|()| hash)
+                };
+                recovered.by_ref().take(transactions.len()).map(insert).collect()
+            });
+            // The client may have disconnected.
+            drop(reply.send(results));
         }
     }
 }
 
-fn admit_requests(requests: Vec<Request>) {
-    let items: Vec<_> =
-        requests.iter().flat_map(|request| request.transactions.iter().map(move |raw| (request, raw))).collect();
-    let recovered: Vec<_> = items.par_chunks(RECOVERY_CHUNK_SIZE).map(recover_chunk).collect();
-    let mut recovered = recovered.into_iter().flatten();
-    for Request { handle, transactions, reply, .. } in requests {
-        let now = handle.node.runtime.now();
-        let results = handle.update_mempool(|mempool| {
-            let insert = |result: Result<(Arc<Transaction>, Account), AdmissionError>| {
-                let (transaction, account) = result?;
-                let hash = transaction.hash;
-                mempool.insert(transaction, account, now).map(|()| hash)
-            };
-            recovered.by_ref().take(transactions.len()).map(insert).collect()
-        });
-        handle.chain.admission_count.fetch_sub(transactions.len(), Ordering::Relaxed);
-        // The client may have disconnected.
-        drop(reply.send(results));
-    }
-}
-
 /// Returns each transaction with its sender's account.
-fn recover_chunk(items: &[(&Request, &Bytes)]) -> Vec<Result<(Arc<Transaction>, Account), AdmissionError>> {
+fn recover_chunk(
+    handle: &ChainHandle,
+    items: &[(&Request, &Bytes)],
+) -> Vec<Result<(Arc<Transaction>, Account), AdmissionError>> {
     let mut decoded = Vec::with_capacity(items.len());
-    let decode = |&(request, raw): &(&Request, &Bytes)| {
-        UnrecoveredTransaction::decode(raw.clone(), request.handle.id()).map(|transaction| decoded.push(transaction))
+    let decode = |&(_, raw): &(&Request, &Bytes)| {
+        UnrecoveredTransaction::decode(raw.clone(), handle.id()).map(|transaction| decoded.push(transaction))
     };
     let outcomes: Vec<_> = items.iter().map(decode).collect();
     let mut recovered = UnrecoveredTransaction::recover_all(decoded);
     let results = outcomes.into_iter().zip(items).map(|(outcome, (request, _))| {
         outcome?;
         let transaction = recovered.next().expect("recover_all returns one result for each transaction")?;
-        request.handle.check_ledger_rules(&transaction)?;
+        handle.check_ledger_rules(&transaction)?;
         let account = request.state.get_account(transaction.sender);
         Ok((Arc::new(transaction), account))
     });

@@ -31,8 +31,8 @@ pub struct Config {
 impl Config {
     /// Returns the default settings.
     pub fn new(genesis: Arc<Genesis>, load_allocation: AllocationLoader) -> Self {
-        // About 100,000 transactions per second, for one finality wait and two more seconds.
-        let buffered_seconds = genesis.parameters.finality_wait().as_secs().min(60) as usize + 2;
+        // About 100,000 transactions per second, for one finality wait and for clients' retries to close nonce gaps.
+        let buffered_seconds = genesis.parameters.finality_wait().as_secs().min(60) as usize + 6;
         Self {
             genesis,
             load_allocation,

@@ -48,6 +48,21 @@ pub enum Overload {
     FinalityStall { finalized_height: Height },
 }
 
+impl Overload {
+    /// Returns the value of the `reason` label in metrics.
+    pub(crate) fn get_label(&self) -> &'static str {
+        match self {
+            Self::PoolFull => "pool_full",
+            Self::AdmissionQueueFull { .. } => "admission_queue_full",
+            Self::GapQueueFull => "gap_queue_full",
+            Self::SubmissionLag { .. } => "submission_lag",
+            Self::ExecutionLag { .. } => "execution_lag",
+            Self::CommitmentLag { .. } => "commitment_lag",
+            Self::FinalityStall { .. } => "finality_stall",
+        }
+    }
+}
+
 /// Why a transaction was not admitted. The messages start with the phrases that Ethereum libraries recognize.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AdmissionError {

@@ -13,7 +13,6 @@ use parking_lot::RwLock;
 use tokio::sync::{Notify, Semaphore, watch};
 use tracing::info;
 
-use crate::admission::AdmissionQueue;
 use crate::attestation::ReportQueue;
 use crate::base::BaseStatus;
 use crate::batches::BatchCache;
@@ -39,7 +38,6 @@ pub(crate) struct Node {
     pub base: RwLock<BaseStatus>,
     pub headers: Arc<FinalizedHeaders>,
     pub batches: BatchCache,
-    pub admissions: AdmissionQueue,
     pub submissions: SubmissionQueue,
     pub reports: ReportQueue,
     pub history: History,
@@ -66,7 +64,6 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
         headers: Arc::new(FinalizedHeaders::new(base_client.clone())),
         base_client,
         batches: BatchCache::default(),
-        admissions: AdmissionQueue::default(),
         submissions: SubmissionQueue::default(),
         reports: ReportQueue::default(),
         history: History::open(runtime, network.network_id())?,
@@ -83,7 +80,6 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
     crate::server::register_handlers(&node);
     runtime.spawn(crate::base::follow_base(node.clone()));
     runtime.spawn(crate::previews::follow_sequencers(node.clone()));
-    runtime.spawn(crate::admission::run_admission(node.clone()));
     runtime.spawn(crate::submission::run_submission(node.clone()));
     runtime.spawn(crate::attestation::post_attestations(node.clone()));
     runtime.spawn(crate::persistence::write_checkpoints(node.clone()));

@@ -11,7 +11,6 @@ mod recovery;
 mod replay;
 
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use interlane_execution::{ChainState, ExecutionError, GenesisError};
@@ -23,6 +22,7 @@ use tokio::sync::{Notify, watch};
 use tracing::error;
 
 pub(crate) use self::progress::{BaseRecord, FinalizedBlock, PendingBlock, Progress};
+use crate::admission::AdmissionQueue;
 use crate::mempool::{Mempool, PoolLimits};
 use crate::node::wait_until;
 use crate::{ChainHandle, Config, ProvedState};
@@ -56,8 +56,7 @@ pub(crate) struct Chain {
     pub history: OnceLock<ChainHistory>,
     pub finalized_number: watch::Sender<u64>,
     pub proved_state: tokio::sync::Mutex<Option<ProvedState>>,
-    /// Transactions in the admission queue.
-    pub admission_count: AtomicUsize,
+    pub admissions: AdmissionQueue,
     /// Stops the chain's task.
     pub removal: Notify,
     /// Signals that the newest commitment whose block is executed may have changed.
@@ -81,7 +80,7 @@ impl Chain {
             history: OnceLock::new(),
             finalized_number: watch::Sender::new(0),
             proved_state: Default::default(),
-            admission_count: AtomicUsize::new(0),
+            admissions: AdmissionQueue::default(),
             removal: Notify::new(),
             commitment_changed: Notify::new(),
             progress_changed: Notify::new(),
@@ -130,6 +129,8 @@ impl ChainHandle {
     }
 
     pub(crate) async fn run_chain(self) {
+        let handle = self.clone();
+        let _admission = self.node.runtime.spawn(async move { handle.run_admission().await }).abort_on_drop();
         let reason = tokio::select! {
             biased;
             () = self.chain.removal.notified() => "the registry no longer assigns it to this node".to_owned(),
@@ -142,6 +143,7 @@ impl ChainHandle {
         self.chain.update_progress(|progress| progress.halt(reason));
         self.chain.commitment_changed.notify_waiters();
         self.chain.mempool.write().clear();
+        self.clear_admissions();
     }
 
     async fn drive_chain(&self) -> Result<std::convert::Infallible, Halt> {

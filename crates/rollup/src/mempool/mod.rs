@@ -27,7 +27,7 @@ const MAX_BACKOFF_EXPONENT: u32 = 3;
 
 #[derive(Clone, Copy)]
 pub(crate) struct PoolLimits {
-    /// Gapped transactions may fill a quarter of this.
+    /// Gapped transactions may fill half of this.
     pub capacity_bytes: usize,
     pub resubmit_timeout: Duration,
     /// A sender's gapped transactions are dropped once none has been released for this long.
@@ -176,7 +176,7 @@ impl Mempool {
         if self.used_bytes + footprint > self.limits.capacity_bytes {
             return Err(Overload::PoolFull.into());
         }
-        if nonce > next_nonce && self.gapped_bytes + footprint > self.limits.capacity_bytes / 4 {
+        if nonce > next_nonce && self.gapped_bytes + footprint > self.limits.capacity_bytes / 2 {
             return Err(Overload::GapQueueFull.into());
         }
         Ok(())

@@ -89,10 +89,10 @@ fn gapped_transaction_can_be_replaced() {
 #[test]
 fn f27_capacity_is_bounded_and_freed_by_finalization() {
     let mut pool = create_pool();
-    assert_eq!(insert_nonces(&mut pool, 20..23), Err(Overload::GapQueueFull.into()));
+    assert_eq!(insert_nonces(&mut pool, 20..25), Err(Overload::GapQueueFull.into()));
     assert_eq!(insert_nonces(&mut pool, 0..7), Err(Overload::PoolFull.into()));
     assert_eq!(pool.get_transaction_count(), 8);
-    pool.apply_finalized([(SENDER, 21)].into_iter());
+    pool.apply_finalized([(SENDER, 23)].into_iter());
     assert_eq!((pool.used_bytes, pool.gapped_bytes, pool.senders.len()), (0, 0, 0));
 }
 
