@@ -48,7 +48,10 @@ async fn runs_a_workload_with_faults_and_audits_it() {
 async fn two_clients_drive_a_prepared_network_once() {
     let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
     let (directory, ports) = (directory.path(), PortReservation::new().unwrap());
-    let hosts = LocalSpec { base_port: ports.base_port(), ..LocalSpec::default() }.create_topology().unwrap().hosts;
+    let hosts = LocalSpec { base_port: ports.base_port(), zone_count: 1, ..LocalSpec::default() }
+        .create_topology()
+        .unwrap()
+        .hosts;
     files::write_toml(&directory.join("hosts.toml"), &Topology { hosts, ..Topology::default() }).unwrap();
     assert_exit_code(
         &run_program(directory, &["prepare", WORKLOAD, "--topology", "hosts.toml", "--data-dir", "."]).await,
