@@ -37,7 +37,7 @@ pub struct FinalizedHeader {
 }
 
 /// A value of [`Tables::headers`]. The block of a snapshot has no record.
-type HeaderRow = (FinalizedHeader, Option<RecordLocation>);
+pub(crate) type HeaderRow = (FinalizedHeader, Option<RecordLocation>);
 
 /// Every block in `earliest..=latest` is available with its receipts.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -91,7 +91,7 @@ impl Blocks {
 }
 
 pub(crate) struct ChainData {
-    storage: Arc<Storage>,
+    pub storage: Arc<Storage>,
     genesis: FinalizedHeader,
     blocks: RwLock<Blocks>,
     pub outbox: Outbox,

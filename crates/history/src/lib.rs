@@ -9,6 +9,7 @@
 //! | Hashes, wallets, log addresses and topics | immutable sorted runs that map each to its blocks |
 //! | Headers, outbox entries and nodes, and the list of runs | the key-value store, in one atomic batch |
 
+mod backfill;
 mod block_codec;
 mod chain;
 mod error;

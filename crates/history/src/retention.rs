@@ -8,7 +8,7 @@ use interlane_runtime::WriteBatch;
 use crate::History;
 use crate::chain::BlockRange;
 use crate::error::Result;
-use crate::tables::{Metadata, Tables, build_block_key, decode_value, encode_value};
+use crate::tables::{Metadata, Tables, build_block_key, decode_value, encode_value, read_value};
 
 /// The newest block that one chain has in one segment.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -30,6 +30,14 @@ impl SegmentUse {
 
     pub fn write(&self, tables: &Tables, batch: &mut WriteBatch) {
         batch.insert(&tables.metadata, self.build_key(), encode_value(self));
+    }
+
+    /// Like [`Self::write`], for an old block in a segment that may hold later ones.
+    pub fn write_if_newer(&self, tables: &Tables, batch: &mut WriteBatch) -> Result<()> {
+        if read_value::<Self>(&tables.metadata, self.build_key())?.is_none_or(|known| known.number < self.number) {
+            self.write(tables, batch);
+        }
+        Ok(())
     }
 }
 

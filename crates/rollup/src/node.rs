@@ -44,6 +44,7 @@ pub(crate) struct Node {
     pub store: StateStore,
     pub consumed: ConsumedCounts,
     pub recovery_permits: Semaphore,
+    pub backfill_lock: tokio::sync::Mutex<()>,
     pub export_permits: Semaphore,
     pub head_changed: Notify,
     /// The finalized registry, which is published once `chains` matches it.
@@ -69,6 +70,7 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
         history: History::open(runtime, network.network_id())?,
         store: StateStore::open(runtime)?,
         recovery_permits: Semaphore::new(MAX_RECOVERING_CHAINS),
+        backfill_lock: Default::default(),
         export_permits: Semaphore::new(MAX_CONCURRENT_EXPORTS),
         consumed: ConsumedCounts::default(),
         head_changed: Notify::new(),

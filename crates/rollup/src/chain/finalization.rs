@@ -24,9 +24,10 @@ impl ChainHandle {
             if let Some(state) = state {
                 self.finalize_state(state, oldest.commitment, oldest.commit_height).await?;
             }
-            let mut progress = self.chain.progress.write();
-            progress.unchecked.pop_front();
-            progress.has_caught_up |= progress.unchecked.is_empty();
+            self.chain.update_progress_if(|progress| {
+                progress.unchecked.pop_front();
+                progress.unchecked.is_empty() && !std::mem::replace(&mut progress.has_caught_up, true)
+            });
         }
     }
 

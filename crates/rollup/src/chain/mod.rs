@@ -3,6 +3,7 @@
 //! The task loads a finalized state (`recovery`), replays old blocks until it reaches the live feed (`replay`), and
 //! then runs `execution`, `commitments` and `finalization` side by side. It returns to replay if it falls behind.
 
+mod backfill;
 mod commitments;
 mod execution;
 mod finalization;
@@ -131,6 +132,9 @@ impl ChainHandle {
     pub(crate) async fn run_chain(self) {
         let handle = self.clone();
         let _admission = self.node.runtime.spawn(async move { handle.run_admission().await }).abort_on_drop();
+        // With retention the old batches are pruned, and a gap expires by itself.
+        let backfill = self.node.config.retention.is_none().then(|| self.clone().backfill_history());
+        let _backfill = backfill.map(|backfill| self.node.runtime.spawn(backfill).abort_on_drop());
         let reason = tokio::select! {
             biased;
             () = self.chain.removal.notified() => "the registry no longer assigns it to this node".to_owned(),

@@ -43,6 +43,12 @@ pub(crate) struct FinalizedBlock {
     pub resume_height: Height,
 }
 
+impl FinalizedBlock {
+    pub fn from_genesis(state: ChainState) -> Self {
+        Self { state, commit_height: 0, resume_height: 1 }
+    }
+}
+
 /// The chain's record under one base header.
 #[derive(Clone)]
 pub(crate) struct BaseRecord {
@@ -77,6 +83,8 @@ pub(crate) struct Progress {
     pub unpersisted: Vec<Arc<StateChanges>>,
     /// Whether `unchecked` has been empty since the chain last fell behind the feed.
     pub has_caught_up: bool,
+    /// The state that a snapshot replaced, if the history is complete up to it.
+    pub backfill_start: Option<FinalizedBlock>,
     halt_reason: Option<String>,
 }
 
@@ -94,6 +102,7 @@ impl Progress {
             pending: VecDeque::new(),
             unpersisted: Vec::new(),
             has_caught_up: false,
+            backfill_start: None,
             halt_reason: None,
         }
     }

@@ -25,7 +25,7 @@ impl ChainHandle {
         Ok(ChainState::from_genesis(self.node.network.network_id(), &registry, self.id(), &allocation)?)
     }
 
-    async fn load_genesis_state(&self) -> Result<ChainState, Halt> {
+    pub(super) async fn load_genesis_state(&self) -> Result<ChainState, Halt> {
         let handle = self.clone();
         self.node.runtime.run_blocking(move || handle.build_genesis_state()).await
     }
@@ -51,7 +51,7 @@ impl ChainHandle {
         let history = self.node.history.open_chain(*genesis.header(), genesis.compute_state_root())?;
         self.chain.history.get_or_init(|| history);
         let Some(stored) = self.node.store.read_state(self.index())? else {
-            return Ok(FinalizedBlock { state: genesis, commit_height: 0, resume_height: 1 });
+            return Ok(FinalizedBlock::from_genesis(genesis));
         };
         stored.restore(&genesis)
     }
@@ -89,8 +89,12 @@ impl ChainHandle {
             };
             let Some(current) = self.find_replay_start().await else { break };
             has_tried_snapshot = true;
+            let is_complete = self.get_history().is_ok_and(|history| history.get_earliest_number() == 1);
             let has_loaded = self.load_snapshot(self.load_genesis_state().await?, &current, has_replay_failed).await;
             drop(permit);
+            if has_loaded && is_complete && self.node.config.retention.is_none() {
+                self.chain.progress.write().backfill_start = Some(current);
+            }
             if has_replay_failed && !has_loaded {
                 self.node.runtime.sleep(RECOVERY_RETRY_DELAY).await;
             }

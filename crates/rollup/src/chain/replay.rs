@@ -6,13 +6,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use interlane_execution::ChainState;
 use interlane_follower::{BaseFeed, FetchError, Pruned};
-use interlane_primitives::{Commitment, Height, InputCursor};
+use interlane_primitives::{Commitment, Hash, Height, InputCursor};
 use interlane_runtime::TimedOut;
 use interlane_wire::base::ChainFilter;
 
 use super::execution::PREFETCHED_BLOCKS;
-use super::{FinalizedBlock, Halt};
+use super::{FinalizedBlock, Halt, PendingBlock};
 use crate::ChainHandle;
 use crate::headers::FinalizedHeaders;
 use crate::inputs::ChainInput;
@@ -31,16 +32,20 @@ pub(super) enum ReplayError {
     Unavailable(#[from] TimedOut),
     #[error("the input of block {number} is below the state's resume height")]
     MissingInput { number: u64 },
+    #[error("wrong hash of a replayed block: expected {expected}, actual {actual}")]
+    WrongBlock { expected: Hash, actual: Hash },
     #[error(transparent)]
     Halt(#[from] Halt),
 }
 
-enum ReplayStep {
+pub(super) enum ReplayStep {
     Execute(Arc<ChainInput>),
     Finalize(Commitment, Height),
 }
 
-struct Replay {
+pub(super) struct Replay {
+    /// The state after the steps that have been taken.
+    pub state: ChainState,
     feed: BaseFeed,
     headers: Arc<FinalizedHeaders>,
     /// The cursor after the inputs that have been read.
@@ -52,37 +57,46 @@ struct Replay {
 impl ChainHandle {
     /// Executes the blocks after `start` until the next input is in the live feed's window.
     pub(super) async fn replay_blocks(&self, start: FinalizedBlock) -> Result<(), ReplayError> {
-        let client = &self.node.base_client;
-        let filter = ChainFilter::Only([self.index()].into_iter().collect());
-        let base = client.fetch_state_at(start.resume_height.saturating_sub(1), &filter).await?;
-        let headers = Arc::new(FinalizedHeaders::new(client.clone()));
-        headers.insert(base.header.block().hash, base.header.header());
-        let mut state = start.state;
-        let cursor = state.header().input_cursor();
-        let feed = client.follow(base, filter, true);
-        let mut replay = Replay { feed, headers, cursor, committed_number: cursor.number, steps: VecDeque::new() };
-        loop {
-            self.read_steps(&mut replay).await?;
-            match replay.steps.pop_front() {
-                Some(ReplayStep::Execute(input)) => {
-                    let execution = self.execute_block(state, input, &replay.headers);
-                    let block = self.node.runtime.timeout(BLOCK_TIMEOUT, execution).await?.map_err(Halt::from)?;
-                    state = block.executed.state.clone();
-                    self.push_block(block);
-                }
-                Some(ReplayStep::Finalize(commitment, height)) => {
+        let mut replay = self.start_replay(start).await?;
+        while let Some(step) = self.take_replay_step(&mut replay).await? {
+            match step {
+                ReplayStep::Execute(input) => self.push_block(self.replay_block(&mut replay, input).await?),
+                ReplayStep::Finalize(commitment, height) => {
                     let committed = self.chain.progress.read().find_committed_state(&commitment).cloned();
                     if let Some(committed) = committed {
                         self.finalize_state(committed, commitment, height).await?;
                     }
                 }
-                None => return Ok(()),
             }
         }
+        Ok(())
     }
 
-    /// Reads base blocks until enough steps are queued or the live window is reached.
-    async fn read_steps(&self, replay: &mut Replay) -> Result<(), ReplayError> {
+    pub(super) async fn start_replay(&self, start: FinalizedBlock) -> Result<Replay, ReplayError> {
+        let client = &self.node.base_client;
+        let filter = ChainFilter::Only([self.index()].into_iter().collect());
+        let base = client.fetch_state_at(start.resume_height.saturating_sub(1), &filter).await?;
+        let headers = Arc::new(FinalizedHeaders::new(client.clone()));
+        headers.insert(base.header.block().hash, base.header.header());
+        let state = start.state;
+        let cursor = state.header().input_cursor();
+        let feed = client.follow(base, filter, true);
+        Ok(Replay { state, feed, headers, cursor, committed_number: cursor.number, steps: VecDeque::new() })
+    }
+
+    pub(super) async fn replay_block(
+        &self,
+        replay: &mut Replay,
+        input: Arc<ChainInput>,
+    ) -> Result<Arc<PendingBlock>, ReplayError> {
+        let execution = self.execute_block(replay.state.clone(), input, &replay.headers);
+        let block = self.node.runtime.timeout(BLOCK_TIMEOUT, execution).await?.map_err(Halt::from)?;
+        replay.state = block.executed.state.clone();
+        Ok(block)
+    }
+
+    /// Reads base blocks until enough steps are queued, and returns the first. There is none at the live window.
+    pub(super) async fn take_replay_step(&self, replay: &mut Replay) -> Result<Option<ReplayStep>, ReplayError> {
         while (replay.steps.len() as u64) < PREFETCHED_BLOCKS {
             let (live_start, live_height) = {
                 let progress = self.chain.progress.read();
@@ -114,6 +128,6 @@ impl ChainHandle {
                 }
             }
         }
-        Ok(())
+        Ok(replay.steps.pop_front())
     }
 }

@@ -97,7 +97,6 @@ fn altered_snapshots_are_refused_and_a_correct_one_is_loaded() {
             cluster.send_payments(OPERATOR, SOURCE, SOURCE, 40).await;
             cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 100).await;
             assert_eq!(snapshot_count.load(Ordering::Relaxed), 3);
-            assert!(get_earliest_number(&cluster, VERIFIERS[0]) > 1);
 
             cluster.simulation.cut_power(VERIFIERS[0]);
             cluster.start_host(VERIFIERS[0]).await;
@@ -120,4 +119,43 @@ fn node_that_falls_out_of_the_live_window_replays() {
         assert_eq!(cluster.get_balance(VERIFIERS[0], DESTINATION), Some(0));
         cluster.assert_first_balance(VERIFIERS[0], 100).await;
     });
+}
+
+#[test]
+fn blocks_that_a_snapshot_skipped_are_backfilled() {
+    // The second case restarts before the backfill, which then has only the genesis to start from.
+    for is_interrupted in [false, true] {
+        run_configured_cluster(
+            |config| config.max_replay_duration = std::time::Duration::ZERO,
+            async |mut cluster| {
+                cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 50).await;
+                let image = cluster.simulation.copy_disk(OPERATOR);
+                cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 200).await;
+                cluster.sleep_ms(1_000).await;
+                cluster.simulation.restore_disk(OPERATOR, &image);
+                cluster.start_host(OPERATOR).await;
+                cluster.assert_first_balance(OPERATOR, 250).await;
+                assert!(get_earliest_number(&cluster, OPERATOR) > 1);
+                if is_interrupted {
+                    cluster.start_host(OPERATOR).await;
+                    cluster.assert_first_balance(OPERATOR, 250).await;
+                }
+                cluster.simulation.wait_until(TIMEOUT, || get_earliest_number(&cluster, OPERATOR) == 1).await;
+
+                cluster.simulation.cut_power(OPERATOR);
+                cluster.start_host(OPERATOR).await;
+                cluster.assert_first_balance(OPERATOR, 250).await;
+                let [expected, actual] =
+                    [VERIFIERS[0], OPERATOR].map(|host| cluster.get_chain(host, SOURCE).get_history().unwrap().clone());
+                for number in 1..=expected.get_latest_number() {
+                    let block = expected.get_block(number).unwrap().unwrap();
+                    let found = actual.find_blocks_by_hash(block.receipts[0].hash, u64::MAX).unwrap();
+                    assert_eq!(
+                        Vec::from_iter(found.iter().map(|found| (found.hash, found.receipts.len()))),
+                        [(block.hash, block.receipts.len())]
+                    );
+                }
+            },
+        );
+    }
 }

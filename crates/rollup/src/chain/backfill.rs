@@ -1,0 +1,90 @@
+//! Recomputes, in the background, the receipts of the blocks that a snapshot skipped.
+//!
+//! It replays from the base layer, because every peer may have skipped the same blocks.
+
+use std::time::Duration;
+
+use interlane_history::BlockCommitment;
+use interlane_primitives::{Hash, Hashable};
+use tracing::{info, warn};
+
+use super::replay::{ReplayError, ReplayStep};
+use super::{FinalizedBlock, Halt};
+use crate::ChainHandle;
+
+/// Pause for each replayed receipt, which holds a backfill to about half a core.
+const PAUSE_PER_RECEIPT: Duration = Duration::from_micros(200);
+/// Checked blocks are written once there are this many.
+const BLOCKS_PER_WRITE: usize = 128;
+/// The pause after a failed backfill doubles from the first value to the second.
+const RETRY_DELAYS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3600));
+
+impl ChainHandle {
+    /// Completes the history whenever it has a gap. The chains of a process take turns.
+    pub(super) async fn backfill_history(self) {
+        let mut retry_delay = RETRY_DELAYS.0;
+        loop {
+            let has_gap = || self.get_history().is_ok_and(|history| history.get_earliest_number() > 1);
+            self.chain.wait_until(|progress| (progress.has_caught_up && has_gap()).then_some(())).await;
+            let guard = self.node.backfill_lock.lock().await;
+            let result = self.replay_skipped_blocks().await;
+            drop(guard);
+            if let Err(error) = result {
+                warn!(chain = %self.id(), %error, "failed to backfill the history");
+                self.node.runtime.sleep(retry_delay).await;
+                retry_delay = RETRY_DELAYS.1.min(2 * retry_delay);
+            }
+        }
+    }
+
+    async fn replay_skipped_blocks(&self) -> Result<(), ReplayError> {
+        let Ok(history) = self.get_history() else { return Ok(()) };
+        let known_start = self.chain.progress.write().backfill_start.take();
+        let start = match known_start {
+            Some(start) => start,
+            None => FinalizedBlock::from_genesis(self.load_genesis_state().await?),
+        };
+        let mut replay = self.start_replay(start).await?;
+        let mut blocks = Vec::new();
+        while history.get_earliest_number() > 1 {
+            let missing = ReplayError::MissingInput { number: replay.state.header().number + 1 };
+            let checked_count = match self.take_replay_step(&mut replay).await?.ok_or(missing)? {
+                ReplayStep::Execute(input) => {
+                    let pending = self.replay_block(&mut replay, input).await?;
+                    self.node.batches.remove_batches(&pending.input.input);
+                    let block = &pending.executed.block;
+                    self.node.runtime.sleep(PAUSE_PER_RECEIPT * block.header.receipt_count).await;
+                    blocks.push((block.clone(), None));
+                    if block.header.number + 1 < history.get_earliest_number() {
+                        continue;
+                    }
+                    let snapshot = history.get_header(block.header.number).map_err(Halt::from)?;
+                    check_hash(snapshot.map_or(Hash::ZERO, |snapshot| snapshot.header.compute_hash()), block.hash)?;
+                    blocks.len()
+                }
+                ReplayStep::Finalize(commitment, base_height) => {
+                    let position = blocks.iter().rposition(|(block, _)| block.header.number == commitment.block_number);
+                    let Some(index) = position else { continue };
+                    check_hash(commitment.block_hash, blocks[index].0.hash)?;
+                    blocks[index].1 = Some(BlockCommitment { state_root: commitment.state_root, base_height });
+                    if index < BLOCKS_PER_WRITE {
+                        continue;
+                    }
+                    index + 1
+                }
+            };
+            let (history, checked) = (history.clone(), Vec::from_iter(blocks.drain(..checked_count)));
+            self.node
+                .runtime
+                .run_blocking(move || history.insert_skipped_blocks(&checked))
+                .await
+                .map_err(Halt::from)?;
+        }
+        info!(chain = %self.id(), "backfilled the history");
+        Ok(())
+    }
+}
+
+fn check_hash(expected: Hash, actual: Hash) -> Result<(), ReplayError> {
+    if expected == actual { Ok(()) } else { Err(ReplayError::WrongBlock { expected, actual }) }
+}
