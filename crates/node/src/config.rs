@@ -73,6 +73,9 @@ pub struct ProcessSettings {
     pub io_threads: Option<std::num::NonZeroUsize>,
     /// Threads for signatures, execution and hashing, likewise.
     pub compute_threads: Option<std::num::NonZeroUsize>,
+    /// Added to the nice value of an operator or verifier, so that execution on a busy host does not delay the log
+    /// and the sequencers, which every rollup waits for.
+    pub execution_niceness: u8,
     /// A `tracing` filter. The environment variable `RUST_LOG` overrides it.
     pub log_filter: String,
     pub log_format: LogFormat,
@@ -83,6 +86,7 @@ impl Default for ProcessSettings {
         Self {
             io_threads: None,
             compute_threads: None,
+            execution_niceness: 10,
             log_filter: "warn,interlane=info".into(),
             log_format: LogFormat::Text,
         }

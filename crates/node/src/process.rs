@@ -38,6 +38,10 @@ pub fn run_node_with(
     }));
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum }).ok();
+    if matches!(config.role, Role::Operator | Role::Verifier) {
+        // Threads inherit their creator's priority, so this precedes them.
+        rustix::process::nice(config.settings.process.execution_niceness.into()).ok();
+    }
 
     let (io_threads, compute_threads) = count_threads(&config);
     let compute_pool = rayon::ThreadPoolBuilder::new().num_threads(compute_threads).thread_name(|_| "compute".into());
