@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use alloy_primitives::{U256, keccak256};
 use alloy_sol_types::SolCall;
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use interlane_audit::Replayer;
 use interlane_execution::abi::IGateway;
 use interlane_execution::{AccountGroup, Allocation, UnsignedTransaction, Wallet};
 use interlane_primitives::{Address, Amount, AssetIndex, Bytes, ChainId, GATEWAY_ADDRESS, Hash};
 use rand::prelude::*;
 
-use crate::cluster::{CHAINS, Cluster, LEDGER};
+use crate::cluster::{ADDED_ROLLUP, CHAINS, Cluster, LEDGER};
 use crate::schedule::choose;
 
 const WALLET_COUNT: usize = 4;
@@ -24,7 +24,7 @@ struct Payment {
     destination: ChainId,
     recipient: Address,
     amount: Amount,
-    /// Whether the recipient must end up paid. Absent if a deadline decides.
+    /// Whether the recipient must end up paid. Absent if that depends on a deadline or on a new rollup.
     expects_credit: Option<bool>,
 }
 
@@ -46,7 +46,8 @@ pub struct Clients {
 
 impl Clients {
     pub fn new(mut rng: StdRng) -> anyhow::Result<Self> {
-        let wallets = (0..WALLET_COUNT).map(|_| Wallet::from_private_key(Hash::new(rng.random()))).collect::<Result<_, _>>()?;
+        let wallets =
+            (0..WALLET_COUNT).map(|_| Wallet::from_private_key(Hash::new(rng.random()))).collect::<Result<_, _>>()?;
         Ok(Self { rng, wallets, nonces: BTreeMap::new(), payments: Vec::new(), pending: Vec::new() })
     }
 
@@ -61,7 +62,8 @@ impl Clients {
         if !rng.random_bool(probability) {
             return;
         }
-        let (source, destination) = (choose(rng, &CHAINS), choose(rng, &CHAINS));
+        let source = choose(rng, &CHAINS);
+        let destination = if rng.random_ratio(1, 10) { ADDED_ROLLUP } else { choose(rng, &CHAINS) };
         let (recipient, amount) = (Address::new(rng.random()), rng.random_range(1..1_000));
         let deadline_ms = if rng.random_ratio(1, 3) { unix_time_ms + rng.random_range(50..1_500) } else { 0 };
         // The recipient has no code, so a call reverts.
@@ -70,7 +72,8 @@ impl Clients {
         if source == destination {
             self.sign_transaction(source, recipient, amount, Vec::new());
         } else {
-            payment.expects_credit = if is_call { Some(false) } else { (deadline_ms == 0).then_some(true) };
+            payment.expects_credit =
+                if is_call { Some(false) } else { (deadline_ms == 0 && destination != ADDED_ROLLUP).then_some(true) };
             let call = IGateway::sendCall {
                 destination: destination.0,
                 recipient,
@@ -108,7 +111,9 @@ impl Clients {
             let Some(handle) = candidates.choose(&mut self.rng).cloned() else { continue };
             let (raw, task_runtime) = (transaction.raw.clone(), runtime.clone());
             runtime.spawn(async move {
-                let result = task_runtime.timeout(Duration::from_millis(RETRY_INTERVAL_MS), handle.submit_transactions(vec![raw])).await;
+                let result = task_runtime
+                    .timeout(Duration::from_millis(RETRY_INTERVAL_MS), handle.submit_transactions(vec![raw]))
+                    .await;
                 tracing::debug!(chain = %handle.id(), ?result, "submitted a transaction");
             });
         }
@@ -123,13 +128,20 @@ impl Clients {
     pub fn check_balances(&self, replayer: &Replayer) -> anyhow::Result<()> {
         let mut credited_count = 0;
         for &Payment { source, destination, recipient, amount, expects_credit } in &self.payments {
-            let actual = replayer.get_state(destination).context("unknown chain")?.get_balance(AssetIndex::NATIVE, recipient);
+            let actual =
+                replayer.get_state(destination).map_or(0, |state| state.get_balance(AssetIndex::NATIVE, recipient));
             let expected = if expects_credit.unwrap_or(actual > 0) { amount } else { 0 };
-            ensure!(actual == expected, "balance of {recipient} on chain {destination}: expected {expected}, actual {actual}");
+            ensure!(
+                actual == expected,
+                "balance of {recipient} on chain {destination}: expected {expected}, actual {actual}"
+            );
             credited_count += u64::from(actual > 0 && source != destination);
         }
         let executed_count = replayer.checker().count_messages().executed;
-        ensure!(credited_count == executed_count, "{executed_count} messages executed, and {credited_count} were credited");
+        ensure!(
+            credited_count == executed_count,
+            "{executed_count} messages executed, and {credited_count} were credited"
+        );
         Ok(())
     }
 
@@ -149,7 +161,14 @@ impl Clients {
         let next_nonce = self.nonces.entry((chain, wallet_index)).or_default();
         let (nonce, to, value, input) = (*next_nonce, Some(to), U256::from(value), input.into());
         *next_nonce += 1;
-        let raw = self.wallets[wallet_index].sign_transaction(UnsignedTransaction { chain, nonce, gas_limit: 200_000, to, value, input });
+        let raw = self.wallets[wallet_index].sign_transaction(UnsignedTransaction {
+            chain,
+            nonce,
+            gas_limit: 200_000,
+            to,
+            value,
+            input,
+        });
         self.pending.push(PendingTransaction { chain, hash: keccak256(&raw), raw, next_attempt_ms: 0 });
     }
 }

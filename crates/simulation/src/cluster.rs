@@ -5,10 +5,14 @@ use std::sync::{Arc, OnceLock};
 
 use interlane_api::Role;
 use interlane_execution::Allocation;
+use interlane_execution::abi::derive_asset_address;
 use interlane_faults::Liar;
 use interlane_network::Network;
 use interlane_node::{AllocationLoader, NodeSetup, Services, Settings};
-use interlane_primitives::{ChainId, Genesis, NodeKey};
+use interlane_primitives::{
+    ApprovedChange, AssetIndex, AssetSpec, ChainId, ChainSpec, Genesis, Hashable, NodeKey, RegistryChange,
+    RegistryOperation,
+};
 use interlane_rollup::ChainHandle;
 use interlane_runtime::Runtime;
 use interlane_runtime::simulation::{START_TIME_MS, Simulation};
@@ -28,6 +32,8 @@ pub const RELAYERS: [Host; 2] = ["relayer-0", "relayer-1"];
 pub const LEDGER: ChainId = TestNetwork::LEDGER;
 pub const ROLLUPS: [ChainId; 2] = [ChainId(LEDGER.0 + 1), ChainId(LEDGER.0 + 2)];
 pub const CHAINS: [ChainId; 3] = [LEDGER, ROLLUPS[0], ROLLUPS[1]];
+/// Exists only after a change of the registry.
+pub const ADDED_ROLLUP: ChainId = ChainId(LEDGER.0 + 3);
 
 pub fn list_hosts() -> Vec<Host> {
     [&VALIDATORS[..], &SEQUENCERS, &VERIFIERS, &[OPERATOR], &RELAYERS].concat()
@@ -48,13 +54,14 @@ pub struct Cluster {
     pub allocations: AllocationLoader,
     pub processes: BTreeMap<Host, Process>,
     identities: BTreeMap<Host, (Role, Option<NodeKey>)>,
+    governors: Vec<NodeKey>,
     settings: Settings,
 }
 
 impl Cluster {
     /// Creates the genesis, with `allocation` on every chain, and starts nothing.
     pub fn new(simulation: Simulation, schedule: &Schedule, allocation: Allocation) -> anyhow::Result<Self> {
-        let TestNetwork { mut genesis, validators, sequencers, verifiers, operator, fault_key, .. } =
+        let TestNetwork { mut genesis, validators, sequencers, verifiers, operator, governors, fault_key } =
             TestNetwork::new(ROLLUPS.len() as u64);
         (genesis.timestamp_ms, genesis.parameters) = (START_TIME_MS, schedule.parameters);
         for chain in &mut genesis.registry.chains {
@@ -78,12 +85,15 @@ impl Cluster {
             simulation,
             genesis: Arc::new(genesis),
             fault_key,
-            allocations: Arc::new(move |_| Ok(allocation.clone())),
+            allocations: Arc::new(move |hash| {
+                Ok(if hash == allocation.compute_hash() { allocation.clone() } else { Allocation::default() })
+            }),
             processes: BTreeMap::new(),
             identities: list_hosts()
                 .into_iter()
                 .zip(identities.chain(std::iter::repeat((Role::Relayer, None))))
                 .collect(),
+            governors,
             settings,
         })
     }
@@ -109,6 +119,31 @@ impl Cluster {
         });
         self.processes.insert(host, Process { runtime, services, liar });
         Ok(())
+    }
+
+    /// Returns the change that [`crate::schedule::Fault::ChangeRegistry`] describes.
+    pub fn approve_change(&self, verifier: Host) -> anyhow::Result<ApprovedChange> {
+        let spec = self.genesis.registry.chains[1].clone();
+        let (chain, mut operators, mut verifiers) = (spec.id, spec.operators.clone(), spec.verifiers.clone());
+        let verifier_index = VERIFIERS.iter().position(|host| *host == verifier).expect("the host is a verifier");
+        std::mem::swap(&mut operators[0], &mut verifiers[verifier_index]);
+        let (address, issuer) = (derive_asset_address(AssetIndex(1)), [1; 20].into());
+        let genesis = Allocation::default().compute_genesis()?;
+        let operations = vec![
+            RegistryOperation::SetOperators { chain, operators },
+            RegistryOperation::SetVerifiers { chain, verifiers, threshold: spec.threshold },
+            RegistryOperation::AddChain(ChainSpec { id: ADDED_ROLLUP, name: "added".into(), genesis, ..spec }),
+            RegistryOperation::AddAsset(AssetSpec {
+                symbol: "NEW".into(),
+                address,
+                issuer,
+                issued_amount: 1_000,
+                ..AssetSpec::default()
+            }),
+        ];
+        let change = RegistryChange { sequence: 0, operations };
+        let sign_change = |key: &NodeKey| key.sign_hash(self.genesis.compute_network_id(), change.compute_hash());
+        Ok(ApprovedChange { signatures: self.governors.iter().map(sign_change).collect(), change })
     }
 
     /// Returns every chain of every running node.

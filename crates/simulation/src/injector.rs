@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use interlane_faults::Liar;
 use interlane_network::Network;
-use interlane_primitives::{Fault as BaseFault, FaultRequest};
+use interlane_primitives::FaultRequest;
 use interlane_runtime::simulation::{DiskImage, LinkConfig};
-use interlane_wire::base::PostFault;
+use interlane_wire::Method;
+use interlane_wire::base::{PostChange, PostFault};
 use tracing::info;
 
 use crate::cluster::{Cluster, Host, list_hosts};
@@ -51,7 +52,13 @@ impl<'a> Injector<'a> {
         for &index in active_indexes.iter().filter(|index| !self.active_indexes.contains(index)) {
             match &faults[index].1 {
                 Fault::Crash { hosts, disk } => hosts.iter().for_each(|host| self.crash_node(cluster, host, *disk)),
-                Fault::Base(fault) => self.post_base_fault(cluster, index as u64 + 1, *fault),
+                &Fault::Base(fault) => {
+                    let request = FaultRequest { sequence: index as u64 + 1, fault };
+                    self.post_request(cluster, PostFault(cluster.fault_key.sign(self.network.network_id(), request)));
+                }
+                Fault::ChangeRegistry { verifier } => {
+                    self.post_request(cluster, PostChange(cluster.approve_change(verifier)?))
+                }
                 _ => {}
             }
         }
@@ -69,8 +76,7 @@ impl<'a> Injector<'a> {
         cluster.processes.remove(host);
     }
 
-    fn post_base_fault(&self, cluster: &Cluster, sequence: u64, fault: BaseFault) {
-        let request = PostFault(cluster.fault_key.sign(self.network.network_id(), FaultRequest { sequence, fault }));
+    fn post_request(&self, cluster: &Cluster, request: impl Method) {
         for &validator in &cluster.genesis.validators {
             self.network.runtime().spawn(self.network.call(validator, &request, Duration::from_secs(1)));
         }
@@ -82,12 +88,16 @@ impl<'a> Injector<'a> {
             self.configure_links(cluster, host, &active);
             let is_full = active.iter().any(|fault| matches!(fault, Fault::FillDisk { host: full } if *full == host));
             cluster.simulation.set_disk_full(host, is_full);
-            let is_crashed = active.iter().any(|fault| matches!(fault, Fault::Crash { hosts, .. } if hosts.contains(&host)));
+            let is_crashed =
+                active.iter().any(|fault| matches!(fault, Fault::Crash { hosts, .. } if hosts.contains(&host)));
             if self.has_ended && self.schedule.lost_hosts.contains(&host) {
                 self.crash_node(cluster, host, DiskOutcome::Intact);
             } else if !is_crashed && !is_full && !cluster.processes.contains_key(host) {
                 let mut faults = self.schedule.faults.iter().map(|(_, fault)| fault);
-                cluster.start_node(host, faults.any(|fault| matches!(fault, Fault::Lie { hosts, .. } if hosts.contains(&host))))?;
+                cluster.start_node(
+                    host,
+                    faults.any(|fault| matches!(fault, Fault::Lie { hosts, .. } if hosts.contains(&host))),
+                )?;
                 self.liars.extend(cluster.processes[host].liar.clone());
             }
             let Some(process) = cluster.processes.get(host) else { continue };
@@ -114,10 +124,15 @@ impl<'a> Injector<'a> {
             let mut is_blocked = false;
             for fault in active {
                 match **fault {
-                    Fault::DegradeLinks { host, jitter_ms, loss_ratio, reset_ratio } if [source, destination].contains(&host) => {
-                        config = LinkConfig { latency, jitter: Duration::from_millis(jitter_ms), loss_ratio, reset_ratio };
+                    Fault::DegradeLinks { host, jitter_ms, loss_ratio, reset_ratio }
+                        if [source, destination].contains(&host) =>
+                    {
+                        config =
+                            LinkConfig { latency, jitter: Duration::from_millis(jitter_ms), loss_ratio, reset_ratio };
                     }
-                    Fault::Partition { ref hosts, is_one_way } if hosts.contains(&source) != hosts.contains(&destination) => {
+                    Fault::Partition { ref hosts, is_one_way }
+                        if hosts.contains(&source) != hosts.contains(&destination) =>
+                    {
                         is_blocked |= hosts.contains(&source) || !is_one_way;
                     }
                     _ => {}

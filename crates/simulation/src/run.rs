@@ -71,6 +71,7 @@ pub fn run_seed(seed: u64, skipped_faults: &[usize]) -> anyhow::Result<RunSummar
             ("messages_returned", report.messages.returned),
             ("base_blocks_finalized", header.height),
             ("base_blocks_dropped", header.log_index - header.height),
+            ("registry_changes", u64::from(header.asset_count) - 1),
             ("epochs_ended", header.epoch.number),
         ];
         summary.coverage.extend(counts.map(|(name, count)| (name.to_owned(), count)));

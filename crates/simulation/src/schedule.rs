@@ -50,6 +50,10 @@ pub enum Fault {
         lie: Lie,
     },
     Base(BaseFault),
+    /// Adds a rollup and an asset, and makes `verifier` and the operator swap roles on the first rollup.
+    ChangeRegistry {
+        verifier: Host,
+    },
 }
 
 /// Everything that a seed decides, apart from the clients' operations and the order of tasks.
@@ -74,7 +78,8 @@ struct FaultyMembers {
 
 impl Schedule {
     pub fn generate(rng: &mut StdRng) -> Self {
-        let parameters = Parameters::new(choose(rng, &[50, 100, 100, 250]), rng.random_range(1..=4));
+        let mut parameters = Parameters::new(choose(rng, &[50, 100, 100, 250]), rng.random_range(1..=4));
+        parameters.verifier_change_delay = 4 * (parameters.finality_depth + 1);
         let members = FaultyMembers { validator: choose(rng, &VALIDATORS), verifier: choose(rng, &VERIFIERS) };
         let mut faults = Vec::new();
         for _ in 0..rng.random_range(2..=9) {
@@ -92,6 +97,10 @@ impl Schedule {
                 false => Fault::Partition { hosts, is_one_way: false },
             };
             faults.push((start_ms..start_ms + rng.random_range(10_000..50_000), outage));
+        }
+        if rng.random_ratio(1, 4) {
+            let start_ms = rng.random_range(0..LOAD_DURATION_MS / 2);
+            faults.push((start_ms..LOAD_DURATION_MS, Fault::ChangeRegistry { verifier: members.verifier }));
         }
         faults.sort_by_key(|(period, _)| period.start);
         let lost_hosts = match rng.random_range(0..8) {
