@@ -94,7 +94,9 @@ async fn fresh_relayer_resolves_a_message_a_channel_or_everything() {
     let lifetime = Duration::from_secs(5);
     let mut ids = Vec::new();
     for deadline in [Deadline::Never, Deadline::Never, Deadline::After(lifetime)] {
-        ids.push(client.send_message(&get_wallet(0), &SendRequest { deadline, ..payment.clone() }).await.unwrap());
+        // On a slow machine the deadline can pass before the source executes the send, which then takes no nonce.
+        let request = SendRequest { deadline, ..payment.clone() };
+        ids.push(wait_until(async || client.send_message(&get_wallet(0), &request).await).await);
     }
     let expiry = tokio::time::sleep(lifetime + Duration::from_secs(1));
 
