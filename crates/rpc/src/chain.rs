@@ -15,6 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use crate::Config;
 use crate::error::{Result, RpcError};
 use crate::eth::Filters;
+use crate::query_pool::run_with_low_priority;
 use crate::view::View;
 
 /// What all chains of the server share.
@@ -23,11 +24,13 @@ pub(crate) struct Node {
     pub rollup: RollupHandle,
     pub config: Config,
     query_threads: Arc<Semaphore>,
+    stream_threads: Arc<Semaphore>,
 }
 
 impl Node {
     pub fn new(runtime: Runtime, rollup: RollupHandle, config: Config) -> Self {
-        Self { runtime, rollup, query_threads: Arc::new(Semaphore::new(config.query_threads.get())), config }
+        let [query_threads, stream_threads] = [(); 2].map(|()| Arc::new(Semaphore::new(config.query_threads.get())));
+        Self { runtime, rollup, query_threads, stream_threads, config }
     }
 
     pub fn list_chain_ids(&self) -> Vec<ChainId> {
@@ -74,11 +77,24 @@ impl Node {
     }
 }
 
+/// Acquires a permit of each semaphore in turn. `job` holds them, because it runs on after its client disconnects.
+async fn attach_permits<T, F: FnOnce() -> T>(
+    semaphores: [&Arc<Semaphore>; 2],
+    job: F,
+) -> impl FnOnce() -> T + use<T, F> {
+    let permits = (semaphores[0].clone().acquire_owned().await, semaphores[1].clone().acquire_owned().await);
+    move || {
+        let _permits = permits;
+        job()
+    }
+}
+
 struct ChainData {
     node: Arc<Node>,
     id: ChainId,
     queued_queries: Semaphore,
     query_threads: Arc<Semaphore>,
+    stream_threads: Arc<Semaphore>,
     subscriptions: Arc<Semaphore>,
     outcome_streams: Semaphore,
     filters: Filters,
@@ -96,6 +112,7 @@ impl Chain {
             id,
             queued_queries: Semaphore::new(node.config.max_queued_queries as usize),
             query_threads: Arc::new(Semaphore::new(node.config.query_threads.get().div_ceil(2))),
+            stream_threads: Arc::new(Semaphore::new(node.config.query_threads.get().div_ceil(2))),
             subscriptions: Arc::new(Semaphore::new(node.config.max_subscriptions_per_chain as usize)),
             outcome_streams: Semaphore::new(node.config.max_outcome_streams_per_chain as usize),
             filters: Filters::default(),
@@ -184,14 +201,13 @@ impl Chain {
 
     /// Runs `job` once a query thread is free. The caller bounds the number of waiting jobs.
     pub async fn run_on_query_thread<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let chain_permit = self.0.query_threads.clone().acquire_owned().await;
-        let node_permit = self.node().query_threads.clone().acquire_owned().await;
-        // The job holds the permits, because it runs on after its client disconnects.
-        let run_job = move || {
-            let _permits = (chain_permit, node_permit);
-            job()
-        };
-        self.node().runtime.run_blocking(run_job).await
+        run_with_low_priority(attach_permits([&self.0.query_threads, &self.node().query_threads], job).await).await
+    }
+
+    /// Runs a subscription's `job`. It does not wait behind queries, which would delay the report of outcomes.
+    pub async fn run_on_stream_thread<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let job = attach_permits([&self.0.stream_threads, &self.node().stream_threads], job).await;
+        self.node().runtime.run_blocking(job).await
     }
 
     /// Waits until block `number` is finalized, and returns the newest finalized number.

@@ -1,6 +1,6 @@
 //! The listener's address and limits.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
 
 use serde::{Deserialize, Serialize};
 
@@ -21,10 +21,13 @@ pub struct Config {
     /// Subscriptions that report every transaction. Each is serialized separately, so they are the costly ones.
     pub max_outcome_streams_per_chain: u32,
     pub max_filters_per_chain: usize,
-    /// Threads that run calls and read history at one time. One chain can occupy half of them.
+    /// Low-priority threads that run calls and read history at one time. One chain can occupy half of them.
+    /// Subscriptions that read old blocks have as many again.
     pub query_threads: NonZeroUsize,
     /// Queries of one chain that may wait for a thread. Further ones get a retryable error.
     pub max_queued_queries: u32,
+    /// Requests other than transactions from one client address, over all chains. Further ones get a retryable error.
+    pub max_queries_per_second: NonZeroU32,
     /// Logs in one answer.
     pub max_logs: usize,
     /// Blocks that one log query may read. Blocks that the index rules out do not count.
@@ -36,6 +39,8 @@ pub struct Config {
     pub state_retention_ms: u64,
     /// A connection that accepts no bytes of a pending answer for this long is closed.
     pub write_timeout_ms: u64,
+    /// A connection that transfers no bytes for this long is closed. Pings keep WebSocket connections open.
+    pub idle_timeout_ms: NonZeroU64,
 }
 
 impl Default for Config {
@@ -53,11 +58,13 @@ impl Default for Config {
             max_filters_per_chain: 4096,
             query_threads: const { NonZeroUsize::new(4).unwrap() },
             max_queued_queries: 1024,
+            max_queries_per_second: const { NonZeroU32::new(5_000).unwrap() },
             max_logs: 10_000,
             max_log_blocks: 2_000,
             receipt_wait_ms: 1_000,
             state_retention_ms: 10_000,
             write_timeout_ms: 30_000,
+            idle_timeout_ms: const { NonZeroU64::new(120_000).unwrap() },
         }
     }
 }

@@ -87,7 +87,7 @@ async fn read_blocks(chain: &Chain, first_number: u64, last_number: u64) -> Resu
         return Ok(blocks);
     }
     let read_block = move |number| Ok(history.get_header(number)?.zip(history.get_block(number)?));
-    chain.run_on_query_thread(move || collect_step((first_number..=last_number).map(read_block))).await
+    chain.run_on_stream_thread(move || collect_step((first_number..=last_number).map(read_block))).await
 }
 
 fn collect_step(mut reads: impl Iterator<Item = Result<Option<(FinalizedHeader, Arc<ChainBlock>)>>>) -> Result<Blocks> {

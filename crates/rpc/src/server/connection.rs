@@ -1,7 +1,7 @@
-//! Backpressure for one TCP connection.
+//! Backpressure and timeouts for one TCP connection.
 //!
 //! jsonrpsee starts a task for every WebSocket message, even while the peer reads none of the answers. This wrapper
-//! stops reading while a write is blocked, and closes the connection if that lasts.
+//! stops reading while a write is blocked, and closes the connection if that lasts or if it is idle.
 
 use std::io;
 use std::pin::Pin;
@@ -10,13 +10,17 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep};
 
 pub(super) struct Connection<S> {
     stream: S,
     write_timeout: Duration,
     /// Present while a write is blocked.
     write_deadline: Option<Pin<Box<Sleep>>>,
+    idle_timeout: Duration,
+    last_transfer: Instant,
+    /// Reset only when it fires, so that a transfer does not touch the timer.
+    idle_deadline: Pin<Box<Sleep>>,
     has_timed_out: bool,
     blocked_reader: Option<Waker>,
     /// Counts the connection until it closes, including after an upgrade to WebSocket.
@@ -24,14 +28,29 @@ pub(super) struct Connection<S> {
 }
 
 impl<S> Connection<S> {
-    pub fn new(stream: S, write_timeout: Duration, permit: OwnedSemaphorePermit) -> Self {
+    pub fn new(stream: S, write_timeout: Duration, idle_timeout: Duration, permit: OwnedSemaphorePermit) -> Self {
         Self {
             stream,
             write_timeout,
             write_deadline: None,
+            idle_timeout,
+            last_transfer: Instant::now(),
+            idle_deadline: Box::pin(sleep(idle_timeout)),
             has_timed_out: false,
             blocked_reader: None,
             _permit: permit,
+        }
+    }
+
+    /// Completes once no bytes have been transferred for `idle_timeout`.
+    fn poll_idle_timeout(&mut self, context: &mut Context) -> Poll<()> {
+        loop {
+            ready!(self.idle_deadline.as_mut().poll(context));
+            let deadline = self.last_transfer + self.idle_timeout;
+            if deadline <= Instant::now() {
+                return Poll::Ready(());
+            }
+            self.idle_deadline.as_mut().reset(deadline);
         }
     }
 
@@ -47,7 +66,14 @@ impl<S: AsyncRead + Unpin> AsyncRead for Connection<S> {
             self.blocked_reader = Some(context.waker().clone());
             return Poll::Pending;
         }
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        if let Poll::Ready(result) = Pin::new(&mut self.stream).poll_read(context, buffer) {
+            self.last_transfer = Instant::now();
+            return Poll::Ready(result);
+        }
+        ready!(self.poll_idle_timeout(context));
+        metrics::counter!("interlane_rpc_idle_timeouts_total").increment(1);
+        self.has_timed_out = true;
+        Poll::Ready(self.check_timeout())
     }
 }
 
@@ -64,7 +90,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Connection<S> {
                 Err(io::ErrorKind::TimedOut.into())
             }
         };
-        self.write_deadline = None;
+        (self.write_deadline, self.last_transfer) = (None, Instant::now());
         if let Some(reader) = self.blocked_reader.take() {
             reader.wake();
         }
@@ -90,11 +116,27 @@ mod tests {
 
     use super::*;
 
+    fn create_connection(write_timeout: Duration, idle_timeout: Duration) -> (Connection<DuplexStream>, DuplexStream) {
+        let (stream, peer) = duplex(4);
+        let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+        (Connection::new(stream, write_timeout, idle_timeout, permit), peer)
+    }
+
+    #[tokio::test]
+    async fn the_idle_timeout_restarts_with_each_transfer() {
+        let idle_timeout = Duration::from_millis(50);
+        let (mut connection, _peer) = create_connection(Duration::MAX, idle_timeout);
+        sleep(idle_timeout).await;
+        let start = Instant::now();
+        connection.write_u8(0).await.unwrap();
+        assert_eq!(connection.read_u8().await.unwrap_err().kind(), io::ErrorKind::TimedOut);
+        // A lower bound holds on a machine of any speed.
+        assert!(start.elapsed() >= idle_timeout);
+    }
+
     /// Returns a connection with a blocked write and one unread byte, and its peer.
     async fn create_blocked_connection(write_timeout: Duration) -> (Connection<DuplexStream>, DuplexStream) {
-        let (stream, mut peer) = duplex(4);
-        let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-        let mut connection = Connection::new(stream, write_timeout, permit);
+        let (mut connection, mut peer) = create_connection(write_timeout, Duration::MAX);
         peer.write_u8(7).await.unwrap();
         connection.write_u32(0).await.unwrap();
         assert!(!matches!(connection.write_u8(0).now_or_never(), Some(Ok(()))));

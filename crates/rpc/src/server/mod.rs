@@ -2,13 +2,15 @@
 
 mod connection;
 mod middleware;
+mod rate_limit;
 
 use std::collections::HashMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use governor::clock::MonotonicClock;
 use interlane_api::{ErrorCode, InterlaneApiServer};
 use interlane_primitives::ChainId;
 use interlane_rollup::RollupHandle;
@@ -30,7 +32,8 @@ use tower::{Layer, Service};
 use tower_http::cors::CorsLayer;
 
 use self::connection::Connection;
-use self::middleware::Middleware;
+use self::middleware::{Client, Middleware};
+use self::rate_limit::QueryLimiter;
 use crate::Config;
 use crate::chain::{Chain, Node};
 use crate::error::{Result, RpcError};
@@ -38,7 +41,7 @@ use crate::eth::EthApiServer;
 
 /// Messages that wait for one WebSocket connection before its subscriptions pause.
 const MESSAGE_BUFFER_CAPACITY: u32 = 64;
-const PING_INTERVAL: Duration = Duration::from_secs(30);
+const MAX_PING_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_MISSED_PINGS: usize = 4;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -57,6 +60,7 @@ pub async fn start(runtime: Runtime, rollup: RollupHandle, config: Config) -> io
     })?;
     let handle = RpcHandle { local_address: listener.local_addr()? };
     let cors = build_cors_layer(&config.cors_origins)?;
+    let ping_interval = MAX_PING_INTERVAL.min(Duration::from_millis(config.idle_timeout_ms.get()) / 4);
     let server_config = ServerConfig::builder()
         .max_request_body_size(config.max_request_bytes)
         .max_response_body_size(config.max_response_bytes)
@@ -64,11 +68,12 @@ pub async fn start(runtime: Runtime, rollup: RollupHandle, config: Config) -> io
         .max_subscriptions_per_connection(config.max_subscriptions_per_connection)
         .set_batch_request_config(BatchRequestConfig::Limit(config.max_batch_entries))
         .set_message_buffer_capacity(MESSAGE_BUFFER_CAPACITY)
-        .enable_ws_ping(PingConfig::new().ping_interval(PING_INTERVAL).max_failures(MAX_MISSED_PINGS))
+        .enable_ws_ping(PingConfig::new().ping_interval(ping_interval).max_failures(MAX_MISSED_PINGS))
         .set_id_provider(HexadecimalIds)
         .build();
     let (stop_handle, _server_handle) = stop_channel();
     let router = Arc::new(Router {
+        limiter: Arc::new(QueryLimiter::new(config.max_queries_per_second, MonotonicClock)),
         node: Arc::new(Node::new(runtime.clone(), rollup, config)),
         routes: RwLock::default(),
         service_builder: Server::builder().set_config(server_config).to_service_builder(),
@@ -104,6 +109,7 @@ impl IdProvider for HexadecimalIds {
 
 struct Router {
     node: Arc<Node>,
+    limiter: Arc<QueryLimiter>,
     /// Filled by each chain's first request.
     routes: RwLock<HashMap<ChainId, (Chain, Methods)>>,
     service_builder: TowerServiceBuilder<Identity, Identity>,
@@ -116,9 +122,10 @@ impl Router {
     async fn accept_connections(self: Arc<Self>, listener: TcpListener, cors: CorsLayer) {
         let permits = Arc::new(Semaphore::new(self.node.config.max_connections as usize));
         let write_timeout = Duration::from_millis(self.node.config.write_timeout_ms);
+        let idle_timeout = Duration::from_millis(self.node.config.idle_timeout_ms.get());
         loop {
-            let stream = match listener.accept().await {
-                Ok((stream, _)) => stream,
+            let (stream, address) = match listener.accept().await {
+                Ok((stream, address)) => (stream, address.ip()),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an RPC connection");
                     self.node.runtime.sleep(ACCEPT_RETRY_DELAY).await;
@@ -130,13 +137,18 @@ impl Router {
                 continue;
             };
             let router = self.clone();
-            let route_request = move |request: HttpRequest<_>| router.clone().route_request(request.map(HttpBody::new));
+            let route_request =
+                move |request: HttpRequest<_>| router.clone().route_request(address, request.map(HttpBody::new));
             let service = cors.layer(tower::service_fn(route_request));
-            self.node.runtime.spawn(serve(Connection::new(stream, write_timeout, permit), service));
+            self.node.runtime.spawn(serve(Connection::new(stream, write_timeout, idle_timeout, permit), service));
         }
     }
 
-    async fn route_request(self: Arc<Self>, request: HttpRequest) -> std::result::Result<HttpResponse, BoxError> {
+    async fn route_request(
+        self: Arc<Self>,
+        address: IpAddr,
+        request: HttpRequest,
+    ) -> std::result::Result<HttpResponse, BoxError> {
         let (chain, methods) = match self.find_route(request.uri().path().trim_matches('/')) {
             Ok(route) => route,
             Err(error) => {
@@ -145,11 +157,12 @@ impl Router {
                 return Ok(response.body(body.into())?);
             }
         };
-        let named_methods = methods.clone();
+        let (named_methods, client) = (methods.clone(), Arc::new(Client::new(address, self.limiter.clone())));
         let middleware = RpcServiceBuilder::new().layer_fn(move |inner| Middleware {
             inner,
             chain: chain.clone(),
             methods: named_methods.clone(),
+            client: client.clone(),
         });
         let builder = self.service_builder.clone().set_rpc_middleware(middleware);
         let response = builder.build(methods, self.stop_handle.clone()).call(request);
@@ -186,6 +199,7 @@ impl Router {
     async fn expire_entries(self: Arc<Self>) {
         loop {
             self.node.runtime.sleep(EXPIRY_INTERVAL).await;
+            self.limiter.remove_idle_clients();
             let chains: Vec<_> = self.routes.read().values().map(|(chain, _)| chain.clone()).collect();
             // Dropping the last handle of a state frees its trie nodes, which can take milliseconds.
             self.node.runtime.run_blocking(move || chains.iter().for_each(Chain::remove_expired_entries)).await;
