@@ -85,6 +85,11 @@ impl Channels {
         self.tree.root()
     }
 
+    /// Returns the tree of the records' hashes.
+    pub fn outbox_tree(&self) -> &IndexTree {
+        &self.tree
+    }
+
     /// Returns the channel to the peer at `peer_index`, if it was ever used.
     pub fn get_channel(&self, peer_index: ChainIndex) -> Option<&Channel> {
         self.channels.get(&peer_index).map(|hashed| &hashed.channel)

@@ -23,7 +23,7 @@ pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
     let publisher = liar.clone();
     network.intercept_responses::<SubscribeChannels>(Direction::Outgoing, move |_, mut update| {
         for channels in &mut update.chains {
-            let chain = channels.chain.record.commitment.chain;
+            let chain = channels.chain;
             if is_lying_about(&publisher, chain) {
                 channels.channels.push((ChainIndex::LEDGER, create_unfunded_channel(&publisher, chain)));
                 publisher.record_effect("false_channel_updates", 1);

@@ -13,6 +13,14 @@ pub struct IndexProof {
     pub siblings: [Hash; INDEX_TREE_DEPTH],
 }
 
+/// The hash of the `2^level` leaves of an index tree that start at `first_index`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct IndexSubtree {
+    pub first_index: ChainIndex,
+    pub level: u8,
+    pub hash: Hash,
+}
+
 /// The size and root of one queue's mountain range.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct QueueHead {

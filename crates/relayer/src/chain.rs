@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use interlane_primitives::{ChainId, ChainIndex, ChannelRecord, Hash, Height, NodeId, QueueId, Registry};
 use interlane_runtime::{Instant, Task};
+use interlane_wire::base::ChainFilter;
 use tracing::debug;
 
 use crate::outboxes::{FollowError, FollowedChain, OutboxUpdate};
@@ -40,6 +41,8 @@ pub(crate) struct Chain {
     /// The node that provided `records`, and their root.
     pub source: Option<(NodeId, Hash)>,
     pub records: BTreeMap<ChainId, ChannelRecord>,
+    /// The producers whose queues `records` covers.
+    pub filter: Option<Arc<ChainFilter>>,
     /// Shared by the chains of one subscription, which ends with the last of them.
     pub follower: Option<Arc<Task>>,
     /// How many nodes have been abandoned: in all, and since the last verified records.
@@ -86,6 +89,7 @@ impl Chain {
     /// Returns the peers whose record may have changed.
     pub fn apply_update(&mut self, update: OutboxUpdate) -> BTreeSet<ChainId> {
         (self.source, self.failure_count) = (Some((update.node, update.root)), 0);
+        self.filter = Some(update.filter);
         let mut peers: BTreeSet<_> = update.records.iter().map(|record| record.peer).collect();
         if update.is_complete {
             peers.extend(std::mem::take(&mut self.records).into_keys());

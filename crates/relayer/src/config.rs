@@ -1,6 +1,8 @@
 //! A relayer's settings.
 
+use interlane_primitives::limits::MAX_CHAINS;
 use interlane_primitives::{ChainId, ChainIndex, QueueId, QueueKind};
+use interlane_wire::base::ChainFilter;
 use serde::{Deserialize, Serialize};
 
 /// Which queues a relayer serves. By default it relays everything at once.
@@ -27,6 +29,16 @@ impl Config {
     /// Returns how many relayers come before this one for what `producer` produces.
     pub(crate) fn get_rank(&self, producer: ChainIndex) -> u64 {
         (i64::from(self.index) - i64::from(producer.0)).rem_euclid(self.count.into()) as u64
+    }
+
+    /// Selects the producers, including future ones, whose rank is at most `max_rank`.
+    pub(crate) fn select_producers(&self, max_rank: u64) -> ChainFilter {
+        let indexes = (0..MAX_CHAINS as u16).map(ChainIndex);
+        ChainFilter::Only(indexes.filter(|&index| self.get_rank(index) <= max_rank).collect())
+    }
+
+    pub(crate) fn get_last_rank(&self) -> u64 {
+        u64::from(self.count) - 1
     }
 
     pub(crate) fn includes_chain(&self, chain: ChainId) -> bool {

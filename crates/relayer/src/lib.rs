@@ -8,6 +8,7 @@
 mod chain;
 mod clearing;
 mod config;
+mod coverage;
 mod outboxes;
 mod queue;
 mod relayer;
@@ -24,6 +25,7 @@ use interlane_primitives::{ChainId, Genesis};
 use interlane_settlement::ConfigurationError;
 use parking_lot::Mutex;
 
+use crate::coverage::BACKUP_RANK;
 use crate::relayer::Relayer;
 
 /// Why relaying could not start.
@@ -42,7 +44,7 @@ pub enum RelayError {
 /// A relayer's progress, as of the newest base block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Status {
-    /// Committed messages and returns that no commitment has consumed.
+    /// Committed messages and returns that no commitment has consumed, in the shards that the relayer follows.
     pub backlog_count: u64,
     /// Messages and returns that this relayer has submitted, repeats included.
     pub submitted_count: u64,
@@ -78,11 +80,26 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
     let handle = Handle(Arc::default());
     let (runtime, network, status) = (network.runtime(), network.clone(), handle.0.clone());
     runtime.spawn(async move {
-        let mut relayer = Relayer::connect(network, &client, config).await;
+        let needs_sampler = config.get_last_rank() > BACKUP_RANK;
+        let mut relayer = Relayer::connect(network.clone(), &client, config).await;
+        let stalled_rank = Arc::new(Mutex::new(None));
+        if needs_sampler {
+            network.runtime().spawn(run_sampler(relayer.create_sampler(&client), stalled_rank.clone()));
+        }
         loop {
             relayer.run_until_next_block().await;
+            if let Some(rank) = *stalled_rank.lock() {
+                relayer.extend_coverage(rank);
+            }
             *status.lock() = Some(relayer.report_status());
         }
     });
     Ok(handle)
+}
+
+async fn run_sampler(mut sampler: Relayer, stalled_rank: Arc<Mutex<Option<u64>>>) {
+    loop {
+        sampler.run_until_next_block().await;
+        *stalled_rank.lock() = sampler.find_stalled_rank();
+    }
 }

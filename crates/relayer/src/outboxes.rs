@@ -3,17 +3,29 @@
 //! No node is trusted: the records count only once their root is the outbox root of a commitment on the base layer.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use interlane_follower::{BaseView, ViewWatch};
 use interlane_merkle::IndexTree;
 use interlane_network::{Network, NetworkError};
 use interlane_primitives::limits::MAX_CHAINS;
 use interlane_primitives::{BlockRef, ChainId, ChainIndex, ChannelRecord, Hash, Hashable, Height, NodeId};
+use interlane_wire::base::ChainFilter;
 use interlane_wire::rollup::{ChainChannels, SubscribeChannels};
 use tokio::sync::mpsc;
 
 /// Base blocks for which a node's records may be out of date. Each node that fails in a row adds one, up to twice this.
 const MAX_LAG_BLOCKS: u64 = 4;
+
+/// Which records a follower requests, and how often.
+#[derive(Clone)]
+pub(crate) struct Selection {
+    /// The producers whose queues are followed.
+    pub filter: Arc<ChainFilter>,
+    pub min_interval_ms: u32,
+    /// The base blocks by which `min_interval_ms` may make records more out of date.
+    pub extra_lag_blocks: u64,
+}
 
 /// What a follower reports about one chain. After an error it reports no more.
 pub(crate) struct OutboxEvent {
@@ -28,6 +40,8 @@ pub(crate) struct OutboxUpdate {
     /// The node that provided the records, and can prove their entries.
     pub node: NodeId,
     pub root: Hash,
+    /// The producers whose queues the records cover.
+    pub filter: Arc<ChainFilter>,
     /// Whether `records` replaces every earlier record.
     pub is_complete: bool,
     pub records: Vec<ChannelRecord>,
@@ -71,32 +85,34 @@ pub(crate) fn find_root(view: &BaseView, index: ChainIndex, root: Hash) -> Optio
 #[derive(Default)]
 struct ReceivedRecords {
     tree: IndexTree,
-    /// Zero, as in a chain's genesis commitment, until the first block.
-    root: Hash,
-    has_reported: bool,
+    reported_root: Option<Hash>,
     unreported: BTreeMap<ChainIndex, ChannelRecord>,
 }
 
 impl ReceivedRecords {
-    fn apply_changes(&mut self, changes: ChainChannels) {
+    fn apply_changes(&mut self, changes: ChainChannels, chain_index: ChainIndex, filter: &ChainFilter) {
         if changes.is_complete {
             *self = Self::default();
         }
-        for (index, record) in changes.channels.into_iter().filter(|(index, _)| usize::from(index.0) < MAX_CHAINS) {
-            self.tree.set(index, record.compute_hash());
-            self.unreported.insert(index, record);
+        let is_selected = |peer| filter.contains(chain_index) || filter.contains(peer);
+        // Invalid changes are skipped. If a valid one is missing, the root does not match.
+        for (index, record) in changes.channels {
+            if usize::from(index.0) < MAX_CHAINS && is_selected(index) {
+                self.tree.set(index, record.compute_hash());
+                self.unreported.insert(index, record);
+            }
         }
-        let is_genesis =
-            self.root.is_zero() && self.unreported.is_empty() && changes.chain.record.commitment.outbox_root.is_zero();
-        if !is_genesis {
-            self.root = self.tree.root();
+        for subtree in changes.subtrees {
+            self.tree.set_subtree(subtree, is_selected);
         }
     }
 
-    fn take_update(&mut self, node: NodeId) -> Option<OutboxUpdate> {
-        let is_complete = !std::mem::replace(&mut self.has_reported, true);
+    fn take_update(&mut self, node: NodeId, filter: &Arc<ChainFilter>) -> Option<OutboxUpdate> {
+        let root = self.tree.root();
+        let previous_root = self.reported_root.replace(root);
         let records: Vec<_> = std::mem::take(&mut self.unreported).into_values().collect();
-        (is_complete || !records.is_empty()).then_some(OutboxUpdate { node, root: self.root, is_complete, records })
+        let is_complete = previous_root.is_none();
+        (previous_root != Some(root)).then(|| OutboxUpdate { node, root, filter: filter.clone(), is_complete, records })
     }
 }
 
@@ -117,13 +133,22 @@ impl FollowedChain {
         Self { index, attempt, max_lag_blocks, records: ReceivedRecords::default(), matched_height: head_height }
     }
 
-    fn verify_records(&mut self, view: &BaseView, node: NodeId) -> Option<Result<OutboxUpdate, FollowError>> {
-        let update = find_root(view, self.index, self.records.root).and_then(|span| {
+    fn verify_records(
+        &mut self,
+        view: &BaseView,
+        node: NodeId,
+        selection: &Selection,
+    ) -> Option<Result<OutboxUpdate, FollowError>> {
+        let update = find_root(view, self.index, self.records.tree.root()).and_then(|span| {
             self.matched_height = span.last.height.max(self.matched_height);
-            self.records.take_update(node)
+            self.records.take_update(node, &selection.filter)
         });
         let lag_blocks = view.head().header.height.saturating_sub(self.matched_height);
-        if lag_blocks > self.max_lag_blocks { Some(Err(FollowError::Stale(lag_blocks))) } else { update.map(Ok) }
+        if lag_blocks > self.max_lag_blocks + selection.extra_lag_blocks {
+            Some(Err(FollowError::Stale(lag_blocks)))
+        } else {
+            update.map(Ok)
+        }
     }
 }
 
@@ -132,10 +157,16 @@ pub(crate) async fn follow_node(
     network: Network,
     mut base: ViewWatch,
     node: NodeId,
+    selection: Selection,
     mut chains: BTreeMap<ChainId, FollowedChain>,
     events: mpsc::Sender<OutboxEvent>,
 ) {
-    let mut subscription = network.subscribe(node, &SubscribeChannels { chains: chains.keys().copied().collect() });
+    let request = SubscribeChannels {
+        chains: chains.keys().copied().collect(),
+        filter: ChainFilter::clone(&selection.filter),
+        min_interval_ms: selection.min_interval_ms,
+    };
+    let mut subscription = network.subscribe(node, &request);
     let (mut view, mut claimed_height) = (base.get_view(), 0);
     while !chains.is_empty() {
         let affected: Vec<_> = tokio::select! {
@@ -148,7 +179,7 @@ pub(crate) async fn follow_node(
             update = subscription.next(), if claimed_height <= view.head().header.height => match update {
                 Ok(update) => {
                     claimed_height = update.header.height;
-                    update.chains.into_iter().filter_map(|changes| apply_changes(&mut chains, changes)).collect()
+                    update.chains.into_iter().filter_map(|changes| apply_changes(&mut chains, changes, &selection.filter)).collect()
                 }
                 Err(error) => {
                     for (chain, FollowedChain { attempt, .. }) in chains {
@@ -160,7 +191,7 @@ pub(crate) async fn follow_node(
         };
         for chain in affected {
             let Some(followed) = chains.get_mut(&chain) else { continue };
-            let Some(result) = followed.verify_records(&view, node) else { continue };
+            let Some(result) = followed.verify_records(&view, node, &selection) else { continue };
             let attempt = followed.attempt;
             if result.is_err() {
                 chains.remove(&chain);
@@ -170,8 +201,12 @@ pub(crate) async fn follow_node(
     }
 }
 
-fn apply_changes(chains: &mut BTreeMap<ChainId, FollowedChain>, changes: ChainChannels) -> Option<ChainId> {
-    let chain = changes.chain.record.commitment.chain;
-    chains.get_mut(&chain)?.records.apply_changes(changes);
-    Some(chain)
+fn apply_changes(
+    chains: &mut BTreeMap<ChainId, FollowedChain>,
+    changes: ChainChannels,
+    filter: &ChainFilter,
+) -> Option<ChainId> {
+    let (id, chain) = (changes.chain, chains.get_mut(&changes.chain)?);
+    chain.records.apply_changes(changes, chain.index, filter);
+    Some(id)
 }

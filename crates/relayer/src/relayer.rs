@@ -17,7 +17,8 @@ use tokio::sync::mpsc;
 use tracing::debug;
 
 use crate::chain::{Chain, Fetch};
-use crate::outboxes::{FollowError, OutboxEvent, RootSpan, find_root, follow_node};
+use crate::coverage::{Coverage, SAMPLE_WAITS};
+use crate::outboxes::{FollowError, OutboxEvent, RootSpan, Selection, find_root, follow_node};
 use crate::queue::{OpenQueue, Route};
 use crate::timeouts::Timeouts;
 use crate::transfers::{MAX_FETCHED_RANGES, Transfers};
@@ -41,6 +42,11 @@ pub(crate) struct Relayer {
     parameters: Parameters,
     transfers: Transfers,
     timeouts: Timeouts,
+    /// `None` in a sampler, which observes every queue at long intervals and relays nothing.
+    coverage: Option<Coverage>,
+    /// The highest rank that `selection` includes.
+    max_rank: u64,
+    selection: Selection,
     base: ViewWatch,
     pub view: Arc<BaseView>,
     chains: BTreeMap<ChainId, Chain>,
@@ -57,10 +63,17 @@ pub(crate) struct Relayer {
 impl Relayer {
     pub async fn connect(network: Network, client: &BaseClient, config: Config) -> Self {
         let base = client.watch_latest(ChainFilter::All).await;
+        Self::new(network, client, config, base)
+    }
+
+    fn new(network: Network, client: &BaseClient, config: Config, base: ViewWatch) -> Self {
         let parameters = *client.light_client().parameters();
         let timeouts = Timeouts::new(&parameters);
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         Self {
+            coverage: Some(Coverage::default()),
+            max_rank: config.get_last_rank(),
+            selection: Selection { filter: Arc::new(ChainFilter::All), min_interval_ms: 0, extra_lag_blocks: 0 },
             config,
             parameters,
             transfers: Transfers {
@@ -78,6 +91,49 @@ impl Relayer {
             failed_batchers: BTreeSet::new(),
             submitted_count: 0,
             nonce_limit: u64::MAX,
+        }
+    }
+
+    /// Returns a sampler that shares this relayer's base feed.
+    pub fn create_sampler(&self, client: &BaseClient) -> Self {
+        let mut sampler = Self::new(self.transfers.network.clone(), client, self.config.clone(), self.base.clone());
+        let interval_ms = self.count_blocks(SAMPLE_WAITS).saturating_mul(self.parameters.block_time_ms);
+        sampler.coverage = None;
+        sampler.selection.min_interval_ms = interval_ms.try_into().unwrap_or(u32::MAX);
+        sampler.selection.extra_lag_blocks = self.count_blocks(2 * SAMPLE_WAITS);
+        sampler
+    }
+
+    /// Returns the highest rank that has a queue which has not advanced for two sampling intervals.
+    ///
+    /// One interval would not do, because the two ends of a queue are sampled at different times.
+    pub fn find_stalled_rank(&self) -> Option<u64> {
+        let height = self.view.finalized().header.height.saturating_sub(self.count_blocks(2 * SAMPLE_WAITS));
+        let is_stalled = |chain: &&Chain| chain.queues.values().any(|queue| queue.progress_height < height);
+        self.chains.values().filter(is_stalled).map(|chain| chain.duty.rank).max()
+    }
+
+    /// Follows the producers of every rank up to `rank`, for longer than a takeover lasts.
+    pub fn extend_coverage(&mut self, rank: u64) {
+        let end_height = self.view.head().header.height + self.count_blocks(TAKEOVER_WAITS + 2 * SAMPLE_WAITS);
+        if let Some(coverage) = &mut self.coverage {
+            coverage.extend_to(rank, end_height);
+        }
+    }
+
+    /// Returns the number of base blocks in `wait_count` finality waits.
+    fn count_blocks(&self, wait_count: u64) -> u64 {
+        wait_count * (self.parameters.finality_depth + 1)
+    }
+
+    /// Ends the subscriptions if the followed ranks have changed. The known records stay until new ones arrive.
+    fn apply_coverage(&mut self) {
+        let Some(coverage) = &self.coverage else { return };
+        let max_rank = coverage.get_max_rank(self.view.head().header.height).min(self.config.get_last_rank());
+        metrics::gauge!("interlane_relayer_followed_shards").set((max_rank + 1) as f64);
+        if std::mem::replace(&mut self.max_rank, max_rank) != max_rank {
+            self.selection.filter = Arc::new(self.config.select_producers(max_rank));
+            self.chains.values_mut().for_each(|chain| chain.follower = None);
         }
     }
 
@@ -103,9 +159,14 @@ impl Relayer {
 
     /// Returns the consumed count and leaf count of `queue`, once the records of both of its chains are known.
     pub fn get_backlog(&self, queue: QueueId) -> Option<Range<u64>> {
+        let producer_index = self.chains.get(&queue.producer)?.index;
         let get_record = |chain, peer| {
-            let chain = self.chains.get(&chain).filter(|chain| chain.source.is_some())?;
-            Some(chain.records.get(&peer).copied().unwrap_or_default())
+            let chain = self.chains.get(&chain)?;
+            chain
+                .filter
+                .as_ref()?
+                .contains(producer_index)
+                .then(|| chain.records.get(&peer).copied().unwrap_or_default())
         };
         let leaf_count = get_record(queue.producer, queue.consumer)?.get_head(queue.kind).leaf_count;
         let limit = if queue.kind == QueueKind::Messages { self.nonce_limit } else { u64::MAX };
@@ -137,7 +198,11 @@ impl Relayer {
         if has_new_registry || self.chains.is_empty() {
             self.apply_registry();
         }
+        self.apply_coverage();
         self.start_followers();
+        if self.coverage.is_none() {
+            return;
+        }
         self.timeouts.record_block();
         self.transfers.timeout = self.timeouts.get_request_timeout();
         self.check_deadlines();
@@ -165,7 +230,14 @@ impl Relayer {
         let (network, head_height) = (&self.transfers.network, self.view.head().header.height);
         for (node, chains) in groups {
             let followed = chains.iter().map(|(id, chain)| (*id, chain.to_followed(head_height))).collect();
-            let follower = follow_node(network.clone(), self.base.clone(), node, followed, self.event_sender.clone());
+            let follower = follow_node(
+                network.clone(),
+                self.base.clone(),
+                node,
+                self.selection.clone(),
+                followed,
+                self.event_sender.clone(),
+            );
             let task = Arc::new(network.runtime().spawn(follower).abort_on_drop());
             chains.into_iter().for_each(|(_, chain)| chain.follower = Some(task.clone()));
         }
@@ -181,6 +253,7 @@ impl Relayer {
             BTreeSet::from_iter(consumers).into_iter().filter_map(get_blocks).collect();
         let (head_height, wait_blocks) = (self.view.head().header.height, self.parameters.finality_depth + 1);
         let timeout_blocks = self.timeouts.get_queue_timeout_blocks();
+        let mut needed_rank = 0;
         for Chain { queues, duty, .. } in self.chains.values_mut() {
             for (&id, queue) in queues {
                 queue.apply_view(&self.view);
@@ -197,22 +270,25 @@ impl Relayer {
                     // While the producer's other queues move, their relayer is running and keeps them.
                     let scope = (head_height < duty.progress_height + timeout_blocks).then_some(id);
                     duty.end_heights.insert(scope, head_height + TAKEOVER_WAITS * wait_blocks);
+                    // A relayer that has failed is no longer the backup of its predecessor either.
+                    needed_rank = needed_rank.max(duty.rank + u64::from(scope.is_none()));
                     "takeover"
                 };
                 debug!(queue = %id, action, "queue has stopped moving");
                 metrics::counter!("interlane_relayer_timeouts_total", "action" => action).increment(1);
             }
         }
+        self.extend_coverage(needed_rank);
     }
 
     fn apply_event(&mut self, OutboxEvent { chain: id, attempt, result }: OutboxEvent) {
         let Some(chain) = self.chains.get_mut(&id).filter(|chain| chain.attempt == attempt) else { return };
-        let is_first = chain.source.is_none();
+        let previous_filter = chain.filter.clone();
         let mut peers = match result {
             Ok(update) => chain.apply_update(update),
             Err(error) => return chain.abandon_node(&error),
         };
-        if is_first {
+        if chain.filter != previous_filter {
             peers.extend(self.chains.iter().filter(|(_, peer)| peer.records.contains_key(&id)).map(|(&peer, _)| peer));
         }
         for peer in peers {
@@ -242,6 +318,7 @@ impl Relayer {
     }
 
     fn start_fetch(&mut self, producer: ChainId) -> Option<()> {
+        self.coverage.as_ref()?;
         let chain = self.chains.get_mut(&producer).filter(|chain| !chain.queues.is_empty())?;
         let (node, root) = chain.source?;
         let header = find_root(&self.view, chain.index, root)?.first;

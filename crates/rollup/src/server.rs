@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -9,8 +10,9 @@ use futures::{FutureExt, StreamExt};
 use interlane_channel::Channels;
 use interlane_network::Publisher;
 use interlane_primitives::limits::MAX_CHAINS;
-use interlane_primitives::{BlockRef, ChainId, Delivery, codec};
+use interlane_primitives::{BlockRef, ChainId, ChainIndex, Delivery, codec};
 use interlane_wire::Refusal;
+use interlane_wire::base::ChainFilter;
 use interlane_wire::rollup::{
     ChainChannels, ChannelProofs, ChannelsUpdate, GetChannels, GetDeliveries, MAX_REQUESTED_RANGES, QueueRange,
     SubscribeChannels,
@@ -56,6 +58,9 @@ async fn publish_channels(
     mut publisher: Publisher<ChannelsUpdate>,
 ) -> Result<(), Refusal> {
     check_count("chains", request.chains.len(), MAX_CHAINS)?;
+    // The copy has a bounded size, whatever the request's set contains.
+    let indexes = (0..MAX_CHAINS as u16).map(ChainIndex);
+    let filter = ChainFilter::Only(indexes.filter(move |&index| request.filter.contains(index)).collect());
     let chains = BTreeSet::from_iter(request.chains);
     let handles = chains.into_iter().map(|chain| node.require_chain(chain)).collect::<Result<Vec<_>, _>>()?;
     let mut published = vec![None; handles.len()];
@@ -66,12 +71,15 @@ async fn publish_channels(
         for index in changed_indexes {
             signals.push(handles[index].chain.commitment_changed.notified().map(move |()| index));
             let handle = node.require_chain(handles[index].id())?;
-            if let Some((header, update)) = find_channel_changes(&handle, &mut published[index]) {
+            if let Some((header, update)) = find_channel_changes(&handle, &filter, &mut published[index]) {
                 updates.entry(header).or_default().push(update);
             }
         }
         for (header, chains) in updates {
             publisher.send(&ChannelsUpdate { header, chains }).await;
+        }
+        if request.min_interval_ms > 0 {
+            node.runtime.sleep(Duration::from_millis(request.min_interval_ms.into())).await;
         }
         changed_indexes = signals.by_ref().ready_chunks(MAX_CHAINS).next().await.unwrap_or_default();
     }
@@ -81,6 +89,7 @@ async fn publish_channels(
 /// Returns how the newest executed commitment's outbox differs from `published`, and updates that.
 fn find_channel_changes(
     handle: &ChainHandle,
+    filter: &ChainFilter,
     published: &mut Option<(u64, Channels)>,
 ) -> Option<(BlockRef, ChainChannels)> {
     let progress = handle.chain.progress.read();
@@ -88,12 +97,16 @@ fn find_channel_changes(
         .find_map(|record| Some((record, progress.find_committed_state(&record.chain.record.commitment)?)))?;
     let current = state.channels();
     let ancestor = published.as_ref().filter(|(reorg_count, _)| *reorg_count == progress.reorg_count);
-    let channels = match ancestor {
-        Some((_, ancestor)) if ancestor.outbox_root() == current.outbox_root() => return None,
-        Some((_, ancestor)) => current.list_changed_records(ancestor),
-        None => current.iter_records().map(|(index, record)| (index, *record)).collect(),
-    };
-    let update = ChainChannels { chain: record.chain.clone(), is_complete: ancestor.is_none(), channels };
+    let ancestor = ancestor.map(|(_, channels)| channels.outbox_tree());
+    if ancestor.is_some_and(|tree| tree.root() == current.outbox_root()) {
+        return None;
+    }
+    let is_selected = |peer| filter.contains(handle.index()) || filter.contains(peer);
+    let mut subtrees =
+        current.outbox_tree().list_changed_subtrees(ancestor.unwrap_or(&Default::default()), is_selected);
+    let leaves = subtrees.extract_if(.., |subtree| is_selected(subtree.first_index));
+    let channels = leaves.filter_map(|leaf| Some((leaf.first_index, *current.get_record(leaf.first_index)?))).collect();
+    let update = ChainChannels { chain: handle.id(), is_complete: ancestor.is_none(), channels, subtrees };
     *published = Some((progress.reorg_count, current.clone()));
     Some((record.header, update))
 }

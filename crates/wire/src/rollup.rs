@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{
-    BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, ChannelRecord, Delivery, Inclusion, QueueId,
+    BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, ChannelRecord, Delivery, Inclusion, IndexSubtree, QueueId,
 };
 
 use crate::Refusal;
+use crate::base::ChainFilter;
 
 crate::define_methods! {
     400: SubscribeChannels => ChannelsUpdate,
@@ -23,6 +24,10 @@ pub const MAX_REQUESTED_RANGES: usize = 8192;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SubscribeChannels {
     pub chains: Vec<ChainId>,
+    /// A record is sent only if this selects its chain or its peer.
+    pub filter: ChainFilter,
+    /// The node waits this long after each round of updates, and merges the changes meanwhile.
+    pub min_interval_ms: u32,
 }
 
 /// One item of [`SubscribeChannels`]: the subscribed chains whose outbox root under `header` is new to the subscriber.
@@ -35,11 +40,13 @@ pub struct ChannelsUpdate {
 /// The changes to one chain's outbox. A subscriber that applies them can recompute the committed outbox root.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ChainChannels {
-    pub chain: Inclusion<ChainRecord>,
+    pub chain: ChainId,
     /// Whether `channels` replaces every earlier record, as it does at first and after a reorg.
     pub is_complete: bool,
     /// Records by the peer's index.
     pub channels: Vec<(ChainIndex, ChannelRecord)>,
+    /// The changed hashes over the records that the subscription's filter excludes.
+    pub subtrees: Vec<IndexSubtree>,
 }
 
 /// Call: some channel records of `chain`, under the newest finalized header that the node has executed.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use interlane_merkle::{IndexTree, ProofError, compute_index_root};
 use interlane_primitives::limits::MAX_CHAINS;
-use interlane_primitives::{ChainIndex, Hash};
+use interlane_primitives::{ChainIndex, Hash, IndexSubtree};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -56,4 +56,30 @@ fn f03_index_with_unused_high_bits_is_refused() {
     let mut proof = tree.prove(ChainIndex(5));
     proof.index.0 += MAX_CHAINS as u16;
     assert!(matches!(compute_index_root(hash_number(5), &proof), Err(ProofError::NotCovered { .. })));
+}
+
+#[test]
+fn a_partial_tree_follows_the_root_and_no_subtree_hides_a_selected_leaf() {
+    let is_selected = |index: ChainIndex| index.0 == 37;
+    let (mut complete, mut partial) = (IndexTree::default(), IndexTree::default());
+    // Each row is a range of changed leaves, and the number of hashes that describe the change.
+    for (round, (indexes, expected_count)) in (1..).zip([(0..1024, 11), (512..1024, 1), (36..38, 2)]) {
+        let previous = complete.clone();
+        indexes.for_each(|index| complete.set(ChainIndex(index), Hash::repeat_byte(round)));
+        let changes = complete.list_changed_subtrees(&previous, is_selected);
+        assert_eq!(changes.len(), expected_count);
+        for subtree in changes {
+            if is_selected(subtree.first_index) {
+                partial.set(subtree.first_index, subtree.hash);
+            } else {
+                assert!(partial.set_subtree(subtree, is_selected));
+            }
+        }
+        assert_eq!(partial.root(), complete.root());
+    }
+    for (first_index, level) in [(37, 0), (32, 3), (0, 11), (38, 2), (0, 200), (2048, 0), (u16::MAX, 0)] {
+        let subtree = IndexSubtree { first_index: ChainIndex(first_index), level, hash: Hash::repeat_byte(9) };
+        assert!(!partial.set_subtree(subtree, is_selected), "{subtree:?}");
+    }
+    assert_eq!(partial.root(), complete.root());
 }

@@ -10,7 +10,7 @@ use interlane_execution::UnsignedTransaction;
 use interlane_execution::abi::IGateway;
 use interlane_network::Direction;
 use interlane_primitives::{Address, ChainId, ChainIndex, Fault, GATEWAY_ADDRESS, QueueEntries};
-use interlane_relayer::{Config, clear_channel};
+use interlane_relayer::{Config, Handle, clear_channel};
 use interlane_runtime::simulation::LinkConfig;
 use interlane_wire::base::PostDeliveries;
 use interlane_wire::rollup::{GetDeliveries, SubscribeChannels};
@@ -242,5 +242,66 @@ fn f26_slow_commitments_cause_no_repeated_submission() {
         let report = cluster.run_traffic(async |_| {}).await;
         assert_eq!(relayers.map(|relayer| relayer.get_status().unwrap().submitted_count), [0, 200, 0, 0]);
         assert!(report.max_stall < Duration::from_millis(200), "{report:?}");
+    });
+}
+
+/// Starts the relayer `index` of eight. Relayer 1 is preferred for [`SOURCE`], and relayer 2 for [`DESTINATION`].
+///
+/// Also returns the numbers of channel records that it has received and of its subscriptions.
+fn start_sharded_relayer(cluster: &Cluster, index: u16) -> (Handle, [Arc<AtomicU64>; 2]) {
+    let (network, record_count) = (cluster.connect_relayer(index), Arc::new(AtomicU64::new(0)));
+    let counts = [record_count.clone(), count_requests::<SubscribeChannels>(&network)];
+    network.intercept_responses::<SubscribeChannels>(Direction::Incoming, move |_, update| {
+        record_count.fetch_add(update.chains.iter().map(|chain| chain.channels.len() as u64).sum(), Relaxed);
+        Some(update)
+    });
+    (cluster.start_relayer(&network, Config { index, count: 8, ..Config::default() }), counts)
+}
+
+#[test]
+fn a_relayer_only_samples_the_records_of_other_shards() {
+    run_cluster(async |mut cluster| {
+        let relayers = [1, 5].map(|index| start_sharded_relayer(&cluster, index));
+        // Longer than a sampler takes to report a stall.
+        for _ in 0..4 {
+            cluster.run_traffic(async |_| {}).await;
+        }
+        let [[own_records, own_subscriptions], [other_records, other_subscriptions]] =
+            relayers.map(|(_, counts)| counts.map(|count| count.load(Relaxed)));
+        assert!(own_records > 250 && other_records <= 12, "{own_records} and {other_records} records");
+        // The relayer and its sampler each stay with one validator and one operator, so every root has matched.
+        assert_eq!([own_subscriptions, other_subscriptions], [4, 4]);
+    });
+}
+
+#[test]
+fn sharded_relayers_take_over_from_one_and_then_two_dead_predecessors() {
+    run_cluster(async |mut cluster| {
+        let relayers = [1, 2, 3].map(|index| start_sharded_relayer(&cluster, index).0);
+        let report = cluster.run_traffic(async |cluster| cluster.simulation.kill_process("relayer-1")).await;
+        assert!(report.max_stall < Duration::from_millis(500), "{report:?}");
+        assert_eq!(relayers[2].get_status().unwrap().submitted_count, 0);
+
+        // Taking over the shard of relayer 2 makes relayer 3 follow the shard of relayer 1.
+        cluster.simulation.kill_process("relayer-2");
+        cluster.send_payments(OPERATOR, DESTINATION, LEDGER, 1).await;
+        let report = cluster.run_traffic(async |_| {}).await;
+        assert!(report.max_latency < Duration::from_secs(2), "{report:?}");
+    });
+}
+
+#[test]
+fn one_sharded_relayer_serves_every_shard_and_then_returns_to_its_own() {
+    run_cluster(async |mut cluster| {
+        let (relayer, [record_count, _]) = start_sharded_relayer(&cluster, 5);
+        let report = cluster.run_traffic(async |_| {}).await;
+        assert!(report.max_latency < Duration::from_secs(12), "{report:?}");
+        assert_eq!(relayer.get_status().unwrap().submitted_count, 100);
+
+        start_sharded_relayer(&cluster, 1);
+        cluster.sleep_ms(40_000).await;
+        record_count.store(0, Relaxed);
+        cluster.run_traffic(async |_| {}).await;
+        assert!(record_count.load(Relaxed) <= 4, "{record_count:?} records");
     });
 }
