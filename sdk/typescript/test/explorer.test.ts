@@ -1,30 +1,18 @@
-/** The explorer in headless Chromium, which is found on the PATH or through `CHROMIUM_PATH`. */
+/** The explorer in headless Chromium. */
 
 import assert from "node:assert/strict";
-import { existsSync } from "node:fs";
-import { delimiter, join } from "node:path";
 import { after, test } from "node:test";
-import { chromium } from "playwright-core";
 import { numberToHex, parseEther } from "viem";
 import { interlaneActions } from "../src/index.js";
+import { launchBrowser } from "./support/browser.js";
 import { startDevnet, waitUntil } from "./support/devnet.js";
 import { createWallet, deployContract } from "./support/wallet.js";
-
-function findChromium() {
-  const names = ["chromium", "chromium-browser", "google-chrome"];
-  const candidates = process.env.PATH?.split(delimiter).flatMap((directory) =>
-    names.map((name) => join(directory, name)),
-  );
-  return (
-    process.env.CHROMIUM_PATH ?? candidates?.find(existsSync) ?? assert.fail("install Chromium or set CHROMIUM_PATH")
-  );
-}
 
 const { network, signalRole } = await startDevnet();
 const [source, shopWallet, rewardsWallet] = network.rollups.map((chain) => createWallet(network, chain));
 const wallet = source.extend(interlaneActions(network));
 const payment = { destination: "rollup-1", recipient: network.accounts[1].address, amount: parseEther("1.5") };
-const browser = await chromium.launch({ executablePath: findChromium() });
+const browser = await launchBrowser();
 after(() => browser.close());
 const page = await browser.newPage();
 const pageErrors: Error[] = [];

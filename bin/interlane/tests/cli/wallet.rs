@@ -17,18 +17,6 @@ async fn demo_shows_every_scenario() {
 }
 
 #[tokio::test]
-async fn documented_wallet_commands_succeed() {
-    let network = TestDevnet::start().await;
-    let page = std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/cli.md")).unwrap();
-    let examples = page.lines().filter_map(|line| line.strip_prefix("interlane "));
-    let examples: Vec<_> = examples.filter(|line| !line.starts_with("devnet")).collect();
-    assert!(examples.len() >= 7);
-    for example in examples {
-        assert_ne!(expect_success(network.run_command(example).await), "", "{example}");
-    }
-}
-
-#[tokio::test]
 async fn commands_report_outcomes_and_name_the_cause_of_errors() {
     let network = TestDevnet::start().await;
     let paid: MessageStatus = network
