@@ -44,5 +44,19 @@ the fewest unproved entries. Waiting for the proof instead would deadlock two ch
 
 ## Replay or snapshot
 
-A snapshot has no old receipts. A node that is at most 4,000 blocks behind replays, so a young network or a short outage
-keeps its full history. Further behind, it loads a snapshot and reports the skipped blocks as pruned.
+A snapshot has no old receipts, so replay is preferred. The first rule was to replay up to 4,000 blocks. That counts the
+wrong thing: on the busiest rollup, 3,500 blocks held about 700,000 transactions, and a wiped verifier took 48 to 51 s
+against a limit of 30. The work is not known in advance, so the node now starts to replay, checks its speed four times
+within 6 s, and switches to a snapshot as soon as it is behind schedule. On a machine that other programs kept half
+busy, two runs then took 26 s and 56 s; `docs/performance.md` has the figure for a quiet one.
+
+## Two wrong answers found by the fault checks
+
+- Seeded simulation: after a 10 s partition, a node was ready as soon as its feed had caught up, and answered from its
+  old state for up to a second, because a commitment's age counted from when the node saw it. A chain that receives
+  commitments through a stale feed now stays unready until it has matched them all.
+- The check from clients' records: after enough wipes, no endpoint had the receipts of 80 finalized blocks, because
+  each had skipped them by snapshot. Copying blocks from a peer cannot repair that, so without retention a node replays
+  the gap in the background, one chain at a time and at most 5,000 receipts per second. It starts from the state that the
+  snapshot replaced or, after a restart, from the genesis. Consumed outbox entries are not restored, so such a node
+  cannot build proofs of messages that were delivered before its snapshot.

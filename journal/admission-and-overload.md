@@ -1,0 +1,42 @@
+# Admission and overload
+
+## Problem
+
+The excess over a rollup's capacity must get a quick retryable error, and a flooded rollup must not slow the others in
+its process. Yet a refusal is expensive: it opens a nonce gap, and every later transaction of that sender waits for the
+client's retry. In `reorg.toml` that is 45 s.
+
+## When to refuse
+
+A fixed rate limit would be wrong on every machine but one. The node refuses by lag instead, before it recovers any
+signature: when its oldest unsent transaction, unexecuted input or uncommitted input is older than 600 ms plus one or
+two block times, or when finality has stalled. Deliveries do not pass through admission, so they keep moving.
+
+The first version failed `reorg.toml` with a p99 of 64 s, even at 3% of its rate. A reorg drops commitments, so inputs
+three blocks old were uncommitted again and looked like overload. It refused 0.5% of the transactions. Lag now counts
+from the last reorg, and the p99 is 32.2 s (one run at 15% of the rate, on an 8-core virtual machine).
+
+## How to share the threads
+
+| Design | Result |
+|---|---|
+| One queue for the process, recovered whole in each round | A flood of 32,768 queued transactions is in front of every other chain. Replaced without a measurement |
+| Rounds that take 256 transactions from each chain (commit `c6eee56`) | Isolates well, but see below |
+| A queue for each chain, with up to 8 independent sequential jobs (`70bde50`) | Chosen |
+
+The second design looked right on a quiet machine. One rollup ran 50,000 token transfers per second at a p99 of 365 ms.
+With 150,000 tx/s offered to one rollup of 40, the others kept a cross-rollup p99 of 704 ms. Each is one short run.
+
+It failed when the machine was busy. A round ends with its slowest thread, so one descheduled thread holds up all, and a
+chain's rate is capped at 256 per round. In `failover.toml` the backlog grew from the start while the median stayed near
+800 ms, and twice the reference load collapsed with eight cores idle. The third design has no barrier. It also needs no
+parallel iterator, whose scheduling was 14% of the operator's CPU at 50,000 tx/s.
+
+Transactions behind a nonce gap had 32 MiB, or about 3 s of the busiest rollup. Past that, each refusal opens another
+gap. They now have 192 MiB.
+
+## Weaknesses
+
+- Refusal is all or nothing for a chain, and does not prefer the transaction that would close a gap, since its sender is
+  unknown before recovery. With skewed senders, throughput under sustained overload is therefore well below the peak.
+- The pool is bounded for each chain, not for the process.
