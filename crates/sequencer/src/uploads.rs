@@ -114,13 +114,16 @@ async fn complete_upload(
     if let Some(predecessor) = predecessor {
         predecessor.await.ok();
     }
+    // The delay runs from the start of an attempt. After an outage, a queue of failed uploads does not wait in turn.
+    let mut retry_at = started_at + RETRY_DELAY;
     while let Err(error) = &result
         && sequencer.base.get_view().head().header.height < upload.manifest.expiry_height
     {
         if sequencer.batcher.lock().upload_errors.insert(upload.manifest.storage_group, error.to_string()).is_none() {
             warn!(%error, storage_group = upload.manifest.storage_group, "retrying an upload of batches");
         }
-        sequencer.runtime().sleep(RETRY_DELAY).await;
+        sequencer.runtime().sleep_until(retry_at).await;
+        retry_at = sequencer.runtime().now() + RETRY_DELAY;
         result = certify_batches(&sequencer.network, group, &upload).await;
     }
     sequencer.batcher.lock().upload_errors.remove(&upload.manifest.storage_group);

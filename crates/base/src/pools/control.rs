@@ -14,6 +14,9 @@ use interlane_wire::Refusal;
 const VOTE_LIFETIME: Duration = Duration::from_millis(500);
 const MAX_FAULT_REQUESTS: usize = 64;
 
+/// Two different slots with one signer, epoch and number.
+type Evidence = Box<[Signed<SlotHeader>; 2]>;
+
 /// Everything here has a valid signature by an authorized key.
 #[derive(Default)]
 pub(crate) struct ControlPool {
@@ -21,7 +24,7 @@ pub(crate) struct ControlPool {
     /// Each sequencer's latest vote, with its time of arrival.
     votes: BTreeMap<NodeId, (Signed<EpochVote>, Instant)>,
     /// The latest evidence against each sequencer: for another epoch, and for the one that was current on arrival.
-    equivocations: BTreeMap<NodeId, [Option<Box<[Signed<SlotHeader>; 2]>>; 2]>,
+    equivocations: BTreeMap<NodeId, [Option<Evidence>; 2]>,
     /// By sequence number. Only the next change of the head is admitted, so there is at most one for each block.
     changes: BTreeMap<u64, ApprovedChange>,
     faults: BTreeMap<u64, Signed<FaultRequest>>,
@@ -37,7 +40,7 @@ impl ControlPool {
     }
 
     /// Evidence for the head's epoch is kept apart, so that a replay of old evidence cannot displace it.
-    pub fn insert_equivocation(&mut self, slots: Box<[Signed<SlotHeader>; 2]>, is_current_epoch: bool) {
+    pub fn insert_equivocation(&mut self, slots: Evidence, is_current_epoch: bool) {
         let signer = slots[0].signature.signer;
         self.equivocations.entry(signer).or_default()[usize::from(is_current_epoch)] = Some(slots);
     }

@@ -37,6 +37,7 @@ const MAX_CONTROL_MESSAGE_BYTES: usize = 128 * 1024;
 const BLOCK_DURATION: Duration = Duration::from_secs(10);
 
 type Message = p2p::Message<PublicKey>;
+type PeerQueue = (PublicKey, mpsc::Sender<Message>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Channel {
@@ -51,7 +52,7 @@ struct Shared {
     network: Network,
     validators: Set<PublicKey>,
     vote_mark: Arc<VoteMark>,
-    queues: Mutex<BTreeMap<(Channel, NodeId), (PublicKey, mpsc::Sender<Message>)>>,
+    queues: Mutex<BTreeMap<(Channel, NodeId), PeerQueue>>,
     blocked_until: Mutex<BTreeMap<NodeId, Instant>>,
     /// The library's actors stop when their subscription to the peer set closes.
     peer_set_senders: Mutex<Vec<mpsc::UnboundedSender<PeerSetUpdate<PublicKey>>>>,
@@ -107,7 +108,7 @@ impl Shared {
     fn enqueue_message(&self, channel: Channel, peer: NodeId, bytes: Bytes) {
         let carries_blocks = matches!(channel, Channel::Block | Channel::Backfill);
         let max_length = MAX_CONTROL_MESSAGE_BYTES + if carries_blocks { MAX_ENTRY_BYTES } else { 0 };
-        let enqueue = |(key, queue): &(PublicKey, mpsc::Sender<_>)| {
+        let enqueue = |(key, queue): &PeerQueue| {
             bytes.len() <= max_length && queue.try_send((key.clone(), bytes.into())).is_ok()
         };
         if self.is_blocked(peer) || !self.queues.lock().get(&(channel, peer)).is_some_and(enqueue) {
