@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use interlane_merkle::verify_inclusion;
 use interlane_network::Network;
 use interlane_primitives::{BlockRef, Hash, QueueId, Registry};
-use interlane_wire::rollup::GetChannels;
+use interlane_wire::rollup::{ChannelProofs, GetChannels};
 use rand::seq::IteratorRandom;
 
-/// Returns the finalized consumed count of each of `queues`, which share one consumer, from a random node of it.
+/// Returns the finalized consumed count of each of `queues`, which share one consumer, from a node of it.
+///
+/// It asks two random nodes and takes the first valid answer, so that one silent node costs no timeout.
 ///
 /// `get_chains_root` returns the root of a header only if it is finalized. A node that lags or omits a record can make
 /// a count too low, but never too high.
@@ -17,18 +21,26 @@ pub async fn fetch_consumed_counts(
     registry: &Registry,
     queues: &[QueueId],
     timeout: Duration,
-    get_chains_root: impl FnOnce(BlockRef) -> Option<Hash>,
+    get_chains_root: impl Fn(BlockRef) -> Option<Hash>,
 ) -> Option<Vec<(QueueId, u64)>> {
     let (index, spec) = registry.find_chain(queues.first()?.consumer)?;
-    let &node = spec.operators.iter().chain(&spec.verifiers).choose(&mut network.runtime().create_rng())?;
-    let mut peers: Vec<_> = queues.iter().map(|queue| queue.producer).collect();
-    peers.dedup();
-    let proofs = network.call(node, &GetChannels { chain: spec.id, peers }, timeout).await.ok()?;
+    let nodes =
+        spec.operators.iter().chain(&spec.verifiers).copied().choose_multiple(&mut network.runtime().create_rng(), 2);
+    let mut request = GetChannels { chain: spec.id, peers: queues.iter().map(|queue| queue.producer).collect() };
+    request.peers.dedup();
+    let mut answers: FuturesUnordered<_> =
+        nodes.into_iter().map(|node| network.call(node, &request, timeout)).collect();
 
-    let chains_root = get_chains_root(proofs.header).filter(|_| proofs.chain.proof.index == index)?;
-    verify_inclusion(chains_root, &proofs.chain).ok()?;
-    let outbox_root = proofs.chain.record.commitment.outbox_root;
-    proofs.channels.iter().try_for_each(|channel| verify_inclusion(outbox_root, channel)).ok()?;
+    let is_proved = |ChannelProofs { header, chain, channels }: &ChannelProofs| {
+        chain.proof.index == index
+            && get_chains_root(*header).is_some_and(|root| verify_inclusion(root, chain).is_ok())
+            && channels.iter().all(|channel| verify_inclusion(chain.record.commitment.outbox_root, channel).is_ok())
+    };
+    let proofs = loop {
+        if let Some(proofs) = answers.next().await?.ok().filter(is_proved) {
+            break proofs;
+        }
+    };
     let read_count = |&queue: &QueueId| {
         let channel = proofs.channels.iter().find(|channel| channel.record.peer == queue.producer);
         (queue, channel.map_or(0, |channel| channel.record.get_consumed_count(queue.kind)))
