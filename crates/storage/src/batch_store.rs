@@ -20,8 +20,13 @@ const FORMAT_VERSION: u8 = 1;
 const LOCATION_PREFIX: &[u8] = b"l";
 const SUMMARY_PREFIX: &[u8] = b"s";
 const PROGRESS_KEY: &[u8] = b"p";
+/// The location of the newest record when the progress was written.
+const TAIL_KEY: &[u8] = b"t";
 /// Index entries in one commit. The store is shared with the validator, whose writes wait for a commit.
 const COMMIT_ENTRY_COUNT: usize = 512;
+
+/// Stands for the chain of a batch whose record was corrupt. No chain has this id.
+pub(crate) const UNKNOWN_CHAIN: ChainId = ChainId(0);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct BatchRecord {
@@ -52,19 +57,35 @@ pub(crate) struct BatchStore {
     keyspace: Keyspace,
     /// The segments that have no summary in `keyspace`.
     recent: Mutex<BTreeMap<u32, SegmentIndex>>,
+    /// The location of the newest synced record.
+    tail: Mutex<Option<RecordLocation>>,
 }
 
 impl BatchStore {
     pub fn open(runtime: &Runtime, segment_size_bytes: u32) -> io::Result<Self> {
         let log = SegmentLog::open(runtime.open_directory("batches")?, segment_size_bytes)?;
         let store = runtime.open_store()?;
-        let batches = Self { log, keyspace: store.open_keyspace("batches")?, store, recent: Mutex::default() };
+        let batches = Self {
+            log,
+            keyspace: store.open_keyspace("batches")?,
+            store,
+            recent: Mutex::default(),
+            tail: Mutex::default(),
+        };
         for segment in batches.log.list_segments() {
             if batches.keyspace.get(create_summary_key(segment))?.is_none() {
                 for (location, payload) in batches.log.read_segment(segment)? {
                     batches.index_record(location, &decode_stored(&payload)?);
                 }
             }
+        }
+        // The log cannot tell a corrupt record in its last segment from a torn write, and drops everything after it.
+        if let Some(tail) = batches.keyspace.get(TAIL_KEY)?
+            && batches.log.read(decode_stored(&tail)?).is_err()
+        {
+            warn!("synced batches are lost; comparing the storage with the base layer again");
+            batches.write_progress(&Progress::default())?;
+            batches.store.sync()?;
         }
         Ok(batches)
     }
@@ -78,6 +99,7 @@ impl BatchStore {
     }
 
     fn index_record(&self, location: RecordLocation, record: &BatchRecord) {
+        *self.tail.lock() = Some(location);
         let mut recent = self.recent.lock();
         let index = recent.entry(location.segment).or_default();
         index.locations.insert(record.digest, location);
@@ -89,11 +111,14 @@ impl BatchStore {
         Ok(self.find_location(digest)?.is_some())
     }
 
-    /// Returns the batch with `digest`. An unreadable copy counts as absent, so the caller asks another node.
-    pub fn read_batch(&self, digest: Hash) -> io::Result<Option<Batch>> {
+    /// Returns the batch with `digest`. An unreadable copy counts as absent, and causes a call of `report_corruption`.
+    pub fn read_batch(&self, digest: Hash, report_corruption: impl FnOnce()) -> io::Result<Option<Batch>> {
         let Some(location) = self.find_location(digest)? else { return Ok(None) };
         let record = self.log.read(location).and_then(|payload| decode_stored::<BatchRecord>(&payload));
-        Ok(record.inspect_err(|error| warn!(%digest, %error, "cannot read a batch")).ok().map(|record| record.batch))
+        if record.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+            report_corruption();
+        }
+        Ok(record.ok().map(|record| record.batch))
     }
 
     fn find_location(&self, digest: Hash) -> io::Result<Option<RecordLocation>> {
@@ -130,7 +155,9 @@ impl BatchStore {
     pub fn remove_segment(&self, segment: u32) -> io::Result<()> {
         let mut writes = WriteBatch::new();
         writes.remove(&self.keyspace, create_summary_key(segment));
-        for (_, payload) in self.log.read_segment(segment)? {
+        // A corrupt segment must not stop all pruning. Its index entries stay, and lead to no record.
+        let records = self.log.read_segment(segment).inspect_err(|error| warn!(%error, "pruning a corrupt segment"));
+        for (_, payload) in records.unwrap_or_default() {
             writes.remove(&self.keyspace, create_location_key(decode_stored::<BatchRecord>(&payload)?.digest, segment));
             if writes.len() >= COMMIT_ENTRY_COUNT {
                 self.store.commit(std::mem::take(&mut writes))?;
@@ -146,7 +173,13 @@ impl BatchStore {
     }
 
     pub fn write_progress(&self, progress: &Progress) -> io::Result<()> {
-        self.write_value(PROGRESS_KEY, progress)
+        let mut writes = WriteBatch::new();
+        writes.insert(&self.keyspace, PROGRESS_KEY, encode_stored(progress));
+        match *self.tail.lock() {
+            Some(tail) => writes.insert(&self.keyspace, TAIL_KEY, encode_stored(&tail)),
+            None => writes.remove(&self.keyspace, TAIL_KEY),
+        }
+        self.store.commit(writes)
     }
 
     fn write_value(&self, key: &[u8], value: &impl BorshSerialize) -> io::Result<()> {

@@ -6,6 +6,7 @@
 
 mod batch_store;
 mod client;
+mod corruption;
 mod node;
 mod repair;
 mod retention;
@@ -73,6 +74,7 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
     runtime.spawn(uploads::write_batches(node.clone(), write_receiver));
     runtime.spawn(repair::repair_batches(node.clone()));
     runtime.spawn(repair::repair_snapshots(node.clone()));
+    runtime.spawn(corruption::replace_corrupt_data(node.clone()));
     runtime.spawn(retention::maintain_segments(node.clone()));
     Ok(Handle(node))
 }

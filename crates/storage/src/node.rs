@@ -1,5 +1,6 @@
 //! The state that a storage node's tasks and handlers share.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
@@ -12,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::batch_store::BatchStore;
+use crate::corruption::Corruption;
 use crate::retention::Progress;
 use crate::snapshot_store::SnapshotStore;
 use crate::uploads::Write;
@@ -30,6 +32,7 @@ pub(crate) struct StorageNode {
     pub snapshots: SnapshotStore,
     pub writes: mpsc::Sender<Write>,
     pub progress: Mutex<Progress>,
+    pub corruptions: Mutex<BTreeSet<Corruption>>,
     /// The head of the base layer, which repair can be far behind. Empty until the validators answer.
     pub base: OnceLock<ViewWatch>,
     genesis_registry: Arc<Registry>,
@@ -53,6 +56,7 @@ impl StorageNode {
             batches,
             snapshots: SnapshotStore::open(network.runtime().open_directory("stored-snapshots")?)?,
             writes,
+            corruptions: Mutex::default(),
             base: OnceLock::new(),
             genesis_registry: Arc::new(genesis.registry.clone()),
             disk_requests: Semaphore::new(DISK_REQUEST_COUNT),

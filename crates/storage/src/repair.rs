@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use interlane_follower::{BaseBlock, FinalizedState, Pruned};
-use interlane_primitives::{BatchInfo, ChainSpec, Height, InputContent, NodeId, Signed};
+use interlane_primitives::{BatchInfo, ChainId, ChainSpec, Height, InputContent, NodeId, Signed};
 use interlane_wire::Refusal;
 use interlane_wire::base::ChainFilter;
 use interlane_wire::storage::SnapshotDescriptor;
@@ -31,7 +31,9 @@ const MAX_STEP_BLOCKS: usize = 128;
 const MAX_FETCHED_BYTES: u64 = 8 << 20;
 
 #[derive(Debug, thiserror::Error)]
-enum RepairError {
+pub(crate) enum RepairError {
+    #[error("a validator omitted inputs of chain {chain} at height {height}")]
+    OmittedInputs { chain: ChainId, height: Height },
     #[error(transparent)]
     Base(#[from] interlane_follower::FetchError),
     #[error(transparent)]
@@ -95,15 +97,36 @@ async fn follow_blocks(node: &Arc<StorageNode>) -> Result<Infallible, RepairErro
             blocks.extend(event?.finalized);
         }
         let Some(last) = blocks.last() else { continue };
+        let block_numbers = collect_block_numbers(&node.progress.lock(), &blocks)?;
         for (group, ordered) in list_ordered_batches(node, &blocks) {
             restore_batches(node, &last.registry.storage_groups[usize::from(group)], ordered).await?;
         }
-        let records = blocks.iter().flat_map(|block| &block.chains).map(|update| &update.chain.record);
+
         let mut progress = node.progress.lock();
-        progress.block_numbers.extend(records.map(|record| (record.commitment.chain, record.input.number)));
+        progress.block_numbers.extend(block_numbers);
         progress.height = last.header.height;
         metrics::gauge!("interlane_storage_repaired_height").set(progress.height as f64);
     }
+}
+
+/// Returns the last block number of each chain that `blocks` change, after checking that no input is missing.
+///
+/// A feed that starts at an old height cannot check the first inputs of each chain by itself.
+fn collect_block_numbers(
+    progress: &Progress,
+    blocks: &[Arc<BaseBlock>],
+) -> Result<BTreeMap<ChainId, u64>, RepairError> {
+    let mut numbers = BTreeMap::new();
+    for block in blocks {
+        for update in &block.chains {
+            let (chain, number) = (update.chain.record.commitment.chain, update.chain.record.input.number);
+            let previous = numbers.insert(chain, number).or(progress.block_numbers.get(&chain).copied());
+            if previous.unwrap_or(0) + (update.inputs.len() as u64) < number {
+                return Err(RepairError::OmittedInputs { chain, height: block.header.height });
+            }
+        }
+    }
+    Ok(numbers)
 }
 
 /// Returns, by storage group, the batches of `blocks` that this node must hold.

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{ChainId, Height};
 use tracing::warn;
 
+use crate::batch_store::UNKNOWN_CHAIN;
 use crate::node::StorageNode;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -51,7 +52,8 @@ pub(crate) async fn maintain_segments(node: Arc<StorageNode>) {
 fn prune_segments(node: &StorageNode, finalized_height: Height) -> io::Result<()> {
     let Some(retention_ms) = node.config.retention_ms else { return Ok(()) };
     let retained_height = finalized_height.saturating_sub(retention_ms.div_ceil(node.parameters().block_time_ms));
-    let rebuild_heights = list_rebuild_heights(node);
+    let mut rebuild_heights = list_rebuild_heights(node);
+    rebuild_heights.insert(UNKNOWN_CHAIN, rebuild_heights.values().copied().min().unwrap_or(0));
     let is_obsolete = |(chain, &last_height): (&ChainId, &Height)| {
         rebuild_heights.get(chain).is_some_and(|&height| last_height <= height.min(retained_height))
     };

@@ -9,6 +9,7 @@ use interlane_wire::storage::{
 };
 use interlane_wire::{Method, Refusal};
 
+use crate::corruption::Corruption;
 use crate::node::StorageNode;
 use crate::{retention, uploads};
 
@@ -43,7 +44,7 @@ async fn read_batches(node: Arc<StorageNode>, _: NodeId, request: GetBatches) ->
     node.access_disk(move |node| {
         let (mut batches, mut byte_count) = (Vec::new(), 0);
         for digest in request.0 {
-            let batch = node.batches.read_batch(digest)?;
+            let batch = node.batches.read_batch(digest, || node.report_corruption(Corruption::Batch(digest)))?;
             byte_count += batch.as_ref().map_or(0, |batch| batch.0.len());
             batches.push(batch);
             if byte_count >= BATCH_RESPONSE_BYTES {
@@ -73,7 +74,10 @@ async fn write_chunk(node: Arc<StorageNode>, peer: NodeId, request: UploadSnapsh
 async fn read_chunk(node: Arc<StorageNode>, _: NodeId, request: GetStoredSnapshotChunk) -> Result<Bytes, Refusal> {
     let GetStoredSnapshotChunk { chain, hash } = request;
     node.find_rollup(&node.get_registry(), chain)?;
-    let chunk = node.access_disk(move |node| node.snapshots.read_chunk(chain, hash)).await?;
+    let read_chunk = move |node: &StorageNode| {
+        node.snapshots.read_chunk(chain, hash, || node.report_corruption(Corruption::Chunk(chain, hash)))
+    };
+    let chunk = node.access_disk(read_chunk).await?;
     chunk.map(Bytes::from).ok_or_else(|| Refusal::NotFound(format!("snapshot chunk {hash} of chain {chain}")))
 }
 

@@ -107,7 +107,22 @@ impl SnapshotStore {
         self.open_chunk_directory(chain)?.write_file(&hash.to_string(), chunk)
     }
 
-    pub fn read_chunk(&self, chain: ChainId, hash: Hash) -> io::Result<Option<Vec<u8>>> {
-        self.open_chunk_directory(chain)?.read_file(&hash.to_string())
+    /// Returns the chunk with `hash`. An altered file counts as absent, and causes a call of `report_corruption`.
+    pub fn read_chunk(
+        &self,
+        chain: ChainId,
+        hash: Hash,
+        report_corruption: impl FnOnce(),
+    ) -> io::Result<Option<Vec<u8>>> {
+        let mut chunk = self.open_chunk_directory(chain)?.read_file(&hash.to_string())?;
+        if chunk.take_if(|chunk| SnapshotDescriptor::hash_chunk(chunk) != hash).is_some() {
+            report_corruption();
+        }
+        Ok(chunk)
+    }
+
+    /// Overwrites the file of `chunk`. The next offer deletes it if no snapshot refers to it any more.
+    pub fn replace_chunk(&self, chain: ChainId, chunk: &[u8]) -> io::Result<()> {
+        self.open_chunk_directory(chain)?.write_file(&SnapshotDescriptor::hash_chunk(chunk).to_string(), chunk)
     }
 }

@@ -49,9 +49,15 @@ impl Group {
     }
 
     pub async fn start_member(&self, index: usize) -> Handle {
+        self.start_prepared_member(index, |_| {}).await
+    }
+
+    /// Calls `prepare` with the member's network before the member starts.
+    pub async fn start_prepared_member(&self, index: usize, prepare: impl FnOnce(&Network)) -> Handle {
         let (runtime, genesis) =
             (self.simulation.start_process(&format!("base-{index}")), Arc::new(self.keys.genesis.clone()));
         let network = Network::from_genesis(&runtime, &genesis, Some(self.keys.validators[index].clone()));
+        prepare(&network);
         network.listen(&format!("base-{index}:1")).unwrap();
         interlane_base::start(&network, genesis.clone(), Default::default()).await.unwrap();
         interlane_storage::start(&network, genesis, self.config.clone()).unwrap()

@@ -1,5 +1,6 @@
 //! A storage group beside real validators, in simulation.
 
 mod batches;
+mod corruption;
 mod harness;
 mod snapshots;

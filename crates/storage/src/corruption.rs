@@ -1,0 +1,65 @@
+//! Replaces the batches and snapshot chunks that a read has found corrupt by copies from the rest of the group.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_primitives::{ChainId, Hash};
+use tracing::warn;
+
+use crate::batch_store::{BatchRecord, UNKNOWN_CHAIN};
+use crate::node::StorageNode;
+use crate::repair::RepairError;
+use crate::uploads::store_records;
+use crate::{fetch_batches, fetch_snapshot_chunk};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_PENDING_CORRUPTIONS: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Corruption {
+    Batch(Hash),
+    Chunk(ChainId, Hash),
+}
+
+impl StorageNode {
+    /// A report that is dropped, or whose repair fails, is repeated by the next read.
+    pub fn report_corruption(&self, corruption: Corruption) {
+        metrics::counter!("interlane_storage_corrupt_reads_total").increment(1);
+        let mut corruptions = self.corruptions.lock();
+        if corruptions.len() < MAX_PENDING_CORRUPTIONS {
+            corruptions.insert(corruption);
+        }
+    }
+}
+
+pub(crate) async fn replace_corrupt_data(node: Arc<StorageNode>) {
+    loop {
+        node.runtime().sleep(CHECK_INTERVAL).await;
+        let corruptions = std::mem::take(&mut *node.corruptions.lock());
+        for corruption in corruptions {
+            match fetch_replacement(&node, corruption).await {
+                Ok(()) => warn!(?corruption, "replaced corrupt data"),
+                Err(error) => warn!(?corruption, %error, "cannot replace corrupt data"),
+            }
+        }
+    }
+}
+
+async fn fetch_replacement(node: &Arc<StorageNode>, corruption: Corruption) -> Result<(), RepairError> {
+    let registry = node.get_registry();
+    let groups = registry.storage_groups.iter().filter(|group| group.contains(&node.network.node_id()));
+    let members = Vec::from_iter(BTreeSet::from_iter(groups.flatten().copied()));
+    match corruption {
+        Corruption::Batch(digest) => {
+            let batch = fetch_batches(&node.network, &members, &[digest]).await?.remove(0);
+            let head_height = node.get_head_height().max(node.progress.lock().height);
+            let last_height = node.parameters().get_max_expiry_height(head_height);
+            Ok(store_records(node, vec![BatchRecord { chain: UNKNOWN_CHAIN, digest, last_height, batch }]).await?)
+        }
+        Corruption::Chunk(chain, hash) => {
+            let chunk = fetch_snapshot_chunk(&node.network, &members, chain, hash).await?;
+            Ok(node.write_snapshots(move |snapshots| snapshots.replace_chunk(chain, &chunk)).await?)
+        }
+    }
+}

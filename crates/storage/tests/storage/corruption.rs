@@ -1,0 +1,76 @@
+//! Repair after corruption of the disk, or of the feed that repair relies on.
+
+use std::time::Duration;
+
+use interlane_network::Direction;
+use interlane_runtime::simulation::Simulation;
+use interlane_storage::fetch_snapshot_chunk;
+use interlane_wire::base::SubscribeBase;
+use interlane_wire::storage::SnapshotDescriptor;
+
+use crate::harness::{CHAIN, Group, create_batch, create_chunks};
+
+const REPAIR_DELAY: Duration = Duration::from_secs(3);
+
+#[test]
+fn corrupt_batches_are_replaced_in_full_and_last_segments() {
+    for segment_index in [0, 2] {
+        Simulation::run(1, |simulation| async move {
+            let group = Group::start(simulation.clone(), None).await;
+            for seed in 0..3 {
+                group.order_batch(&create_batch(seed)).await;
+            }
+            simulation.sleep(REPAIR_DELAY).await;
+            let directory = simulation.start_process("base-0").open_directory("batches").unwrap();
+            let segment = directory.open_file(&directory.list_files().unwrap()[usize::from(segment_index)]).unwrap();
+            segment.write_at(100, &[0xff]).unwrap();
+            group.restart_member(0).await;
+            // A read finds the corruption of a full segment, and the restart that of the last one.
+            if segment_index == 0 {
+                assert!(!group.has_batch(0, &create_batch(0)).await);
+            }
+            simulation.sleep(REPAIR_DELAY).await;
+            assert!(group.has_batch(0, &create_batch(segment_index)).await, "segment {segment_index}");
+        });
+    }
+}
+
+#[test]
+fn a_corrupt_snapshot_chunk_is_replaced() {
+    Simulation::run(1, |simulation| async move {
+        let group = Group::start(simulation.clone(), None).await;
+        group.upload_snapshot(&group.keys.verifiers[0], 1, 1).await.unwrap();
+        let hash = SnapshotDescriptor::hash_chunk(&create_chunks(1)[0]);
+        let directory = simulation.start_process("base-0").open_directory("stored-snapshots").unwrap();
+        directory.open_subdirectory(&CHAIN.to_string()).unwrap().write_file(&hash.to_string(), b"corrupt").unwrap();
+        group.restart_member(0).await;
+        simulation.sleep(REPAIR_DELAY).await;
+        let fetch_chunk = || fetch_snapshot_chunk(&group.sequencer, &group.members[..1], CHAIN, hash);
+        assert!(fetch_chunk().await.is_err());
+        simulation.sleep(REPAIR_DELAY).await;
+        assert_eq!(fetch_chunk().await.unwrap(), create_chunks(1)[0]);
+    });
+}
+
+#[test]
+fn repair_detects_omitted_inputs() {
+    Simulation::run(1, |simulation| async move {
+        let group = Group::start(simulation.clone(), None).await;
+        simulation.sleep(REPAIR_DELAY).await;
+        simulation.kill_process("base-3");
+        simulation.sleep(REPAIR_DELAY).await;
+        group.order_batch(&create_batch(0)).await;
+        let (runtime, end_time) = (simulation.runtime().clone(), simulation.runtime().now() + REPAIR_DELAY);
+        let start = group.start_prepared_member(3, |network| {
+            network.intercept_responses::<SubscribeBase>(Direction::Incoming, move |_, mut update| {
+                if runtime.now() < end_time {
+                    update.chains.iter_mut().for_each(|chain| chain.inputs.clear());
+                }
+                Some(update)
+            });
+        });
+        start.await;
+        simulation.sleep(2 * REPAIR_DELAY).await;
+        assert!(group.has_batch(3, &create_batch(0)).await);
+    });
+}
