@@ -143,4 +143,6 @@ pub struct PageCursor {
 pub struct MessagePage {
     pub messages: Vec<MessageStatus>,
     pub next_cursor: Option<PageCursor>,
+    /// Messages in blocks below this one may be missing. It is 1 on a node that has the chain's whole history.
+    pub earliest_block: u64,
 }

@@ -48,7 +48,7 @@ impl LogSource {
         while self.paged_height < target_height && bases.len() < MAX_PAGE_BLOCKS && input_bytes < MAX_PAGE_INPUT_BYTES {
             let base = self.receive_finalized_block().await?;
             let inputs = base.chains.iter().flat_map(|update| &update.inputs);
-            input_bytes += inputs.map(|input| input.content.compute_usage().bytes).sum::<u64>();
+            input_bytes += inputs.map(|input| input.content.compute_charge().bytes).sum::<u64>();
             self.paged_height = base.header.height;
             bases.push(base);
         }

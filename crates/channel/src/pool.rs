@@ -176,12 +176,6 @@ impl DeliveryPool {
         }
     }
 
-    /// Forgets every in-flight range of `consumer`, when the owner knows that its batches were lost.
-    pub fn clear_in_flight(&mut self, consumer: ChainId) {
-        let queues = self.consumers.get_mut(&consumer).into_iter().flat_map(|consumer| consumer.queues.values_mut());
-        queues.for_each(|active| active.in_flight.clear());
-    }
-
     /// Removes deliveries for `consumer` within `budget`, round-robin among its queues, trimmed to new entries.
     ///
     /// They must execute in the returned order, and after those of earlier calls. Deliveries whose header fails

@@ -51,12 +51,6 @@ impl QueueAppend {
     pub fn get_first_position(&self) -> u64 {
         count_nodes(self.start)
     }
-
-    /// Returns the nodes that the entry at queue index `index` created: its leaf, then its completed ancestors.
-    pub fn get_entry_nodes(&self, index: u64) -> &[Hash] {
-        let get_offset = |index| (count_nodes(index) - self.get_first_position()) as usize;
-        &self.nodes[get_offset(index)..get_offset(index + 1)]
-    }
 }
 
 /// An entry whose counter has advanced, and what the chain must do for it.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use interlane_api::ErrorCode;
 use jsonrpsee::http_client::HttpClient;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -71,6 +72,7 @@ impl Endpoints {
         let (first_index, count) = (self.preferred_index.load(Ordering::Relaxed), self.endpoints.len());
         let mut running = FuturesUnordered::new();
         let (mut is_absent, mut errors) = (false, Vec::new());
+        let is_pruned = |error: &ClientError| error.has_code(ErrorCode::PrunedHistory);
         for offset in 0.. {
             if offset < count {
                 let index = (first_index + offset) % count;
@@ -85,7 +87,7 @@ impl Endpoints {
                 Ok(Some((index, Err(error)))) => errors.push(self.annotate_error(index, error)),
                 Ok(None) => break,
                 // A frozen node does not hold back what the others have said.
-                Err(_) if is_absent && offset >= count => break,
+                Err(_) if offset >= count && (is_absent || errors.iter().any(is_pruned)) => break,
                 Err(_) => {}
             }
         }

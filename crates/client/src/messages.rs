@@ -4,7 +4,7 @@
 //! reason and the follow-on messages are as the nodes report them.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use interlane_api::{InterlaneApiClient, MessageStatus, PageRequest, Status, format_websocket_url};
+use interlane_api::{ErrorCode, InterlaneApiClient, MessageStatus, PageRequest, Status, format_websocket_url};
 use interlane_primitives::{Address, ChainId, Hash, MessageId, QueueKind, ReturnReason};
 use jsonrpsee::http_client::HttpClient;
 use jsonrpsee::ws_client::WsClientBuilder;
@@ -72,7 +72,9 @@ impl Client {
         let search_chain = async |chain| {
             let reported =
                 self.get_endpoints(chain)?.find_answer(|rpc| async move { Ok(rpc.get_message_status(hash).await?) });
-            let Some(reported) = reported.await? else { return self.get_transaction_messages(chain, hash).await };
+            let Some(reported) = ignore_pruning(reported.await)? else {
+                return self.get_transaction_messages(chain, hash).await;
+            };
             let proved = self.get_message(reported.source, hash).await?;
             Ok(Some(vec![proved.unwrap_or_else(|| replace_status(reported, Status::Pending))]))
         };
@@ -183,13 +185,15 @@ impl Client {
         rpc: HttpClient,
         sent: &MessageStatus,
     ) -> Result<Option<(MessageStatus, Option<u64>)>, ClientError> {
-        let Some(reported) = rpc.get_message_status(sent.id).await?.filter(|message| message.status > Status::Sent)
-        else {
-            return Ok(None);
+        let reported = match rpc.get_message_status(sent.id).await.map_err(ClientError::from) {
+            // The outcome is proved from the queue of returns, so it does not need the block.
+            Err(error) if error.has_code(ErrorCode::PrunedHistory) => None,
+            result => match result?.filter(|message| message.status > Status::Sent) {
+                None => return Ok(None),
+                Some(reported) if self.options.trusts_nodes => return Ok(Some((sent.clone().merge(reported), None))),
+                reported => reported,
+            },
         };
-        if self.options.trusts_nodes {
-            return Ok(Some((sent.clone().merge(reported), None)));
-        }
         let Some(proof) = rpc.get_outcome_proof(sent.source, sent.nonce).await? else { return Ok(None) };
         let (status, return_index) =
             match self.verifier.verify_outcome(sent.source, sent.destination, sent.nonce, proof.0)? {
@@ -197,6 +201,7 @@ impl Client {
                 Outcome::Returned { reason: ReturnReason::Reverted, index } => (Status::Reverted, Some(index)),
                 Outcome::Returned { reason: ReturnReason::Expired, index } => (Status::Expired, Some(index)),
             };
+        let reported = reported.unwrap_or_else(|| replace_status(sent.clone(), status));
         check_field("claim of execution", status == Status::Executed, reported.status == Status::Executed)?;
         let MessageStatus { waiting_for, delivered, revert_data, revert_reason, .. } = replace_status(reported, status);
         Ok(Some((
@@ -216,9 +221,15 @@ impl Client {
             return Ok(None);
         }
         let status = if delivered.status == Status::Expired { Status::Refunded } else { Status::Returned };
-        let returned = rpc.get_message_status(delivered.id).await?.and_then(|reported| reported.returned);
+        let reported = ignore_pruning(rpc.get_message_status(delivered.id).await.map_err(ClientError::from))?;
+        let returned = reported.and_then(|reported| reported.returned);
         Ok(Some(MessageStatus { status, waiting_for: None, returned, ..delivered.clone() }))
     }
+}
+
+/// Treats an answer that a node has pruned as absent.
+fn ignore_pruning<T>(result: Result<Option<T>, ClientError>) -> Result<Option<T>, ClientError> {
+    result.or_else(|error| if error.has_code(ErrorCode::PrunedHistory) { Ok(None) } else { Err(error) })
 }
 
 /// Gives a reported `message` the proved `status`, and drops the claims that go beyond it.

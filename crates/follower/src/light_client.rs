@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use interlane_merkle::compute_index_root;
+use interlane_merkle::verify_inclusion;
 use interlane_primitives::{
     BlockRef, CertificateVerifier, ChainIndex, ChainRecord, FinalityProof, Genesis, Hash, Hashable, Header, Height,
     Inclusion, NetworkId, Parameters, Registry,
@@ -154,10 +154,8 @@ pub(crate) fn verify_records<'a>(
 }
 
 fn verify_record(header: &Header, chain: &Inclusion<ChainRecord>) -> Result<(), VerificationError> {
-    match compute_index_root(chain.record.compute_hash(), &chain.proof) {
-        Ok(root) if root == header.chains_root => Ok(()),
-        _ => Err(VerificationError::RecordNotIncluded { index: chain.proof.index, height: header.height }),
-    }
+    verify_inclusion(header.chains_root, chain)
+        .map_err(|_| VerificationError::RecordNotIncluded { index: chain.proof.index, height: header.height })
 }
 
 /// Returns the registry that `header` commits to: the known one, or else `received`.

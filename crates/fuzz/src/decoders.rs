@@ -24,7 +24,9 @@ pub const WIRE_MESSAGES: Target = Target {
             | check_canonical::<sequencer::SequencerUpdate>(bytes)
             | check_canonical::<storage::UploadBatches>(bytes)
     },
-    list_seeds: || vec![codec::encode(&NETWORK.genesis), codec::encode(&vec![Item::Delivery(proofs::create_delivery(1..3))])],
+    list_seeds: || {
+        vec![codec::encode(&NETWORK.genesis), codec::encode(&vec![Item::Delivery(proofs::create_delivery(1..3))])]
+    },
 };
 
 pub const TRANSACTIONS: Target = Target {

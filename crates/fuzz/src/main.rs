@@ -42,7 +42,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     for (selector, target) in (0u8..).zip(TARGETS) {
         for (index, seed) in (target.list_seeds)().iter().enumerate() {
             assert!((target.check)(seed), "seed {index} of target {selector} is refused");
-            std::fs::write(corpus_directory.join(format!("seed-{selector}-{index}")), [&[selector], &seed[..]].concat())?;
+            std::fs::write(
+                corpus_directory.join(format!("seed-{selector}-{index}")),
+                [&[selector], &seed[..]].concat(),
+            )?;
         }
     }
     Ok(())

@@ -25,7 +25,9 @@ pub static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| {
 });
 static SETTLEMENT: LazyLock<Settlement> = LazyLock::new(|| Settlement::from_genesis(&NETWORK.genesis).unwrap());
 static STATES: LazyLock<[ChainState; 2]> = LazyLock::new(|| {
-    [LEDGER, ROLLUP].map(|chain| ChainState::from_genesis(NETWORK.id(), SETTLEMENT.registry(), chain, &create_allocation()).unwrap())
+    [LEDGER, ROLLUP].map(|chain| {
+        ChainState::from_genesis(NETWORK.id(), SETTLEMENT.registry(), chain, &create_allocation()).unwrap()
+    })
 });
 
 /// The base layer at its genesis. It accepts every signature, which a fuzzer could not forge.
@@ -62,11 +64,13 @@ pub fn sign_gateway_call(chain: ChainId, input: &[u8]) -> Bytes {
 
 pub fn list_gateway_inputs() -> Vec<Vec<u8>> {
     let (destination, recipient, payload) = (ROLLUP.0 + 1, WALLET.address(), alloy_primitives::Bytes::from("payload"));
-    let attribute = [&alloy_primitives::keccak256("minGasLimit(uint256)")[..4], &Hash::with_last_byte(200)[..]].concat();
+    let attribute =
+        [&alloy_primitives::keccak256("minGasLimit(uint256)")[..4], &Hash::with_last_byte(200)[..]].concat();
     let remote_recipient = encode_interoperable_address(ChainId(destination), recipient);
     let item = codec::encode(&Item::Delivery(proofs::create_delivery(0..1)));
     vec![
-        IGateway::sendCall::new((destination, recipient, Address::ZERO, U256::ZERO, 9, 9, payload.clone())).abi_encode(),
+        IGateway::sendCall::new((destination, recipient, Address::ZERO, U256::ZERO, 9, 9, payload.clone()))
+            .abi_encode(),
         IGateway::sendMessageCall::new((remote_recipient, payload, vec![attribute.into()])).abi_encode(),
         IGateway::forceIncludeCall::new((ROLLUP.0, item.into())).abi_encode(),
         IGateway::forceTransactionCall::new((ROLLUP.0, sign_gateway_call(ROLLUP, &[]).into())).abi_encode(),
@@ -89,7 +93,8 @@ pub const GATEWAY_CALLS: Target = Target {
     list_seeds: list_gateway_inputs,
 };
 
-static CHECKPOINT: LazyLock<Vec<u8>> = LazyLock::new(|| call_gateway(&STATES[1], &list_gateway_inputs()[0]).unwrap().encode_checkpoint());
+static CHECKPOINT: LazyLock<Vec<u8>> =
+    LazyLock::new(|| call_gateway(&STATES[1], &list_gateway_inputs()[0]).unwrap().encode_checkpoint());
 
 /// A commitment binds every byte of a checkpoint that survives loading.
 pub const CHECKPOINTS: Target = Target {
@@ -127,13 +132,28 @@ fn list_bodies() -> Vec<Body> {
     let sign_all = |keys: &[NodeKey], hash| keys.iter().map(|key| key.sign_hash(network_id, hash)).collect();
     let batch = BatchInfo { chain: ROLLUP, digest: Hash::ZERO, usage: Usage { bytes: 1, gas: 1 }, min_anchor: 0 };
     let entries = vec![NETWORK.certify_batches(vec![batch], 9)];
-    let slot = Slot::sign(&NETWORK.sequencers[0], network_id, genesis.epoch.id, &genesis.slot_tip, 1, SETTLEMENT.head(), entries);
+    let slot = Slot::sign(
+        &NETWORK.sequencers[0],
+        network_id,
+        genesis.epoch.id,
+        &genesis.slot_tip,
+        1,
+        SETTLEMENT.head(),
+        entries,
+    );
     let input = STATES[1].header().input_cursor().advance(1, SETTLEMENT.head(), InputContent::Batches(vec![batch]));
     let totals = vec![AssetTotals { sent: 5, ..AssetTotals::default() }];
     let (input_hash, totals_hash) = (input.compute_hash(), hash_totals(&totals));
     let commitment = Commitment { chain: ROLLUP, block_number: 1, input_hash, totals_hash, ..Commitment::default() };
-    let attest = |key: &NodeKey| Arc::new(key.sign(network_id, Attestation { commitment_hashes: vec![commitment.compute_hash()] }));
-    let chain = ChainSpec { id: ChainId(7), name: "added".into(), genesis: Allocation::default().compute_genesis().unwrap(), ..SETTLEMENT.registry().chains[1].clone() };
+    let attest = |key: &NodeKey| {
+        Arc::new(key.sign(network_id, Attestation { commitment_hashes: vec![commitment.compute_hash()] }))
+    };
+    let chain = ChainSpec {
+        id: ChainId(7),
+        name: "added".into(),
+        genesis: Allocation::default().compute_genesis().unwrap(),
+        ..SETTLEMENT.registry().chains[1].clone()
+    };
     let change = RegistryChange { sequence: 0, operations: vec![RegistryOperation::AddChain(chain)] };
     let votes = sign_all(&NETWORK.sequencers, EpochVote { epoch_id: genesis.epoch.id }.compute_hash());
     vec![

@@ -30,11 +30,17 @@ enum StoredOrigin<'a> {
     },
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct StoredLog<'a> {
-    address: Address,
-    topics: Cow<'a, [Hash]>,
-    data: Cow<'a, [u8]>,
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredLog<'a> {
+    pub address: Address,
+    pub topics: Cow<'a, [Hash]>,
+    pub data: Cow<'a, [u8]>,
+}
+
+impl From<StoredLog<'_>> for Log {
+    fn from(log: StoredLog) -> Self {
+        Self::new_unchecked(log.address, log.topics.into_owned(), log.data.into_owned().into())
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -93,8 +99,7 @@ impl StoredReceipt<'_> {
                 (compute_return_hash(entry.message_id), Origin::Return { destination, index, entry })
             }
         };
-        let restore_log =
-            |log: StoredLog| Log::new_unchecked(log.address, log.topics.into_owned(), log.data.into_owned().into());
+
         let restore_message =
             |(id, message): (_, Cow<Message>)| IdentifiedMessage { id, message: message.into_owned() };
         Ok(Receipt {
@@ -102,7 +107,7 @@ impl StoredReceipt<'_> {
             origin,
             is_success: self.is_success,
             gas_used: self.gas_used,
-            logs: self.logs.into_iter().map(restore_log).collect(),
+            logs: self.logs.into_iter().map(Log::from).collect(),
             revert_data: self.revert_data.into_owned().into(),
             sent_messages: self.sent_messages.into_iter().map(restore_message).collect(),
         })

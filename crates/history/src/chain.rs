@@ -15,6 +15,7 @@ use parking_lot::{MutexGuard, RwLock};
 
 use crate::block_codec::decode_receipts;
 use crate::error::{HistoryError, Result};
+use crate::hashed_receipts::HashedReceipts;
 use crate::index::{MAX_BLOCK_NUMBER, Posting, Term, get_block_number, list_postings, slice_postings};
 use crate::outbox::{Outbox, QueueSnapshot, UnsyncedQueue};
 use crate::process::Storage;
@@ -170,7 +171,13 @@ impl ChainHistory {
     ///
     /// `queues` has every queue that is not empty, each checked with [`QueueSnapshot::verify`]. The caller does not
     /// append meanwhile.
-    pub fn import_snapshot(&self, header: BlockHeader, state_root: Hash, queues: Vec<QueueSnapshot>) -> Result<()> {
+    pub fn import_snapshot(
+        &self,
+        header: BlockHeader,
+        state_root: Hash,
+        receipts: &HashedReceipts,
+        queues: Vec<QueueSnapshot>,
+    ) -> Result<()> {
         let storage = &self.0.storage;
         let _guard = storage.write_lock.lock();
         storage.write_unsynced(self.collect_unsynced().as_slice())?;
@@ -181,6 +188,7 @@ impl ChainHistory {
             let mut batch = WriteBatch::new();
             batch.insert(&storage.tables.headers, build_block_key(header.chain, header.number), encode_value(&row));
             range.write(&storage.tables, header.chain, &mut batch);
+            receipts.write(&storage.tables, header.chain, header.number, &mut batch);
             self.0.outbox.import(queues, header.timestamp_ms, batch)?;
             self.0.blocks.write().range = range;
         }
@@ -216,6 +224,17 @@ impl ChainHistory {
         let block = Arc::new(ChainBlock { header, hash: header.compute_hash(), receipts, skipped: Vec::new() });
         storage.block_cache.insert(cache_key, block.clone());
         Ok(Some(block))
+    }
+
+    /// Returns the hashed receipts of block `number`. Those of the newest block are never pruned.
+    pub fn get_hashed_receipts(&self, number: u64) -> Result<HashedReceipts> {
+        let receipts = match self.get_block(number) {
+            Err(HistoryError::BlockPruned { .. }) => {
+                HashedReceipts::read(&self.0.storage.tables, self.chain_id(), number)?
+            }
+            result => result?.map(|block| HashedReceipts::new(&block.receipts)),
+        };
+        receipts.ok_or_else(|| self.describe_pruned_block(number))
     }
 
     /// Returns block `number` without I/O, if it is still in memory.

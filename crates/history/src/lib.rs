@@ -13,6 +13,7 @@ mod backfill;
 mod block_codec;
 mod chain;
 mod error;
+mod hashed_receipts;
 mod index;
 mod outbox;
 mod process;
@@ -22,6 +23,7 @@ mod tables;
 
 pub use chain::{BlockCommitment, ChainHistory, FinalizedHeader};
 pub use error::HistoryError;
+pub use hashed_receipts::HashedReceipts;
 pub use index::Term;
 pub use outbox::QueueSnapshot;
 pub use process::History;

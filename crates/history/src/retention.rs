@@ -72,6 +72,9 @@ impl History {
         for newest in uses {
             let (chain, mut batch) = (newest.chain, WriteBatch::new());
             let mut range = BlockRange::read(tables, chain)?;
+            if let Some(history) = chains.get(&chain).filter(|_| newest.number == range.latest) {
+                history.get_hashed_receipts(range.latest)?.write(tables, chain, range.latest, &mut batch);
+            }
             // Starting at the previous boundary skips its tombstones. Rows below it remain only from before a snapshot.
             let first_number = if newest.number < range.earliest { 0 } else { range.earliest - 1 };
             let keys =

@@ -17,6 +17,7 @@ pub(crate) enum Metadata {
     Chain,
     Queue,
     Segment,
+    HashedReceipts,
 }
 
 impl Metadata {

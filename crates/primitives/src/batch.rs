@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError, PROTOCOL_VERSION};
+use crate::limits::MIN_CHARGED_BYTES;
 use crate::{Bytes, ChainId, Delivery, Hash, Hashable, Height, NodeSignature};
 
 /// One unit of a chain's input. Execution skips an invalid item.
@@ -65,6 +66,11 @@ impl Usage {
     /// Subtracts both measures, saturating.
     pub fn saturating_sub(self, other: Self) -> Self {
         Self { bytes: self.bytes.saturating_sub(other.bytes), gas: self.gas.saturating_sub(other.gas) }
+    }
+
+    /// Returns what a batch of this usage counts against the cap on uncommitted input.
+    pub fn to_charge(self) -> Self {
+        Self { bytes: self.bytes.max(MIN_CHARGED_BYTES), ..self }
     }
 
     /// Returns whether neither measure exceeds `limit`.

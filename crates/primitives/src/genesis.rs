@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{NetworkId, NodeId, Registry, Usage, hash_value};
+use crate::{Header, NetworkId, NodeId, Registry, Usage, hash_value};
 
 /// Input per second for which the default cap on one chain's uncommitted work is sized.
 const CHAIN_INPUT_PER_SECOND: Usage = Usage { bytes: 32 * 1024 * 1024, gas: 10_000_000_000 };
@@ -65,6 +65,11 @@ impl Parameters {
     /// Returns the highest expiry height of a manifest that a node accepts. The uploader may be ahead of `head_height`.
     pub fn get_max_expiry_height(&self, head_height: u64) -> u64 {
         head_height.saturating_add(self.certificate_lifetime.saturating_mul(2))
+    }
+
+    /// Returns whether new input should be held back at `head`, which is well before `max_unfinalized_blocks`.
+    pub fn is_finality_stalled(&self, head: &Header) -> bool {
+        head.height - head.finalized.height > self.finality_depth.midpoint(self.max_unfinalized_blocks)
     }
 
     /// Returns the interval between base blocks.

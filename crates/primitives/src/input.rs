@@ -28,13 +28,13 @@ pub enum InputContent {
 }
 
 impl InputContent {
-    /// Returns the size and declared gas of the items.
-    pub fn compute_usage(&self) -> Usage {
+    /// Returns what the block counts against the cap on uncommitted input.
+    pub fn compute_charge(&self) -> Usage {
         match self {
             Self::Batches(batches) => {
-                batches.iter().fold(Usage::default(), |total, batch| total.saturating_add(batch.usage))
+                batches.iter().fold(Usage::default(), |total, batch| total.saturating_add(batch.usage.to_charge()))
             }
-            Self::Forced(batch) => batch.compute_usage(),
+            Self::Forced(batch) => batch.compute_usage().to_charge(),
         }
     }
 }

@@ -34,6 +34,10 @@ pub const MAX_TRANSACTION_BYTES: usize = 128 * 1024;
 pub const MAX_BATCH_BYTES: usize = 1024 * 1024;
 /// Declared gas of one batch.
 pub const MAX_BATCH_GAS: u64 = 1_000_000_000;
+/// Size and declared gas of one batch.
+pub const MAX_BATCH_USAGE: crate::Usage = crate::Usage { bytes: MAX_BATCH_BYTES as u64, gas: MAX_BATCH_GAS };
+/// The least that a batch counts against a chain's cap on uncommitted bytes, which bounds its uncommitted blocks.
+pub const MIN_CHARGED_BYTES: u64 = 8 * 1024;
 /// Batches of one upload. Its certificate then fits half of a slot.
 pub const MAX_MANIFEST_BATCHES: usize = 2048;
 /// Encoded size of all batches of one upload.

@@ -117,8 +117,7 @@ impl ChainHandle {
         let parameters = &self.node.parameters;
         let head = self.node.base.read().head.clone();
         let finalized_height = head.header.finalized.height;
-        if head.header.height - finalized_height > parameters.finality_depth.midpoint(parameters.max_unfinalized_blocks)
-        {
+        if parameters.is_finality_stalled(&head.header) {
             return Err(Overload::FinalityStall { finalized_height });
         }
         let find_lag = |since: Option<Instant>, block_count: u32| {

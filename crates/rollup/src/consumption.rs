@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use interlane_merkle::compute_index_root;
-use interlane_primitives::{ChainId, ChannelRecord, Hash, Hashable, Inclusion, NodeId, QueueHead, QueueId, QueueKind};
+use interlane_merkle::verify_inclusion;
+use interlane_primitives::{ChainId, ChannelRecord, Inclusion, NodeId, QueueHead, QueueId, QueueKind};
 use interlane_runtime::Instant;
 use interlane_wire::rollup::{ChannelProofs, GetChannels};
 use parking_lot::Mutex;
@@ -41,10 +41,6 @@ pub(crate) fn list_queues<'a>(
         QueueKind::ALL.map(|kind| (QueueId { producer, consumer: record.peer, kind }, record.get_head(kind)))
     });
     queues.filter(|(_, head)| head.leaf_count > 0).collect()
-}
-
-fn is_included<T: Hashable>(inclusion: &Inclusion<T>, root: Hash) -> bool {
-    compute_index_root(inclusion.record.compute_hash(), &inclusion.proof).is_ok_and(|actual| actual == root)
 }
 
 impl Node {
@@ -95,8 +91,10 @@ impl Node {
         // If this fails, the header is missing below.
         drop(self.runtime.timeout(CALL_TIMEOUT, self.headers.load_header(header.height)).await);
         let commitment = &chain.record.commitment;
-        self.headers.get_header(header.height).is_some_and(|(_, header)| is_included(chain, header.chains_root))
+        self.headers
+            .get_header(header.height)
+            .is_some_and(|(_, header)| verify_inclusion(header.chains_root, chain).is_ok())
             && commitment.chain == consumer
-            && channels.iter().all(|channel| is_included(channel, commitment.outbox_root))
+            && channels.iter().all(|channel| verify_inclusion(commitment.outbox_root, channel).is_ok())
     }
 }

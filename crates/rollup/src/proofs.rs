@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use interlane_channel::{OutboxStore, QueueAppend, build_delivery, slice_entries};
 use interlane_execution::ChainState;
+use interlane_follower::VerificationError;
 use interlane_history::{ChainHistory, HistoryError};
 use interlane_primitives::{
     BlockRef, ChainRecord, Delivery, FinalityProof, Hash, Height, Inclusion, QueueEntries, QueueId, Registry,
@@ -64,7 +65,7 @@ impl ChainHandle {
     }
 
     /// Returns the chain's proved record in the newest finalized block, or in the one at `height` if that changed it.
-    pub(crate) async fn fetch_record(
+    pub async fn fetch_record(
         &self,
         height: Option<Height>,
     ) -> Result<(BlockRef, Inclusion<ChainRecord>, FinalityProof), Refusal> {
@@ -77,8 +78,11 @@ impl ChainHandle {
         let verify = |Checkpoint { finality, chains, .. }| {
             let header = light_client.verify_finality(&finality)?;
             let height = header.block().height;
+            if let Some(expected) = request.height.filter(|&expected| expected != height) {
+                return Err(VerificationError::WrongHeight { expected, actual: height });
+            }
             let chain = chains.into_iter().find(|chain| chain.proof.index == self.index());
-            let chain = chain.ok_or(interlane_follower::VerificationError::WrongChains { height })?;
+            let chain = chain.ok_or(VerificationError::WrongChains { height })?;
             header.verify_record(&chain)?;
             Ok((header.block(), chain, finality))
         };

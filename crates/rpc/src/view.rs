@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use interlane_api::ErrorCode;
 use interlane_execution::{ChainBlock, ChainState, Origin, Transaction};
 use interlane_history::{ChainHistory, HistoryError};
 use interlane_primitives::{ChainId, Hash};
@@ -9,7 +10,7 @@ use interlane_rollup::ChainHandle;
 
 use crate::Config;
 use crate::chain::Node;
-use crate::error::Result;
+use crate::error::{Result, RpcError};
 
 /// What one query reads. History can be ahead of `state`, and a view ignores those blocks, so a client that has seen a
 /// receipt also sees its effects under `latest`.
@@ -39,6 +40,22 @@ impl View {
             earliest if number.max(1) < earliest => Err(HistoryError::BlockPruned { number, earliest }.into()),
             _ => Ok(()),
         }
+    }
+
+    /// Returns `result`, that of a lookup of `hash`, unless it is `None` and a block that this node lacks may hold `hash`.
+    pub fn confirm_lookup<T>(&self, hash: Hash, result: Option<T>) -> Result<Option<T>> {
+        let earliest = self.history.get_earliest_number();
+        // The history is read last, so that a transaction that is finalized meanwhile is found in one of the two.
+        if result.is_some()
+            || earliest == 1
+            || self.find_pending_transaction(hash).is_some()
+            || !self.history.find_blocks_by_hash(hash, u64::MAX)?.is_empty()
+        {
+            return Ok(result);
+        }
+        let message =
+            format!("pruned history unavailable: {hash} is unknown, and this node lacks blocks below {earliest}");
+        Err(RpcError::new(ErrorCode::PrunedHistory, message))
     }
 
     /// Returns the block and index of the finalized receipt with `hash`.

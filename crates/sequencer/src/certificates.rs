@@ -3,16 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_BATCH_GAS, MAX_MANIFEST_BATCHES};
+use interlane_primitives::limits::{MAX_BATCH_USAGE, MAX_MANIFEST_BATCHES};
 use interlane_primitives::{
     AvailabilityCertificate, BatchInfo, ChainId, Hash, Hashable, Height, NetworkId, NodeId, Registry,
-    SignatureVerifier, Usage, codec, get_quorum, hash_value,
+    SignatureVerifier, codec, get_quorum, hash_value,
 };
 use interlane_runtime::Instant;
 
 /// Encoded size of the certificates that one sequencer was the first to send.
 const MAX_SOURCE_BYTES: usize = 256 << 20;
-const BATCH_LIMIT: Usage = Usage { bytes: MAX_BATCH_BYTES as u64, gas: MAX_BATCH_GAS };
 
 /// A certificate's position in the order of arrival, and a batch's index in its manifest.
 pub(crate) type BatchKey = (u64, u16);
@@ -45,7 +44,7 @@ impl PooledCertificate {
                     .verify_quorum(manifest.compute_hash(), signatures, members, get_quorum(members.len()))
                     .is_ok()
             };
-            manifest.batches.iter().all(|batch| batch.usage.fits_within(BATCH_LIMIT))
+            manifest.batches.iter().all(|batch| batch.usage.fits_within(MAX_BATCH_USAGE))
                 && registry.storage_groups.get(usize::from(manifest.storage_group)).is_some_and(has_quorum)
         })
     }

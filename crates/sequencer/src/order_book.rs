@@ -262,8 +262,7 @@ impl OrderBook {
 
     /// Ordering stops well before the base layer's limit, past which a slot with a batch would block its successors.
     fn is_finality_stalled(&self) -> bool {
-        let limit = self.parameters.finality_depth.midpoint(self.parameters.max_unfinalized_blocks);
-        self.head().height - self.head().finalized.height > limit
+        self.parameters.is_finality_stalled(self.head())
     }
 
     /// Returns the unordered batches that the base layer would accept in the next slots.
@@ -275,7 +274,7 @@ impl OrderBook {
         let mut pending = BTreeMap::<ChainId, Usage>::new();
         for batch in self.iter_pending_slots().flat_map(|slot| &slot.entries).flat_map(|entry| entry.batches()) {
             let usage = pending.entry(batch.chain).or_default();
-            *usage = usage.saturating_add(batch.usage);
+            *usage = usage.saturating_add(batch.usage.to_charge());
         }
         for (chain, batches) in self.certificates.unordered().iter().filter(|(_, batches)| !batches.is_empty()) {
             let Some(&index) = self.chain_indexes.get(chain) else { continue };
@@ -287,10 +286,10 @@ impl OrderBook {
                     if holds_deliveries(batch) != is_delivery || !self.is_orderable(pooled, batch, index) {
                         continue;
                     }
-                    if usage != Usage::default() && !usage.saturating_add(batch.usage).fits_within(cap) {
+                    if usage != Usage::default() && !usage.saturating_add(batch.usage.to_charge()).fits_within(cap) {
                         break;
                     }
-                    usage = usage.saturating_add(batch.usage);
+                    usage = usage.saturating_add(batch.usage.to_charge());
                     selection.insert(key, pooled.clone());
                 }
             }
@@ -335,7 +334,7 @@ impl OrderBook {
             .filter(|(_, pooled)| pooled.is_verified() && !self.is_expiring(pooled))
             .map(|(key, pooled)| pooled.get_batch(key.1)))
         .filter(|batch| holds_deliveries(batch) == is_delivery && batch.min_anchor <= self.head().height)
-        .fold(Usage::default(), |total, batch| total.saturating_add(batch.usage))
+        .fold(Usage::default(), |total, batch| total.saturating_add(batch.usage.to_charge()))
     }
 
     pub fn count_unordered_batches(&self) -> usize {

@@ -11,8 +11,6 @@ use interlane_primitives::{
 use crate::state::BlockState;
 use crate::{Settlement, SettlementError};
 
-pub(crate) const BODY_SUBJECT: &str = "block body";
-
 /// The parts of a body, in the order of their application.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Phase {
@@ -107,7 +105,7 @@ impl<'a> BlockBuilder<'a> {
         }
         let body_bytes = self.body_bytes + codec::get_encoded_length(&operation);
         if body_bytes > MAX_BODY_BYTES {
-            return Err(SettlementError::TooLarge { subject: BODY_SUBJECT, limit: MAX_BODY_BYTES, actual: body_bytes });
+            return Err(SettlementError::TooLarge { subject: "block body", limit: MAX_BODY_BYTES, actual: body_bytes });
         }
         apply(self, operation)?;
         (self.phase, self.body_bytes) = (phase, body_bytes);

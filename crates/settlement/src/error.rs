@@ -79,20 +79,3 @@ pub enum SettlementError {
     #[error("node {0} is not a sequencer")]
     UnknownSequencer(NodeId),
 }
-
-impl SettlementError {
-    /// Returns whether the same operation can become valid in a later block without a reorg.
-    pub fn is_retryable(&self) -> bool {
-        match self {
-            Self::TooLarge { subject, .. } => *subject == crate::builder::BODY_SUBJECT,
-            Self::SlotParent { tip_number, actual, .. } => actual.saturating_sub(1) > *tip_number,
-            Self::AnchorNotFinalized { anchor, finalized_height } => anchor.height > *finalized_height,
-            Self::FinalityStalled { .. }
-            | Self::SlotInFuture { .. }
-            | Self::UncommittedCap { .. }
-            | Self::UnknownInput { .. }
-            | Self::TooFewAttestations { .. } => true,
-            _ => false,
-        }
-    }
-}

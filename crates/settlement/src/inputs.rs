@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_BATCH_GAS, MAX_FORCED_BYTES, MAX_FORCED_GAS, MAX_SLOT_BYTES};
+use interlane_primitives::limits::{MAX_BATCH_USAGE, MAX_FORCED_BYTES, MAX_FORCED_GAS, MAX_SLOT_BYTES};
 use interlane_primitives::{
     BlockRef, ChainId, ChainIndex, ForcedBatch, Hashable, Height, InputContent, Slot, SlotEntry, SlotHeader, Usage,
     codec, get_quorum,
@@ -11,7 +11,6 @@ use interlane_primitives::{
 use crate::builder::Phase;
 use crate::{BlockBuilder, SettlementError};
 
-const BATCH_LIMIT: Usage = Usage { bytes: MAX_BATCH_BYTES as u64, gas: MAX_BATCH_GAS };
 const FORCED_LIMIT: Usage = Usage { bytes: MAX_FORCED_BYTES as u64, gas: MAX_FORCED_GAS };
 
 impl BlockBuilder<'_> {
@@ -23,7 +22,7 @@ impl BlockBuilder<'_> {
             for (chain, input) in slot.split_by_chain() {
                 let index = builder.state.find_chain(chain)?;
                 let content = InputContent::Batches(input.batches);
-                builder.check_capacity(index, content.compute_usage(), builder.parent.parameters().max_uncommitted)?;
+                builder.check_capacity(index, content.compute_charge(), builder.parent.parameters().max_uncommitted)?;
                 inputs.push((index, content));
             }
             let header = slot.header.value;
@@ -46,7 +45,7 @@ impl BlockBuilder<'_> {
             }
             let usage = batch.compute_usage();
             check_batch_limit(batch.chain, usage, FORCED_LIMIT)?;
-            builder.check_capacity(index, usage, builder.get_forced_cap())?;
+            builder.check_capacity(index, usage.to_charge(), builder.get_forced_cap())?;
 
             let anchor = builder.parent.header().get_finalized();
             builder.append_input(index, builder.timestamp_ms, anchor, InputContent::Forced(batch.clone()));
@@ -57,7 +56,7 @@ impl BlockBuilder<'_> {
 
     /// Returns the largest batch that [`Self::add_forced`] accepts for the registered chain at `index`.
     pub fn get_forced_capacity(&self, index: ChainIndex) -> Usage {
-        if self.check_capacity(index, Usage::default(), self.get_forced_cap()).is_err() {
+        if self.check_capacity(index, Usage::default().to_charge(), self.get_forced_cap()).is_err() {
             return Usage::default();
         }
         let free = self.get_forced_cap().saturating_sub(self.state.get_chain(index).record.uncommitted);
@@ -129,7 +128,7 @@ impl BlockBuilder<'_> {
             if manifest.storage_group != expected {
                 return Err(SettlementError::WrongStorageGroup { chain, expected, actual: manifest.storage_group });
             }
-            check_batch_limit(chain, batch.usage, BATCH_LIMIT)?;
+            check_batch_limit(chain, batch.usage, MAX_BATCH_USAGE)?;
             check_anchor_height(anchor_height, batch.min_anchor)?;
         }
         let members = &self.state.registry.storage_groups[usize::from(manifest.storage_group)];
@@ -151,7 +150,7 @@ impl BlockBuilder<'_> {
     }
 
     fn append_input(&mut self, index: ChainIndex, timestamp_ms: u64, anchor: BlockRef, content: InputContent) {
-        let usage = content.compute_usage();
+        let usage = content.compute_charge();
         let chain = self.state.get_chain_mut(index);
         let input = chain.record.input.advance(timestamp_ms, anchor, content);
         chain.record.uncommitted = chain.record.uncommitted.saturating_add(usage);

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::codec::{self, DecodeError};
 use interlane_primitives::{
-    Amount, AssetTotals, Block, BlockRef, Body, ChainId, ChainIndex, ChainRecord, Fault, FaultRequest, Genesis, Hash,
-    Hashable, Header, Height, Inclusion, NetworkId, NodeId, Parameters, Registry, SignatureVerifier, Signed,
+    Amount, Block, BlockRef, Body, ChainId, ChainIndex, ChainRecord, Fault, FaultRequest, Genesis, Hash, Hashable,
+    Header, Height, Inclusion, NetworkId, NodeId, Parameters, Registry, SignatureVerifier, Signed,
 };
 
 use crate::epochs::open_epoch;
@@ -225,11 +225,6 @@ impl Settlement {
     /// Returns the record of the chain at `index`.
     pub fn get_record(&self, index: ChainIndex) -> Option<&ChainRecord> {
         self.state().chains.get(usize::from(index.0)).map(|chain| &chain.record)
-    }
-
-    /// Returns the totals of the latest commitment of the chain at `index`.
-    pub fn get_totals(&self, index: ChainIndex) -> Option<&[AssetTotals]> {
-        self.state().chains.get(usize::from(index.0)).map(|chain| chain.totals.as_slice())
     }
 
     /// Returns the record of the chain at `index` with its path to the head's `chains_root`.

@@ -5,11 +5,10 @@ use std::fmt::Display;
 
 use interlane_primitives::codec::PROTOCOL_VERSION;
 use interlane_primitives::limits::{
-    MAX_ASSETS, MAX_BATCH_BYTES, MAX_BATCH_GAS, MAX_CHAINS, MAX_FINALITY_DEPTH, MAX_NAME_BYTES, MAX_SUPPLY,
+    MAX_ASSETS, MAX_BATCH_USAGE, MAX_CHAINS, MAX_FINALITY_DEPTH, MAX_NAME_BYTES, MAX_SUPPLY,
 };
 use interlane_primitives::{
-    AssetIndex, ChainIndex, ChainSpec, Genesis, NodeId, Parameters, Registry, Usage, derive_asset_address,
-    get_fault_tolerance,
+    AssetIndex, ChainIndex, ChainSpec, Genesis, NodeId, Parameters, Registry, derive_asset_address, get_fault_tolerance,
 };
 
 /// What is wrong with a genesis or a registry.
@@ -73,9 +72,11 @@ fn validate_parameters(parameters: &Parameters) -> Result<(), ConfigurationError
     ] {
         require!(actual >= minimum, "{name} is {actual}, expected at least {minimum}");
     }
-    let batch = Usage { bytes: MAX_BATCH_BYTES as u64, gas: MAX_BATCH_GAS };
     let cap = parameters.max_uncommitted;
-    require!(batch.fits_within(cap), "max_uncommitted is {cap:?}, expected at least one batch of {batch:?}");
+    require!(
+        MAX_BATCH_USAGE.fits_within(cap),
+        "max_uncommitted is {cap:?}, expected at least one batch of {MAX_BATCH_USAGE:?}"
+    );
     Ok(())
 }
 

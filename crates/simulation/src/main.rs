@@ -58,13 +58,18 @@ fn replay_seed(seed: u64, skipped_faults: &[usize]) -> anyhow::Result<()> {
 
 fn run_child_process(seed: u64) -> anyhow::Result<RunSummary> {
     let output = Command::new(std::env::current_exe()?).args(["replay", &seed.to_string()]).output()?;
-    ensure!(output.status.success(), "{}", Vec::from_iter(String::from_utf8_lossy(&output.stderr).split_whitespace()).join(" "));
+    ensure!(
+        output.status.success(),
+        "{}",
+        Vec::from_iter(String::from_utf8_lossy(&output.stderr).split_whitespace()).join(" ")
+    );
     Ok(serde_json::from_str(String::from_utf8(output.stdout)?.lines().last().unwrap_or_default())?)
 }
 
 fn search_seeds(first_seed: u64, seed_count: u64, jobs: Option<usize>) -> anyhow::Result<()> {
     rayon::ThreadPoolBuilder::new().num_threads(jobs.unwrap_or(0)).build_global()?;
-    let run = |seed| Some((seed, run_child_process(seed).inspect_err(|error| println!("seed {seed} failed: {error}")).ok()?));
+    let run =
+        |seed| Some((seed, run_child_process(seed).inspect_err(|error| println!("seed {seed} failed: {error}")).ok()?));
     let passed: Vec<_> = (first_seed..first_seed + seed_count).par_bridge().filter_map(run).collect();
     for (name, count) in sum_coverage(passed.iter().map(|(_, summary)| summary)) {
         println!("{name}: {count}");
@@ -105,7 +110,9 @@ mod tests {
         let run = |seed| run_seed(seed, &[]).unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}"));
         let summaries: Vec<_> = (0..12).map(run).collect();
         let coverage = sum_coverage(summaries.iter());
-        for name in ["base_blocks_dropped", "epochs_ended", "forged_deliveries_sent", "messages_refunded", "rival_slots_signed"] {
+        for name in
+            ["base_blocks_dropped", "epochs_ended", "forged_deliveries_sent", "messages_refunded", "rival_slots_signed"]
+        {
             assert!(coverage.get(name).is_some_and(|count| *count > 0), "{name} is 0 in {coverage:?}");
         }
     }

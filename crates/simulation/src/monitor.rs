@@ -64,14 +64,20 @@ impl Monitor {
         for (host, handle) in cluster.list_chain_handles() {
             let (chain, actual) = (handle.id(), handle.get_finalized_state()?.header().number);
             let expected = self.audit_times_ms.get(&chain).map_or(0, Vec::len) as u64;
-            ensure!(actual == expected, "finalized block of chain {chain} on {host}: expected {expected}, actual {actual}");
+            ensure!(
+                actual == expected,
+                "finalized block of chain {chain} on {host}: expected {expected}, actual {actual}"
+            );
         }
         Ok(())
     }
 
     fn record_claim(&mut self, host: Host, chain: Option<ChainId>, number: u64, hash: Hash) -> anyhow::Result<()> {
         let (first_hash, first_host) = *self.claims.entry((chain, number)).or_insert((hash, host));
-        ensure!(hash == first_hash, "final block {number} of {chain:?} is {first_hash} for {first_host}, and {hash} for {host}");
+        ensure!(
+            hash == first_hash,
+            "final block {number} of {chain:?} is {first_hash} for {first_host}, and {hash} for {host}"
+        );
         Ok(())
     }
 }

@@ -144,7 +144,10 @@ export class InterlaneClient {
   async describeMessage({ id, source, destination }: SentMessage): Promise<MessageStatus | null> {
     const requestStatus = (chain: number) =>
       this.#getEndpoints(chain).request<MessageStatus | null>("interlane_getMessageStatus", [id], (status) => status);
-    const [first, second] = await Promise.all([source, destination].map(requestStatus));
+    // A node with pruned history refuses an id that it does not know, as the destination does until the delivery.
+    const requests = [source, destination].map(requestStatus);
+    await Promise.any(requests).catch(() => requests[0]);
+    const [first, second] = await Promise.all(requests.map((request) => request.catch(() => null)));
     return first && second ? mergeStatuses(first, second) : (first ?? second);
   }
 

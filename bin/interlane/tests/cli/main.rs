@@ -3,5 +3,6 @@
 mod client;
 mod docs;
 mod lying_node;
+mod missing_history;
 mod support;
 mod wallet;

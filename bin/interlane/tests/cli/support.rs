@@ -22,9 +22,13 @@ pub struct TestDevnet {
 
 impl TestDevnet {
     pub async fn start() -> Self {
+        Self::start_with_spec(LocalSpec::default()).await
+    }
+
+    pub async fn start_with_spec(spec: LocalSpec) -> Self {
         let guard = NETWORK_LOCK.lock().await;
         let (directory, ports) = (TempDir::new().unwrap(), PortReservation::new().unwrap());
-        let spec = LocalSpec { base_port: ports.base_port(), ..LocalSpec::default() };
+        let spec = LocalSpec { base_port: ports.base_port(), ..spec };
         let devnet = Devnet::start(PROGRAM.as_ref(), directory.path(), &spec, None).await.unwrap();
         Self { devnet, directory, _reservations: (ports, guard) }
     }

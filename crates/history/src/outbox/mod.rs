@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use interlane_channel::{OutboxStore, QueueAppend};
 use interlane_merkle::{MountainRange, count_nodes, list_peak_positions, locate_node};
-use interlane_primitives::{ChainId, Hash, NetworkId, QueueEntries, QueueId, codec};
+use interlane_primitives::{ChainId, Hash, NetworkId, QueueEntries, QueueId, QueueKind, codec};
 use interlane_runtime::WriteBatch;
 use parking_lot::RwLock;
 
@@ -190,6 +190,10 @@ impl ChainHistory {
                     }
                     _ => break,
                 }
+            }
+            // The proof that a later message executed starts at the last return before it.
+            if queue.kind == QueueKind::Returns {
+                row_ends.pop();
             }
             let Some(new_start) = row_ends.iter().copied().rfind(|end| end % GROUP_SIZE == 0) else { return Ok(()) };
 

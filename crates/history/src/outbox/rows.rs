@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_channel::QueueAppend;
+use interlane_channel::{QueueAppend, compute_leaves};
 use interlane_merkle::{MountainRange, count_nodes};
 use interlane_primitives::{Hash, NetworkId, QueueEntries, QueueId, QueueKind, codec};
 use interlane_runtime::WriteBatch;
@@ -34,15 +34,7 @@ pub(super) fn list_stored_positions(indexes: Range<u64>, first_retained_index: u
 /// Appends the leaves of `entries` to `range`, and returns the new nodes.
 pub(super) fn append_leaves(range: &mut MountainRange, network_id: NetworkId, entries: &QueueEntries) -> Vec<Hash> {
     let mut nodes = Vec::with_capacity(2 * entries.len());
-    let append_leaf = |leaf| range.append(leaf, &mut nodes);
-    match entries {
-        QueueEntries::Messages(messages) => {
-            messages.iter().map(|entry| entry.compute_id(network_id)).for_each(append_leaf)
-        }
-        QueueEntries::Returns(returns) => {
-            returns.iter().map(|entry| entry.compute_leaf(network_id)).for_each(append_leaf)
-        }
-    }
+    compute_leaves(network_id, entries).into_iter().for_each(|leaf| range.append(leaf, &mut nodes));
     nodes
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_channel::{DeliveryError, OutboxStore, QueueAppend, slice_entries};
 use interlane_merkle::{MountainRange, ProofError, count_nodes, list_peak_positions};
-use interlane_primitives::{Hash, NetworkId, QueueEntries, QueueHead, QueueId};
+use interlane_primitives::{Hash, NetworkId, QueueEntries, QueueHead, QueueId, QueueKind};
 use interlane_runtime::WriteBatch;
 
 use super::rows::{QueueRecord, append_leaves};
@@ -48,7 +48,9 @@ impl ChainHistory {
     /// Returns the retained entries of `queue` in `range`. Pruned entries were consumed, so no snapshot needs them.
     pub fn export_queue(&self, queue: QueueId, range: Range<u64>) -> Result<QueueSnapshot> {
         self.0.outbox.check_retained(queue, range.end)?;
-        let start = range.start.max(self.get_queue_indexes(queue).start).min(range.end);
+        // The proof that a later message executed starts at the last return before it.
+        let start = range.start.saturating_sub(u64::from(queue.kind == QueueKind::Returns));
+        let start = start.max(self.get_queue_indexes(queue).start).min(range.end);
         let entries = self.read_entries(queue, start..range.end, usize::MAX)?;
         let index = start + entries.len() as u64;
         if index < range.end {

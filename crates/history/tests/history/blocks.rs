@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use interlane_execution::{BlockHeader, ChainBlock};
 use interlane_history::{HistoryError, Term};
-use interlane_primitives::Hash;
+use interlane_primitives::{ChainId, Hash};
 use interlane_runtime::Runtime;
 use interlane_runtime::simulation::Simulation;
 
@@ -122,5 +123,29 @@ fn pruning_bounds_files_and_keeps_unconsumed_messages() {
         assert!(matches!(chain.get_header(1), Err(HistoryError::BlockPruned { .. })));
         assert_eq!(chain.find_blocks_by_hash(source.blocks[earliest as usize - 2].0.hash, u64::MAX).unwrap(), []);
         source.assert_all_proofs(&chain, 0);
+    });
+}
+
+#[test]
+fn pruning_keeps_the_hashed_receipts_of_an_idle_chain() {
+    Simulation::run(1, |simulation| async move {
+        let (history, chain) = open_history(&simulation.start_process("node"));
+        let mut source = TestChain::new();
+        source.add_block(1, 0);
+        source.append_all(&chain);
+        let genesis = BlockHeader { chain: ChainId(5), ..BlockHeader::default() };
+        let busy_chain = history.open_chain(genesis, Hash::ZERO).unwrap();
+        for number in 1..300 {
+            let header = BlockHeader { number, ..genesis };
+            let block = ChainBlock { header, hash: Hash::ZERO, receipts: Vec::new(), skipped: Vec::new() };
+            busy_chain.append(block.into(), &[], None).unwrap();
+            history.sync().unwrap();
+        }
+        history.prune_blocks(u64::MAX).unwrap();
+        simulation.cut_power("node");
+        let (_history, chain) = open_history(&simulation.start_process("node"));
+        assert!(matches!(chain.get_block(1), Err(HistoryError::BlockPruned { .. })));
+        let (actual, expected) = (chain.get_hashed_receipts(1).unwrap(), &source.blocks[0].0.receipts[0]);
+        assert_eq!((actual.list_hashes(), actual.list_logs()), (vec![expected.hash], expected.logs.clone()));
     });
 }

@@ -1,8 +1,9 @@
 //! Outbox proofs across syncs, restarts, pruning and snapshots.
 
-use interlane_channel::OutboxStore;
+use interlane_channel::{OutboxStore, QueueAppend};
 use interlane_history::{HistoryError, QueueSnapshot};
-use interlane_primitives::{Hash, QueueEntries};
+use interlane_merkle::MountainRange;
+use interlane_primitives::{Hash, QueueEntries, QueueId, QueueKind, Return, ReturnReason};
 use interlane_runtime::simulation::Simulation;
 use rand::Rng;
 
@@ -78,7 +79,7 @@ fn imported_snapshot_continues_an_empty_stale_or_overlapping_history() {
             full_history.sync().unwrap();
             let snapshot = full_chain.export_queue(QUEUE, 75..150).unwrap();
             snapshot.verify(NETWORK_ID, &source.get_head()).unwrap();
-            chain.import_snapshot(source.get_header(), Hash::ZERO, vec![snapshot]).unwrap();
+            chain.import_snapshot(source.get_header(), Hash::ZERO, &Default::default(), vec![snapshot]).unwrap();
 
             for _ in 0..2 {
                 simulation.cut_power("joining");
@@ -114,5 +115,29 @@ fn refuses_an_altered_snapshot() {
             let result = snapshot.verify(NETWORK_ID, &source.get_head());
             assert!(matches!(result, Err(HistoryError::InvalidSnapshot { .. })), "{result:?}");
         }
+    });
+}
+
+#[test]
+fn pruning_and_snapshots_keep_the_last_consumed_return() {
+    Simulation::run(1, |simulation| async move {
+        let (history, chain) = open_history(&simulation.start_process("node"));
+        let (message_id, nonce, sender, asset, amount, callback_gas_limit, is_resendable) = Default::default();
+        let (queue, reason) = (QueueId { kind: QueueKind::Returns, ..QUEUE }, ReturnReason::Expired);
+        let entry = Return { message_id, nonce, reason, sender, asset, amount, callback_gas_limit, is_resendable };
+        let (mut source, mut range, mut nodes) = (TestChain::new(), MountainRange::default(), Vec::new());
+        (0..64).for_each(|_| range.append(entry.compute_leaf(NETWORK_ID), &mut nodes));
+        source.add_block(0, 0);
+        source.blocks[0].1.push(QueueAppend {
+            queue,
+            start: 0,
+            entries: QueueEntries::Returns(vec![entry; 64]),
+            nodes,
+        });
+        source.append_all(&chain);
+        history.sync().unwrap();
+        chain.prune_queue(queue, 64, u64::MAX).unwrap();
+        assert_eq!(chain.get_queue_indexes(queue), 32..64);
+        assert_eq!(chain.export_queue(queue, 64..64).unwrap().start, 63);
     });
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use interlane_execution::{ChainState, GenesisError};
+use interlane_wire::base::GetBaseStatus;
 use tracing::{info, warn};
 
 use super::replay::ReplayError;
@@ -70,8 +71,9 @@ impl ChainHandle {
 
     /// Returns once the chain's next input is in the live feed's window.
     pub(super) async fn catch_up(&self) -> Result<(), Halt> {
-        let mut has_tried_snapshot = false;
-        while let Some(start) = self.find_replay_start().await {
+        let (mut has_tried_snapshot, mut min_resume_height) = (false, 0);
+        while let Some(mut start) = self.find_replay_start().await {
+            start.resume_height = start.resume_height.max(std::mem::take(&mut min_resume_height));
             let permit = self.node.recovery_permits.acquire().await;
             let prefers_replay = start.state.header().number > 0 && (start.state.is_ledger() || !self.is_verifier());
             let limit = self.node.config.max_replay_duration * if prefers_replay { OPERATOR_REPLAY_FACTOR } else { 1 };
@@ -97,6 +99,10 @@ impl ChainHandle {
             }
             if has_replay_failed && !has_loaded {
                 self.node.runtime.sleep(RECOVERY_RETRY_DELAY).await;
+                // An added rollup has no snapshot at first, and its resume height can be pruned although none of its
+                // inputs is. The replay detects a missing input, so the unproved height is safe.
+                let earliest = self.node.base_client.fetch(&GetBaseStatus, |status| Ok(status.earliest_height)).await;
+                min_resume_height = earliest.map_or(0, |height| height.saturating_add(1));
             }
         }
         Ok(())

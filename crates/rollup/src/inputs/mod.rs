@@ -122,6 +122,7 @@ impl InputChain {
     pub fn reset(&mut self, start: InputCursor) {
         *self = Self {
             previews: std::mem::take(&mut self.previews),
+            previewed_batch_count: self.previewed_batch_count,
             head_height: self.head_height,
             ..Self::new(self.parameters, start)
         };
@@ -176,7 +177,7 @@ impl InputChain {
             return;
         }
         // Previews are not checked by the base layer, so its cap on uncommitted work is applied here too.
-        let usages = slot.batches.iter().map(|batch| batch.usage);
+        let usages = slot.batches.iter().map(|batch| batch.usage.to_charge());
         self.speculative_usage = usages.fold(self.speculative_usage, Usage::saturating_add);
         if self.speculative_usage.fits_within(self.parameters.max_uncommitted) {
             let mut cursor = self.get_tip();

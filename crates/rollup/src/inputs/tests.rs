@@ -94,3 +94,14 @@ fn pruning_keeps_unfinalized_inputs() {
     assert_eq!(chain.start().number, 1);
     assert_eq!(chain.get_input(2).map(|input| &input.input), Some(&inputs[1]));
 }
+
+#[test]
+fn reset_keeps_the_limit_on_previewed_batches() {
+    let mut full = create_slot(1, 1);
+    full.batches = vec![full.batches[0]; MAX_PREVIEWED_BATCHES];
+    let mut chain = create_chain(&[full]);
+    chain.reset(InputCursor::default());
+    let was_accepted = chain.add_preview(create_slot(2, 2), false, Instant::default());
+    chain.apply_base_block(&create_header(2, 0), &[], Instant::default());
+    assert!(!chain.add_preview(create_slot(3, 3), false, Instant::default()) && !was_accepted);
+}

@@ -66,7 +66,8 @@ impl ChainHandle {
                 history.export_queue(queue, node.consumed.get_count(queue).min(head.leaf_count)..head.leaf_count)
             });
             let StoredHead { block_number, resume_height, .. } = state.head;
-            let snapshot = Snapshot { finality, record, state, queues: queues.collect::<Result<_, _>>()? };
+            let receipts = history.get_hashed_receipts(block_number)?;
+            let snapshot = Snapshot { finality, record, state, receipts, queues: queues.collect::<Result<_, _>>()? };
             let bytes = Bytes::from(codec::encode_versioned(SNAPSHOT_VERSION, &snapshot));
             let chunks = bytes.chunks(CHUNK_BYTES).map(|chunk| bytes.slice_ref(chunk)).collect();
             Ok(EncodedSnapshot { block_number, resume_height, chunks })

@@ -135,8 +135,11 @@ impl ChainHandle {
         let snapshot: Snapshot = codec::decode_versioned(SNAPSHOT_VERSION, bytes)?;
         self.node.base_client.light_client().verify_finality(&snapshot.finality)?.verify_record(&snapshot.record)?;
         let block = snapshot.state.restore(genesis)?;
-        if block.state.compute_report().commitment != snapshot.record.record.commitment {
-            return Err(SnapshotError::WrongState { number: block.state.header().number });
+        let header = block.state.header();
+        if block.state.compute_report().commitment != snapshot.record.record.commitment
+            || (header.number > 0 && snapshot.receipts.compute_root() != header.receipts_root)
+        {
+            return Err(SnapshotError::WrongState { number: header.number });
         }
         let heads = list_queues(self.id(), block.state.channels().iter_records().map(|(_, record)| record));
         if !heads.iter().map(|(queue, _)| queue).eq(snapshot.queues.iter().map(|queue| &queue.queue)) {
@@ -174,7 +177,7 @@ impl ChainHandle {
         let handle = self.clone();
         let write_snapshot = move || {
             let header = *block.state.header();
-            history.import_snapshot(header, block.state.compute_state_root(), snapshot.queues)?;
+            history.import_snapshot(header, block.state.compute_state_root(), &snapshot.receipts, snapshot.queues)?;
             handle.node.store.replace_state(handle.index(), &snapshot.state, &block)?;
             handle.reset_state(block);
             info!(chain = %handle.id(), number = header.number, "loaded a snapshot");

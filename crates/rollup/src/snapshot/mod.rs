@@ -7,7 +7,7 @@ mod export;
 mod import;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_history::QueueSnapshot;
+use interlane_history::{HashedReceipts, QueueSnapshot};
 use interlane_primitives::codec::DecodeError;
 use interlane_primitives::{ChainRecord, FinalityProof, Inclusion};
 use interlane_wire::Refusal;
@@ -17,7 +17,7 @@ use crate::StorageError;
 use crate::persistence::StoredState;
 
 /// Version of [`Snapshot`].
-const SNAPSHOT_VERSION: u8 = 2;
+const SNAPSHOT_VERSION: u8 = 3;
 const CHUNK_BYTES: usize = 2 * 1024 * 1024;
 /// About 100 million changed state entries.
 const MAX_SNAPSHOT_BYTES: u64 = 8 << 30;
@@ -28,6 +28,8 @@ struct Snapshot {
     /// The chain's record under the finalized header, whose commitment is to `state`.
     record: Inclusion<ChainRecord>,
     state: StoredState,
+    /// Those of the state's own block.
+    receipts: HashedReceipts,
     /// One for each queue that is not empty, in the order of the channel records.
     queues: Vec<QueueSnapshot>,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use interlane_execution::Allocation;
 use interlane_primitives::{ApprovedChange, ChainId, ChainSpec, Hashable, RegistryChange, RegistryOperation};
 use interlane_wire::Refusal;
-use interlane_wire::base::PostChange;
+use interlane_wire::base::{GetBaseStatus, PostChange};
 
 use crate::harness::*;
 
@@ -52,20 +52,49 @@ fn f30_unresolved_messages_survive_pruning_and_the_loss_of_every_rollup_node() {
     );
 }
 
+/// Adds a rollup with the nodes of [`SOURCE`], together with `operations`, and returns its id.
+fn add_rollup(cluster: &Cluster, mut operations: Vec<RegistryOperation>) -> ChainId {
+    let (id, genesis) = (ChainId(DESTINATION.0 + 1), Allocation::default().compute_genesis().unwrap());
+    let spec = ChainSpec { id, name: "added".into(), genesis, ..cluster.keys.genesis.registry.chains[1].clone() };
+    operations.push(RegistryOperation::AddChain(spec));
+    let change = RegistryChange { sequence: 0, operations };
+    let signatures =
+        cluster.keys.governors.iter().map(|key| key.sign_hash(cluster.keys.id(), change.compute_hash())).collect();
+    cluster.client.broadcast(&cluster.keys.genesis.validators, &PostChange(ApprovedChange { change, signatures }));
+    id
+}
+
+#[test]
+fn rollup_added_after_pruning_executes_a_deposit_that_precedes_its_nodes() {
+    run_configured_cluster(
+        |config| config.retention = Some(Duration::from_secs(2)),
+        async |mut cluster| {
+            for host in ROLLUP_HOSTS.into_iter().chain(SEQUENCERS) {
+                cluster.simulation.kill_process(host);
+            }
+            cluster.sleep_ms(55_000).await;
+            let status = cluster.client.call(cluster.get_node_id(VALIDATORS[0]), &GetBaseStatus, TIMEOUT).await;
+            assert!(status.unwrap().earliest_height > 1);
+            let added = add_rollup(&cluster, Vec::new());
+            cluster.sleep_ms(1_000).await;
+            cluster.send_payments(VALIDATORS[0], LEDGER, added, 1).await;
+            cluster.sleep_ms(1_000).await;
+            let deposit = cluster.fetch_delivery(VALIDATORS[0], LEDGER, added, 0).await.unwrap();
+            cluster.get_chain(VALIDATORS[0], LEDGER).force_delivery(deposit).await.unwrap();
+            cluster.sleep_ms(1_000).await;
+            for host in VERIFIERS {
+                cluster.start_host(host).await;
+            }
+            cluster.wait_for_balance(&VERIFIERS, added, 1).await;
+        },
+    );
+}
+
 #[test]
 fn hosted_chains_follow_the_registry() {
     run_cluster(async |mut cluster| {
-        let added = ChainId(DESTINATION.0 + 1);
-        let genesis = Allocation::default().compute_genesis().unwrap();
-        let spec =
-            ChainSpec { id: added, name: "added".into(), genesis, ..cluster.keys.genesis.registry.chains[1].clone() };
         let operators = vec![cluster.get_node_id(VERIFIERS[0])];
-        let operations =
-            vec![RegistryOperation::AddChain(spec), RegistryOperation::SetOperators { chain: DESTINATION, operators }];
-        let change = RegistryChange { sequence: 0, operations };
-        let signatures =
-            cluster.keys.governors.iter().map(|key| key.sign_hash(cluster.keys.id(), change.compute_hash())).collect();
-        cluster.client.broadcast(&cluster.keys.genesis.validators, &PostChange(ApprovedChange { change, signatures }));
+        let added = add_rollup(&cluster, vec![RegistryOperation::SetOperators { chain: DESTINATION, operators }]);
 
         // The other rollups admit every transaction during the change.
         cluster.send_payments(OPERATOR, SOURCE, SOURCE, 50).await;

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
-use alloy_rpc_types_eth::Block;
+use alloy_primitives::logs_bloom;
+use alloy_rpc_types_eth::{Block, BlockTransactions, Header};
 use interlane_api::ErrorCode;
 use interlane_execution::{ChainBlock, ChainState};
-use interlane_history::HistoryError;
 
 use super::format::{format_block, format_header};
 use crate::chain::Chain;
@@ -16,10 +16,9 @@ use crate::view::View;
 impl View {
     /// Returns the finalized block number that `tag` means. Only finalized blocks have logs and fee history.
     pub(super) fn resolve_number(&self, tag: BlockNumberOrTag) -> u64 {
-        match (tag, self.history.get_earliest_number()) {
-            (BlockNumberOrTag::Number(number), _) => number,
-            (BlockNumberOrTag::Earliest, 1) => 0,
-            (BlockNumberOrTag::Earliest, earliest) => earliest.min(self.number()),
+        match tag {
+            BlockNumberOrTag::Number(number) => number,
+            BlockNumberOrTag::Earliest => 0,
             _ => self.number(),
         }
     }
@@ -29,7 +28,8 @@ impl View {
         match id {
             BlockId::Hash(hash) => {
                 let candidates = self.history.find_blocks_by_hash(hash.block_hash, self.number())?;
-                Ok(candidates.into_iter().find(|block| block.hash == hash.block_hash))
+                let block = candidates.into_iter().find(|block| block.hash == hash.block_hash);
+                self.confirm_lookup(hash.block_hash, block)
             }
             BlockId::Number(BlockNumberOrTag::Pending) => match self.handle.list_pending_blocks().pop() {
                 None => self.find_block(BlockId::latest()),
@@ -44,27 +44,33 @@ impl View {
 
     /// Returns the block with `id` in Ethereum's form.
     pub(super) fn get_formatted_block(&self, id: BlockId, has_full_transactions: bool) -> Result<Option<Block>> {
-        let is_newest_tag = matches!(id, BlockId::Number(tag) if !tag.is_number() && !tag.is_earliest());
-        let block = match self.find_block(id) {
-            // Wallets read the base fee from `latest` before each send. If that failed on an idle chain whose last
-            // block is pruned, they could never produce the next block.
-            Err(_)
-                if is_newest_tag
-                    && matches!(self.history.get_block(self.number()), Err(HistoryError::BlockPruned { .. })) =>
-            {
-                let (header, hash) = (*self.state.header(), self.state.block_hash());
-                Some(Arc::new(ChainBlock { header, hash, receipts: Vec::new(), skipped: Vec::new() }))
-            }
-            result => result?,
+        let is_latest = match id {
+            BlockId::Hash(hash) => hash.block_hash == self.state.block_hash(),
+            BlockId::Number(tag) => self.resolve_number(tag) == self.number(),
         };
-        let Some(block) = block else { return Ok(None) };
+        match self.find_block(id) {
+            Ok(Some(block)) => {
+                Ok(Some(format_block(&block, self.get_formatted_header(&block)?, has_full_transactions)))
+            }
+            // Wallets read the base fee from `latest` before each send, also on an idle chain whose last block is pruned.
+            Err(_) if is_latest && !has_full_transactions => self.format_pruned_latest_block().map(Some),
+            result => result.map(|_| None),
+        }
+    }
+
+    fn format_pruned_latest_block(&self) -> Result<Block> {
+        let receipts = self.history.get_hashed_receipts(self.number())?;
+        let (header, hash) = (*self.state.header(), self.state.block_hash());
+        let mut header =
+            self.get_formatted_header(&ChainBlock { header, hash, receipts: Vec::new(), skipped: Vec::new() })?;
+        (header.inner.logs_bloom, header.size) = (logs_bloom(&receipts.list_logs()), None);
+        Ok(Block::new(header, BlockTransactions::Hashes(receipts.list_hashes())))
+    }
+
+    fn get_formatted_header(&self, block: &ChainBlock) -> Result<Header> {
         let finalized = self.history.get_header(block.header.number)?.filter(|stored| stored.header == block.header);
-        let header = format_header(
-            &block,
-            finalized.and_then(|stored| stored.commitment),
-            self.node.get_fee_account(block.header.chain),
-        );
-        Ok(Some(format_block(&block, header, has_full_transactions)))
+        let fee_account = self.node.get_fee_account(block.header.chain);
+        Ok(format_header(block, finalized.and_then(|stored| stored.commitment), fee_account))
     }
 }
 

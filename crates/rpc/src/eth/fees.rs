@@ -30,7 +30,10 @@ pub(super) fn build_fee_history(
         let message = format!("request beyond head block: requested {last_number}, head {latest}");
         return Err(RpcError::new(ErrorCode::InvalidParameters, message));
     }
-    let earliest = view.resolve_number(BlockNumberOrTag::Earliest).min(last_number);
+    let earliest = match view.history.get_earliest_number() {
+        1 => 0,
+        earliest => earliest.min(last_number),
+    };
     let oldest_block = (last_number + 1).saturating_sub(block_count.min(MAX_BLOCKS)).max(earliest);
     let mut gas_used_ratio = Vec::new();
     for number in oldest_block..=last_number {

@@ -138,7 +138,7 @@ impl EthApiServer for Chain {
         let pending = self.get_view()?.find_pending_transaction(hash);
         let find_transaction = move |view: &View| match view.find_receipt(hash)? {
             Some((block, index)) => Ok(Some(format_transaction(&block, index))),
-            None => Ok(pending.as_deref().map(format_pending_transaction)),
+            None => view.confirm_lookup(hash, pending.as_deref().map(format_pending_transaction)),
         };
         Ok(self.query(find_transaction).await?)
     }

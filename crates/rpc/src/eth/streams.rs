@@ -69,7 +69,8 @@ pub(super) async fn wait_for_receipt(
 ) -> Result<Option<TransactionReceipt>> {
     let deadline = Instant::now() + timeout;
     let find_receipt = move |view: &View| {
-        Ok((view.number(), view.find_receipt(hash)?.and_then(|(block, index)| format_receipts(&block, index).next())))
+        let receipt = view.confirm_lookup(hash, view.find_receipt(hash)?)?;
+        Ok((view.number(), receipt.and_then(|(block, index)| format_receipts(&block, index).next())))
     };
     loop {
         let (searched_number, receipt) = chain.query(find_receipt).await?;

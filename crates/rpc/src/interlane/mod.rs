@@ -77,7 +77,7 @@ impl InterlaneApiServer for Chain {
     }
 
     async fn get_message_status(&self, id: MessageId) -> RpcResult<Option<MessageStatus>> {
-        Ok(self.query(move |view| view.find_status(id)).await?)
+        Ok(self.query(move |view| view.confirm_lookup(id, view.find_status(id)?)).await?)
     }
 
     async fn get_message_by_nonce(&self, destination: ChainId, nonce: u64) -> RpcResult<Option<MessageStatus>> {
@@ -85,7 +85,7 @@ impl InterlaneApiServer for Chain {
     }
 
     async fn get_messages_by_transaction(&self, hash: Hash) -> RpcResult<Option<Vec<MessageStatus>>> {
-        Ok(self.query(move |view| view.find_statuses_by_transaction(hash)).await?)
+        Ok(self.query(move |view| view.confirm_lookup(hash, view.find_statuses_by_transaction(hash)?)).await?)
     }
 
     async fn get_messages_by_wallet(&self, wallet: Address, page: Option<PageRequest>) -> RpcResult<MessagePage> {

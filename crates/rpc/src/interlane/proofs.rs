@@ -8,13 +8,11 @@ use interlane_api::{
 };
 use interlane_channel::{OutboxStore, build_delivery};
 use interlane_execution::{BlockHeader, ChainState, ReceiptProof, derive_balance_key};
-use interlane_follower::VerificationError;
 use interlane_history::{ChainHistory, HistoryError};
 use interlane_primitives::{
     Address, AssetIndex, ChainId, ChainIndex, Hash, Hashable, Height, QueueEntries, QueueId, QueueKind, codec,
 };
 use interlane_rollup::ProvedState;
-use interlane_wire::base::{ChainFilter, Checkpoint, GetCheckpoint};
 use jsonrpsee::core::RpcResult;
 
 use crate::chain::Chain;
@@ -58,29 +56,6 @@ impl Chain {
         let _permit = self.reserve_query()?;
         let ((state, proof), view) = (self.get_proved_state().await?, self.get_view()?);
         Ok(self.run_on_query_thread(move || build(Prover { view: &view, state, proof })).await?)
-    }
-
-    /// Fetches and checks the validators' proof of this chain's record in the base block at `height`.
-    async fn fetch_checkpoint(&self, height: Height) -> Result<ChainProof> {
-        let _permit = self.reserve_query()?;
-        let (rollup, index) = (&self.node().rollup, self.get_handle()?.index());
-        let request = GetCheckpoint {
-            height: Some(height),
-            chains: ChainFilter::Only([index].into_iter().collect()),
-            known_registry_hash: rollup.get_base_finalized().header.registry_hash,
-        };
-        let verify_checkpoint = |Checkpoint { finality, mut chains, .. }| {
-            let header = rollup.base_client().light_client().verify_finality(&finality)?;
-            let chain = chains.pop().filter(|chain| chain.proof.index == index && header.block().height == height);
-            let chain = chain.ok_or(VerificationError::WrongChains { height })?;
-            header.verify_record(&chain)?;
-            Ok(ChainProof { finality, chain })
-        };
-        rollup
-            .base_client()
-            .fetch(&request, verify_checkpoint)
-            .await
-            .map_err(|error| RpcError::new(ErrorCode::NotReady, error))
     }
 
     pub(super) async fn prove_registry(&self) -> Result<RegistryProof> {
@@ -176,16 +151,17 @@ fn read_descendants(view: &View, number: u64, committed_number: u64) -> Result<V
 /// Proves the receipt with `hash`. For an old block it fetches the commitment's proof from the base validators.
 pub(super) async fn prove_transaction(chain: &Chain, hash: Hash) -> Result<Option<TransactionProof>> {
     let locate_receipt = move |view: &View| {
-        let Some((block, index)) = view.find_receipt(hash)? else { return Ok(None) };
+        let Some((block, index)) = view.confirm_lookup(hash, view.find_receipt(hash)?)? else { return Ok(None) };
         let is_recent = view.number() - block.header.number <= RECENT_RECEIPT_BLOCKS;
         let height = if is_recent { None } else { find_commitment_height(view, block.header.number)? };
         Ok(Some((block, index, height)))
     };
     let Some((block, index, height)) = chain.query(locate_receipt).await? else { return Ok(None) };
     let proof = if let Some(height) = height
-        && let Ok(proof) = chain.fetch_checkpoint(height).await
+        && let Ok(_permit) = chain.reserve_query()
+        && let Ok((_, record, finality)) = chain.get_handle()?.fetch_record(Some(height)).await
     {
-        proof
+        ChainProof { finality, chain: record }
     } else {
         chain.get_proved_state().await?.1
     };

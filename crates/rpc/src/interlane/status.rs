@@ -124,7 +124,20 @@ impl View {
         };
         let status =
             self.find_local_status(id)?.or_else(|| self.handle.list_pending_blocks().iter().find_map(find_pending));
-        status.map(|status| self.add_peer_steps(status)).transpose()
+        status.map(|status| self.complete_status(status)).transpose()
+    }
+
+    /// Adds the peer's steps, and says so if the message's return may be in a block that this node lacks.
+    fn complete_status(&self, status: MessageStatus) -> Result<MessageStatus> {
+        let mut status = self.add_peer_steps(status)?;
+        let next_number = status.queued.as_ref().map_or(0, |step| step.block_number + 1);
+        if status.source == self.chain_id()
+            && let Err(error) = self.check_retained(next_number)
+            && let Some(text) = &mut status.waiting_for
+        {
+            text.push_str(&format!(", unless its value is already back ({error})"));
+        }
+        Ok(status)
     }
 
     pub(super) fn find_status_by_nonce(&self, destination: ChainId, nonce: u64) -> Result<Option<MessageStatus>> {
@@ -136,7 +149,7 @@ impl View {
         let id = message.compute_id(self.state.channels().network_id());
         let sent = create_status(id, self.chain_id(), destination, nonce, Status::Sent);
         let sent = MessageStatus { content: Some(message.into()), ..sent };
-        self.add_peer_steps(self.find_local_status(id)?.into_iter().fold(sent, MessageStatus::merge)).map(Some)
+        self.complete_status(self.find_local_status(id)?.into_iter().fold(sent, MessageStatus::merge)).map(Some)
     }
 
     pub(super) fn find_statuses_by_transaction(&self, hash: Hash) -> Result<Option<Vec<MessageStatus>>> {
@@ -163,10 +176,10 @@ impl View {
         let end = page.cursor.unwrap_or(PageCursor { block_number: u64::MAX, event_index: 0 });
         let last_number = end.block_number.min(self.number());
         let numbers = self.history.search_blocks(Term::Wallet(wallet), 0..=last_number, limit + 2)?;
-        let mut messages = Vec::new();
+        let (mut messages, earliest_block) = (Vec::new(), self.history.get_earliest_number());
         for &block_number in numbers.iter().rev() {
             let block = match self.history.get_block(block_number) {
-                Err(HistoryError::BlockPruned { .. }) => return Ok(MessagePage { messages, next_cursor: None }),
+                Err(HistoryError::BlockPruned { .. }) => continue,
                 result => result?,
             };
             let steps: Vec<_> = (0..).zip(block.iter().flat_map(|block| iter_steps(block))).collect();
@@ -176,12 +189,12 @@ impl View {
                     continue;
                 } else if messages.len() == limit {
                     let next_cursor = Some(PageCursor { block_number, event_index: event_index + 1 });
-                    return Ok(MessagePage { messages, next_cursor });
+                    return Ok(MessagePage { messages, earliest_block, next_cursor });
                 }
                 messages.extend(self.find_status(step.id)?);
             }
         }
         let next_cursor = (numbers.len() == limit + 2).then(|| PageCursor { block_number: numbers[0], event_index: 0 });
-        Ok(MessagePage { messages, next_cursor })
+        Ok(MessagePage { messages, earliest_block, next_cursor })
     }
 }

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use interlane_primitives::limits::MAX_BATCH_GAS;
+use interlane_primitives::limits::{MAX_BATCH_GAS, MIN_CHARGED_BYTES};
 use interlane_primitives::*;
 use interlane_settlement::SettlementError as Error;
 use interlane_settlement::testing::TestNetwork;
@@ -17,7 +17,7 @@ fn f22_the_first_of_two_competing_slots_wins_on_every_rollup() {
         builder.add_slot(winner.clone())?;
         for slot in [&loser, &winner] {
             let error = builder.add_slot(slot.clone()).unwrap_err();
-            assert!(matches!(error, Error::SlotParent { .. }) && !error.is_retryable());
+            assert!(matches!(error, Error::SlotParent { .. }));
         }
         let repeated = EpochEnd::Equivocation(Box::new([winner.header.clone(), winner.header.clone()]));
         assert_eq!(builder.end_epoch(repeated), Err(Error::NoEquivocation));
@@ -115,4 +115,14 @@ fn an_epoch_ends_on_a_majority_or_a_timeout() {
     assert_eq!(harness.settlement.header().epoch.number, 1);
     harness.append_empty(1);
     assert_eq!(harness.settlement.header().epoch.number, 2);
+}
+
+#[test]
+fn empty_batches_count_against_the_cap() {
+    let mut harness = Harness::new();
+    let empty = BatchInfo { usage: Usage::default(), ..create_batch(ROLLUP_A, 1) };
+    let batch_count = harness.settlement.parameters().max_uncommitted.bytes / MIN_CHARGED_BYTES;
+    harness.append(|harness, builder| builder.add_slot(harness.sign_slot(vec![empty; batch_count as usize])));
+    let refusal = harness.get_refusal(|builder| builder.add_slot(harness.sign_slot(vec![empty])));
+    assert!(matches!(refusal, Error::UncommittedCap { .. }), "{refusal}");
 }

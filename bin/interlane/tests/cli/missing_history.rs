@@ -1,0 +1,97 @@
+//! The answers of a node that has loaded a snapshot, and so lacks every block.
+
+use std::time::Duration;
+
+use interlane_api::{ErrorCode, InterlaneApiClient, Role};
+use interlane_client::{Client, ClientError, SendRequest, Status, Wallet};
+use interlane_node::local::LocalSpec;
+use interlane_node::{LogTarget, NodeProcess};
+use jsonrpsee::core::client::ClientT;
+use jsonrpsee::http_client::HttpClient;
+use serde_json::{Value, json};
+
+use crate::support::{PROGRAM, TestDevnet};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Repeats the request while the node is not ready.
+async fn call_method(url: &str, method: &str, parameters: Value) -> Result<Value, ClientError> {
+    let (rpc, start) = (HttpClient::builder().build(url)?, std::time::Instant::now());
+    loop {
+        match rpc.request(method, parameters.as_array().unwrap().clone()).await.map_err(ClientError::from) {
+            Err(ClientError::Unavailable(_)) if start.elapsed() < TIMEOUT => {}
+            result => return result,
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Wipes a verifier until it has no block of the first two rollups, and returns its URL for each.
+async fn restore_verifier(devnet: &mut TestDevnet) -> [String; 2] {
+    let process = devnet.devnet.processes.iter_mut().find(|process| process.node.role == Role::Verifier).unwrap();
+    for _ in 0..30 {
+        process.kill().await;
+        std::fs::remove_dir_all(&process.node.data_directory).unwrap();
+        *process = NodeProcess::start(PROGRAM.as_ref(), &process.node, LogTarget::File).unwrap();
+        process.wait_until_ready(TIMEOUT).await.unwrap();
+        let mut urls = Vec::new();
+        for url in devnet.devnet.network_file.rollups[..2].iter().flat_map(|rollup| &rollup.rpc_urls) {
+            let status = HttpClient::builder().build(url).unwrap().get_node_status().await.unwrap();
+            urls.extend((status.earliest_block > status.finalized_block.max(1)).then(|| url.clone()));
+        }
+        if let Ok(urls) = urls.try_into() {
+            return urls;
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    panic!("the verifier loaded no snapshot of the newest blocks");
+}
+
+#[tokio::test]
+async fn missing_history_gives_right_answers_or_names_the_cause() {
+    let mut spec = LocalSpec::default();
+    (spec.settings.rollup.max_replay_ms, spec.settings.rollup.checkpoint_interval_ms) = (Some(0), Some(100));
+    let mut devnet = TestDevnet::start_with_spec(spec).await;
+    let mut network = devnet.devnet.network_file.clone();
+    let client = Client::new(network.clone()).unwrap();
+    let wallet = Wallet::from_private_key(network.accounts[0].private_key).unwrap();
+    let (source, destination) = (network.rollups[0].chain_id, network.rollups[1].chain_id);
+    let payment = SendRequest { source, destination, recipient: wallet.address(), ..SendRequest::default() };
+    let mut outcomes = Vec::new();
+    for (payload, expected) in [(vec![1], Status::Returned), (vec![], Status::Executed)] {
+        let request = SendRequest { payload: payload.into(), ..payment.clone() };
+        let id = client.send_message(&wallet, &request).await.unwrap();
+        assert_eq!(client.wait_for_outcome(source, id).await.unwrap().status, expected);
+        outcomes.push((id, expected));
+    }
+    let [source_url, destination_url] = restore_verifier(&mut devnet).await;
+
+    let fetch_latest = |url| call_method(url, "eth_getBlockByNumber", json!(["latest", false]));
+    let mut expected = fetch_latest(&network.rollups[0].rpc_urls[0]).await.unwrap();
+    expected.as_object_mut().unwrap().remove("size");
+    assert_eq!(fetch_latest(&source_url).await.unwrap(), expected);
+    let hash = expected["transactions"][0].as_str().unwrap();
+    for (method, parameters) in [
+        ("eth_getBlockByNumber", json!(["latest", true])),
+        ("eth_getBlockByHash", json!([expected["parentHash"], false])),
+        ("eth_getLogs", json!([{ "fromBlock": "earliest" }])),
+        ("eth_getTransactionByHash", json!([hash])),
+        ("eth_getTransactionReceipt", json!([hash])),
+        ("interlane_getTransactionProof", json!([hash])),
+        ("interlane_getMessagesByTransaction", json!([hash])),
+        ("interlane_getMessageStatus", json!([outcomes[1].0])),
+    ] {
+        let result = call_method(&source_url, method, parameters).await;
+        assert!(result.as_ref().is_err_and(|error| error.has_code(ErrorCode::PrunedHistory)), "{method}: {result:?}");
+    }
+
+    // As a destination's only endpoint, the node still proves old outcomes and new ones.
+    network.rollups[1].rpc_urls = vec![destination_url];
+    let client = Client::new(network).unwrap();
+    outcomes.push((client.send_message(&wallet, &payment).await.unwrap(), Status::Executed));
+    for (id, expected) in outcomes {
+        assert_eq!(client.wait_for_outcome(source, id).await.unwrap().status, expected);
+    }
+    let logs = call_method(&source_url, "eth_getLogs", json!([{ "fromBlock": "earliest" }])).await;
+    assert!(logs.unwrap_err().has_code(ErrorCode::PrunedHistory));
+}
