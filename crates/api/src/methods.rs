@@ -1,13 +1,14 @@
 //! The methods of the `interlane_` namespace. Each concerns the chain of the URL that it is sent to.
 
 use alloy_primitives::Bytes;
-use interlane_primitives::{Address, ChainId, Delivery, Hash, MessageId, QueueKind};
+use interlane_primitives::{Address, ChainId, Hash, MessageId, QueueKind};
 use jsonrpsee::core::{RpcResult, SubscriptionResult};
 use jsonrpsee::proc_macros::rpc;
 
 use crate::{
     AssetSupply, BalanceProof, BlockOutcomes, ChainProof, ChannelCounters, ChannelProof, DeliveryProof, Encoded,
-    MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeProof, PageRequest, RegistryProof, TransactionProof,
+    MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeProof, PageRequest, RegistryProof, SubmittedDelivery,
+    TransactionProof,
 };
 
 #[rpc(client, server, namespace = "interlane")]
@@ -76,11 +77,11 @@ pub trait InterlaneApi {
 
     /// Checks a delivery to this chain and passes it to the chain's batcher.
     #[method(name = "submitDelivery")]
-    async fn submit_delivery(&self, delivery: Encoded<Delivery>) -> RpcResult<()>;
+    async fn submit_delivery(&self, delivery: Encoded<SubmittedDelivery>) -> RpcResult<()>;
 
     /// Posts a delivery on the base layer, which bypasses the sequencers. Its consumer may be any chain.
     #[method(name = "forceDelivery")]
-    async fn force_delivery(&self, delivery: Encoded<Delivery>) -> RpcResult<()>;
+    async fn force_delivery(&self, delivery: Encoded<SubmittedDelivery>) -> RpcResult<()>;
 
     /// Returns the data of the gateway call, on the base ledger, that forces the signed `transaction` into this chain.
     #[method(name = "encodeForcedTransaction")]

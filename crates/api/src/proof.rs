@@ -26,6 +26,19 @@ pub struct DeliveryProof {
     pub delivery: Delivery,
 }
 
+/// A delivery to relay. It also decodes from a [`DeliveryProof`], so that a caller can pass one on unchanged.
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct SubmittedDelivery(pub Delivery);
+
+impl BorshDeserialize for SubmittedDelivery {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes)?;
+        let proved = borsh::from_slice(&bytes).map(|proof: DeliveryProof| proof.delivery);
+        proved.or_else(|_| borsh::from_slice(&bytes)).map(Self)
+    }
+}
+
 /// A chain's counters towards one peer. On a source, `consumed_returns` above a return's index proves its payment.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ChannelProof {

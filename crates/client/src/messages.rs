@@ -6,13 +6,14 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use interlane_api::{ErrorCode, InterlaneApiClient, MessageStatus, PageRequest, Status, format_websocket_url};
 use interlane_primitives::{Address, ChainId, Hash, MessageId, QueueKind, ReturnReason};
+use jsonrpsee::core::ClientError as RpcError;
 use jsonrpsee::http_client::HttpClient;
 use jsonrpsee::ws_client::WsClientBuilder;
 use tokio::time::{sleep, timeout};
 
 use crate::overview::MAX_CONCURRENT_REQUESTS;
 use crate::verifier::check_field;
-use crate::{Client, ClientError, Outcome};
+use crate::{Client, ClientError, InvalidAnswer, Outcome};
 
 impl Client {
     /// Returns the status of a message that `source` has sent, or `None` if it is unknown or still pending.
@@ -162,10 +163,16 @@ impl Client {
         source: ChainId,
         id: MessageId,
     ) -> Result<Option<MessageStatus>, ClientError> {
-        let reported = rpc
-            .get_message_status(id)
-            .await?
-            .filter(|message| message.source == source && message.status != Status::Pending);
+        let reported = match rpc.get_message_status(id).await {
+            // A node that may lack a later step puts the earlier ones in its error.
+            Err(RpcError::Call(error)) if error.data().is_some() => error
+                .data()
+                .map(|data| serde_json::from_str::<MessageStatus>(data.get()))
+                .transpose()
+                .map_err(InvalidAnswer::Json)?,
+            result => result?,
+        };
+        let reported = reported.filter(|message| message.source == source && message.status != Status::Pending);
         let reported = match reported {
             Some(reported) if !self.options.trusts_nodes => reported,
             _ => return Ok(reported),

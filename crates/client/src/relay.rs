@@ -1,6 +1,6 @@
 //! Relays one message without any relayer.
 
-use interlane_api::{Encoded, InterlaneApiClient, MessageStatus, Status};
+use interlane_api::{Encoded, InterlaneApiClient, MessageStatus, Status, SubmittedDelivery};
 use interlane_primitives::limits::MAX_DELIVERY_ENTRIES;
 use interlane_primitives::{ChainId, MessageId, QueueId, QueueKind};
 use jsonrpsee::http_client::HttpClient;
@@ -45,8 +45,8 @@ impl Client {
         let proven = self.get_endpoints(queue.producer)?.fetch_answer(fetch_delivery).await?;
         let delivery = &**proven.delivery();
         let submit = async |rpc: HttpClient| match route {
-            Route::Sequencer => Ok(rpc.submit_delivery(Encoded(delivery.clone())).await?),
-            Route::Forced => Ok(rpc.force_delivery(Encoded(delivery.clone())).await?),
+            Route::Sequencer => Ok(rpc.submit_delivery(Encoded(SubmittedDelivery(delivery.clone()))).await?),
+            Route::Forced => Ok(rpc.force_delivery(Encoded(SubmittedDelivery(delivery.clone()))).await?),
         };
         self.get_endpoints(queue.consumer)?.fetch_answer(submit).await?;
         Ok(delivery.end())

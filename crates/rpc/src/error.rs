@@ -19,6 +19,10 @@ impl RpcError {
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
         Self(code.with_message(message))
     }
+
+    pub fn with_data(self, data: &impl serde::Serialize) -> Self {
+        Self(ErrorObjectOwned::owned(self.0.code(), self.0.message(), Some(data)))
+    }
 }
 
 impl From<RpcError> for ErrorObjectOwned {

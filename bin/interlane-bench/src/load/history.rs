@@ -8,7 +8,7 @@ use alloy_primitives::{U256, address};
 use alloy_sol_types::SolCall;
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use interlane_api::{DeliveryProof, Encoded, InterlaneApiClient};
+use interlane_api::{DeliveryProof, Encoded, InterlaneApiClient, SubmittedDelivery};
 use interlane_channel::ProvenDelivery;
 use interlane_execution::UnsignedTransaction;
 use interlane_execution::gas::SEND_GAS;
@@ -102,8 +102,9 @@ impl HistoryPlan {
             } else {
                 replays.spawn(async move {
                     let Ok(delivery) = &proof.await else { return "replays_without_proof" };
-                    let result = destination
-                        .call(|client| async move { client.submit_delivery(Encoded(Delivery::clone(delivery))).await });
+                    let result = destination.call(|client| async move {
+                        client.submit_delivery(Encoded(SubmittedDelivery(Delivery::clone(delivery)))).await
+                    });
                     if result.await.is_ok() { "replays_acknowledged" } else { "replays_refused" }
                 });
             }

@@ -47,11 +47,17 @@ async fn restore_verifier(devnet: &mut TestDevnet) -> [String; 2] {
     panic!("the verifier loaded no snapshot of the newest blocks");
 }
 
+async fn start_devnet() -> TestDevnet {
+    let mut spec = LocalSpec::default();
+    // A node with a retention does not backfill.
+    spec.settings.rollup.retention_ms = Some(3_600_000);
+    (spec.settings.rollup.max_replay_ms, spec.settings.rollup.checkpoint_interval_ms) = (Some(0), Some(100));
+    TestDevnet::start_with_spec(spec).await
+}
+
 #[tokio::test]
 async fn missing_history_gives_right_answers_or_names_the_cause() {
-    let mut spec = LocalSpec::default();
-    (spec.settings.rollup.max_replay_ms, spec.settings.rollup.checkpoint_interval_ms) = (Some(0), Some(100));
-    let mut devnet = TestDevnet::start_with_spec(spec).await;
+    let mut devnet = start_devnet().await;
     let mut network = devnet.devnet.network_file.clone();
     let client = Client::new(network.clone()).unwrap();
     let wallet = Wallet::from_private_key(network.accounts[0].private_key).unwrap();
@@ -92,6 +98,37 @@ async fn missing_history_gives_right_answers_or_names_the_cause() {
     for (id, expected) in outcomes {
         assert_eq!(client.wait_for_outcome(source, id).await.unwrap().status, expected);
     }
-    let logs = call_method(&source_url, "eth_getLogs", json!([{ "fromBlock": "earliest" }])).await;
-    assert!(logs.unwrap_err().has_code(ErrorCode::PrunedHistory));
+    let proof = call_method(
+        &client.network().rollups[0].rpc_urls[0],
+        "interlane_getDeliveryProof",
+        json!([destination, "messages", 1, 1]),
+    )
+    .await;
+    call_method(&source_url, "interlane_forceDelivery", json!([proof.unwrap()])).await.unwrap();
+}
+
+#[tokio::test]
+async fn status_with_a_missing_step_is_an_error() {
+    let mut devnet = start_devnet().await;
+    let network = devnet.devnet.network_file.clone();
+    let client = Client::new(network.clone()).unwrap();
+    let wallet = Wallet::from_private_key(network.accounts[0].private_key).unwrap();
+    let (source, destination) = (network.rollups[0].chain_id, network.rollups[1].chain_id);
+    let payment = SendRequest { source, destination, recipient: wallet.address(), ..SendRequest::default() };
+    client.wait_for_outcome(source, client.send_message(&wallet, &payment).await.unwrap()).await.unwrap();
+    devnet.kill_role(Role::Relayer).await;
+    let id = client.send_message(&wallet, &payment).await.unwrap();
+    // The verifier's disk has the unresolved message, and its next snapshot skips the delivery.
+    let [source_url, _] = restore_verifier(&mut devnet).await;
+    let process = devnet.devnet.processes.iter_mut().find(|process| process.node.role == Role::Verifier).unwrap();
+    process.kill().await;
+    assert_eq!(client.relay_message(source, id).await.unwrap().status, Status::Executed);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    *process = NodeProcess::start(PROGRAM.as_ref(), &process.node, LogTarget::File).unwrap();
+
+    // A node that replays instead of loading the snapshot knows the outcome.
+    match call_method(&source_url, "interlane_getMessageByNonce", json!([destination, 1])).await {
+        Ok(status) => assert_eq!(status["status"], "executed"),
+        Err(error) => assert!(error.has_code(ErrorCode::PrunedHistory), "{error}"),
+    }
 }

@@ -10,13 +10,12 @@ use alloy_primitives::Bytes;
 use alloy_sol_types::SolCall;
 use interlane_api::{
     AssetSupply, BalanceProof, ChainProof, ChannelCounters, ChannelProof, DeliveryProof, Encoded, InterlaneApiServer,
-    MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeProof, PageRequest, RegistryProof, TransactionProof,
+    MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeProof, PageRequest, RegistryProof, SubmittedDelivery,
+    TransactionProof,
 };
 use interlane_execution::Transaction;
 use interlane_execution::abi::IGateway;
-use interlane_primitives::{
-    Address, AssetIndex, AssetSpec, AssetTotals, ChainId, Delivery, Hash, MessageId, QueueKind,
-};
+use interlane_primitives::{Address, AssetIndex, AssetSpec, AssetTotals, ChainId, Hash, MessageId, QueueKind};
 use jsonrpsee::PendingSubscriptionSink;
 use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
 
@@ -128,12 +127,12 @@ impl InterlaneApiServer for Chain {
         Ok(proofs::prove_transaction(self, hash).await?.map(Encoded))
     }
 
-    async fn submit_delivery(&self, Encoded(delivery): Encoded<Delivery>) -> RpcResult<()> {
-        Ok(self.get_handle()?.submit_delivery(delivery.into()).await.map_err(RpcError::from)?)
+    async fn submit_delivery(&self, Encoded(delivery): Encoded<SubmittedDelivery>) -> RpcResult<()> {
+        Ok(self.get_handle()?.submit_delivery(delivery.0.into()).await.map_err(RpcError::from)?)
     }
 
-    async fn force_delivery(&self, Encoded(delivery): Encoded<Delivery>) -> RpcResult<()> {
-        Ok(self.get_handle()?.force_delivery(delivery.into()).await.map_err(RpcError::from)?)
+    async fn force_delivery(&self, Encoded(delivery): Encoded<SubmittedDelivery>) -> RpcResult<()> {
+        Ok(self.get_handle()?.force_delivery(delivery.0.into()).await.map_err(RpcError::from)?)
     }
 
     async fn encode_forced_transaction(&self, transaction: Bytes) -> RpcResult<Bytes> {

@@ -7,7 +7,7 @@ use interlane_channel::OutboxStore;
 use interlane_execution::abi::describe_revert;
 use interlane_execution::{BlockHeader, ChainBlock, ChainState};
 use interlane_history::{HistoryError, Step, StepKind, Term, iter_steps};
-use interlane_primitives::{Address, ChainId, Hash, MessageId, QueueEntries, QueueId, QueueKind};
+use interlane_primitives::{Address, ChainId, ChannelRecord, Hash, MessageId, QueueEntries, QueueId, QueueKind};
 
 use super::outcomes::get_status_after;
 use crate::error::{Result, RpcError};
@@ -79,6 +79,10 @@ pub(super) fn describe_message(block: &ChainBlock, id: MessageId) -> Option<Mess
     Some(describe_step(&block.header, step, get_status_after(step.kind)))
 }
 
+fn find_channel(state: &ChainState, peer: ChainId) -> ChannelRecord {
+    state.channels().iter_records().map(|(_, &record)| record).find(|record| record.peer == peer).unwrap_or_default()
+}
+
 impl View {
     /// Returns the message's finalized steps on this chain alone.
     fn find_local_status(&self, id: MessageId) -> Result<Option<MessageStatus>> {
@@ -86,26 +90,35 @@ impl View {
         Ok(blocks.iter().filter_map(|block| describe_message(block, id)).reduce(MessageStatus::merge))
     }
 
-    /// Adds the steps on the channel's other chain, if this node hosts it and is ready for it.
+    /// Adds the steps on the channel's other chain, if this node hosts it.
+    ///
+    /// A status never goes back. If the node may lack a later step, the known steps are the data of an error.
     fn add_peer_steps(&self, mut status: MessageStatus) -> Result<MessageStatus> {
-        let peer_id = if status.source == self.chain_id() { status.destination } else { status.source };
-        let Ok(peer) = self.node.get_view(peer_id) else {
-            if let Some(text) = status.waiting_for.as_mut().filter(|_| status.status != Status::Pending) {
-                text.push_str(&format!(" (the answering node does not follow chain {peer_id})"));
+        let is_source = status.source == self.chain_id();
+        let peer_id = if is_source { status.destination } else { status.source };
+        let is_open = |status: &MessageStatus| status.status != Status::Pending && !status.status.is_terminal();
+        let peer = match self.node.get_view(peer_id) {
+            Err(error) if is_open(&status) && self.node.get_chain_handle(peer_id).is_ok() => {
+                return Err(error.with_data(&status));
             }
-            return Ok(status);
+            result => result.ok(),
         };
-        if let Some(peer_status) = peer.find_local_status(status.id)? {
-            return Ok(status.merge(peer_status));
+        if let Some(peer) = &peer {
+            status = peer.find_local_status(status.id)?.into_iter().fold(status, MessageStatus::merge);
         }
-        if status.status == Status::Sent {
-            let count_consumed = |state: &ChainState| {
-                state.channels().get_record(self.handle.index()).map_or(0, |record| record.consumed_messages)
-            };
-            let next_nonce = count_consumed(peer.handle.get_pending_state().as_ref().unwrap_or(&peer.state));
-            if status.nonce < count_consumed(&peer.state) {
-                status.waiting_for = Some(format!("nothing on chain {peer_id}, which consumed it in a pruned block"));
-            } else if status.nonce < next_nonce {
+        if !is_open(&status) {
+            return Ok(status);
+        }
+        let (source, destination) = if is_source { (Some(self), peer.as_ref()) } else { (peer.as_ref(), Some(self)) };
+        if let Some(source) = source {
+            source.check_later_steps(destination, &status).map_err(|error| error.with_data(&status))?;
+        }
+        if let (None, Some(text)) = (&peer, &mut status.waiting_for) {
+            text.push_str(&format!(" (the answering node does not follow chain {peer_id})"));
+        } else if let Some(peer) = peer.filter(|_| status.status == Status::Sent) {
+            let state = peer.handle.get_pending_state().unwrap_or(peer.state);
+            let next_nonce = find_channel(&state, status.source).consumed_messages;
+            if status.nonce < next_nonce {
                 status.waiting_for = Some(format!("the base layer to finalize its delivery on chain {peer_id}"));
             } else if status.nonce > next_nonce {
                 let count = status.nonce - next_nonce;
@@ -116,6 +129,25 @@ impl View {
         Ok(status)
     }
 
+    /// Checks, on the message's source, that no block that this node lacks can hold the step after `status`.
+    fn check_later_steps(&self, destination: Option<&View>, status: &MessageStatus) -> Result<()> {
+        let return_count = find_channel(&self.state, status.destination).consumed_returns;
+        let is_unreturned = match destination {
+            Some(destination) if status.status == Status::Sent => {
+                let is_consumed = status.nonce < find_channel(&destination.state, status.source).consumed_messages;
+                return if is_consumed { destination.check_retained(0) } else { Ok(()) };
+            }
+            Some(destination) => {
+                let queue = QueueId { producer: status.destination, consumer: status.source, kind: QueueKind::Returns };
+                let next = destination.history.read_entries(queue, return_count..return_count + 1, usize::MAX);
+                matches!(next, Ok(QueueEntries::Returns(next)) if next.iter().any(|entry| entry.nonce <= status.nonce))
+            }
+            None => return_count == 0,
+        };
+        let next_number = status.queued.as_ref().map_or(0, |step| step.block_number + 1);
+        if is_unreturned { Ok(()) } else { self.check_retained(next_number) }
+    }
+
     /// Returns the status of a message that this chain queued, even speculatively, or consumed.
     pub(super) fn find_status(&self, id: MessageId) -> Result<Option<MessageStatus>> {
         let find_pending = |block: &Arc<ChainBlock>| {
@@ -124,20 +156,7 @@ impl View {
         };
         let status =
             self.find_local_status(id)?.or_else(|| self.handle.list_pending_blocks().iter().find_map(find_pending));
-        status.map(|status| self.complete_status(status)).transpose()
-    }
-
-    /// Adds the peer's steps, and says so if the message's return may be in a block that this node lacks.
-    fn complete_status(&self, status: MessageStatus) -> Result<MessageStatus> {
-        let mut status = self.add_peer_steps(status)?;
-        let next_number = status.queued.as_ref().map_or(0, |step| step.block_number + 1);
-        if status.source == self.chain_id()
-            && let Err(error) = self.check_retained(next_number)
-            && let Some(text) = &mut status.waiting_for
-        {
-            text.push_str(&format!(", unless its value is already back ({error})"));
-        }
-        Ok(status)
+        status.map(|status| self.add_peer_steps(status)).transpose()
     }
 
     pub(super) fn find_status_by_nonce(&self, destination: ChainId, nonce: u64) -> Result<Option<MessageStatus>> {
@@ -149,7 +168,7 @@ impl View {
         let id = message.compute_id(self.state.channels().network_id());
         let sent = create_status(id, self.chain_id(), destination, nonce, Status::Sent);
         let sent = MessageStatus { content: Some(message.into()), ..sent };
-        self.complete_status(self.find_local_status(id)?.into_iter().fold(sent, MessageStatus::merge)).map(Some)
+        self.add_peer_steps(self.find_local_status(id)?.into_iter().fold(sent, MessageStatus::merge)).map(Some)
     }
 
     pub(super) fn find_statuses_by_transaction(&self, hash: Hash) -> Result<Option<Vec<MessageStatus>>> {
