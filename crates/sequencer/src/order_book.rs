@@ -102,6 +102,11 @@ impl OrderBook {
         self.iter_known_pending().next_back().map_or(self.head().slot_tip, |known| known.tip)
     }
 
+    /// Returns the hash of the current leader's highest known slot, even if the slots before it have not arrived.
+    pub fn find_newest_slot_hash(&self) -> Option<Hash> {
+        self.known_slots.values().flatten().rfind(|known| self.is_current(known)).map(|known| known.tip.hash)
+    }
+
     /// Returns the slots of the modelled chain that the base layer does not have yet.
     pub fn iter_pending_slots(&self) -> impl Iterator<Item = &Arc<Slot>> {
         self.iter_known_pending().map(|known| &known.slot)

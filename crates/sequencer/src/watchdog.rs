@@ -34,7 +34,7 @@ pub(crate) struct Watchdog {
     /// For each batch that the leader could order: the base blocks of this epoch for which that has been so.
     waiting_blocks: BTreeMap<BatchKey, u64>,
     /// The epoch id and slot hash at the last check of the heartbeat.
-    last_heartbeat: (Hash, Hash),
+    last_heartbeat: (Hash, Option<Hash>),
     missed_heartbeat_count: u64,
 }
 
@@ -76,7 +76,7 @@ impl Watchdog {
     pub fn check_heartbeat(&mut self, sequencer: &Sequencer) {
         let is_ready = sequencer.get_readiness().is_ok();
         let order_book = sequencer.order_book.lock();
-        let heartbeat = (order_book.head().epoch.id, order_book.get_tip().hash);
+        let heartbeat = (order_book.head().epoch.id, order_book.find_newest_slot_hash());
         let is_missed = std::mem::replace(&mut self.last_heartbeat, heartbeat) == heartbeat && is_ready;
         self.missed_heartbeat_count = if is_missed { self.missed_heartbeat_count + 1 } else { 0 };
         if self.missed_heartbeat_count >= MAX_MISSED_HEARTBEATS {

@@ -214,11 +214,24 @@ fn a_rollup_at_its_cap_refuses_transactions_and_delays_no_other() {
     });
 }
 
+fn use_slow_blocks(config: &mut interlane_rollup::Config) {
+    Arc::make_mut(&mut config.genesis).parameters = Parameters::new(6_000, 1);
+}
+
+#[test]
+fn with_slow_blocks_lost_slot_notifications_replace_no_leader() {
+    run_configured_cluster(use_slow_blocks, async |cluster| {
+        cluster.networks[SEQUENCERS[0]].intercept_requests::<ShareSlot>(Direction::Outgoing, |_, shared| {
+            (!shared.0.header.value.number.is_multiple_of(5)).then_some(shared)
+        });
+        let height = cluster.get_base_head().height + 3;
+        cluster.simulation.wait_until(TIMEOUT, || cluster.get_base_head().height == height).await;
+        assert_eq!(cluster.get_base_head().epoch.number, 0);
+    });
+}
+
 #[test]
 fn with_slow_blocks_the_next_block_replaces_a_killed_leader() {
-    let use_slow_blocks = |config: &mut interlane_rollup::Config| {
-        Arc::make_mut(&mut config.genesis).parameters = Parameters::new(6_000, 1)
-    };
     run_configured_cluster(use_slow_blocks, async |cluster| {
         let height = cluster.get_base_head().height + 3;
         cluster.simulation.wait_until(TIMEOUT, || cluster.get_base_head().height == height).await;
