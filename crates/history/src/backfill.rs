@@ -39,7 +39,7 @@ impl ChainHistory {
         }
         if !batch.is_empty() {
             storage.log.sync()?;
-            storage.index.insert(postings, last_segment, batch)?;
+            storage.commit_postings(postings, last_segment, batch)?;
         }
         if blocks.last().is_some_and(|(block, _)| block.header.number + 1 >= earliest) {
             let mut batch = WriteBatch::new();

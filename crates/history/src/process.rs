@@ -16,7 +16,7 @@ use crate::ChainHistory;
 use crate::block_codec::{encode_receipts, estimate_memory_bytes};
 use crate::chain::UnsyncedData;
 use crate::error::Result;
-use crate::index::Index;
+use crate::index::{Index, Posting};
 use crate::tables::{Metadata, Tables, encode_value, read_value};
 
 const SEGMENT_SIZE_BYTES: u32 = 32 << 20;
@@ -112,6 +112,12 @@ impl History {
 }
 
 impl Storage {
+    /// Commits `batch` atomically with `postings`, and with the seed without which they cannot be found.
+    pub fn commit_postings(&self, postings: Vec<Posting>, last_segment: u32, mut batch: WriteBatch) -> Result<()> {
+        batch.insert(&self.tables.metadata, Metadata::IndexSeed.build_key(&[]), encode_value(&self.index_seed));
+        self.index.insert(postings, last_segment, batch)
+    }
+
     /// Writes records, then their postings, then the one batch that refers to both. The caller holds `write_lock`.
     pub fn write_unsynced(&self, unsynced: &[UnsyncedData]) -> Result<()> {
         if unsynced.is_empty() {
@@ -131,11 +137,10 @@ impl Storage {
         self.log.sync()?;
 
         let mut batch = WriteBatch::new();
-        batch.insert(&self.tables.metadata, Metadata::IndexSeed.build_key(&[]), encode_value(&self.index_seed));
         unsynced.iter().for_each(|data| data.write_rows(&mut batch));
         let postings: Vec<_> = blocks.iter().map(|recent| recent.get_postings(self.index_seed)).collect();
         let last_segment = blocks.iter().filter_map(|recent| Some(recent.location.get()?.segment)).fold(0, u32::max);
-        self.index.insert(postings.concat(), last_segment, batch)?;
+        self.commit_postings(postings.concat(), last_segment, batch)?;
         // The rows are readable now. A retry must not write them again, because outbox rows could then overlap.
         unsynced.iter().for_each(UnsyncedData::release_memory);
         Ok(())

@@ -5,7 +5,6 @@
 use std::time::Duration;
 
 use interlane_history::BlockCommitment;
-use interlane_primitives::{Hash, Hashable};
 use tracing::{info, warn};
 
 use super::replay::{ReplayError, ReplayStep};
@@ -44,7 +43,7 @@ impl ChainHandle {
             Some(start) => start,
             None => FinalizedBlock::from_genesis(self.load_genesis_state().await?),
         };
-        let mut replay = self.start_replay(start).await?;
+        let mut replay = self.start_replay(start, history.get_earliest_number() - 1).await?;
         let mut blocks = Vec::new();
         while history.get_earliest_number() > 1 {
             let missing = ReplayError::MissingInput { number: replay.state.header().number + 1 };
@@ -55,19 +54,17 @@ impl ChainHandle {
                     let block = &pending.executed.block;
                     self.node.runtime.sleep(PAUSE_PER_RECEIPT * block.header.receipt_count).await;
                     blocks.push((block.clone(), None));
-                    if block.header.number + 1 < history.get_earliest_number() {
-                        continue;
-                    }
-                    let snapshot = history.get_header(block.header.number).map_err(Halt::from)?;
-                    check_hash(snapshot.map_or(Hash::ZERO, |snapshot| snapshot.header.compute_hash()), block.hash)?;
-                    blocks.len()
+                    continue;
                 }
                 ReplayStep::Finalize(commitment, base_height) => {
                     let position = blocks.iter().rposition(|(block, _)| block.header.number == commitment.block_number);
                     let Some(index) = position else { continue };
-                    check_hash(commitment.block_hash, blocks[index].0.hash)?;
+                    let (expected, actual) = (commitment.block_hash, blocks[index].0.hash);
+                    if expected != actual {
+                        return Err(ReplayError::WrongBlock { expected, actual });
+                    }
                     blocks[index].1 = Some(BlockCommitment { state_root: commitment.state_root, base_height });
-                    if index < BLOCKS_PER_WRITE {
+                    if index < BLOCKS_PER_WRITE && commitment.block_number + 1 < history.get_earliest_number() {
                         continue;
                     }
                     index + 1
@@ -83,8 +80,4 @@ impl ChainHandle {
         info!(chain = %self.id(), "backfilled the history");
         Ok(())
     }
-}
-
-fn check_hash(expected: Hash, actual: Hash) -> Result<(), ReplayError> {
-    if expected == actual { Ok(()) } else { Err(ReplayError::WrongBlock { expected, actual }) }
 }

@@ -16,9 +16,6 @@ use crate::NotReady;
 use crate::inputs::{ChainInput, InputChain, get_window_length};
 use crate::node::record_stage;
 
-/// Finalized commitments that wait for the node's own result. They are cumulative, so any can be skipped.
-const MAX_UNCHECKED_COMMITMENTS: usize = 256;
-
 /// An executed block that is not finalized.
 pub(crate) struct PendingBlock {
     pub input: Arc<ChainInput>,
@@ -179,7 +176,10 @@ impl Progress {
     }
 
     fn push_unchecked(&mut self, commitment: Commitment, commit_height: Height, finalized_at: Instant) {
-        self.unchecked.truncate(MAX_UNCHECKED_COMMITMENTS - 1);
+        // A replay reads the commitments from before the window again. The oldest stays, to measure the lag.
+        if self.unchecked.len() as u64 > 2 * get_window_length(&self.parameters) {
+            self.unchecked.remove(1);
+        }
         self.unchecked.push_back(UncheckedCommitment { commitment, commit_height, finalized_at });
     }
 

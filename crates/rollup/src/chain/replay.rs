@@ -51,13 +51,17 @@ pub(super) struct Replay {
     /// The cursor after the inputs that have been read.
     cursor: InputCursor,
     committed_number: u64,
+    /// The replay reads on until this block's commitment, so that each earlier block gets its own.
+    required_number: u64,
     steps: VecDeque<ReplayStep>,
 }
 
 impl ChainHandle {
     /// Executes the blocks after `start` until the next input is in the live feed's window.
     pub(super) async fn replay_blocks(&self, start: FinalizedBlock) -> Result<(), ReplayError> {
-        let mut replay = self.start_replay(start).await?;
+        let required_number =
+            self.chain.progress.read().unchecked.front().map_or(0, |oldest| oldest.commitment.block_number);
+        let mut replay = self.start_replay(start, required_number).await?;
         while let Some(step) = self.take_replay_step(&mut replay).await? {
             match step {
                 ReplayStep::Execute(input) => self.push_block(self.replay_block(&mut replay, input).await?),
@@ -72,7 +76,11 @@ impl ChainHandle {
         Ok(())
     }
 
-    pub(super) async fn start_replay(&self, start: FinalizedBlock) -> Result<Replay, ReplayError> {
+    pub(super) async fn start_replay(
+        &self,
+        start: FinalizedBlock,
+        required_number: u64,
+    ) -> Result<Replay, ReplayError> {
         let client = &self.node.base_client;
         let filter = ChainFilter::Only([self.index()].into_iter().collect());
         let base = client.fetch_state_at(start.resume_height.saturating_sub(1), &filter).await?;
@@ -81,7 +89,15 @@ impl ChainHandle {
         let state = start.state;
         let cursor = state.header().input_cursor();
         let feed = client.follow(base, filter, true);
-        Ok(Replay { state, feed, headers, cursor, committed_number: cursor.number, steps: VecDeque::new() })
+        Ok(Replay {
+            state,
+            feed,
+            headers,
+            cursor,
+            committed_number: cursor.number,
+            required_number,
+            steps: VecDeque::new(),
+        })
     }
 
     pub(super) async fn replay_block(
@@ -102,7 +118,7 @@ impl ChainHandle {
                 let progress = self.chain.progress.read();
                 (progress.inputs.start(), progress.finalized_height)
             };
-            if replay.cursor.number >= live_start.number {
+            if replay.cursor.number >= live_start.number && replay.committed_number >= replay.required_number {
                 break;
             }
             if replay.headers.get_newest_height() >= live_height {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use interlane_execution::derive_account_key;
+use interlane_history::ChainHistory;
 use interlane_network::Direction;
 use interlane_wire::rollup::SubscribeSnapshot;
 
@@ -123,32 +124,43 @@ fn node_that_falls_out_of_the_live_window_replays() {
 
 #[test]
 fn blocks_that_a_snapshot_skipped_are_backfilled() {
-    // The second case restarts before the backfill, which then has only the genesis to start from.
+    // The second case restarts after the backfill's first write, which then has only the genesis to start from.
     for is_interrupted in [false, true] {
         run_configured_cluster(
             |config| config.max_replay_duration = std::time::Duration::ZERO,
             async |mut cluster| {
                 cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 50).await;
                 let image = cluster.simulation.copy_disk(OPERATOR);
-                cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 200).await;
+                cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 400).await;
                 cluster.sleep_ms(1_000).await;
-                cluster.simulation.restore_disk(OPERATOR, &image);
+                if is_interrupted {
+                    cluster.simulation.wipe_disk(OPERATOR)
+                } else {
+                    cluster.simulation.restore_disk(OPERATOR, &image)
+                }
                 cluster.start_host(OPERATOR).await;
-                cluster.assert_first_balance(OPERATOR, 250).await;
+                cluster.assert_first_balance(OPERATOR, 450).await;
                 assert!(get_earliest_number(&cluster, OPERATOR) > 1);
                 if is_interrupted {
+                    let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
+                    cluster.simulation.wait_until(TIMEOUT, || history.get_header(1).is_ok()).await;
+                    assert!(history.get_earliest_number() > 1);
                     cluster.start_host(OPERATOR).await;
-                    cluster.assert_first_balance(OPERATOR, 250).await;
+                    cluster.assert_first_balance(OPERATOR, 450).await;
                 }
                 cluster.simulation.wait_until(TIMEOUT, || get_earliest_number(&cluster, OPERATOR) == 1).await;
 
                 cluster.simulation.cut_power(OPERATOR);
                 cluster.start_host(OPERATOR).await;
-                cluster.assert_first_balance(OPERATOR, 250).await;
+                cluster.assert_first_balance(OPERATOR, 450).await;
                 let [expected, actual] =
                     [VERIFIERS[0], OPERATOR].map(|host| cluster.get_chain(host, SOURCE).get_history().unwrap().clone());
                 for number in 1..=expected.get_latest_number() {
                     let block = expected.get_block(number).unwrap().unwrap();
+                    let get_root = |history: &ChainHistory| {
+                        history.get_header(number).unwrap()?.commitment.map(|commitment| commitment.state_root)
+                    };
+                    assert_eq!(get_root(&actual), get_root(&expected), "block {number}");
                     let found = actual.find_blocks_by_hash(block.receipts[0].hash, u64::MAX).unwrap();
                     assert_eq!(
                         Vec::from_iter(found.iter().map(|found| (found.hash, found.receipts.len()))),
