@@ -9,7 +9,7 @@ use super::CommonArgs;
 use super::account::{AccountArgs, resolve_address};
 use super::format::{format_table, get_chain_name};
 
-const MAX_CONCURRENT_QUERIES: usize = 16;
+const MAX_CONCURRENT_QUERIES: usize = 64;
 
 #[derive(clap::Args)]
 pub struct BalanceArgs {
@@ -57,16 +57,20 @@ pub async fn show_balances(args: BalanceArgs) -> Result<()> {
         Some(text) => vec![client.find_asset(text).await?.1],
         None => client.fetch_registry().await?.assets,
     };
-    let chains = network.iter_chains().filter(|chain| selected.is_none_or(|id| id == chain.chain_id));
-    let queries = stream::iter(chains.flat_map(|chain| assets.iter().map(move |asset| (chain, asset))));
-    let queries = queries.map(|(chain, asset)| async move {
-        let balance = client.get_balance(chain.chain_id, asset.address, holder).await;
-        balance
-            .map(|balance| (chain, asset, balance))
-            .with_context(|| format!("cannot read the balance on {}", chain.name))
+    let chains = Vec::from_iter(network.iter_chains().filter(|chain| selected.is_none_or(|id| id == chain.chain_id)));
+    // A chain's first query opens a connection and makes its node ask a validator, so chains overlap before assets do.
+    let (assets, queries_per_chain) = (&assets, MAX_CONCURRENT_QUERIES.div_ceil(chains.len().max(1)));
+    let queries = stream::iter(chains).map(|chain| {
+        let queries = stream::iter(assets).map(move |asset| async move {
+            let balance = client.get_balance(chain.chain_id, asset.address, holder).await;
+            balance
+                .map(|balance| (chain, asset, balance))
+                .with_context(|| format!("cannot read the balance on {}", chain.name))
+        });
+        queries.buffered(queries_per_chain).try_collect::<Vec<_>>()
     });
     let (mut rows, mut entries) = (vec![["CHAIN", "ASSET", "BALANCE"].map(String::from)], Vec::new());
-    for (chain, asset, balance) in queries.buffered(MAX_CONCURRENT_QUERIES).try_collect::<Vec<_>>().await? {
+    for (chain, asset, balance) in queries.buffered(MAX_CONCURRENT_QUERIES).try_concat().await? {
         if balance > 0 || args.asset.is_some() || asset.address.is_zero() {
             rows.push([chain.name.clone(), asset.symbol.clone(), format_amount(balance, asset.decimals)]);
         }
