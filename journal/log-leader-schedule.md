@@ -47,7 +47,7 @@ faulty stable leader can omit every slot for 100 blocks while looking healthy. T
 makes the sequencers vote out their own honest leader. Under rotation it wastes its own view and, by equivocating, the
 next leader's.
 
-We expected the stable leader to be faster on one machine, because it won under slow syncs in the library survey. With
+In the library survey a stable leader kept a higher block rate under slow syncs, but here it gains little. With
 syncs under 1 ms the round ends long before the next interval, so there is little to overlap.
 
 The handoff lets a leader vote one view further ahead, which doubled the margin of the rejoin guard

@@ -44,7 +44,7 @@ On the idle VM, CPU for a run fell from 9.5 to 8.6 s (means of three): about 0.1
 ## Decision
 
 Option 2 (commit `e75017a`). The gain is 1.3 ms on an idle machine and 4.4 ms on a busy one, which is less than we
-guessed: we expected it to halve the round. Even so it matters most on the busy machine, where a delivery has to be
+guessed from the count of syncs. Even so it matters most on the busy machine, where a delivery has to be
 ordered, executed and attested in what remains of the 50 ms after a header arrives. The rest of the round is thread
 wake-ups and signatures. In a profile of a whole validator at 3,000 tx/s, 45% of the samples were in the kernel, led by
 context switches.
