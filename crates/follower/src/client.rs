@@ -1,5 +1,6 @@
 //! Verified requests to the base validators.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -26,6 +27,8 @@ struct Inner {
     validators: Vec<NodeId>,
     /// The `change_count` of the newest registry whose addresses `network` has.
     known_change_count: AtomicU64,
+    /// Each validator's consecutive failed requests.
+    failure_counts: BTreeMap<NodeId, AtomicU64>,
 }
 
 /// Fetches verified data from whichever validators answer. It also keeps its [`Network`]'s addresses up to date with
@@ -40,6 +43,7 @@ impl BaseClient {
             network: network.clone(),
             light_client: LightClient::new(genesis)?,
             validators: genesis.validators.clone(),
+            failure_counts: genesis.validators.iter().map(|&validator| (validator, AtomicU64::new(0))).collect(),
             known_change_count: AtomicU64::new(genesis.registry.change_count),
         })))
     }
@@ -128,10 +132,14 @@ impl BaseClient {
         let mut last_error = None;
         for validator in self.shuffle_validators() {
             match self.network().call(validator, request, CALL_TIMEOUT).await.map(&verify) {
-                Ok(Ok(value)) => return Ok(value),
+                Ok(Ok(value)) => {
+                    self.0.failure_counts[&validator].store(0, Ordering::Relaxed);
+                    return Ok(value);
+                }
                 Ok(Err(error)) => last_error = Some(error.into()),
                 Err(error) => last_error = Some(error.into()),
             }
+            self.0.failure_counts[&validator].fetch_add(1, Ordering::Relaxed);
         }
         Err(last_error.expect("a genesis has a validator"))
     }
@@ -148,9 +156,11 @@ impl BaseClient {
         }
     }
 
+    /// Validators that have been failing come last, so a dead one costs one timeout and not one in every few requests.
     pub(crate) fn shuffle_validators(&self) -> Vec<NodeId> {
         let mut validators = self.0.validators.clone();
         validators.shuffle(&mut self.runtime().create_rng());
+        validators.sort_by_cached_key(|validator| self.0.failure_counts[validator].load(Ordering::Relaxed));
         validators
     }
 
