@@ -15,6 +15,7 @@ use bytes::Bytes;
 use fjall::Readable;
 use parking_lot::Mutex;
 
+use crate::directory::sync_parent;
 #[cfg(feature = "simulation")]
 use crate::simulation::Disk;
 
@@ -69,6 +70,20 @@ fn convert_error(error: fjall::Error) -> io::Error {
 impl Store {
     /// Opens or creates the store at `path`.
     pub fn open(path: &Path) -> io::Result<Self> {
+        // fjall cannot open a database whose creation was interrupted, so it is created under another name.
+        if !path.try_exists()? {
+            let partial_path = path.with_extension("partial");
+            if partial_path.try_exists()? {
+                std::fs::remove_dir_all(&partial_path)?;
+            }
+            drop(Self::open_database(&partial_path)?);
+            std::fs::rename(partial_path, path)?;
+            sync_parent(&std::path::absolute(path)?)?;
+        }
+        Self::open_database(path)
+    }
+
+    fn open_database(path: &Path) -> io::Result<Self> {
         let core_count = std::thread::available_parallelism().map_or(1, |count| count.get().next_power_of_two());
         let builder = fjall::Database::builder(path)
             .cache_size(MIN_CACHE_SIZE_BYTES.max(core_count as u64 * CACHE_BYTES_PER_CORE))

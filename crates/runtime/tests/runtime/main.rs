@@ -7,7 +7,9 @@ use std::{
     time::Duration,
 };
 
-use interlane_runtime::{Aborted, Entries, Runtime, RuntimeConfig, SegmentLog, WriteBatch, simulation::Simulation};
+use interlane_runtime::{
+    Aborted, Entries, Runtime, RuntimeConfig, SegmentLog, Store, WriteBatch, simulation::Simulation,
+};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 fn run_on_both_runtimes(test: impl AsyncFn(Runtime)) {
@@ -192,4 +194,34 @@ fn scan_does_not_see_later_commits() {
         set_all_values(2);
         assert_eq!(collect_entries(entries), Vec::from_iter((1..100).map(|key| (vec![key], vec![1]))));
     });
+}
+
+/// Runs itself as a child process, which is killed at a growing delay after it has started to create a store.
+#[test]
+fn f25_store_opens_after_a_kill_during_its_creation() {
+    const DIRECTORY_VARIABLE: &str = "INTERLANE_TEST_STORE_DIRECTORY";
+    let write_and_read = |directory: &std::path::Path| {
+        let store = Store::open(&directory.join("store")).unwrap();
+        for name in ["first", "second", "third"] {
+            let (keyspace, mut batch) = (store.open_keyspace(name).unwrap(), WriteBatch::new());
+            batch.insert(&keyspace, "key", name);
+            store.commit(batch).unwrap();
+            assert_eq!(keyspace.get("key").unwrap().unwrap(), name);
+        }
+    };
+    if let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE) {
+        return write_and_read(directory.as_ref());
+    }
+    for step in 0..40 {
+        let directory = tempfile::tempdir().unwrap();
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        command.arg("f25_store_opens").env(DIRECTORY_VARIABLE, directory.path()).stdout(std::process::Stdio::null());
+        let mut child = command.spawn().unwrap();
+        while directory.path().read_dir().unwrap().next().is_none() && child.try_wait().unwrap().is_none() {
+            std::thread::sleep(Duration::from_micros(100));
+        }
+        std::thread::sleep(Duration::from_micros(50 * step * step));
+        child.kill().and_then(|()| child.wait()).unwrap();
+        write_and_read(directory.path());
+    }
 }
