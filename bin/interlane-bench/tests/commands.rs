@@ -17,7 +17,8 @@ const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smo
 static NETWORK_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 async fn run_program(directory: &Path, arguments: &[&str]) -> Output {
-    Command::new(PROGRAM).current_dir(directory).args(arguments).output().await.unwrap()
+    let output = Command::new(PROGRAM).current_dir(directory).args(arguments).kill_on_drop(true).output();
+    tokio::time::timeout(std::time::Duration::from_secs(300), output).await.expect("the program timed out").unwrap()
 }
 
 #[track_caller]

@@ -12,8 +12,8 @@ use tokio::net::{TcpListener, TcpStream};
 const FORMAT_VERSION: u8 = 1;
 /// A record takes about 120 bytes per operation.
 const MAX_VALUE_BYTES: u64 = 32 << 30;
-/// Covers the slowest client's signing and the history.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1800);
+/// Covers the slowest client's start and signing.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(900);
 const CONNECT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What a client says once it has signed its operations.
@@ -30,7 +30,7 @@ pub struct ClientHello {
 pub struct Connection(TcpStream);
 
 impl Connection {
-    /// Connects to client 0, which listens only once it is ready itself.
+    /// Connects to client 0, which may not have started yet.
     pub async fn connect(address: &str) -> Result<Self> {
         let start = Instant::now();
         loop {
@@ -63,16 +63,12 @@ impl Connection {
 
 /// Waits for the other clients. Returns their connections, and the longest lead time of all clients.
 pub async fn accept_clients(
-    address: &str,
+    listener: Option<TcpListener>,
     client_count: usize,
     own_hello: &ClientHello,
 ) -> Result<(Vec<Connection>, u64)> {
     let (mut connections, mut lead_time_ms) = (Vec::new(), own_hello.lead_time_ms);
-    if client_count == 1 {
-        return Ok((connections, lead_time_ms));
-    }
-    let listener =
-        TcpListener::bind(address).await.with_context(|| format!("cannot listen on --coordinator {address}"))?;
+    let Some(listener) = listener else { return Ok((connections, lead_time_ms)) };
     let mut missing_indexes = BTreeSet::from_iter(1..client_count);
     while !missing_indexes.is_empty() {
         let accepted = tokio::time::timeout(CONNECT_TIMEOUT, listener.accept()).await;

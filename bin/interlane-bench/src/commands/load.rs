@@ -4,8 +4,10 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::OptionFuture;
 use interlane_api::{InterlaneApiClient, NetworkFile};
 use interlane_primitives::hash_value;
+use tokio::net::TcpListener;
 
 use super::coordination::{ClientHello, Connection, accept_clients};
 use super::{WorkloadArguments, prepare_report_path};
@@ -58,6 +60,10 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
     if client_index == 0 {
         prepare_report_path(&arguments.report)?;
     }
+    let address = arguments.coordinator.as_deref().unwrap_or_default();
+    // Listening before any step that can fail lets the other clients see the failure as a closed connection.
+    let listener = OptionFuture::from((client_index == 0 && client_count > 1).then(|| TcpListener::bind(address)));
+    let listener = listener.await.transpose().with_context(|| format!("cannot listen on --coordinator {address}"))?;
     let owners = assign_chains(&workload, client_count);
     let (schedule, wallets) = rayon::join(
         || Schedule::generate(&workload, |chain| owners[usize::from(chain.0)] == client_index),
@@ -74,7 +80,6 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
         client_index,
         lead_time_ms: scenario.estimate_lead_time(&mut schedule).as_millis() as u64,
     };
-    let address = arguments.coordinator.as_deref().unwrap_or_default();
 
     if client_index > 0 {
         let mut coordinator = Connection::connect(address).await?;
@@ -86,7 +91,7 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
 
     futures::future::try_join_all(scenario.chains.iter().map(|chain| wait_until_ready(&chain.urls))).await?;
     scenario.history.preload(&scenario.chains, &scenario.signer).await?;
-    let (mut clients, lead_time_ms) = accept_clients(address, client_count, &hello).await?;
+    let (mut clients, lead_time_ms) = accept_clients(listener, client_count, &hello).await?;
     let origin_unix_ms = scenario.choose_origin_unix_ms(Duration::from_millis(lead_time_ms));
     for client in &mut clients {
         client.send_value(&origin_unix_ms).await?;

@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use alloy_primitives::Bytes;
 use foldhash::HashMap;
-use futures::channel::mpsc::UnboundedSender;
 use interlane_api::ErrorCode;
 use interlane_primitives::ChainIndex;
 use jsonrpsee::types::ErrorObjectOwned;
 
-use super::submitter::{Request, RequestBatch};
+use super::submitter::{BatchSenders, Request, RequestBatch};
 use super::tracker::Tracker;
 use crate::schedule::{ExtraSubmission, InvalidKind};
 use crate::signing::{SignedSchedule, Signer};
@@ -32,19 +31,15 @@ pub struct Dispatcher<'a> {
     /// Signed repairs by operation index.
     repairs: HashMap<usize, Bytes>,
     unknown_destination_nonces: HashMap<ChainIndex, u32>,
-    open_batches: BTreeMap<(ChainIndex, usize), RequestBatch>,
+    /// By chain, endpoint offset, and whether the batch holds queries.
+    open_batches: BTreeMap<(ChainIndex, usize, bool), RequestBatch>,
     /// By chain index. The schedule and the retry limit bound what these queues hold.
-    batch_senders: Vec<UnboundedSender<RequestBatch>>,
+    batch_senders: Vec<BatchSenders>,
 }
 
 impl<'a> Dispatcher<'a> {
     /// Returns a dispatcher that has sent nothing.
-    pub fn new(
-        signer: &'a Signer,
-        client: Client,
-        schedule: SignedSchedule,
-        batch_senders: Vec<UnboundedSender<RequestBatch>>,
-    ) -> Self {
+    pub fn new(signer: &'a Signer, client: Client, schedule: SignedSchedule, batch_senders: Vec<BatchSenders>) -> Self {
         Self {
             tracker: Tracker::new(schedule.operations),
             sent_count: 0,
@@ -89,8 +84,8 @@ impl<'a> Dispatcher<'a> {
         while let Some((_, operation_index)) = self.poll_queue.pop_front_if(|(due_us, _)| *due_us <= now_us) {
             self.poll_status(operation_index, now_us);
         }
-        while let Some(((chain, _), batch)) = self.open_batches.pop_first() {
-            let _ = self.batch_senders[usize::from(chain.0)].unbounded_send(batch);
+        while let Some(((chain, ..), batch)) = self.open_batches.pop_first() {
+            self.batch_senders[usize::from(chain.0)].send_batch(batch);
         }
     }
 
@@ -99,7 +94,7 @@ impl<'a> Dispatcher<'a> {
         let code = ErrorCode::from_code(error.code());
         let counter_name = match (request, code) {
             (Request::Invalid { kind, .. }, _) => format!("invalid_refused_{kind}"),
-            (Request::ReceiptQuery(_) | Request::MessageQuery(_), _) => "status_queries_refused".to_owned(),
+            (Request::TransactionQuery(_) | Request::MessageQuery(_), _) => "status_queries_refused".to_owned(),
             _ if super::is_repeat_refusal(error) => "repeats_refused".to_owned(),
             (Request::Auxiliary { .. }, _) => "duplicates_and_repairs_refused".to_owned(),
             (&Request::Operation { operation_index, .. }, Some(code)) if !code.is_retryable() => {
@@ -201,7 +196,7 @@ impl<'a> Dispatcher<'a> {
             Some(((source, destination), message)) => {
                 (if message.delivery.is_some() { source } else { destination }, Request::MessageQuery(message.id))
             }
-            None => (entry.operation.source, Request::ReceiptQuery(entry.transaction_hash)),
+            None => (entry.operation.source, Request::TransactionQuery(entry.transaction_hash)),
         };
         self.tracker.record.counters.add("status_queries_sent", 1);
         self.push_request(chain, 0, request);
@@ -209,12 +204,13 @@ impl<'a> Dispatcher<'a> {
     }
 
     fn push_request(&mut self, chain: ChainIndex, endpoint_offset: usize, request: Request) {
-        let batch = self.open_batches.entry((chain, endpoint_offset)).or_default();
+        let key = (chain, endpoint_offset, request.is_query());
+        let batch = self.open_batches.entry(key).or_default();
         batch.endpoint_offset = endpoint_offset;
         if batch.push_request(request)
-            && let Some(batch) = self.open_batches.remove(&(chain, endpoint_offset))
+            && let Some(batch) = self.open_batches.remove(&key)
         {
-            let _ = self.batch_senders[usize::from(chain.0)].unbounded_send(batch);
+            self.batch_senders[usize::from(chain.0)].send_batch(batch);
         }
     }
 }

@@ -25,13 +25,17 @@ pub struct ChainEndpoints {
 impl ChainEndpoints {
     /// Returns the endpoints of `entry`, without connecting.
     pub fn new(chain: ChainIndex, entry: &ChainEntry) -> Self {
-        Self {
-            chain,
-            chain_id: entry.chain_id,
-            urls: entry.rpc_urls.clone(),
-            clients: entry.rpc_urls.iter().map(|_| Mutex::default()).collect(),
-            preferred_index: AtomicUsize::new(0),
-        }
+        Self::from_urls(chain, entry.chain_id, &entry.rpc_urls)
+    }
+
+    /// Returns the same endpoints, with connections and a preference of their own.
+    pub fn clone_disconnected(&self) -> Self {
+        Self::from_urls(self.chain, self.chain_id, &self.urls)
+    }
+
+    fn from_urls(chain: ChainIndex, chain_id: ChainId, urls: &[String]) -> Self {
+        let clients = urls.iter().map(|_| Mutex::default()).collect();
+        Self { chain, chain_id, urls: urls.to_vec(), clients, preferred_index: AtomicUsize::new(0) }
     }
 
     /// Runs `request` on the preferred endpoint, then on the others while it is unreachable or not ready.

@@ -76,9 +76,12 @@ pub async fn apply_load(
                 event_sender.clone(),
             ));
         }
-        let (batch_sender, batches) = futures::channel::mpsc::unbounded();
-        tasks.spawn(submitter::submit_batches(endpoints.clone(), batches, event_sender.clone()));
-        batch_senders.push(batch_sender);
+        let [transactions, queries] = [endpoints.clone(), Arc::new(endpoints.clone_disconnected())].map(|endpoints| {
+            let (batch_sender, batches) = futures::channel::mpsc::unbounded();
+            tasks.spawn(submitter::submit_batches(endpoints, batches, event_sender.clone()));
+            batch_sender
+        });
+        batch_senders.push(submitter::BatchSenders { transactions, queries });
     }
 
     let mut dispatcher = Dispatcher::new(signer, workload.client, schedule, batch_senders);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use alloy_primitives::Bytes;
+use futures::channel::mpsc::UnboundedSender;
 use futures::{Stream, StreamExt};
 use interlane_api::ErrorCode;
 use interlane_primitives::{Hash, MessageId};
@@ -38,7 +39,7 @@ pub enum Request {
     Auxiliary {
         transaction: Bytes,
     },
-    ReceiptQuery(Hash),
+    TransactionQuery(Hash),
     MessageQuery(MessageId),
 }
 
@@ -61,15 +62,36 @@ impl RequestBatch {
 }
 
 impl Request {
+    /// Returns whether the request asks for a status.
+    pub fn is_query(&self) -> bool {
+        matches!(self, Self::TransactionQuery(_) | Self::MessageQuery(_))
+    }
+
     /// Returns the method and its one parameter.
     fn get_call(&self) -> (&'static str, &[u8]) {
         match self {
             Self::Operation { transaction, .. }
             | Self::Invalid { transaction, .. }
             | Self::Auxiliary { transaction } => ("eth_sendRawTransaction", transaction),
-            Self::ReceiptQuery(hash) => ("eth_getTransactionReceipt", hash.as_slice()),
+            Self::TransactionQuery(hash) => ("interlane_getMessagesByTransaction", hash.as_slice()),
             Self::MessageQuery(id) => ("interlane_getMessageStatus", id.as_slice()),
         }
+    }
+}
+
+/// The queues of one chain. Queries have their own connections, so that they never delay a transaction in the client.
+#[derive(Clone)]
+pub struct BatchSenders {
+    pub transactions: UnboundedSender<RequestBatch>,
+    pub queries: UnboundedSender<RequestBatch>,
+}
+
+impl BatchSenders {
+    /// Queues `batch`, which holds either transactions or queries.
+    pub fn send_batch(&self, batch: RequestBatch) {
+        let sender =
+            if batch.requests.first().is_some_and(Request::is_query) { &self.queries } else { &self.transactions };
+        let _ = sender.unbounded_send(batch);
     }
 }
 

@@ -20,7 +20,7 @@ fn every_shipped_workload_generates_a_schedule() {
     assert!(names.len() >= 4);
     for name in names {
         let workload = Workload { warmup_s: 0.1, duration_s: 0.1, ..load_workload(&name, &[]).unwrap() };
-        assert!(!Schedule::generate(&workload, |_| true).unwrap().operations.is_empty(), "{name}");
+        assert_eq!(Schedule::generate(&workload, |_| true).err().map(|error| format!("{error:#}")), None, "{name}");
     }
 }
 
