@@ -171,12 +171,15 @@ export class AnswerCheck {
       this.checkEquality(content, { ...content, sender, recipient, amount: `${amount}`, deadlineMs: `${deadlineMs}` });
   }
 
-  private checkWalletPage(wallet: Hex, { messages, nextCursor }: any) {
+  /** A last page must hold every message from the block that it names as its earliest. */
+  private checkWalletPage(wallet: Hex, { messages, nextCursor, earliestBlock = 1 }: any) {
     for (const answer of messages) this.checkStatus(answer, this.model.messages.get(answer.id));
     if (nextCursor) return;
     const missing = this.findSentMessage(
-      ({ args }) =>
-        this.model.messages.get(args.id)?.sender === wallet && !messages.some(({ id }: any) => id === args.id),
+      ({ args, blockNumber }) =>
+        Number(blockNumber) >= earliestBlock &&
+        this.model.messages.get(args.id)?.sender === wallet &&
+        !messages.some(({ id }: any) => id === args.id),
     );
     this.checkAbsence("a message", missing?.queued.blockNumber);
   }
@@ -203,7 +206,8 @@ export class AnswerCheck {
     // The load corrupts deliveries, and asks for ranges past the end of a queue.
     if (DELIVERY_METHODS.includes(method) && [invalid, unknown, -32602].includes(code)) return;
     const requestedNumber = Number(params[0]?.toBlock ?? params[0]?.fromBlock ?? parseStateRead(this.exchange)?.block);
-    if (code === unknown && requestedNumber > this.minimumNumber) return;
+    const isUnknownBlock = code === unknown || message.includes("beyond current head");
+    if (isUnknownBlock && requestedNumber > this.minimumNumber) return;
     if (method === "eth_sendRawTransaction" && [invalid, nonceTooLow].includes(code)) {
       const hash = keccak256(params[0]);
       const receipt = this.chain.receipts.get(hash);

@@ -31,11 +31,15 @@ function checkSupply(setup: Setup, exchanges: Exchange[], finalExchanges: Exchan
 
 function checkDurability(model: Model, finalExchanges: Exchange[], report: Report) {
   const answers = finalExchanges.filter(({ method, result }) => method === "eth_getBlockReceipts" && result);
-  const served = new Set(answers.map(({ chainId, params }) => `${chainId}/${Number(params[0])}`));
-  for (const { chainId, blocks } of model.chains.values()) {
-    for (let number = 1; number < blocks.length; number++) {
-      if (!served.has(`${chainId}/${number}`))
-        report("durability", `no endpoint has the receipts of block ${number} of chain ${chainId}`);
+  const served = new Set(answers.map(({ node, chainId, params }) => `${node}/${chainId}/${Number(params[0])}`));
+  for (const exchange of finalExchanges.filter(({ result }) => result?.earliestBlock > 1)) {
+    report("durability", `the earliest block is ${exchange.result.earliestBlock}, expected 1`, exchange);
+  }
+  const chainIds = new Map(finalExchanges.map(({ node, chainId }) => [`${node}/${chainId}`, chainId]));
+  for (const [endpoint, chainId] of chainIds) {
+    for (let number = 1; number < model.chains.get(chainId)!.blocks.length; number++) {
+      if (!served.has(`${endpoint}/${number}`))
+        report("durability", `${endpoint} lacks the receipts of block ${number}`);
     }
   }
 }

@@ -12,7 +12,6 @@ import {
   type Hex,
 } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
-import { deliveryCoder, deliveryProofCoder } from "../../src/encoding.js";
 import type { Cluster } from "./cluster.js";
 import { Random } from "./random.js";
 import { GATEWAY, GATEWAY_ABI, type Endpoint } from "./record.js";
@@ -179,8 +178,7 @@ export class Load {
       );
       if (!result) continue;
       nextIndexes.set(key, start + count);
-      // The SDK only cuts the delivery out of the proof here. It judges nothing.
-      const bytes = deliveryCoder.encode(deliveryProofCoder.decode(hexToBytes(result)).delivery);
+      const bytes = hexToBytes(result);
       if (random.drawBoolean(25)) bytes[random.drawInteger(0, bytes.length)] ^= 1;
       const method = random.pickItem(["interlane_submitDelivery", "interlane_forceDelivery"]);
       void this.recorder.sendRequest(

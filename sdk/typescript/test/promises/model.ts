@@ -29,7 +29,7 @@ export const CHECKS = {
   balance: "P5: each balance, nonce and call count equals the replay",
   finality: "P6: a final answer never changes",
   omission: "P6: a final item is never answered with null or left out",
-  durability: "P6: some endpoint still serves each final block",
+  durability: "P6: in the end every endpoint serves every final block",
   freshness: "P6: no answer is stale",
   refusal: "an error is documented, and a permanent one is true",
   coverage: "the run exercised every outcome and endpoint",

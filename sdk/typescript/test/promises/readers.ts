@@ -9,7 +9,8 @@ import { ERROR_CODES, GATEWAY, getTimeMs, type Endpoint, type Exchange, type Set
 import type { Recorder, Request } from "./recorder.js";
 
 const BATCH_SIZE = 100;
-const RETRYABLE_CODES = [ERROR_CODES.transport, ERROR_CODES.notReady, ERROR_CODES.overloaded];
+// No retention is set, so a node may call history pruned only until it has backfilled it.
+const RETRYABLE_CODES = [ERROR_CODES.transport, ERROR_CODES.notReady, ERROR_CODES.overloaded, ERROR_CODES.pruned];
 
 const isRetryable = ({ error }: Exchange) => error !== undefined && RETRYABLE_CODES.includes(error.code);
 
@@ -72,6 +73,7 @@ export class ChainReader {
     }
     for (const { hash } of this.load.confirmed.get(this.chainId)!) requests.push(["eth_getTransactionReceipt", hash]);
     for (const id of new Set(this.messageIds)) requests.push(["interlane_getMessageStatus", id]);
+    for (const wallet of this.load.wallets) requests.push(["interlane_getMessagesByWallet", wallet, { limit: 100 }]);
     await Promise.all(this.endpoints.map((endpoint) => this.readWithRetries(endpoint, requests)));
   }
 
