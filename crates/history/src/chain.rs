@@ -13,7 +13,7 @@ use interlane_primitives::{ChainId, Hash, Hashable, Height, codec};
 use interlane_runtime::{RecordLocation, WriteBatch};
 use parking_lot::{MutexGuard, RwLock};
 
-use crate::block_codec::decode_receipts;
+use crate::block_codec::{decode_receipts, estimate_memory_bytes};
 use crate::error::{HistoryError, Result};
 use crate::hashed_receipts::HashedReceipts;
 use crate::index::{MAX_BLOCK_NUMBER, Posting, Term, get_block_number, list_postings, slice_postings};
@@ -21,6 +21,9 @@ use crate::outbox::{Outbox, QueueSnapshot, UnsyncedQueue};
 use crate::process::Storage;
 use crate::retention::SegmentUse;
 use crate::tables::{Metadata, Tables, build_block_key, encode_value, read_value};
+
+/// An unsynced block counts as at least one item for each this many bytes of its memory.
+const ITEM_BYTES: u64 = 2048;
 
 /// The commitment of a block. Commitments are cumulative, so many blocks have none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -157,6 +160,8 @@ impl ChainHistory {
         }
         self.0.outbox.append(outbox)?;
         let item_count = 1 + block.receipts.len() + outbox.iter().map(|append| append.entries.len()).sum::<usize>();
+        // One receipt can have megabytes of logs.
+        let item_count = item_count.max((estimate_memory_bytes(&block.receipts) / ITEM_BYTES) as usize);
         self.0.storage.unsynced_item_count.fetch_add(item_count, Ordering::Relaxed);
         blocks.range.latest = actual;
         let transactions = block.receipts.iter().filter(|receipt| matches!(receipt.origin, Origin::Transaction(_)));

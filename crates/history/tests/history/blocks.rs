@@ -149,3 +149,18 @@ fn pruning_keeps_the_hashed_receipts_of_an_idle_chain() {
         assert_eq!((actual.list_hashes(), actual.list_logs()), (vec![expected.hash], expected.logs.clone()));
     });
 }
+
+#[test]
+fn large_logs_count_towards_the_backlog() {
+    Simulation::run(1, |simulation| async move {
+        let (history, chain) = open_history(&simulation.start_process("node"));
+        let mut source = TestChain::new();
+        source.add_block(0, 0);
+        let logs = &mut std::sync::Arc::make_mut(&mut source.blocks[0].0).receipts[0].logs;
+        // The copies share one buffer.
+        logs[0].data.data = vec![0; 1 << 20].into();
+        *logs = vec![logs[0].clone(); 3000];
+        source.append_all(&chain);
+        assert!(history.is_backlogged());
+    });
+}
