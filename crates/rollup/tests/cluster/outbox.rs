@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use interlane_execution::Allocation;
+use alloy_sol_types::SolCall;
+use interlane_execution::abi::{GATEWAY_ADDRESS, IGateway};
+use interlane_execution::{Allocation, UnsignedTransaction};
 use interlane_primitives::{ApprovedChange, ChainId, ChainSpec, Hashable, RegistryChange, RegistryOperation};
 use interlane_wire::Refusal;
 use interlane_wire::base::{GetBaseStatus, PostChange};
@@ -65,7 +67,7 @@ fn add_rollup(cluster: &Cluster, mut operations: Vec<RegistryOperation>) -> Chai
 }
 
 #[test]
-fn rollup_added_after_pruning_executes_a_deposit_that_precedes_its_nodes() {
+fn rollup_added_after_pruning_replays_input_that_precedes_its_nodes() {
     run_configured_cluster(
         |config| config.retention = Some(Duration::from_secs(2)),
         async |mut cluster| {
@@ -78,6 +80,12 @@ fn rollup_added_after_pruning_executes_a_deposit_that_precedes_its_nodes() {
             let added = add_rollup(&cluster, Vec::new());
             cluster.sleep_ms(1_000).await;
             cluster.send_payments(VALIDATORS[0], LEDGER, added, 1).await;
+let transaction = cluster.sign_payment(added, added).into();
+let input = IGateway::forceTransactionCall { chainId: added.0, transaction }.abi_encode().into();
+let (to, value) = (Some(GATEWAY_ADDRESS), Default::default());
+let forcing = UnsignedTransaction { chain: LEDGER, nonce: 1, gas_limit: 200_000, to, value, input };
+let forcing = vec![cluster.wallet.sign_transaction(forcing)];
+cluster.get_chain(VALIDATORS[0], LEDGER).submit_transactions(forcing).await.remove(0).unwrap();
             cluster.sleep_ms(1_000).await;
             let deposit = cluster.fetch_delivery(VALIDATORS[0], LEDGER, added, 0).await.unwrap();
             cluster.get_chain(VALIDATORS[0], LEDGER).force_delivery(deposit).await.unwrap();

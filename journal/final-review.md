@@ -1,0 +1,70 @@
+# Final review
+
+A reader who had not written the code followed one payment through the crates, looking for wrong answers, lost or minted
+funds, divergence, panics on untrusted input and unbounded queues. Nothing was found that mints funds or makes honest
+nodes diverge. Most defects were where a node lacks history, a state that few tests had reached. No fix was timed.
+
+## Fixed
+
+| Defect | Fix |
+|---|---|
+| A node that lacked blocks answered null for a finalized receipt, transaction or status. A wallet may then pay again | Error 4444 for any unknown hash outside the node's pool |
+| A status went back to `sent` if its later step was in a missing block, or on a hosted chain that was not ready | Error 4444 or -32002, with the known steps as data |
+| `earliest` meant the node's oldest block, so `eth_getLogs` from it was silently partial; so was a wallet's list | The tag is always block 0; a page has `earliestBlock` |
+| `latest` had an empty transaction list and bloom after pruning or a snapshot | The history and snapshots keep the newest block's hashed receipts |
+| Snapshots and pruning dropped every consumed return. An outcome proof starts at the previous return, so the node could prove no later execution on that channel | Both keep the last consumed return |
+| The client reported `sent` for ever if the destination's nodes lacked the block | It asks for the outcome proof, which needs no block |
+| A rollup added after the validators had pruned never started, if anyone forced an item into it before its nodes ran. Deposits to it could be neither executed nor refunded | After a failed replay with no snapshot, replay starts at the earliest retained height |
+| Empty batches counted nothing against `max_uncommitted`, so a lying leader could grow the validators' state without bound | A batch counts as at least 8 KiB: 4,096 blocks from slots by default |
+| A reset of the input window forgot its count of previewed batches. A lying sequencer could then overflow a subtraction and abort the node | The count is kept |
+| The history's backlog counted receipts, each of which can have megabytes of logs | It counts their size too |
+| Storage never replaced a corrupt batch or chunk, and did not notice that a corrupt record had truncated its last segment. One corrupt segment stopped all pruning | Reads queue a replacement; a lost tail restarts repair; pruning continues |
+| A lying validator could omit the first inputs of a chain from storage repair | Repair compares block numbers |
+| With slow base blocks, one lost slot notification made the sequencers vote out a running leader | Any new slot of the leader is a heartbeat |
+
+Without a test of their own are the -32002 status, which is a race, `earliestBlock` of a page, and pruning past a corrupt
+segment.
+
+Removing each fix in the history, storage, sequencer and rollup crates made its test fail, with one exception that
+corrected a wrong guess. The test of the added rollup used a deposit as the early input, and passed without the fix:
+validators post a free delivery only once a node of its consumer has proved the counter. It takes a paid forced item.
+
+## Choices
+
+**Null or an error for an unknown hash.** A node cannot tell a pruned transaction from one that never existed. Null suits
+wallet libraries, which poll, but is sometimes false. An error only for recent gaps would be false less often. The
+error is never false. Its cost is that a client which submits to one pruned node and at once polls another can get 4444
+until that node has executed the transaction.
+
+**The newest block without its body.** An error would stop ethers and viem from sending, since they read `latest` first,
+and an idle chain would then never get a newer block. Whole receipts in a snapshot have fields that no root covers. The
+hashed fields are checked against `receipts_root`, and give the transaction hashes and the bloom.
+
+**Storage prunes below snapshots that it cannot check.** This stays. It prunes below the oldest of the newest k
+verifiers' snapshots, one of which is correct unless k verifiers lie, and k liars can forge the state anyway.
+
+## Libraries and standards
+
+| Checked | Result |
+|---|---|
+| revm 43: journal across transactions, reverts, creation, fees, system calls, fatal precompile errors | As assumed. A system call does not cap the gas refund, so a message's `gasUsed` can be lower than a transaction's; no fee depends on it |
+| fjall 3.1: batches and scans | One batch has one sequence number, and a keyspace's own scan is not a snapshot. `runtime` already removes repeated keys and reads through snapshots |
+| Hinted recovery | Ranges of `r` and `s`, parity, curve membership, infinity and the coefficients' transcript are all checked |
+| ERC-7786, ERC-7930, against a summary of them | No mismatch |
+
+## Duplicates and dead code
+
+The 40 largest textual duplicates were derive lists, signatures and the Solidity interface. Reading found real ones: the
+checked fetch of a chain record, inclusion checks, leaf hashing, the finality-stall rule and the batch limit. Each now
+exists once. Four unused functions and three unused dependencies are gone.
+
+## Known weaknesses
+
+- Any one lying sequencer can certify batches that declare much gas and hold nothing. The leader orders by arrival, so
+  they delay other batches. They also stay on storage nodes that have no retention. Forced items are not affected.
+- A lying validator can propose a paid `forceInclude` without its item. The user must then pay again.
+- A list of options decodes to 32 times its size, so a lying peer's 64 MiB answer can briefly take 2 GiB.
+- Nothing scans disks for corruption. The history does not notice a corrupt record that truncates its last segment.
+- If k verifiers of one rollup forge a message beyond the escrow, the base layer refuses the commitments of the honest
+  destination that executes it. Supply holds, but that rollup stops.
+- A message whose block every source node has pruned is found by channel and nonce, but not by id.
