@@ -1,0 +1,80 @@
+# An independent check of the promises
+
+## Problem
+
+The audit, the benchmark's invariants and the simulation judge the finalized log with the product's own execution code.
+They cannot see a mistake that this code shares, and they say little about what an endpoint tells a wallet after a
+fault. This check was written by a model instance that wrote none of the product, from the promises, `docs/` and the JSON
+types. It is in `sdk/typescript/test/promises/`, and `docs/promises.md` has the command.
+
+## What is promised
+
+| Source | Promise | Check |
+|---|---|---|
+| P1 | Every sent message reaches an outcome | `resolution` |
+| `operations.md` | A crashed or wiped node recovers unaided, and so does a whole rollup | `resolution` |
+| Design | A node resubmits what it accepted. The wallets therefore resend only after that node restarts | `resolution` |
+| P2 | Only sent messages execute, once | `origin`, `once` |
+| P3 | Nonce order on each channel, and for each account | `order` |
+| P4 | Executed or refunded, by the destination's time in milliseconds | `outcome`, `deadline` |
+| P5 | Supply is conserved | `supply`, `balance` |
+| `contracts.md` | A reverted call leaves no effects, and the fee account gets the whole fee | `balance` |
+| P6 | Nothing final changes or is lost | `finality`, `omission`, `durability` |
+| `rpc.md` | `latest` is final, and a subscription skips no block | `balance`, `omission` |
+| P6, `rpc.md` | A node that is behind returns an error, not an old answer | `freshness` |
+| `rpc.md` | Errors are as documented, and "do not retry" is true | `refusal` |
+
+## Design
+
+Recording and judging are separate, so a failed record can be judged again and a record can be altered.
+
+- **Oracle.** Comparing endpoints with each other would pass a mistake that they share. So the check replays the signed
+  bytes into its own balances, and takes only order, outcome, sender and gas used from the nodes. Two recipient contracts
+  count their calls in storage, which would show a second execution that emits no event.
+- **Supply.** JSON-RPC has no atomic read across chains. During the run, samples of all holders' balances at one block
+  must equal the replay, which conserves value. At the end, with nothing in escrow, the real balances are added up.
+- **Staleness.** Endpoints are replicas, so linearizability would be the wrong test. An answer must reflect all that
+  this endpoint said before, all that any endpoint said before this node started, and all that any said 5 s ago.
+- **Null is an answer.** "No such receipt" for a block that the node must know is a violation. An error is not.
+
+`--mutate` alters a real record in 20 ways, at least one for each of the 14 checks: for example a repeated refund, one
+extra unit, timestamps moved by 100 ms, or a null receipt. All 20 were detected, on seeds 1 and 10.
+
+## Findings
+
+| | Finding | Evidence | Fix |
+|---|---|---|---|
+| 1 | After loading a snapshot, a ready node answered null for final receipts, transactions and statuses. A wallet could pay again | Seed 7, default settings: 111,237 omissions | `1b3a589`: error 4444 |
+| 2 | A status went back, from `returned` to `sent` | Seed 8: 77 regressions | `b32b8be` |
+| 3 | Skipped blocks were never fetched, so repeated recoveries erased history from every node | Seed 7: no endpoint had the receipts of 6,269 blocks | `b76a150`: backfill |
+| 4 | `interlane_submitDelivery` refused the "ready to relay" result of `interlane_getDeliveryProof` | Every attempt | It accepts both forms |
+| 5 | A verifier with one chain ready and another catching up reported `sent` for an executed message | Seed 4: twice | `b32b8be` |
+| 6 | The fix of 3, killed during its backfill, lost index entries: `eth_getLogs` returned `[]` and receipts were null | Seeds 3 and 9 | `41fc2ab` |
+| 7 | The fix of 3 dropped some commitments, so a final block's `stateRoot` changed | Seeds 3 and 9 | `41fc2ab` |
+| 8 | After a snapshot, `latest` lacked its body, and after the first fix its `size` | Seeds 3 and 4 | Open |
+| 9 | A node killed 65 ms after starting on an empty disk never started again, because creating the store was not atomic | Seed 9 | Open |
+| 10 | During a backfill, a correct status lacked its `queued` step | Seeds 3 and 9: 6 times | Open |
+
+No run found a wrong execution, refund, order or supply. Except for 4, every finding was in recovery. The first two runs
+passed, because their history was short enough to replay. `snapshots.toml` forces the snapshot path within seconds, and
+longer runs with default settings then failed in the same way.
+
+## Changes to the check after a failure
+
+- A status with no steps was reported twice, as changed and as omitted. It is now only omitted, and a new rule catches a
+  status that goes back. That rule found 5.
+- `durability` asked that some endpoint serve each block at once. With backfill it waits up to 90 s per batch of
+  requests, and asks it of every endpoint.
+- A wallet page now names its `earliestBlock`, so its gap is not silent. The check judges the page from that block, and
+  requires 1 at the end.
+- The error for a log range past the head changed from -32001 to -32602. Both are accepted, under the same condition.
+
+One run was discarded: its shell exited while nodes were paused, and the kernel sent them SIGHUP.
+
+## Not covered
+
+- Lies, reorgs, partitions and power loss. SIGKILL keeps unsynced writes.
+- Scale. The load is closed-loop, about 50 transactions per second on 3 rollups, on a busy machine. No latency is judged.
+- The finality of a root at the moment of delivery. The check sees that the source's final chain has the message.
+- That a gap delays no other channel, and progress during a fault. Resolution is required only after the faults.
+- Retention, registry changes, return callbacks and messages that contracts send.
