@@ -57,7 +57,6 @@ gave 978 and 876 ms.
 
 - Validators, leading sequencers and relayers follow every chain that changed in a block. That is bounded by busy rollups
   times the block rate, not by transactions.
-- Every relayer receives every changed channel record, so that it can take over. Relayers shard proof fetching and
-  submission, but this part of their traffic follows the network's total cross-rollup activity.
+- In these runs every relayer received every changed channel record. [relayer-sharding.md](relayer-sharding.md) ended that.
 - Rollup nodes use 0.02 cores more in the second idle phase than in the first, and latency rises with the number of
   lightly active rollups although half of the cores are free. Neither has been explained.

@@ -35,7 +35,7 @@ disturbances, against the busiest chain's operator.
 - **A wrong guess.** A cursor was supposed to make a slow subscriber free. But each subscription serializes its own copy of
   each block until the socket's buffers are full, and then holds its last item. Hence the separate limit. Broad log
   subscriptions have the same cost and only the general limit; they were not measured.
-- **The status flood is a miss.** The bounded queue protects the query threads, but refusals are parsed and answered on the
+- **The status flood was a miss,** until the changes under "Status floods" below. The bounded queue protects the query threads, but refusals are parsed and answered on the
   node's own executor, and the operator went from about 0.5 to 1.2 cores. We could not separate that from the flooding
   process's share of the same 8 cores. Next to try: a separate executor for RPC, and to stop reading a connection that has
   been refused.
@@ -49,6 +49,43 @@ cores. In the second, Chromium showed the 41 by 41 heat map for 55 s with no tas
 `npm run time-methods` on the VM gave medians of 2.6 to 10.9 ms for 21 kinds of read, with `eth_chainId` at 6.8 ms, so
 scheduling dominates. The slowest were `interlane_getTransactionProof` for an old block, which asks a validator, and a page
 of `interlane_getMessagesByWallet`.
+
+## Status floods
+
+Reading the code against the miss above gave three ways in which queries could delay a payment:
+
+1. An immediate refusal invites an immediate retry, so the executor that also admits transactions never went idle.
+2. A subscription that falls behind reads its blocks on a query thread, behind up to 1,024 queries. At 2,600 answers/s that
+   is 400 ms, about the observed rise, and the load generator learns outcomes by subscription.
+3. A batch ran in order, so its transactions waited for the queries before them.
+
+Now a client address has 5,000 queries/s and 500 immediate refusals/s, and further refusals take 1 s. jsonrpsee runs at most
+64 calls of a connection at once, so the delay is backpressure. A connection that also sends transactions is not delayed.
+Subscriptions have threads of their own, queries run 5 nice levels lower, and a batch's transactions go first. The changes
+were measured only together.
+
+Not built: a limit per connection, which the flood's 100 connections would multiply; and a separate executor, which adds a
+thread switch to every admission and would still share its threads between refusals and transactions.
+
+`lanvale.toml` at 1,500 tx/s and 200,000 wallets, with the flood for 10 s. Nodes, load generator and flood were pinned to five
+cores that other work used too. Old and new alternated over three seeds. p99 is over 2 s windows during the flood.
+
+| | Before | After |
+|---|---|---|
+| Median p99 in ms | 950, 1,059, 675 | 629, 624, 631 |
+| Worst p99 in ms | 1,455, 1,137, 712 | 647, 635, 666 |
+| Answers, thousands | 43, 35, 50 | 49, 51, 48 |
+| Refusals, thousands | 290, 268, 304 | 29, 27, 30 |
+| The operator's CPU seconds | 11.6, 10.5, 14.1 | 7.7, 8.9, 8.6 |
+
+Without the pinning, three more pairs showed no difference in p99 (medians 596, 606, 635 against 587, 666, 602; worst 877
+against 939), while the CPU seconds fell from 13.7, 19.1, 13.7 to 7.9, 8.1, 8.0. So the flood hurts only when cores are scarce.
+
+Not covered: a flood from many addresses is bounded only by the queue and the threads, and a client that mixes transactions
+into its flood gets its refusals at once.
+
+**The explorer**, at 3,000 tx/s in alternating 10 s phases of one run: the median p99 was 678, 583 and 572 ms without it, and
+627, 571 and 572 ms with its overview polled each second.
 
 ## Outcome proofs
 
