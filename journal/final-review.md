@@ -9,7 +9,7 @@ nodes diverge. Most defects were where a node lacks history, a state that few te
 | Defect | Fix |
 |---|---|
 | A node that lacked blocks answered null for a finalized receipt, transaction or status. A wallet may then pay again | Error 4444 for any unknown hash outside the node's pool |
-| A status went back to `sent` if its later step was in a missing block, or on a hosted chain that was not ready | Error 4444 or -32002, with the known steps as data |
+| A status went back to `sent` or lost a step, if that step was in a missing block, or on a hosted chain that was not ready | Error 4444 or -32002, with the known steps as data |
 | `earliest` meant the node's oldest block, so `eth_getLogs` from it was silently partial; so was a wallet's list | The tag is always block 0; a page has `earliestBlock` |
 | `latest` had an empty transaction list and bloom after pruning or a snapshot | The history and snapshots keep the newest block's hashed receipts |
 | Snapshots and pruning dropped every consumed return. An outcome proof starts at the previous return, so the node could prove no later execution on that channel | Both keep the last consumed return |

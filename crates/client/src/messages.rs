@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::overview::MAX_CONCURRENT_REQUESTS;
 use crate::verifier::check_field;
-use crate::{Client, ClientError, InvalidAnswer, Outcome};
+use crate::{Client, ClientError, Outcome};
 
 impl Client {
     /// Returns the status of a message that `source` has sent, or `None` if it is unknown or still pending.
@@ -72,7 +72,7 @@ impl Client {
     pub async fn find_messages(&self, hash: Hash) -> Result<Option<Vec<MessageStatus>>, ClientError> {
         let search_chain = async |chain| {
             let reported =
-                self.get_endpoints(chain)?.find_answer(|rpc| async move { Ok(rpc.get_message_status(hash).await?) });
+                self.get_endpoints(chain)?.find_answer(|rpc| async move { fetch_known_steps(&rpc, hash).await });
             let Some(reported) = ignore_pruning(reported.await)? else {
                 return self.get_transaction_messages(chain, hash).await;
             };
@@ -163,15 +163,7 @@ impl Client {
         source: ChainId,
         id: MessageId,
     ) -> Result<Option<MessageStatus>, ClientError> {
-        let reported = match rpc.get_message_status(id).await {
-            // A node that may lack a later step puts the earlier ones in its error.
-            Err(RpcError::Call(error)) if error.data().is_some() => error
-                .data()
-                .map(|data| serde_json::from_str::<MessageStatus>(data.get()))
-                .transpose()
-                .map_err(InvalidAnswer::Json)?,
-            result => result?,
-        };
+        let reported = fetch_known_steps(&rpc, id).await?;
         let reported = reported.filter(|message| message.source == source && message.status != Status::Pending);
         let reported = match reported {
             Some(reported) if !self.options.trusts_nodes => reported,
@@ -192,7 +184,7 @@ impl Client {
         rpc: HttpClient,
         sent: &MessageStatus,
     ) -> Result<Option<(MessageStatus, Option<u64>)>, ClientError> {
-        let reported = match rpc.get_message_status(sent.id).await.map_err(ClientError::from) {
+        let reported = match fetch_known_steps(&rpc, sent.id).await {
             // The outcome is proved from the queue of returns, so it does not need the block.
             Err(error) if error.has_code(ErrorCode::PrunedHistory) => None,
             result => match result?.filter(|message| message.status > Status::Sent) {
@@ -228,10 +220,21 @@ impl Client {
             return Ok(None);
         }
         let status = if delivered.status == Status::Expired { Status::Refunded } else { Status::Returned };
-        let reported = ignore_pruning(rpc.get_message_status(delivered.id).await.map_err(ClientError::from))?;
+        let reported = ignore_pruning(fetch_known_steps(&rpc, delivered.id).await)?;
         let returned = reported.and_then(|reported| reported.returned);
         Ok(Some(MessageStatus { status, waiting_for: None, returned, ..delivered.clone() }))
     }
+}
+
+/// Returns the reported status of message `id`. A node that may lack a step puts the others in its error.
+async fn fetch_known_steps(rpc: &HttpClient, id: MessageId) -> Result<Option<MessageStatus>, ClientError> {
+    let result = rpc.get_message_status(id).await;
+    if let Err(RpcError::Call(error)) = &result
+        && let Some(Ok(status)) = error.data().map(|data| serde_json::from_str(data.get()))
+    {
+        return Ok(Some(status));
+    }
+    Ok(result?)
 }
 
 /// Treats an answer that a node has pruned as absent.

@@ -73,8 +73,8 @@ async fn missing_history_gives_right_answers_or_names_the_cause() {
     let [source_url, destination_url] = restore_verifier(&mut devnet).await;
 
     let fetch_latest = |url| call_method(url, "eth_getBlockByNumber", json!(["latest", false]));
-    let mut expected = fetch_latest(&network.rollups[0].rpc_urls[0]).await.unwrap();
-    expected.as_object_mut().unwrap().remove("size");
+    let expected = fetch_latest(&network.rollups[0].rpc_urls[0]).await.unwrap();
+
     assert_eq!(fetch_latest(&source_url).await.unwrap(), expected);
     let hash = expected["transactions"][0].as_str().unwrap();
     for (method, parameters) in [
@@ -116,19 +116,24 @@ async fn status_with_a_missing_step_is_an_error() {
     let (source, destination) = (network.rollups[0].chain_id, network.rollups[1].chain_id);
     let payment = SendRequest { source, destination, recipient: wallet.address(), ..SendRequest::default() };
     client.wait_for_outcome(source, client.send_message(&wallet, &payment).await.unwrap()).await.unwrap();
+    let [source_url, _] = restore_verifier(&mut devnet).await;
     devnet.kill_role(Role::Relayer).await;
     let id = client.send_message(&wallet, &payment).await.unwrap();
-    // The verifier's disk has the unresolved message, and its next snapshot skips the delivery.
-    let [source_url, _] = restore_verifier(&mut devnet).await;
+    // The pauses let a verifier store the sending block, and its peers a snapshot that skips the delivery.
+    tokio::time::sleep(Duration::from_secs(1)).await;
     let process = devnet.devnet.processes.iter_mut().find(|process| process.node.role == Role::Verifier).unwrap();
     process.kill().await;
     assert_eq!(client.relay_message(source, id).await.unwrap().status, Status::Executed);
     tokio::time::sleep(Duration::from_secs(1)).await;
     *process = NodeProcess::start(PROGRAM.as_ref(), &process.node, LogTarget::File).unwrap();
 
-    // A node that replays instead of loading the snapshot knows the outcome.
-    match call_method(&source_url, "interlane_getMessageByNonce", json!([destination, 1])).await {
+    match call_method(&source_url, "interlane_getMessageStatus", json!([id])).await {
         Ok(status) => assert_eq!(status["status"], "executed"),
         Err(error) => assert!(error.has_code(ErrorCode::PrunedHistory), "{error}"),
     }
+
+    client.send_message(&wallet, &payment).await.unwrap();
+    restore_verifier(&mut devnet).await;
+    let result = call_method(&source_url, "interlane_getMessageByNonce", json!([destination, 2])).await;
+    assert!(result.unwrap_err().has_code(ErrorCode::PrunedHistory));
 }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
-use alloy_primitives::logs_bloom;
+use alloy_primitives::Log;
 use alloy_rpc_types_eth::{Block, BlockTransactions, Header};
 use interlane_api::ErrorCode;
-use interlane_execution::{ChainBlock, ChainState};
+use interlane_execution::{BlockHeader, ChainBlock, ChainState};
 
-use super::format::{format_block, format_header};
+use super::format::{format_block, format_header_with_logs};
 use crate::chain::Chain;
 use crate::error::{Result, RpcError};
 use crate::view::View;
@@ -50,7 +50,8 @@ impl View {
         };
         match self.find_block(id) {
             Ok(Some(block)) => {
-                Ok(Some(format_block(&block, self.get_formatted_header(&block)?, has_full_transactions)))
+                let logs = block.receipts.iter().flat_map(|receipt| &receipt.logs);
+                Ok(Some(format_block(&block, self.get_formatted_header(&block.header, logs)?, has_full_transactions)))
             }
             // Wallets read the base fee from `latest` before each send, also on an idle chain whose last block is pruned.
             Err(_) if is_latest && !has_full_transactions => self.format_pruned_latest_block().map(Some),
@@ -60,17 +61,18 @@ impl View {
 
     fn format_pruned_latest_block(&self) -> Result<Block> {
         let receipts = self.history.get_hashed_receipts(self.number())?;
-        let (header, hash) = (*self.state.header(), self.state.block_hash());
-        let mut header =
-            self.get_formatted_header(&ChainBlock { header, hash, receipts: Vec::new(), skipped: Vec::new() })?;
-        (header.inner.logs_bloom, header.size) = (logs_bloom(&receipts.list_logs()), None);
+        let header = self.get_formatted_header(self.state.header(), receipts.list_logs().iter())?;
         Ok(Block::new(header, BlockTransactions::Hashes(receipts.list_hashes())))
     }
 
-    fn get_formatted_header(&self, block: &ChainBlock) -> Result<Header> {
-        let finalized = self.history.get_header(block.header.number)?.filter(|stored| stored.header == block.header);
-        let fee_account = self.node.get_fee_account(block.header.chain);
-        Ok(format_header(block, finalized.and_then(|stored| stored.commitment), fee_account))
+    fn get_formatted_header<'a>(
+        &self,
+        header: &BlockHeader,
+        logs: impl Iterator<Item = &'a Log> + Clone,
+    ) -> Result<Header> {
+        let finalized = self.history.get_header(header.number)?.filter(|stored| stored.header == *header);
+        let fee_account = self.node.get_fee_account(header.chain);
+        Ok(format_header_with_logs(header, logs, finalized.and_then(|stored| stored.commitment), fee_account))
     }
 }
 

@@ -6,10 +6,10 @@ use alloy_eips::eip2718::Decodable2718;
 use alloy_primitives::{Signature, U256, logs_bloom};
 use alloy_rpc_types_eth::{Block, BlockTransactions, Header, Log, Transaction, TransactionReceipt};
 use interlane_execution::gas::{BASE_FEE, BLOCK_GAS_LIMIT};
-use interlane_execution::{ChainBlock, Origin, Receipt};
+use interlane_execution::{BlockHeader, ChainBlock, Origin, Receipt};
 use interlane_history::BlockCommitment;
 use interlane_primitives::limits::DELIVERY_ENTRY_GAS;
-use interlane_primitives::{Address, AssetIndex, Bytes, GATEWAY_ADDRESS, Hash, codec};
+use interlane_primitives::{Address, AssetIndex, Bytes, GATEWAY_ADDRESS, Hash, Hashable, codec};
 
 /// Returns the sender, the recipient and the gas price of a receipt's transaction.
 pub(super) fn get_parties_and_price(receipt: &Receipt) -> (Address, Option<Address>, u128) {
@@ -21,13 +21,19 @@ pub(super) fn get_parties_and_price(receipt: &Receipt) -> (Address, Option<Addre
 }
 
 pub(super) fn format_header(block: &ChainBlock, commitment: Option<BlockCommitment>, fee_account: Address) -> Header {
-    let header = &block.header;
-    let count_input_bytes = |receipt: &Receipt| match &receipt.origin {
-        Origin::Transaction(transaction) => transaction.raw.len(),
-        Origin::Message { message, .. } => codec::get_encoded_length(message),
-        Origin::Return { entry, .. } => codec::get_encoded_length(entry),
-    };
-    let size = codec::get_encoded_length(header) + block.receipts.iter().map(count_input_bytes).sum::<usize>();
+    let logs = block.receipts.iter().flat_map(|receipt| &receipt.logs);
+    format_header_with_logs(&block.header, logs, commitment, fee_account)
+}
+
+/// Needs only what remains of a block whose body is missing. `size` is that of the header and the logs.
+pub(super) fn format_header_with_logs<'a>(
+    header: &BlockHeader,
+    logs: impl Iterator<Item = &'a alloy_primitives::Log> + Clone,
+    commitment: Option<BlockCommitment>,
+    fee_account: Address,
+) -> Header {
+    let log_sizes = logs.clone().map(|log| size_of::<Address>() + size_of_val(log.topics()) + log.data.data.len());
+    let size = codec::get_encoded_length(header) + log_sizes.sum::<usize>();
     let inner = alloy_consensus::Header {
         parent_hash: header.parent_hash,
         beneficiary: fee_account,
@@ -35,7 +41,7 @@ pub(super) fn format_header(block: &ChainBlock, commitment: Option<BlockCommitme
         // A receipt's leaf includes its transaction's hash.
         transactions_root: header.receipts_root,
         receipts_root: header.receipts_root,
-        logs_bloom: logs_bloom(block.receipts.iter().flat_map(|receipt| &receipt.logs)),
+        logs_bloom: logs_bloom(logs),
         number: header.number,
         gas_limit: BLOCK_GAS_LIMIT.max(header.gas_used),
         gas_used: header.gas_used,
@@ -46,7 +52,7 @@ pub(super) fn format_header(block: &ChainBlock, commitment: Option<BlockCommitme
         excess_blob_gas: Some(0),
         ..Default::default()
     };
-    Header { hash: block.hash, inner, total_difficulty: None, size: Some(U256::from(size)) }
+    Header { hash: header.compute_hash(), inner, total_difficulty: None, size: Some(U256::from(size)) }
 }
 
 pub(super) fn format_block(block: &ChainBlock, header: Header, has_full_transactions: bool) -> Block {

@@ -22,6 +22,7 @@ use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
 use crate::chain::Chain;
 use crate::error::RpcError;
 use crate::subscription::{Blocks, Items, Start, stream_blocks};
+use crate::view::View;
 
 /// Sends `status`, and ends the subscription if it is terminal.
 fn list_status_items(status: Option<MessageStatus>) -> Items<MessageStatus> {
@@ -76,7 +77,11 @@ impl InterlaneApiServer for Chain {
     }
 
     async fn get_message_status(&self, id: MessageId) -> RpcResult<Option<MessageStatus>> {
-        Ok(self.query(move |view| view.confirm_lookup(id, view.find_status(id)?)).await?)
+        let find_status = move |view: &View| {
+            let status = view.confirm_lookup(id, view.find_status(id)?)?;
+            status.map(|status| view.check_earlier_steps(status)).transpose()
+        };
+        Ok(self.query(find_status).await?)
     }
 
     async fn get_message_by_nonce(&self, destination: ChainId, nonce: u64) -> RpcResult<Option<MessageStatus>> {

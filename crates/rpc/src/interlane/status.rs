@@ -148,6 +148,18 @@ impl View {
         if is_unreturned { Ok(()) } else { self.check_retained(next_number) }
     }
 
+    /// Returns `status`, unless it lacks an earlier step on a hosted chain. It is then the data of an error.
+    pub(super) fn check_earlier_steps(&self, status: MessageStatus) -> Result<MessageStatus> {
+        let lacks_delivery = status.status > Status::Sent && status.delivered.is_none();
+        for (chain, is_missing) in [(status.source, status.queued.is_none()), (status.destination, lacks_delivery)] {
+            if is_missing && self.node.get_chain_handle(chain).is_ok() {
+                let result = self.node.get_view(chain).and_then(|view| view.check_retained(0));
+                result.map_err(|error| error.with_data(&status))?;
+            }
+        }
+        Ok(status)
+    }
+
     /// Returns the status of a message that this chain queued, even speculatively, or consumed.
     pub(super) fn find_status(&self, id: MessageId) -> Result<Option<MessageStatus>> {
         let find_pending = |block: &Arc<ChainBlock>| {
@@ -168,7 +180,8 @@ impl View {
         let id = message.compute_id(self.state.channels().network_id());
         let sent = create_status(id, self.chain_id(), destination, nonce, Status::Sent);
         let sent = MessageStatus { content: Some(message.into()), ..sent };
-        self.add_peer_steps(self.find_local_status(id)?.into_iter().fold(sent, MessageStatus::merge)).map(Some)
+        let status = self.find_local_status(id)?.into_iter().fold(sent, MessageStatus::merge);
+        self.check_earlier_steps(self.add_peer_steps(status)?).map(Some)
     }
 
     pub(super) fn find_statuses_by_transaction(&self, hash: Hash) -> Result<Option<Vec<MessageStatus>>> {
@@ -176,6 +189,7 @@ impl View {
             let sent_messages = block.receipts[index].sent_messages.iter();
             return sent_messages
                 .filter_map(|sent| self.find_status(sent.id).transpose())
+                .map(|status| self.check_earlier_steps(status?))
                 .collect::<Result<_>>()
                 .map(Some);
         }
