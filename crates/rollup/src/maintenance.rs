@@ -20,7 +20,10 @@ pub(crate) async fn update_gauges(node: Arc<Node>) {
     loop {
         node.runtime.sleep(GAUGE_INTERVAL).await;
         node.batches.remove_expired(node.runtime.now(), batch_lifetime);
-        node.list_chains().iter().for_each(record_gauges);
+        for handle in node.list_chains() {
+            handle.expire_proved_state();
+            record_gauges(&handle);
+        }
     }
 }
 

@@ -64,6 +64,13 @@ impl ChainHandle {
         Ok(cached.insert(proved).clone())
     }
 
+    /// Drops the cached proof once it is old. Its state keeps every trie node that later blocks have replaced.
+    pub(crate) fn expire_proved_state(&self) {
+        if let Ok(mut cached) = self.chain.proved_state.try_lock() {
+            cached.take_if(|proved| !self.is_recent(proved.header));
+        }
+    }
+
     /// Returns the chain's proved record in the newest finalized block, or in the one at `height` if that changed it.
     pub async fn fetch_record(
         &self,

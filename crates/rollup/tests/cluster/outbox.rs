@@ -80,12 +80,12 @@ fn rollup_added_after_pruning_replays_input_that_precedes_its_nodes() {
             let added = add_rollup(&cluster, Vec::new());
             cluster.sleep_ms(1_000).await;
             cluster.send_payments(VALIDATORS[0], LEDGER, added, 1).await;
-let transaction = cluster.sign_payment(added, added).into();
-let input = IGateway::forceTransactionCall { chainId: added.0, transaction }.abi_encode().into();
-let (to, value) = (Some(GATEWAY_ADDRESS), Default::default());
-let forcing = UnsignedTransaction { chain: LEDGER, nonce: 1, gas_limit: 200_000, to, value, input };
-let forcing = vec![cluster.wallet.sign_transaction(forcing)];
-cluster.get_chain(VALIDATORS[0], LEDGER).submit_transactions(forcing).await.remove(0).unwrap();
+            let transaction = cluster.sign_payment(added, added).into();
+            let input = IGateway::forceTransactionCall { chainId: added.0, transaction }.abi_encode().into();
+            let (to, value) = (Some(GATEWAY_ADDRESS), Default::default());
+            let forcing = UnsignedTransaction { chain: LEDGER, nonce: 1, gas_limit: 200_000, to, value, input };
+            let forcing = vec![cluster.wallet.sign_transaction(forcing)];
+            cluster.get_chain(VALIDATORS[0], LEDGER).submit_transactions(forcing).await.remove(0).unwrap();
             cluster.sleep_ms(1_000).await;
             let deposit = cluster.fetch_delivery(VALIDATORS[0], LEDGER, added, 0).await.unwrap();
             cluster.get_chain(VALIDATORS[0], LEDGER).force_delivery(deposit).await.unwrap();
@@ -113,5 +113,15 @@ fn hosted_chains_follow_the_registry() {
         cluster.get_chain(OPERATOR, added).submit_delivery(delivery).await.unwrap();
         cluster.wait_for_balance(&ROLLUP_HOSTS, added, 1).await;
         cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 50).await;
+    });
+}
+
+#[test]
+fn node_releases_an_old_proved_state() {
+    run_cluster(async |cluster| {
+        let proved = cluster.get_chain(OPERATOR, DESTINATION).get_proved_state().await.unwrap();
+        let count_references = || std::sync::Arc::strong_count(&proved.finality);
+        assert_eq!(count_references(), 2);
+        cluster.simulation.wait_until(std::time::Duration::from_secs(10), || count_references() == 1).await;
     });
 }
