@@ -35,6 +35,25 @@ parallel iterator, whose scheduling was 14% of the operator's CPU at 50,000 tx/s
 Transactions behind a nonce gap had 32 MiB, or about 3 s of the busiest rollup. Past that, each refusal opens another
 gap. They now have 192 MiB.
 
+## Throughput under overload: the goal is missed
+
+The goal is 90% of the peak at twice the sustainable rate. One rollup with uniform senders, and all 13 nodes and the
+retrying client on one 8-core virtual machine, for 15 to 18 s:
+
+| Offered tx/s | Finalized tx/s | Share of the peak |
+|---|---|---|
+| 15,000 | 14,780 | 100% |
+| 20,000 | 13,489 | 91% |
+| 30,000 (four runs) | 12,333; 11,477; 11,459; 6,846 | 46% to 83% |
+| 40,000 | 10,599 | 72% |
+
+Throughput oscillates. Lag is a late signal, so a node admits seconds of work before it refuses, and clients' retries make
+all four nodes do so. Resubmission is not the cause: its counter stayed at 0 in the run that recorded it.
+
+Shrinking the admission queue to 2,048 once its oldest entry had waited 300 ms gave 8,702 to 8,794 tx/s in three runs that
+alternated with the last three above. That build also had later changes elsewhere, but it showed no gain and was dropped.
+The next thing to try is a window of admitted and uncommitted transactions, sized from the measured commit rate.
+
 ## Weaknesses
 
 - Refusal is all or nothing for a chain, and does not prefer the transaction that would close a gap, since its sender is

@@ -46,5 +46,7 @@ Second series, 2,400 tx/s. Each row adds one change to the row above, except the
 - Inline jobs were dropped. They gain 3% and 5 ms, but would run contracts on the threads that serve sockets.
 - Fewer threads gain as much as parking, but cap a process at two cores.
 
-These changes were measured only at low rates. At 15,000 tx/s on a busy 32-core machine, a profile after them shows
+Each change was measured by itself only at low rates. Together with signer hints, they took the reference load from 23
+to 17.3 cores on a quiet machine; the goal is 14.
+At 15,000 tx/s on a busy 32-core machine, a profile after them shows
 signatures at 37% of the rollup nodes' CPU, the state trie at 10% and the scheduler at 10%.

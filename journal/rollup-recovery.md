@@ -60,3 +60,8 @@ busy, two runs then took 26 s and 56 s; `docs/performance.md` has the figure for
   the gap in the background, one chain at a time and at most 5,000 receipts per second. It starts from the state that the
   snapshot replaced or, after a restart, from the genesis. Consumed outbox entries are not restored, so such a node
   cannot build proofs of messages that were delivered before its snapshot.
+
+The first backfill had two bugs, both found by the same check. It wrote index postings without the index's random seed,
+which only a regular sync stored, so after a kill `eth_getLogs` silently missed those blocks. And a replay stopped at the
+last input, before the commitments that follow it, so some blocks lost their `stateRoot`. The test had restarted the node
+before the backfill's first write, and on a disk that already had a seed. It now uses an empty disk and restarts later.
