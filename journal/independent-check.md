@@ -51,9 +51,9 @@ extra unit, timestamps moved by 100 ms, or a null receipt. All 20 were detected,
 | 5 | A verifier with one chain ready and another catching up reported `sent` for an executed message | Seed 4: twice | `b32b8be` |
 | 6 | The fix of 3, killed during its backfill, lost index entries: `eth_getLogs` returned `[]` and receipts were null | Seeds 3 and 9 | `41fc2ab` |
 | 7 | The fix of 3 dropped some commitments, so a final block's `stateRoot` changed | Seeds 3 and 9 | `41fc2ab` |
-| 8 | After a snapshot, `latest` lacked its body, and after the first fix its `size` | Seeds 3 and 4 | Open |
-| 9 | A node killed 65 ms after starting on an empty disk never started again, because creating the store was not atomic | Seed 9 | Open |
-| 10 | During a backfill, a correct status lacked its `queued` step | Seeds 3 and 9: 6 times | Open |
+| 8 | After a snapshot, `latest` lacked its body, and after the first fix its `size` | Seeds 3 and 4 | `004124f` |
+| 9 | A node killed 65 ms after starting on an empty disk never started again, because creating the store was not atomic | Seed 9. The scenario `kill-during-first-start`, added for it, gave 8 failed starts in 400 | `369a2b3` |
+| 10 | During a backfill, a correct status lacked its `queued` step | Seeds 3 and 9: 6 times | `004124f` |
 
 No run found a wrong execution, refund, order or supply. Except for 4, every finding was in recovery. The first two runs
 passed, because their history was short enough to replay. `snapshots.toml` forces the snapshot path within seconds, and

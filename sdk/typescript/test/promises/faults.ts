@@ -36,6 +36,18 @@ function createScenarios(cluster: Cluster, random: Random): Record<string, () =>
         await sleep(random.drawInteger(0, 800));
       }
     },
+    // Interrupts the creation of the data directory. A node that cannot open the remains exits.
+    "kill-during-first-start": () =>
+      Promise.all(
+        pickOnePerRole().map(async (node) => {
+          for (let attempt = 0; attempt < 40; attempt++) {
+            const isFirstStart = attempt % 2 === 0;
+            await cluster.killNode(node);
+            await cluster.startNode(node, isFirstStart ? "empty" : "current");
+            await sleep(isFirstStart ? random.drawInteger(0, 60) : 200);
+          }
+        }),
+      ),
     // The restarted nodes can at first reach only a validator that is behind.
     "restart-beside-lagging-validator": async () => {
       const [lagging, ...others] = random.shuffleItems(cluster.getNodes("base"));
