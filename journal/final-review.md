@@ -52,6 +52,34 @@ verifiers' snapshots, one of which is correct unless k verifiers lie, and k liar
 | Hinted recovery | Ranges of `r` and `s`, parity, curve membership, infinity and the coefficients' transcript are all checked |
 | ERC-7786, ERC-7930, against a summary of them | No mismatch |
 
+## Log, network, key files and RPC server
+
+The first pass did not read these. A second reader read `log`, `network` (except its root module and interceptors), the
+node's key, configuration and pid file handling, the mountain range and the RPC server's set-up, beside the relevant
+parts of commonware 2026.10.0, jsonrpsee 0.26.2 and borsh 1.9.0. It found three ways for a peer to take uncounted memory,
+and no panic on peer input or loss of a synced write. Each fix has a test that fails without it. No format changed.
+
+| Defect | Fix |
+|---|---|
+| Borsh bounds a list's first allocation, not its growth. One byte of an answer to `GetBatches` or `SubmitDeliveries` decodes to 32, so 64 MiB took 2 GiB | The list's length is checked before decoding |
+| A one-byte frame counted 129 bytes against its window, but kept its whole record of up to 128 KiB allocated: 8 GiB for an unread subscription | The payload is copied. The copy was not timed |
+| Empty incomplete frames counted nothing, and each connection could hold 65,536 | At most 256 |
+
+| Checked | Result |
+|---|---|
+| Simplex's configuration assertions | They hold for any `timeout_margin` above zero |
+| Marshal panics on an invalid floor | `CertificateVerifier` runs first, with the same quorum and signer rules. Under ZIP 215, single and batch verification agree |
+| Marshal's checks of a proposal | It checks the parent and height. A `log_index` of `u64::MAX` is refused without overflow |
+| `Storage` and `Blob` | `start_sync` starts at once, and files on disk are created and removed durably. There are two deliberate deviations: files in memory are created and removed durably only at the next sync, and `read_at_buf` returns a new buffer, which its one caller accepts |
+| Tasks and blocked peers | The actors read here abort no task, so they need no supervision tree. The resolver accepts a closed subscription to blocked peers |
+| Stream | A record's length is checked before it is buffered, and any error ends the connection |
+| Mountain range | It does not use commonware's. Both bind the leaf count in the root. Ours hashes no positions, since the verifier derives the shape from that count |
+| Key files | Created with mode 600, synced with their directory, and never replaced |
+| jsonrpsee | The batch limit precedes the middleware, and all requests share one connection limit. A WebSocket runs at most 64 calls; a comment that called them unbounded was corrected |
+
+Still not read are simplex's voting logic and marshal's repair logic, of which only the assertions were searched, and the
+handshake's cryptography. The rejoin guard's margin of four views was not derived again.
+
 ## Duplicates and dead code
 
 The 40 largest textual duplicates were derive lists, signatures and the Solidity interface. Reading found real ones: the
@@ -63,7 +91,10 @@ exists once. Four unused functions and three unused dependencies are gone.
 - Any one lying sequencer can certify batches that declare much gas and hold nothing. The leader orders by arrival, so
   they delay other batches. They also stay on storage nodes that have no retention. Forced items are not affected.
 - A lying validator can propose a paid `forceInclude` without its item. The user must then pay again.
-- A list of options decodes to 32 times its size, so a lying peer's 64 MiB answer can briefly take 2 GiB.
+- Nested lists have no length limit. A lying sequencer's 64 MiB of `signer_hints` can briefly take about 1 GiB.
+- Any peer can request all 65,536 method ids. Each refused id gets a series of `interlane_network_sent_bytes_total`, and
+  while its refusal is unread, a send queue that is searched linearly.
+- RPC bounds each request and answer, but not their sum: by default, 4,096 connections can each send 16 MiB.
 - Nothing scans disks for corruption. The history does not notice a corrupt record that truncates its last segment.
 - If k verifiers of one rollup forge a message beyond the escrow, the base layer refuses the commitments of the honest
   destination that executes it. Supply holds, but that rollup stops.

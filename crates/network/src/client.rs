@@ -168,6 +168,7 @@ impl Network {
             connection,
             kind,
             method: M::ID,
+            max_elements: M::MAX_RESPONSE_ELEMENTS,
             stream_id,
             receiver,
             consumed_bytes: 0,
@@ -229,6 +230,7 @@ pub struct Subscription<T> {
     /// A call is a stream whose first item is its only one.
     kind: Kind,
     method: u16,
+    max_elements: Option<usize>,
     stream_id: u64,
     receiver: mpsc::UnboundedReceiver<Frame>,
     /// What has been read and not yet credited to the publisher.
@@ -268,6 +270,15 @@ impl<T: Payload> Subscription<T> {
                 self.return_credit(frame.get_cost());
                 let target = Target::Response(Direction::Incoming, self.method);
                 let payload = self.network.0.interceptors.apply(target, peer, frame.payload);
+                // Borsh starts a list with its length.
+                if let Some(maximum) = self.max_elements
+                    && let Some(prefix) = payload.as_deref().and_then(<[u8]>::first_chunk)
+                    && let element_count = u32::from_le_bytes(*prefix) as usize
+                    && element_count > maximum
+                {
+                    let cause = format!("the response has {element_count} elements, the maximum is {maximum}");
+                    return Err(NetworkError::Malformed { peer, cause });
+                }
                 payload.map(|payload| codec::decode(&payload)).transpose().map_err(convert_error)
             }
             Kind::Refusal => Err(codec::decode(&frame.payload).map_or_else(convert_error, NetworkError::Refused)),

@@ -21,6 +21,8 @@ pub(crate) const SUBSCRIPTION_WINDOW_BYTES: usize = 4 * CREDIT_BYTES;
 pub(crate) const CREDIT_BYTES: usize = 2 << 20;
 /// The memory that a queued frame takes besides its payload.
 const FRAME_OVERHEAD_BYTES: usize = 128;
+/// Incomplete frames of one connection. It exceeds the number of methods.
+const MAX_PARTIAL_FRAME_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Kind {
@@ -84,9 +86,9 @@ impl Reassembler {
         if length as usize > record.len() {
             return Err(create_protocol_error(format!("chunk has {length} bytes, its record has {}", record.len())));
         }
-        let mut payload = record.split_to(length as usize);
+        let payload = record.split_to(length as usize);
         let partial_payload = self.partial_payloads.remove(&method);
-        if !is_last || partial_payload.is_some() {
+        let payload = if !is_last || partial_payload.is_some() {
             let mut partial_payload = partial_payload.unwrap_or_default();
             partial_payload.extend_from_slice(&payload);
             if !self.reservation.try_grow(payload.len()) {
@@ -100,12 +102,20 @@ impl Reassembler {
                 )));
             }
             if !is_last {
+                if self.partial_payloads.len() >= MAX_PARTIAL_FRAME_COUNT {
+                    return Err(create_protocol_error(format!(
+                        "more than {MAX_PARTIAL_FRAME_COUNT} incomplete frames"
+                    )));
+                }
                 self.partial_payloads.insert(method, partial_payload);
                 return Ok(None);
             }
             self.reservation.shrink(partial_payload.len());
-            payload = partial_payload.freeze();
-        }
+            partial_payload.freeze()
+        } else {
+            // A slice would keep the whole record allocated, which the frame's cost does not count.
+            Bytes::copy_from_slice(&payload)
+        };
         Ok(Some(Frame { kind, method, stream_id, payload }))
     }
 }
@@ -128,6 +138,22 @@ mod tests {
                 "length {length}"
             );
         }
+    }
+
+    #[test]
+    fn frame_does_not_retain_its_record() {
+        let record = encode_chunk(1, true, 1, &[0; CHUNK_BYTES]);
+        let frame = Reassembler::new(10, &Budget::default()).read_chunk(&mut record.clone()).unwrap().unwrap();
+        assert!(record.is_unique());
+        assert_eq!(frame.payload, [0][..]);
+    }
+
+    #[test]
+    fn bounds_the_count_of_empty_incomplete_frames() {
+        let mut reassembler = Reassembler::new(10, &Budget::default());
+        let error_index =
+            (0..=u16::MAX).position(|method| reassembler.read_chunk(&mut encode_chunk(method, false, 0, &[])).is_err());
+        assert_eq!(error_index, Some(MAX_PARTIAL_FRAME_COUNT));
     }
 
     #[test]

@@ -249,15 +249,6 @@ impl Runtime {
     pub fn get_data_path(&self) -> Option<&Path> {
         self.0.storage.as_ref()?.data_path.as_deref()
     }
-
-    /// Returns the commonware context of a simulated process, or `None` on tokio.
-    #[cfg(feature = "simulation")]
-    pub fn get_simulated_context(&self) -> Option<crate::simulation::SimulatedContext> {
-        match &self.0.executor {
-            Executor::Tokio { .. } => None,
-            Executor::Simulated(process) => Some(process.get_context()),
-        }
-    }
 }
 
 impl std::fmt::Debug for Runtime {

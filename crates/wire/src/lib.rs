@@ -23,6 +23,9 @@ impl<T: BorshSerialize + BorshDeserialize + Send + Sync + 'static> Payload for T
 pub trait Method: Payload {
     const ID: u16;
     const NAME: &'static str;
+    /// The maximum length of a response that is a list. It is checked before decoding, because an element that is one
+    /// encoded byte can take 32 bytes of memory.
+    const MAX_RESPONSE_ELEMENTS: Option<usize> = None;
     type Response: Payload;
 }
 
@@ -44,12 +47,15 @@ pub enum Refusal {
 }
 
 /// Implements [`Method`]: `define_methods! { 100: Request => Response, }`.
+///
+/// `Vec<Element>; max_elements = 8` as the response also sets [`Method::MAX_RESPONSE_ELEMENTS`].
 #[macro_export]
 macro_rules! define_methods {
-    ($($id:literal: $request:ty => $response:ty,)*) => {$(
+    ($($id:literal: $request:ty => $response:ty $(; max_elements = $max_elements:expr)?,)*) => {$(
         impl $crate::Method for $request {
             const ID: u16 = $id;
             const NAME: &'static str = stringify!($request);
+            $(const MAX_RESPONSE_ELEMENTS: Option<usize> = Some($max_elements);)?
             type Response = $response;
         }
     )*};

@@ -11,13 +11,16 @@ use crate::Refusal;
 
 crate::define_methods! {
     300: SubmitTransactions => Vec<(ChainId, Refusal)>,
-    301: SubmitDeliveries => Vec<Result<(), Refusal>>,
+    301: SubmitDeliveries => Vec<Result<(), Refusal>>; max_elements = MAX_DELIVERY_RESULTS,
     302: SubscribeSequencer => SequencerUpdate,
     310: ShareCertificates => (),
     311: ShareSlot => (),
     312: ShareLosingSlot => (),
     313: RequestSlots => (),
 }
+
+/// Results in one answer to [`SubmitDeliveries`]. A request of the maximum size has fewer deliveries.
+const MAX_DELIVERY_RESULTS: usize = 1 << 20;
 
 /// Call, from a chain's operators and verifiers only: admitted transactions, in order.
 ///

@@ -7,7 +7,7 @@ use interlane_primitives::{
 
 crate::define_methods! {
     200: UploadBatches => NodeSignature,
-    201: GetBatches => Vec<Option<Batch>>,
+    201: GetBatches => Vec<Option<Batch>>; max_elements = MAX_REQUESTED_BATCHES,
     210: OfferSnapshot => Vec<Hash>,
     211: UploadSnapshotChunk => (),
     212: ListStoredSnapshots => Vec<Signed<SnapshotDescriptor>>,

@@ -16,7 +16,10 @@ use interlane_runtime::{
     Runtime,
     simulation::{LinkConfig, Simulation},
 };
-use interlane_wire::{Refusal, define_methods};
+use interlane_wire::{
+    Refusal, define_methods,
+    storage::{GetBatches, MAX_REQUESTED_BATCHES},
+};
 use parking_lot::Mutex;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -261,5 +264,15 @@ fn interceptors_alter_and_drop_messages() {
         assert!(matches!(client.call(peer, &Record(0), TIMEOUT).await, Err(NetworkError::TimedOut(_))));
         client.intercept_responses::<Count>(Direction::Incoming, |_, item| (item.0 == 2).then_some(item));
         assert_eq!(client.subscribe(peer, &Count { item_count: 3, padding_bytes: 0 }).next().await, Ok((2, vec![])));
+    });
+}
+
+#[test]
+fn refuses_a_response_list_above_the_maximum_length() {
+    run_pair(1, async |_, server, client, peer| {
+        server.network.serve_calls(|_, GetBatches(digests)| async move { Ok(vec![None; digests.len()]) });
+        let fetch_batches = |count| client.call(peer, &GetBatches(vec![Hash::ZERO; count]), TIMEOUT);
+        assert_eq!(fetch_batches(MAX_REQUESTED_BATCHES).await, Ok(vec![None; MAX_REQUESTED_BATCHES]));
+        assert!(matches!(fetch_batches(MAX_REQUESTED_BATCHES + 1).await, Err(NetworkError::Malformed { .. })));
     });
 }

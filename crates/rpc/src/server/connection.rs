@@ -1,7 +1,7 @@
 //! Backpressure and timeouts for one TCP connection.
 //!
-//! jsonrpsee starts a task for every WebSocket message, even while the peer reads none of the answers. This wrapper
-//! stops reading while a write is blocked, and closes the connection if that lasts or if it is idle.
+//! jsonrpsee fills a connection's buffers with answers that the peer does not read, and has no write timeout. This
+//! wrapper stops reading while a write is blocked, and closes the connection if that lasts or if it is idle.
 
 use std::io;
 use std::pin::Pin;

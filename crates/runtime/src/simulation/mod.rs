@@ -30,7 +30,6 @@ pub use disk::DiskImage;
 pub use link::{LinkConfig, PipeReader, PipeWriter};
 use parking_lot::Mutex;
 pub(crate) use process::Process;
-pub use process::SimulatedContext;
 use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{Runtime, Sleep, handle::Executor};
@@ -50,8 +49,6 @@ struct Environment {
 #[derive(Default)]
 struct Host {
     disk: Disk,
-    /// Counts replacements of the disk.
-    disk_generation: u32,
     /// The root task of the running process.
     supervisor: Option<Handle<()>>,
 }
@@ -77,7 +74,7 @@ impl Simulation {
         deterministic::Runner::new(config).start(|context| {
             let environment =
                 Arc::new(Environment { links: link::Links::default(), rng: Mutex::new(StdRng::seed_from_u64(seed)) });
-            let (process, _) = Process::start(&context, environment.clone(), "driver", 0);
+            let (process, _) = Process::start(&context, environment.clone(), "driver");
             let runtime = Runtime::from_parts(Executor::Simulated(process), Some(Disk::default().open_storage()));
             let simulation = Self(Arc::new(Inner { context, environment, hosts: Mutex::default(), runtime }));
             main(simulation)
@@ -119,8 +116,7 @@ impl Simulation {
     pub fn start_process(&self, host: &str) -> Runtime {
         self.kill_process(host);
         self.update_host(host, |state| {
-            let (process, supervisor) =
-                Process::start(&self.0.context, self.0.environment.clone(), host, state.disk_generation);
+            let (process, supervisor) = Process::start(&self.0.context, self.0.environment.clone(), host);
             state.supervisor = Some(supervisor);
             Runtime::from_parts(Executor::Simulated(process), Some(state.disk.open_storage()))
         })
@@ -154,13 +150,11 @@ impl Simulation {
         self.update_host(host, |state| state.disk.create_image())
     }
 
-    /// Kills the process on `host` and replaces its data directory with `image`. Storage that was opened through
-    /// [`SimulatedContext`] is not part of an image, and starts empty.
+    /// Kills the process on `host` and replaces its data directory with `image`.
     pub fn restore_disk(&self, host: &str, image: &DiskImage) {
         self.kill_process(host);
         self.update_host(host, |state| {
             state.disk.restore_image(image);
-            state.disk_generation += 1;
         });
     }
 

@@ -19,15 +19,6 @@ const MAX_JOB_DURATION: Duration = Duration::from_micros(500);
 /// Longer sleeps would overflow the executor's clock.
 const MAX_SLEEP_DURATION: Duration = Duration::from_secs(1 << 30);
 
-/// Lets a commonware component run as part of a simulated process.
-pub struct SimulatedContext {
-    /// Its tasks are aborted when the process is killed.
-    pub context: deterministic::Context,
-    /// All hosts share the context's storage, so partition names start with this prefix. It is the same after a
-    /// restart, and different after the disk was replaced.
-    pub partition_prefix: String,
-}
-
 enum State {
     Running(deterministic::Context),
     /// Holds the Unix time at which the process stopped.
@@ -37,7 +28,6 @@ enum State {
 pub(crate) struct Process {
     pub(super) host: String,
     pub(super) environment: Arc<Environment>,
-    disk_generation: u32,
     state: Mutex<State>,
     span: tracing::Span,
 }
@@ -59,13 +49,12 @@ impl Process {
         root: &deterministic::Context,
         environment: Arc<Environment>,
         host: &str,
-        disk_generation: u32,
     ) -> (Arc<Self>, Handle<()>) {
         // Metrics of two processes must have different attributes.
         let process_id: u64 = environment.rng.lock().random();
         let span = tracing::error_span!(parent: None, "host", name = host);
         let state = Mutex::new(State::Stopped(Duration::ZERO));
-        let process = Arc::new(Self { host: host.to_owned(), environment, disk_generation, state, span });
+        let process = Arc::new(Self { host: host.to_owned(), environment, state, span });
         let guard = StopGuard(process.clone());
         let supervisor = root.child("process").with_attribute("process_id", process_id).spawn(move |context| {
             *guard.0.state.lock() = State::Running(context);
@@ -81,13 +70,6 @@ impl Process {
         match &*self.state.lock() {
             State::Running(context) => Some(function(context)),
             State::Stopped(_) => None,
-        }
-    }
-
-    pub fn get_context(&self) -> SimulatedContext {
-        SimulatedContext {
-            context: self.with_context(|context| context.child("component")).expect("the process is running"),
-            partition_prefix: format!("{}-{}", self.host, self.disk_generation),
         }
     }
 
