@@ -50,10 +50,11 @@ impl BaseStatus {
         let elapsed =
             Duration::from_millis(view.head().header.timestamp_ms.saturating_sub(self.head.header.timestamp_ms));
         let estimate = self.head_produced_at + elapsed + elapsed.min(now - self.head_received_at) / LAG_DECAY_DIVISOR;
+        // The feed can have caught up at the previous block, long ago, so this block is not necessarily recent.
+        self.has_caught_up |= has_caught_up;
         self.head_produced_at = if self.has_caught_up { estimate.min(now) } else { now };
         self.head_received_at = now;
         self.is_stale = was_stale && now > self.head_produced_at + RECOVERED_FEED_LAG;
-        self.has_caught_up |= has_caught_up;
         self.head = view.head().clone();
         self.finalized = view.finalized().clone();
     }
