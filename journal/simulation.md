@@ -41,9 +41,10 @@ which the script would have counted as a find; it now runs the unpatched build f
 | Queues from one rollup never moved with its operator and a verifier gone | 2 of 120 | Gone after relayer fixes made at the same time; the cause was not isolated |
 | A relayer kept fetching from a dead node, and each failure made it leave the next, healthy node before that one had answered | 1 of 2,000 | Not seen since node selection was rewritten in a244c06 |
 | After a long partition a node was ready as soon as its feed had caught up, and answered from state 10 s old. That breaks P6 | 5 of 2,400 | Fixed in c6eee56 |
-| With retention, a returning node waited 30 s for a pruned batch before it loaded a snapshot | At least 3 of 5,600 | Not seen since c6eee56 |
+| A node that was cut off between catching up and its next block took the first block after the partition as new, and answered from state 20 s old. That also breaks P6 | 1 of 20,000 | Fixed in 39f0966, with a regression test |
+| With retention, a returning node waited 30 s for a pruned batch before it loaded a snapshot | At least 3 of 5,600 | Rarer since c6eee56, and still open: one more was confirmed in 20,000 seeds |
 
-The last two needed outages longer than the first schedules' 3 s. The last one failed no check: it showed only as the slowest
+The last three needed outages longer than the first schedules' 3 s. The last one failed no check: it showed only as the slowest
 recovery, which is why a search prints that.
 
 Five more of those 2,400 seeds failed because of the check. A validator that flips bits does send conflicting votes, so that
@@ -60,6 +61,10 @@ alarm was right. It now names the signer, and is accepted only for the validator
 | Epochs ended, rival slots signed | 15,328, 33,104 |
 | False roots signed, forged deliveries, corrupted messages | 163,616, 185,734, 325,633 |
 | From the last fault until all is resolved: p50, p99, maximum | 1.2 s, 8.4 s, 14.6 s |
+
+Registry changes were then added to the schedules. Of seeds 200,000 to 209,999 at 87d4ce4, one failed: the second stale answer above.
+So a clean run of 10,000 had not been the end. The first guess at its cause, an old claim by a validator to be at the head, was wrong.
+Two temporary log lines in a replay showed the real one.
 
 ## Fuzzing
 

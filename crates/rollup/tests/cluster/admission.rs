@@ -132,3 +132,27 @@ fn f32_node_stays_unready_after_a_partition_until_it_has_executed() {
         assert_eq!(cluster.get_balance(OPERATOR, SOURCE), None);
     });
 }
+
+#[test]
+fn f32_node_that_is_cut_off_as_it_catches_up_never_answers_from_that_time() {
+    run_cluster(async |mut cluster| {
+        let mut expected = 0;
+        // Some of these delays fall between the feed's catching up and its next block.
+        for delay_ms in [10, 20, 30, 40] {
+            cluster.start_host(OPERATOR).await;
+            cluster.sleep_ms(delay_ms).await;
+            cluster.simulation.set_isolated(OPERATOR, true);
+            cluster.sleep_ms(1_000).await;
+            cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 1).await;
+            expected += 1;
+            cluster.sleep_ms(3_000).await;
+            cluster.simulation.heal_partitions();
+            for _ in 0..20_000 {
+                let actual = cluster.get_balance(OPERATOR, SOURCE);
+                assert!(actual.is_none_or(|actual| actual == expected), "expected {expected}, actual {actual:?}");
+                cluster.simulation.sleep(std::time::Duration::from_micros(50)).await;
+            }
+            cluster.assert_first_balance(OPERATOR, expected).await;
+        }
+    });
+}
