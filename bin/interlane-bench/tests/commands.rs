@@ -82,9 +82,20 @@ async fn two_clients_drive_a_prepared_network_once() {
     ];
     let run_client = async |argument| run_program(directory, &[&common[..], &[argument]].concat()).await;
     let (first, second) = tokio::join!(run_client("--client-index=0"), run_client("--client-index=1"));
-    assert_exit_code(&first, 0);
+    // A client cannot see the exits of processes that it did not start, and a check that is not run is no pass.
+    assert_exit_code(&first, 1);
     assert_exit_code(&second, 0);
     let report: Value = files::read_json(&directory.join("report.json")).unwrap();
+    let required_checks = report["checks"].as_array().unwrap().iter().filter(|check| check["level"] == "required");
+    assert_eq!(
+        Vec::from_iter(required_checks.map(|check| [&check["name"], &check["status"]])),
+        [
+            ["safety", "passed"],
+            ["everything-resolves", "passed"],
+            ["no-unplanned-exits", "not_run"],
+            ["served", "passed"]
+        ]
+    );
     assert!(report["offered_tps"].as_f64() > Some(100.0), "the report lacks the operations of one client");
 
     for (argument, expected) in
