@@ -17,8 +17,9 @@ moving a node is moving one entry.
 
 **Placement is greedy:** the busiest rollup first, on the least loaded nodes in different members and zones. Hashing the
 chain id needs no load figures, but traffic is skewed: one rollup has half of the reference load. With 1,000 rollups of
-load rank^-0.6 on 24 hosts, a test holds every node within 5% of its role's mean. The placement balances processes, not
-machines, and cannot split one rollup.
+load rank^-0.6 on 24 hosts, every node was within 5% of its role's mean. That first version balanced each role by
+itself; operators and verifiers compete for a host's cores, so they are now balanced by host. No placement can split one
+rollup.
 
 **Members and zones are separate.** Two validators in one member's hands break safety, so that is refused. Two in one
 region only risk a halt, and with three regions no placement avoids it, so that is a warning. One label for both would
@@ -43,3 +44,21 @@ after about 2 s with 3 rollups, and after about 8 s with 1,000, which took 3.3 G
 `bin/interlane/tests/operations` deploys the example topology with DNS names, and keeps one verified payment in flight
 on each of 12 channels while it adds a rollup and an asset, replaces a verifier's and a sequencer's key, moves an
 operator and a verifier with only their keys, and stops each host in turn. No payment failed and the audit passed.
+
+### Under the reference load
+
+One run at 30,000 tx/s on six 8-core VMs (run 3 of [retention.md](retention.md)). All 16.5 million operations resolved. The
+figure is the worst 2-second cross-rollup p99 of either client; without an event it is 640 to 800 ms.
+
+| Event | Ready after | Worst p99, ms |
+|---|---|---|
+| Add a rollup and an asset | | 731 |
+| Replace a sequencer's key | | 1,232 |
+| Restart a relayer | 0.5 s | 810 |
+| Restart each sequencer, the leader included | 0.5 s | 904, 664, 886 |
+| Restart two validators in turn | 1.8 s, 2.3 s | 948, 932 |
+| Restart two operators in turn | 13 s, 8 s | 861, 1,074 |
+| Restart a verifier of all 40 rollups | 33 s | 1,030 |
+
+Adding is invisible. Replacing a sequencer is not: the old one had uploads refused before its rollups' nodes moved on.
+Replacing a verifier and moving a node were tested only under the light load above.

@@ -38,6 +38,9 @@ and disks are our own. A process is a supervisor task, and killing it aborts the
 
 - I assumed that all of `tokio::sync` is deterministic. `watch` spreads its waiters over several lists by a thread-local
   random number, so several waiters wake in an order that the seed does not fix. Such code uses `Notify`.
+- I assumed that a fjall iterator reads one version of the store. It does not; see [retention.md](retention.md).
+- fjall does not create a database atomically. A node that was killed in its first 100 ms could never start again. The
+  store is now created under another name and renamed, and a test kills a real process at 40 points of that creation.
 - A fixed 64 MiB block cache made fjall warn at every start on 32 cores: the cache is sharded by core count, and a shard
   below 1 MB cannot hold a filter block. The size now follows the core count.
 

@@ -1,0 +1,80 @@
+# Thirty minutes under retention
+
+## Question and method
+
+Do memory, disk and p99 stay flat under the reference load, and can an empty node join after its peers have pruned?
+
+`lanvale.toml` (30,000 tx/s, seed 7001) ran on six 8-core VMs, with two more for the clients, and `retention_ms = 120000`.
+Three hosts each had a validator, a sequencer and an operator. Three had a verifier of all 40 rollups, one of them beside
+the fourth validator. Memory and disk were sampled every 10 s. A pruned log cannot be audited, so the checks were the
+clients' record and a comparison of sampled balances on all 164 endpoints.
+
+Each configuration ran once, and other work changed the code between runs. The differences below are indications, not
+isolated gains.
+
+| Run | Length | Purpose |
+|---|---|---|
+| 1 | stopped after 15 min | First attempt, with a validator and a verifier wiped at 405 s |
+| 2 | 30 min | After fixes 1 to 3 |
+| Control | 30 min | As run 2, but one VM, 3,000 tx/s, 8,000 wallets and one contract per rollup, so that the state is bounded |
+| 3 | 9 min | After fix 4: the same wipe, a pause of the clients, and the changes in [deployment.md](deployment.md) |
+
+## Run 2
+
+All 54.3 million operations resolved, with no violation. Cross-rollup p50 was 592 ms, p99 790 ms and p99.9 7.0 s.
+
+![Latency, memory and disk of run 2](retention.png)
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+|---|---|---|---|---|---|---|
+| Median of the 2-second p99s, ms | 661 | 665 | 668 | 668 | 662 | 682 |
+| Verifier: history on disk, MiB | 705 | 868 | 872 | 871 | 864 | 884 |
+| Verifier: key-value store, MiB | 507 | 881 | 1,117 | 1,288 | 1,519 | 1,612 |
+| Verifier: memory, MiB | 5,023 | 5,879 | 6,437 | 6,958 | 7,744 | 9,376 |
+| Storage: snapshots, MiB | 596 | 1,741 | 2,650 | 3,512 | 4,283 | 4,879 |
+| Storage: batches, MiB | 885 | 1,610 | 2,150 | 2,617 | 3,052 | 3,377 |
+| Validator: memory, MiB | 413 | 542 | 612 | 637 | 625 | 640 |
+| Control, verifier: memory, MiB | 331 | 449 | 472 | 464 | 485 | 488 |
+| Control, operator: memory, MiB | 211 | 257 | 283 | 317 | 340 | 361 |
+| Control, storage: batches, MiB | 107 | 146 | 145 | 145 | 147 | 147 |
+| Control, validator: blocks and consensus log, MiB | 113 | 150 | 150 | 149 | 146 | 149 |
+
+Latency and history are flat. **Memory and total disk are not**, and I was wrong to expect it: the workload writes random
+slots among 164 million, so its state keeps growing. Going by the snapshots' size, about 24 million keys had changed at the
+end. With a bounded state, disks, validators and verifiers level off. The control's operators were still gaining 5 to 8 MiB a
+minute. They write less than a verifier, so the store's caches may simply fill later, but I did not confirm that.
+
+The spike at minute 23 began with both load generators sending nothing for 5.8 s at the same moment. I did not find the
+cause. It is included in the percentiles.
+
+## What the runs found
+
+1. **Torn snapshots.** In run 1 the wiped verifier refused a snapshot from a correct peer. I had assumed, and documented, that
+   a fjall iterator reads one version. It opens a snapshot, but reads at the maximum sequence number, so a checkpoint during
+   the scan mixed two blocks. The importer's check kept the answer right, but storage nodes prune batches below such
+   snapshots, so a rebuild could have become impossible. fjall's explicit snapshots are not enough either: from its source, a
+   compaction can make half of a batch visible. All reads now use a snapshot taken between two commits. Simulation could not
+   have found it, because the simulated store had the semantics that I believed in.
+2. **Snapshot traffic grew with the state.** Each verifier uploaded everything about once a minute, and the median p99 of run 1
+   rose from 636 to 697 ms within 15 minutes. Uploads are now paced to 5 MB/s per storage node, and run 2 stayed within 7 ms
+   over the same time (from a start that was 25 ms higher). The cost is disk: batches were flat at 1.1 GiB in run 1, and now
+   follow the state's size. I rejected a snapshot only when a rollup's batches outweigh its state: a quiet rollup with a large
+   state would hold back the files that it shares with busy ones.
+3. **A busy loop in fjall.** With two workers, the first requeues a compaction request for as long as the second compacts. A
+   verifier's workers took 0.41 cores in run 1 and, with four, 0.25 in run 2. One worker would avoid the loop, but it can block on
+   its own full queue.
+4. **A joining node slowed everyone.** It copied snapshots at the speed of its link, and its peers exported four at a time. With
+   25 MB/s and one export at a time:
+
+   | | Run 1 | Run 3 |
+   |---|---|---|
+   | Worst 2-second p99 | 3.8 s | 2.7 s |
+   | Last p99 above 1 s, after the wipe | 27 s | under 15 s |
+   | Verifier ready | about 65 s | 37 s (its choice between replay and snapshot changed too) |
+   | Validator with storage ready | about 55 s | 119 s |
+
+5. **A cache held an old state for good.** After the spike, memory grew two to three times as fast on every rollup node. Two guesses were wrong:
+   states retained for RPC, and subscriptions. A chain that has been idle for a second fetches a proof of its record and caches
+   it with its state; once traffic resumes nothing replaces the entry, so every replaced trie node stays alive. Pausing the clients
+   for 6 s in run 3 reproduced it (an operator went from 0.9 to 1.6 MiB/s). The entry now expires, and a test checks that. The long
+   run was not repeated, so the last two columns above include this leak.
