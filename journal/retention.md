@@ -78,3 +78,7 @@ cause. It is included in the percentiles.
    it with its state; once traffic resumes nothing replaces the entry, so every replaced trie node stays alive. Pausing the clients
    for 6 s in run 3 reproduced it (an operator went from 0.9 to 1.6 MiB/s). The entry now expires, and a test checks that. The long
    run was not repeated, so the last two columns above include this leak.
+
+That pause also showed a slow recovery from a burst. Nodes refused 346,000 of the submissions that followed with a retryable
+error, and the slowest operations took 31 s, probably because of the clients' doubling retry interval. This put run 3's
+overall p99 at 6.8 s.
