@@ -108,9 +108,8 @@ impl Shared {
     fn enqueue_message(&self, channel: Channel, peer: NodeId, bytes: Bytes) {
         let carries_blocks = matches!(channel, Channel::Block | Channel::Backfill);
         let max_length = MAX_CONTROL_MESSAGE_BYTES + if carries_blocks { MAX_ENTRY_BYTES } else { 0 };
-        let enqueue = |(key, queue): &PeerQueue| {
-            bytes.len() <= max_length && queue.try_send((key.clone(), bytes.into())).is_ok()
-        };
+        let enqueue =
+            |(key, queue): &PeerQueue| bytes.len() <= max_length && queue.try_send((key.clone(), bytes.into())).is_ok();
         if self.is_blocked(peer) || !self.queues.lock().get(&(channel, peer)).is_some_and(enqueue) {
             metrics::counter!("interlane_log_dropped_messages_total").increment(1);
         }
