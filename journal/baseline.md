@@ -1,0 +1,54 @@
+# The baseline, and the workloads since
+
+The tag `baseline` is commit `6ab803f`, the first that carried a payment through every role. All figures here are from an
+otherwise idle 32-vCPU virtual machine. Runs on the development machine, which was compiling, were useless for speed.
+
+## Baseline figures
+
+| `lanvale.toml` | Length | Finalized tx/s | Cross-rollup p50 | p99 | Cores | GiB |
+|---|---|---|---|---|---|---|
+| Unchanged | 60 s | 29,974 | 544 ms | 632 ms | 23.2 | 20.5 |
+| 45,000 tx/s | 24 s | 44,926 | 639 ms | 873 ms | 26.0 | 20.8 |
+| 60,000 tx/s | 18 s | 49,015 | 1,597 ms | infinite | 27.3 | 21.9 |
+
+It sustains 45,000 tx/s. At the reference load it passed every required check. Verifiers used 13.2 cores, operators 6.7,
+validators 2.3, sequencers 0.8 and relayers 0.1; the audit took 46 s.
+
+The expectation was that sender recovery would be nearly all of the CPU, 5 to 10 cores. But half as much load again cost
+only 2.8 more cores, which is 190 µs per transaction and matches four recoveries. The other 17 cores did not grow with the
+rate: they were work per block and thread wake-ups (`rollup-node-cpu.md`).
+
+## Later commits
+
+| Commit | Run | Result | Baseline, same run |
+|---|---|---|---|
+| `2a90e23` | `launch.toml`, 0.6 length | p99 624 ms, old proofs 12.7 ms, 19.4 cores, audit 64 s | 822 ms, 32.6 ms, 24.1 cores, 82 s |
+| `2a90e23` | `idle-rollups.toml`, 9 s | 17.1 cores | 22.5 cores |
+| `2a90e23` | 60,000 tx/s | 43,860 tx/s: worse | 49,015 tx/s |
+| `aa5322d` | 60,000 tx/s, 12 s | 59,727 tx/s, p99 1,076 ms | |
+| `aa5322d` | The other shapes | `docs/performance.md` | |
+| `46e3bc0` | The four reference workloads, and three alternating runs | `docs/performance.md` | |
+
+The loss at `2a90e23` left 8 cores idle while admission took 83 ms and refused nothing. It was gone after `70bde50`
+admitted each chain's transactions in independent jobs.
+
+`reorg.toml` first failed with a p99 of 64 s at only 3% of its rate. After a reorg, inputs whose commitments had been dropped
+looked overdue, so nodes refused 0.5% of the transactions as overload. That workload's client retries after 45 s, and a busy
+sender's later nonces wait too. With lag measured from the last reorg, the full workload has a p99 of 31.9 s.
+
+## Open: `failover.toml`
+
+| Commit | Length | Verifier catch-up | Worst p99 of the sampled seconds | Refusals | Verdict |
+|---|---|---|---|---|---|
+| `6ab803f` | 0.6 | 51 s | 2.6 s | 0 | fails catch-up, and `recovered` (1,156 ms) |
+| `7a06c4d` | 0.6 | 48 s | 1.4 s | 0 | fails catch-up |
+| `46e3bc0` | full | 36 s | infinite | 1,620,172 | fails `served`, `zone-loss-p99`, catch-up and `recovered` |
+
+Safety held. At `46e3bc0` the p99 stayed near 1 s or below through every lie, the sequencer faults and the start of both outages. It rose two seconds after the
+wiped verifier restarted, and again for operations in flight when the lost zone restarted. So catching up, not being down,
+harms the healthy nodes. Between these commits catch-up changed from plain replay to a snapshot and a backfill, which is the
+first suspect; the runs also differ in length, and the cause is not confirmed.
+
+The host also made that run's vCPUs wait for 104 s in all, and those of the `launch.toml` run for 107 s, against 18 s for
+the two workloads that met their latency goals. That may be part of why `launch.toml` had a p99 of 1,129 ms there and 624 ms
+at `2a90e23`. Neither was repeated.
