@@ -52,3 +52,9 @@ first suspect; the runs also differ in length, and the cause is not confirmed.
 The host also made that run's vCPUs wait for 104 s in all, and those of the `launch.toml` run for 107 s, against 18 s for
 the two workloads that met their latency goals. That may be part of why `launch.toml` had a p99 of 1,129 ms there and 624 ms
 at `2a90e23`. Neither was repeated.
+
+What turns a short CPU shortage into 30 s is clearer. A `lanvale.toml` run with no faults, during which other programs took
+10 cores on average, showed the same pattern. Once execution lagged by 600 ms, nodes refused transactions, and accepted the
+same senders' later nonces whenever the lag dipped. Twelve seconds after the load ended, 131,993 operations were unresolved
+and the network finalized nothing for 4 s: all of them waited for the client's fourth retry, 30 s after the first send. Two
+remedies are untried: admitting a transaction that fills a nonce gap even under lag, and a lag limit of a few seconds.
