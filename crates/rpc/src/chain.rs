@@ -72,6 +72,7 @@ impl Node {
             node: self.clone(),
             state: handle.get_finalized_state()?,
             history: handle.get_history()?.clone(),
+            initial_earliest_number: handle.get_history()?.get_earliest_number(),
             handle,
         })
     }

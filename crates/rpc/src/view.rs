@@ -19,6 +19,8 @@ pub(crate) struct View {
     pub handle: ChainHandle,
     pub state: ChainState,
     pub history: ChainHistory,
+    /// The history's earliest block when the view was made.
+    pub initial_earliest_number: u64,
 }
 
 impl View {
@@ -34,9 +36,15 @@ impl View {
         &self.node.config
     }
 
+    /// Returns the block from which the history has been complete for every read of this view. During a query, a
+    /// backfill can add blocks that an earlier read missed, and pruning can remove blocks.
+    pub fn get_earliest_number(&self) -> u64 {
+        self.initial_earliest_number.max(self.history.get_earliest_number())
+    }
+
     /// Checks that no block from `number` on is missing. Block 0 has no receipts, so it does not count.
     pub fn check_retained(&self, number: u64) -> Result<()> {
-        match self.history.get_earliest_number() {
+        match self.get_earliest_number() {
             earliest if number.max(1) < earliest => Err(HistoryError::BlockPruned { number, earliest }.into()),
             _ => Ok(()),
         }
@@ -44,12 +52,12 @@ impl View {
 
     /// Returns `result`, that of a lookup of `hash`, unless it is `None` and a block that this node lacks may hold `hash`.
     pub fn confirm_lookup<T>(&self, hash: Hash, result: Option<T>) -> Result<Option<T>> {
-        let earliest = self.history.get_earliest_number();
+        let earliest = self.get_earliest_number();
         // The history is read last, so that a transaction that is finalized meanwhile is found in one of the two.
         if result.is_some()
             || earliest == 1
             || self.find_pending_transaction(hash).is_some()
-            || !self.history.find_blocks_by_hash(hash, u64::MAX)?.is_empty()
+            || self.history.find_blocks_by_hash(hash, u64::MAX)?.iter().any(|block| block.header.number >= earliest)
         {
             return Ok(result);
         }

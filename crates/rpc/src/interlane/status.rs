@@ -209,7 +209,7 @@ impl View {
         let end = page.cursor.unwrap_or(PageCursor { block_number: u64::MAX, event_index: 0 });
         let last_number = end.block_number.min(self.number());
         let numbers = self.history.search_blocks(Term::Wallet(wallet), 0..=last_number, limit + 2)?;
-        let (mut messages, earliest_block) = (Vec::new(), self.history.get_earliest_number());
+        let (mut messages, earliest_block) = (Vec::new(), self.get_earliest_number());
         for &block_number in numbers.iter().rev() {
             let block = match self.history.get_block(block_number) {
                 Err(HistoryError::BlockPruned { .. }) => continue,
