@@ -28,7 +28,9 @@ const MAX_JOBS: usize = 8;
 const MIN_JOB_SIZE: usize = 32;
 const MAX_JOB_SIZE: usize = 256;
 /// How far execution, commitments or submission may lag before new transactions are refused.
-const MAX_PIPELINE_LAG: Duration = Duration::from_millis(600);
+///
+/// A refusal holds all later nonces of its sender until the client retries, so a brief lag is cheaper to wait out.
+const MAX_PIPELINE_LAG: Duration = Duration::from_millis(2500);
 
 type AdmissionResult = Result<Hash, AdmissionError>;
 

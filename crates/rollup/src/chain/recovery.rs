@@ -77,6 +77,7 @@ impl ChainHandle {
             let permit = self.node.recovery_permits.acquire().await;
             let prefers_replay = start.state.header().number > 0 && (start.state.is_ledger() || !self.is_verifier());
             let limit = self.node.config.max_replay_duration * if prefers_replay { OPERATOR_REPLAY_FACTOR } else { 1 };
+            let known_genesis = (start.state.header().number == 0).then(|| start.state.clone());
             let has_replay_failed = tokio::select! {
                 biased;
                 () = self.wait_for_slow_replay(limit), if !has_tried_snapshot => false,
@@ -92,7 +93,11 @@ impl ChainHandle {
             let Some(current) = self.find_replay_start().await else { break };
             has_tried_snapshot = true;
             let is_complete = self.get_history().is_ok_and(|history| history.get_earliest_number() == 1);
-            let has_loaded = self.load_snapshot(self.load_genesis_state().await?, &current, has_replay_failed).await;
+            let genesis = match known_genesis {
+                Some(genesis) => genesis,
+                None => self.load_genesis_state().await?,
+            };
+            let has_loaded = self.load_snapshot(genesis, &current, has_replay_failed).await;
             drop(permit);
             if has_loaded && is_complete && self.node.config.retention.is_none() {
                 self.chain.progress.write().backfill_start = Some(current);

@@ -84,7 +84,7 @@ fn f27_missing_verifiers_are_a_retryable_refusal() {
     run_cluster(async |mut cluster| {
         VERIFIERS[1..].iter().for_each(|host| cluster.simulation.kill_process(host));
         cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
-        cluster.sleep_ms(1_500).await;
+        cluster.sleep_ms(3_400).await;
         assert!(matches!(get_refusal(&cluster).await, AdmissionError::Overloaded(Overload::CommitmentLag { .. })));
         cluster.start_host(VERIFIERS[1]).await;
         cluster.wait_for_balance(&[OPERATOR], SOURCE, 5).await;
