@@ -1,0 +1,62 @@
+# From 6 to 24 machines
+
+The method and the current figures are in [docs/scale.md](../docs/scale.md). Each run here was made once, on machines whose
+CPU steal varied from 0 to 54%. Several changes landed between runs, so only the priority change has its own measured gain.
+Ramps are read from one client's 2-second windows.
+
+## The 24-machine series
+
+| Commit | Load | Result | What it showed |
+|---|---|---|---|
+| `176aab7`, just before the baseline | ramp, 40,000 to 240,000 | p99 1.0 to 1.2 s at 40,000; backlog from about 170,000 | 230 µs of CPU for each execution. Relayers submitted 32,700 entries/s for 6,500 real ones: their timeouts fired on delay, which added load |
+| `5fc40a1` | ramp, 100,000 to 260,000 | p99 mostly under 1 s up to about 185,000 | With signer hints and adaptive relayer timeouts, duplicate deliveries fell from 17,500/s to 15/s. Busiest machines 7.8 cores, idlest 5.8 |
+| `7035b08` | ramp, 160,000 to 300,000 | the same up to about 200,000 | Operators and verifiers balanced by host instead of by role. Four noisy machines were swapped at the same time, and the spread of CPU stayed 5.7 to 7.6, so the gain of the placement is not shown |
+| `87206fc` | 200,000 for 60 s | collapse, 25,000 refusals/s, with cores idle | The admission barrier of [admission-and-overload.md](admission-and-overload.md) |
+| `d545da2` | 200,000 for 60 s | p99 mostly 820 to 900 ms for 40 s, then a backlog | Two verifiers fell behind for good |
+| `d85f8f8` | 180,000 for 60 s | no backlog; windows of 720 to 830 ms, and several of 2 to 7 s | Ramps flatter the system: a rate that holds for 4 s does not hold for 60 |
+| `3f984a7` | 150,000 for 60 s | p99 1,117 ms | |
+
+## The limit
+
+At 150,000 tx/s, operators use 184 µs and each verifier 106 µs per transaction, 0.5 ms in all. The goal of 300,000 needs 150
+cores for that alone, and 20 machines have about 135 left after their network, batchers and storage. It cannot be met
+without cheaper execution. Signatures are the largest part; [sender-recovery.md](sender-recovery.md) has the faster, off-by-default path. We
+did not run that at scale, nor the million-transaction goal, which was conditional on this one.
+
+The next limit is attestations. With 40 busy rollups each validator receives 3 MB/s of them after compression (6 to 7 before).
+That follows the number of busy rollups, so 400 would need about 30 MB/s.
+
+## Validators beside busy verifiers
+
+On 6 and 12 machines the log fell behind its 50 ms schedule under load: four blocks took 216 to 246 ms. Operators and
+verifiers now lower their own priority. Four networks of 6 machines each ran both settings at 50,000 tx/s for 20 s, two
+in each order:
+
+| Network | Nice 0: p50, p99 (ms) | Nice 10: p50, p99 (ms) |
+|---|---|---|
+| 1 | 765, 1,001 | 707, 975 |
+| 2 | 683, 1,999 | 671, 1,300 |
+| 3 | 698, 1,658 | 619, 840 |
+| 4 | 759, 1,041 | 683, 916 |
+
+Afterwards four blocks took 200 to 201 ms at both sizes.
+
+## Wrong guesses
+
+- We expected longer batch and slot intervals to cut the per-block cost. On two networks of 12 machines at 70,000 tx/s, 25 ms
+  instead of 10 gave 45.8 against 47.3 cores on rollup nodes, which is noise. It did cut traffic from 297 to 236 MB/s. The
+  latencies were not comparable, because one network had a validator on a machine with 46% steal.
+- We expected the tail to be queueing. It is mostly the client's retry: p99s cluster at 2.7 to 2.8 s, one 2 s retry interval
+  above the normal latency. A pause of over 600 ms made a node refuse transactions. That threshold is now 2.5 s, but the runs
+  on many machines were not repeated with it.
+
+## Regions
+
+An earlier run (`57fc10a`, 80,000 tx/s, same round trips and 200 ms blocks) had window p99s of about 2,710 ms, 1.36 times the floor. When
+a region froze, they rose to 5.9 s and were back at 2.7 s within 10 s. At 150,000 the ratio is 1.6, above the goal of 1.5.
+The stages add up as expected: a certificate takes 97 ms, about one round trip, and inclusion 192 ms. We tried no other block time.
+
+## A dead validator slowed the audit
+
+After the first machine-loss run, the audit was at a fifth of one core when we looked, and we abandoned it. Each request for
+blocks tried the validators in random order, so one in four began with a 3 s timeout. Validators that have been failing now come last.
