@@ -12,6 +12,8 @@ A fixed rate limit would be wrong on every machine but one. The node refuses by 
 signature: when its oldest unsent transaction, unexecuted input or uncommitted input is older than 600 ms plus one or
 two block times, or when finality has stalled. Deliveries do not pass through admission, so they keep moving.
 
+That limit was later raised to 2.5 s ([baseline.md](baseline.md)); the figures in this entry are from before.
+
 The first version failed `reorg.toml` with a p99 of 64 s, even at 3% of its rate. A reorg drops commitments, so inputs
 three blocks old were uncommitted again and looked like overload. It refused 0.5% of the transactions. Lag now counts
 from the last reorg, and the p99 is 32.2 s (one run at 15% of the rate, on an 8-core virtual machine).

@@ -36,7 +36,7 @@ admitted each chain's transactions in independent jobs.
 looked overdue, so nodes refused 0.5% of the transactions as overload. That workload's client retries after 45 s, and a busy
 sender's later nonces wait too. With lag measured from the last reorg, the full workload has a p99 of 31.9 s.
 
-## Open: `failover.toml`
+## `failover.toml`
 
 | Commit | Length | Verifier catch-up | Worst p99 of the sampled seconds | Refusals | Verdict |
 |---|---|---|---|---|---|
@@ -56,5 +56,10 @@ at `2a90e23`. Neither was repeated.
 What turns a short CPU shortage into 30 s is clearer. A `lanvale.toml` run with no faults, during which other programs took
 10 cores on average, showed the same pattern. Once execution lagged by 600 ms, nodes refused transactions, and accepted the
 same senders' later nonces whenever the lag dipped. Twelve seconds after the load ended, 131,993 operations were unresolved
-and the network finalized nothing for 4 s: all of them waited for the client's fourth retry, 30 s after the first send. Two
-remedies are untried: admitting a transaction that fills a nonce gap even under lag, and a lag limit of a few seconds.
+and the network finalized nothing for 4 s: all of them waited for the client's fourth retry, 30 s after the first send.
+
+Two changes followed together, so neither has its own figure: a lag limit of 2.5 s, and reusing the genesis state for the
+snapshot instead of building it a second time. In the next full run the wiped verifier was back in 19.9 s, every operation
+was served, and the zone-loss p99 was 1,525 ms. `recovered` still failed at 1,834 ms, with other programs taking 2 cores on
+average: the restarted zone needs 27 s to catch up, and competes for the machine during that check's window. Still untried
+are admitting a transaction that fills a nonce gap under lag, and a lower priority while catching up.
