@@ -9,7 +9,7 @@ starting node has to tell "my journal is current" from "my journal is intact but
 
 ## Options for the mark beside the key
 
-These were compared by reasoning; only the last was built.
+These were compared by reasoning; only the last two were built.
 
 | Option | Verdict |
 |---|---|
@@ -18,7 +18,8 @@ These were compared by reasoning; only the last was built.
 | The highest view voted in | Too coarse. A copy taken between the notarize and the finalize vote of one view reaches it, and the node then votes to nullify that view |
 | The last vote, synced in parallel with the journal | After a power loss the mark can be ahead of an intact journal, on all nodes at once |
 | The last vote, synced after the journal | Exact, but it adds three syncs to the five on each block's path |
-| **The last 8 votes, written before each is sent, synced every 500 ms** | Chosen. One `pwrite` a vote |
+| The last 8 votes, written before each is sent, synced every 500 ms | Chosen first, for its one `pwrite` a vote. We knew that a power loss followed by the restoration of a copy from the 500 ms before it was unsafe, and thought it too unlikely. Simulation seed 1031215 did just that, and the validator voted twice |
+| **The last 8 votes, synced after the journal and before each is sent** | Chosen. Three more syncs a block, each an overwrite of one sector |
 
 The journal is current if each marked vote is in it, or lies at or below a finalization in it. It takes several votes,
 because nullify votes are resent, so the vote sent last need not be the one journaled last. A power loss can only make the
@@ -33,7 +34,6 @@ views above its own highest certificate, and an honest signer of that certificat
 
 In each case the validator counts as the one Byzantine node for a few views.
 
-- A power loss, followed by the restoration of a copy that was taken in the 500 ms before it.
 - Restoring the key's directory together with the data directory.
 - Losing both directories before the network's first certificate.
 

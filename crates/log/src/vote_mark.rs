@@ -4,7 +4,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use alloy_primitives::hex;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,8 +14,6 @@ use parking_lot::Mutex;
 const FORMAT_VERSION: u8 = 1;
 /// Nullify votes are sent repeatedly, so the vote sent last need not be the one journaled last.
 const RECORDED_VOTE_COUNT: usize = 8;
-/// Every vote is written before it is sent, but synced only this often (journal/validator-rejoin.md).
-const SYNC_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum VoteKind {
@@ -44,13 +41,12 @@ pub(crate) struct VoteMark {
 }
 
 impl VoteMark {
-    /// Opens the mark of `node` in the network `network_id`, and keeps syncing it.
+    /// Opens the mark of `node` in the network `network_id`.
     pub fn open(runtime: &Runtime, network_id: NetworkId, node: NodeId) -> io::Result<Self> {
         let name = format!("vote-mark-{}-{}", hex::encode(&network_id.0[..8]), hex::encode(&node.0[..8]));
         let file = runtime.open_key_directory()?.open_file(&name)?;
         // An unreadable mark counts as missing, which only delays voting.
         let votes = codec::decode_versioned(FORMAT_VERSION, &file.read_at(0, file.get_length()? as usize)?).ok();
-        runtime.spawn(sync_periodically(runtime.clone(), file.clone()));
         Ok(Self { file, votes: Mutex::new(votes) })
     }
 
@@ -59,31 +55,19 @@ impl VoteMark {
         *self.votes.lock()
     }
 
-    /// Records `vote`. The caller sends the vote only if this succeeds.
+    /// Records `vote` durably. The caller sends the vote only if this succeeds.
     pub fn record_vote(&self, vote: VoteId) -> io::Result<()> {
         let mut recorded = self.votes.lock();
         if recorded.is_some_and(|votes| votes.contains(&vote)) {
             return Ok(());
         }
         let mut votes = recorded.unwrap_or_default();
-        let accepts_empty_journal = votes == RecordedVotes::default();
         votes.rotate_right(1);
         votes[0] = vote;
         self.file.write_at(0, &codec::encode_versioned(FORMAT_VERSION, &votes))?;
-        if accepts_empty_journal {
-            self.file.sync()?;
-        }
+        // A mark that a power loss has rewound would accept the journal of a recent backup.
+        self.file.sync()?;
         *recorded = Some(votes);
         Ok(())
-    }
-}
-
-async fn sync_periodically(runtime: Runtime, file: Arc<dyn File>) {
-    loop {
-        runtime.sleep(SYNC_INTERVAL).await;
-        let file = file.clone();
-        if let Err(error) = runtime.run_blocking(move || file.sync()).await {
-            tracing::error!(%error, "cannot sync the vote mark");
-        }
     }
 }

@@ -118,6 +118,11 @@ mod tests {
     }
 
     #[test]
+    fn validator_restored_from_a_backup_just_after_a_power_loss_votes_once() {
+        assert_eq!(run_seed(1_031_215, &[]).err().map(|error| format!("{error:#}")), None);
+    }
+
+    #[test]
     fn seed_replays_exactly() {
         for seed in 12..15 {
             assert_eq!(run_seed(seed, &[]).unwrap(), run_seed(seed, &[]).unwrap());
