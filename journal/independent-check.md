@@ -54,7 +54,7 @@ extra unit, timestamps moved by 100 ms, or a null receipt. All 20 were detected,
 | 8 | After a snapshot, `latest` lacked its body, and after the first fix its `size` | Seeds 3 and 4 | `004124f` |
 | 9 | A node killed 65 ms after starting on an empty disk never started again, because creating the store was not atomic | Seed 9. The scenario `kill-during-first-start`, added for it, gave 8 failed starts in 400 | `369a2b3` |
 | 10 | During a backfill, a correct status lacked its `queued` step | Seeds 3 and 9: 6 times | `004124f` |
-| 11 | A query that spans the end of a backfill misses old blocks and gives no error, so a status went from `returned` to `reverted`. The code reads the earliest block after the lookup | Seed 103: 2 of 291,336 replies | Open |
+| 11 | A query that spans the end of a backfill misses old blocks and gives no error, so a status went from `returned` to `reverted`. The code reads the earliest block after the lookup | Seed 103: 2 of 291,336 replies | `e9710ab` |
 
 No run found a wrong execution, refund, order or supply. Except for 4, every finding was in recovery. The first two runs
 passed, because their history was short enough to replay. `snapshots.toml` forces the snapshot path within seconds, and
@@ -86,6 +86,9 @@ run was shorter (330 s, not 420 s) and had another fault order. Then five new se
 | 103 | `snapshots.toml` | 200 | 291,336 | 3,994 | 78 | **Failed**: finding 11 |
 | 104 | `snapshots.toml` | 200 | 294,493 | 4,207 | 254 | Passed |
 | 105 | default, `--mutate` | 15 | 46,593 | 570 | 3 | Passed, 20 of 20 detected |
+
+After the fix of 11, seeds 103 (70 s), 106 and 107 (60 s each) passed with `snapshots.toml`. That is weak evidence: the
+race is rare, and the shorter run of 103 ends before the point of its failure. The fix rests on reading the code.
 
 Judging scans all events for each log or status query, so it is quadratic: a 330 s record took about 5 minutes.
 
