@@ -13,6 +13,8 @@ signature: when its oldest unsent transaction, unexecuted input or uncommitted i
 two block times, or when finality has stalled. Deliveries do not pass through admission, so they keep moving.
 
 That limit was later raised to 2.5 s ([baseline.md](baseline.md)); the figures in this entry are from before.
+The longer wait in its test exposed a defect: refusals stopped once the oldest uncommitted input left the node's window, after
+about 30 s by default. Such an input now counts as overdue.
 
 The first version failed `reorg.toml` with a p99 of 64 s, even at 3% of its rate. A reorg drops commitments, so inputs
 three blocks old were uncommitted again and looked like overload. It refused 0.5% of the transactions. Lag now counts

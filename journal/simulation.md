@@ -66,6 +66,9 @@ Registry changes were then added to the schedules. Of seeds 200,000 to 209,999 a
 So a clean run of 10,000 had not been the end. The first guess at its cause, an old claim by a validator to be at the head, was wrong.
 Two temporary log lines in a replay showed the real one.
 
+5,600 new seeds passed at e17d46d. Of 10,150 more at 2845087, seed 1031215 made a validator vote twice
+([validator-rejoin.md](validator-rejoin.md)). With the fix, 8c7f339, 10,560 seeds passed: 10,240 new ones, and 320 around that seed.
+
 ## Fuzzing
 
 Nine targets assert soundness or canonical encoding. Only the workspace's crates are instrumented, through a compiler wrapper, which

@@ -133,7 +133,10 @@ impl ChainHandle {
         if let Some(lag) = find_lag(progress.get_arrival_after(progress.get_tip_number()), 1) {
             return Err(Overload::ExecutionLag { lag });
         }
-        match find_lag(progress.get_arrival_after(progress.get_committed_number()), 2) {
+        // An uncommitted input that has left the window has no arrival time, and counts from the node's start.
+        let committed_number = progress.get_committed_number();
+        let expired_arrival = (committed_number < progress.inputs.start().number).then(Instant::default);
+        match find_lag(progress.get_arrival_after(committed_number).or(expired_arrival), 2) {
             Some(lag) => Err(Overload::CommitmentLag { lag }),
             None => Ok(()),
         }

@@ -85,7 +85,8 @@ fn f27_missing_verifiers_are_a_retryable_refusal() {
         VERIFIERS[1..].iter().for_each(|host| cluster.simulation.kill_process(host));
         cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
         cluster.sleep_ms(3_400).await;
-        assert!(matches!(get_refusal(&cluster).await, AdmissionError::Overloaded(Overload::CommitmentLag { .. })));
+        let refusal = get_refusal(&cluster).await;
+        assert!(matches!(refusal, AdmissionError::Overloaded(Overload::CommitmentLag { .. })), "{refusal}");
         cluster.start_host(VERIFIERS[1]).await;
         cluster.wait_for_balance(&[OPERATOR], SOURCE, 5).await;
         assert!(!get_refusal(&cluster).await.is_retryable());
