@@ -27,7 +27,9 @@ rate: they were work per block and thread wake-ups (`rollup-node-cpu.md`).
 | `2a90e23` | 60,000 tx/s | 43,860 tx/s: worse | 49,015 tx/s |
 | `aa5322d` | 60,000 tx/s, 12 s | 59,727 tx/s, p99 1,076 ms | |
 | `aa5322d` | The other shapes | `docs/performance.md` | |
-| `46e3bc0` | The four reference workloads, and three alternating runs | `docs/performance.md` | |
+| `46e3bc0` | The four reference workloads with their own seeds; the stage, role and alternating tables of `docs/performance.md` | `lanvale` p99 589 ms, `reorg` 31.9 s, `launch` 1,129 ms; `failover` below | |
+| `e17d46d` | `lanvale.toml`, seeds 9101, 9104, 9105 | p99 585, 623, 583 ms; 17.6, 18.8, 17.3 cores; audit 25 to 27 s | |
+| `e17d46d` | `reorg.toml`, seed 9102; `launch.toml`, seed 9103 | p99 32.0 s; p99 665 ms. Both pass | |
 
 The loss at `2a90e23` left 8 cores idle while admission took 83 ms and refused nothing. It was gone after `70bde50`
 admitted each chain's transactions in independent jobs.
@@ -51,7 +53,7 @@ first suspect; the runs also differ in length, and the cause is not confirmed.
 
 The host also made that run's vCPUs wait for 104 s in all, and those of the `launch.toml` run for 107 s, against 18 s for
 the two workloads that met their latency goals. That may be part of why `launch.toml` had a p99 of 1,129 ms there and 624 ms
-at `2a90e23`. Neither was repeated.
+at `2a90e23`. At `e17d46d`, with 45 s of waiting, it was 665 ms.
 
 What turns a short CPU shortage into 30 s is clearer. A `lanvale.toml` run with no faults, during which other programs took
 10 cores on average, showed the same pattern. Once execution lagged by 600 ms, nodes refused transactions, and accepted the
