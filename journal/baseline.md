@@ -65,3 +65,7 @@ snapshot instead of building it a second time. In the next full run the wiped ve
 was served, and the zone-loss p99 was 1,525 ms. `recovered` still failed at 1,834 ms, with other programs taking 2 cores on
 average: the restarted zone needs 27 s to catch up, and competes for the machine during that check's window. Still untried
 are admitting a transaction that fills a nonce gap under lag, and a lower priority while catching up.
+
+That run was the lucky one. At `cdb80e8`, with seed 5104 and nothing else on the machine, the verifier needed 36.8 s, the zone-loss
+p99 was 9.3 s and `recovered` 14.7 s, though every operation was served. The commits between add a sync before each vote and
+a refusal for very old uncommitted input. We did not separate their effect from that of the seed and the host.
