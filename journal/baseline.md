@@ -69,3 +69,5 @@ are admitting a transaction that fills a nonce gap under lag, and a lower priori
 That run was the lucky one. At `cdb80e8`, with seed 5104 and nothing else on the machine, the verifier needed 36.8 s, the zone-loss
 p99 was 9.3 s and `recovered` 14.7 s, though every operation was served. The commits between add a sync before each vote and
 a refusal for very old uncommitted input. We did not separate their effect from that of the seed and the host.
+`lanvale.toml` at that commit, on the same machine, had a p99 of 829 ms against 583 to 623 at `e17d46d` on another one. An alternating
+comparison of the two commits is the next measurement to make.
