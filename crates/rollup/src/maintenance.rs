@@ -1,11 +1,10 @@
-//! Periodic work: gauges, expiry of cached batches, snapshots for the storage group, and pruning.
+//! Periodic work: gauges, expiry of cached batches, and pruning.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_history::HistoryError;
-use interlane_primitives::ChainIndex;
 use metrics::gauge;
 use tracing::warn;
 
@@ -39,22 +38,6 @@ fn record_gauges(handle: &ChainHandle) {
         .set(input_number.saturating_sub(progress.get_tip_number()) as f64);
     gauge!("interlane_rollup_uncommitted_blocks", &labels)
         .set(input_number.saturating_sub(progress.get_committed_number()) as f64);
-}
-
-/// Uploads a verifier's snapshots. That of an idle rollup is repeated too, because its resume height advances.
-pub(crate) async fn upload_snapshots(node: Arc<Node>) {
-    let config = &node.config;
-    let interval =
-        config.retention.map_or(config.snapshot_interval, |retention| config.snapshot_interval.min(retention / 2));
-    loop {
-        node.runtime.sleep(interval.max(config.checkpoint_interval)).await;
-        for handle in node.list_chains() {
-            let is_due = handle.index() != ChainIndex::LEDGER && handle.is_verifier() && handle.check_ready().is_ok();
-            if is_due && let Err(error) = handle.upload_snapshot().await {
-                warn!(chain = %handle.id(), %error, "failed to upload a snapshot");
-            }
-        }
-    }
 }
 
 /// Deletes the blocks, and the consumed outbox entries, that are older than `retention`.

@@ -11,17 +11,23 @@ use alloy_primitives::map::DefaultHashBuilder;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_execution::{ChainState, StateChanges, decode_channel_entry};
 use interlane_primitives::{Bytes, ChainIndex, ChannelRecord, Height, codec};
-use interlane_runtime::{Keyspace, Runtime, Store, WriteBatch};
+use interlane_runtime::{Entries, Keyspace, Runtime, Store, WriteBatch};
 use tracing::error;
 
 use crate::StorageError;
 use crate::chain::FinalizedBlock;
 use crate::node::Node;
+use crate::snapshot::ChangeLog;
 
 /// Version of [`StoredHead`] and of the key layout.
 const STATE_VERSION: u8 = 2;
 /// The head of an idle chain, in which only the resume height changes, is written at one checkpoint in this many.
 const IDLE_CHECKPOINT_PERIOD: u64 = 16;
+
+/// Keys of one chain's entries.
+pub(crate) type KeyRange = std::ops::Range<Bytes>;
+/// Every key has 1 to 63 bytes.
+pub(crate) const ALL_KEYS: KeyRange = Bytes::from_static(&[0])..Bytes::from_static(&[u8::MAX; 64]);
 
 /// The block that the stored entries belong to.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -49,16 +55,10 @@ impl StoredHead {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredState {
     pub head: StoredHead,
-    entries: Vec<(Bytes, Bytes)>,
+    pub entries: Vec<(Bytes, Bytes)>,
 }
 
 impl StoredState {
-    /// Returns the channel records, which tell a snapshot which outbox entries belong to this block.
-    pub fn list_channel_records(&self) -> Result<Vec<ChannelRecord>, StorageError> {
-        let channels = self.entries.iter().filter_map(|(key, value)| decode_channel_entry(key, value));
-        channels.map(|entry| Ok(entry?.1.compute_record())).collect()
-    }
-
     /// Applies the entries to `genesis`.
     pub fn restore(&self, genesis: &ChainState) -> Result<FinalizedBlock, StorageError> {
         let state = genesis.restore(self.entries.iter().map(|(key, value)| (key, value)), &self.head.checkpoint)?;
@@ -72,12 +72,41 @@ pub(crate) struct StateStore {
     keyspace: Keyspace,
     /// Held from reading a chain's progress until that is written, so that a snapshot cannot come in between.
     pub write_lock: tokio::sync::Mutex<()>,
+    pub change_log: ChangeLog,
 }
 
 impl StateStore {
     pub fn open(runtime: &Runtime) -> Result<Self, StorageError> {
         let store = runtime.open_store()?;
-        Ok(Self { keyspace: store.open_keyspace("rollup-state")?, store, write_lock: Default::default() })
+        let keyspace = store.open_keyspace("rollup-state")?;
+        Ok(Self { keyspace, store, write_lock: Default::default(), change_log: ChangeLog::default() })
+    }
+
+    pub fn read_head(&self, index: ChainIndex) -> Result<Option<StoredHead>, StorageError> {
+        let head = self.keyspace.get(index.0.to_be_bytes())?;
+        Ok(head.map(|head| codec::decode_versioned(STATE_VERSION, &head)).transpose()?)
+    }
+
+    /// Returns the records of the chain's stored channels with `peers`.
+    pub fn read_channel_records(
+        &self,
+        index: ChainIndex,
+        peers: impl Iterator<Item = ChainIndex>,
+    ) -> Result<Vec<ChannelRecord>, StorageError> {
+        let mut records = Vec::new();
+        for key in peers.map(|peer| peer.0.to_be_bytes()) {
+            let value = self.keyspace.get([index.0.to_be_bytes(), key].concat())?;
+            let entry = value.and_then(|value| decode_channel_entry(&key, &value)).transpose()?;
+            records.extend(entry.map(|(_, channel)| channel.compute_record()));
+        }
+        Ok(records)
+    }
+
+    /// Iterates over the chain's entries in `range`, as they are at the time of the call.
+    pub fn scan_entries(&self, index: ChainIndex, range: KeyRange) -> Entries {
+        let prefix = index.0.to_be_bytes();
+        let rows = self.keyspace.scan_range([&prefix, &range.start[..]].concat()..[&prefix, &range.end[..]].concat());
+        Box::new(rows.map(move |row| row.map(|(key, value)| (key.slice(prefix.len()..), value))))
     }
 
     /// Reads one consistent version of a chain's state.
@@ -97,6 +126,7 @@ impl StateStore {
         stored: &StoredState,
         block: &FinalizedBlock,
     ) -> Result<(), StorageError> {
+        self.change_log.stop_recording(index);
         let mut batch = WriteBatch::new();
         for row in self.keyspace.scan_prefix(index.0.to_be_bytes()) {
             batch.remove(&self.keyspace, row?.0);
@@ -109,16 +139,18 @@ impl StateStore {
         &self,
         updates: &[(ChainIndex, FinalizedBlock, Vec<Arc<StateChanges>>)],
     ) -> Result<(), StorageError> {
-        let mut batch = WriteBatch::new();
+        let (mut batch, mut written) = (WriteBatch::new(), Vec::new());
         for (index, block, changes) in updates {
             let merged: HashMap<_, _, DefaultHashBuilder> =
                 changes.iter().flat_map(|changes| changes.iter_entries()).collect();
             // Sorted keys are inserted faster, and in an order that does not depend on the hasher's seed.
             let mut entries = Vec::from_iter(merged);
             entries.sort_unstable_by_key(|&(key, _)| key);
-            self.add_writes(&mut batch, *index, block, entries.into_iter());
+            self.add_writes(&mut batch, *index, block, entries.iter().copied());
+            written.push((*index, entries));
         }
         self.store.commit(batch)?;
+        written.into_iter().for_each(|(index, entries)| self.change_log.record_entries(index, entries.into_iter()));
         Ok(self.store.sync()?)
     }
 

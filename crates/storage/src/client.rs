@@ -1,6 +1,7 @@
 //! Requests to a storage group, of whose 3f+1 members f may be silent or lie.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -129,26 +130,22 @@ async fn query_members<T, F: Future<Output = Option<T>>>(
     }
 }
 
-/// The rate from one verifier to one member. A growing state then makes snapshots rarer instead of taking more of the
-/// network and the disks (`journal/retention.md`).
-const SNAPSHOT_BYTES_PER_SECOND: f64 = 5e6;
+/// The rate from one verifier to one member, which leaves most of the link to attestations. The reference load needs
+/// about half of it (`journal/incremental-snapshots.md`).
+const SNAPSHOT_BYTES_PER_SECOND: f64 = 8e6;
 
-/// Stores this verifier's snapshot of `chain` after block `block_number` on at least a quorum of `group`.
+/// Stores this verifier's snapshot on at least a quorum of `group`.
 ///
-/// The inputs of all later blocks must be above the finalized `base_height`.
+/// `chunks` are those that its previous snapshot does not have, by hash. A member that lacks any other chunk does not
+/// count towards the quorum, and copies the snapshot from its peers later.
 pub async fn upload_snapshot(
     network: &Network,
     group: &[NodeId],
-    chain: ChainId,
-    base_height: Height,
-    block_number: u64,
-    chunks: Vec<Bytes>,
+    descriptor: SnapshotDescriptor,
+    chunks: &BTreeMap<Hash, Bytes>,
 ) -> Result<(), QuorumError> {
-    let hash_chunks = || chunks.into_iter().map(|chunk| (SnapshotDescriptor::hash_chunk(&chunk), chunk)).unzip();
-    let (chunk_hashes, chunks): (Vec<_>, Vec<_>) = network.runtime().run_blocking(hash_chunks).await;
-    let descriptor = SnapshotDescriptor { chain, base_height, block_number, chunk_hashes };
     let offer = OfferSnapshot(network.key().sign(network.network_id(), descriptor));
-    let results = join_all(group.iter().map(|&member| send_snapshot(network, member, &offer, &chunks))).await;
+    let results = join_all(group.iter().map(|&member| send_snapshot(network, member, &offer, chunks))).await;
     match results.into_iter().filter_map(Result::err).nth(get_fault_tolerance(group.len())) {
         Some(error) => Err(QuorumError { quorum: get_quorum(group.len()), last_error: error.to_string() }),
         None => Ok(()),
@@ -159,11 +156,11 @@ async fn send_snapshot(
     network: &Network,
     member: NodeId,
     offer: &OfferSnapshot,
-    chunks: &[Bytes],
+    chunks: &BTreeMap<Hash, Bytes>,
 ) -> Result<(), NetworkError> {
     let descriptor = &offer.0.value;
     let missing = network.call(member, offer, TRANSFER_TIMEOUT).await?;
-    for (hash, chunk) in descriptor.chunk_hashes.iter().zip(chunks) {
+    for (hash, chunk) in chunks {
         if missing.contains(hash) {
             let request = UploadSnapshotChunk { chain: descriptor.chain, chunk: chunk.clone() };
             let pause =

@@ -217,8 +217,8 @@ async fn copy_snapshot(
     descriptor: Signed<SnapshotDescriptor>,
 ) -> Result<(), RepairError> {
     check_descriptor(node.network.network_id(), spec, &descriptor)?;
-    let (chain, signer) = (spec.id, descriptor.signature.signer);
-    let offer_snapshot = move |snapshots: &SnapshotStore| snapshots.offer_snapshot(descriptor);
+    let (chain, signer, spec) = (spec.id, descriptor.signature.signer, spec.clone());
+    let offer_snapshot = move |snapshots: &SnapshotStore| snapshots.offer_snapshot(&spec, descriptor);
     for hash in node.write_snapshots(offer_snapshot.clone()).await? {
         let chunk = fetch_snapshot_chunk(&node.network, group, chain, hash).await?;
         node.runtime().sleep(Duration::from_secs_f64(chunk.len() as f64 / SNAPSHOT_COPY_BYTES_PER_SECOND)).await;

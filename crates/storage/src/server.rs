@@ -61,9 +61,9 @@ async fn offer_snapshot(node: Arc<StorageNode>, peer: NodeId, request: OfferSnap
     if descriptor.signature.signer != peer {
         return Err(Refusal::Invalid(format!("node {peer} is not the signer of the snapshot")));
     }
-    let registry = node.get_registry();
-    check_descriptor(node.network.network_id(), node.find_rollup(&registry, descriptor.value.chain)?, &descriptor)?;
-    node.write_snapshots(|snapshots| snapshots.offer_snapshot(descriptor)).await
+    let spec = node.find_rollup(&node.get_registry(), descriptor.value.chain)?.clone();
+    check_descriptor(node.network.network_id(), &spec, &descriptor)?;
+    node.write_snapshots(move |snapshots| snapshots.offer_snapshot(&spec, descriptor)).await
 }
 
 async fn write_chunk(node: Arc<StorageNode>, peer: NodeId, request: UploadSnapshotChunk) -> Result<(), Refusal> {

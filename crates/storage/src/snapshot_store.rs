@@ -68,8 +68,9 @@ impl SnapshotStore {
         }
     }
 
-    /// Returns the missing chunks of an authenticated `descriptor`. With none missing, it stores the descriptor.
-    pub fn offer_snapshot(&self, descriptor: Signed<SnapshotDescriptor>) -> io::Result<Vec<Hash>> {
+    /// Returns the missing chunks of an authenticated `descriptor` of the chain `spec`. With none missing, it stores
+    /// the descriptor.
+    pub fn offer_snapshot(&self, spec: &ChainSpec, descriptor: Signed<SnapshotDescriptor>) -> io::Result<Vec<Hash>> {
         let (chain, signer) = (descriptor.value.chain, descriptor.signature.signer);
         let mut offered = self.offered.lock();
         if self.is_superseded(&descriptor) {
@@ -83,9 +84,10 @@ impl SnapshotStore {
         let offers = offered.entry(chain).or_default();
         offers.insert(signer, chunk_hashes.clone());
         if missing.is_empty() {
-            self.directory.write_file(&format!("{chain}-{signer}"), &encode_stored(&descriptor))?;
+            self.directory.write_file(&format_descriptor_name(chain, signer), &encode_stored(&descriptor))?;
             self.insert_complete(descriptor);
-            offers.remove(&signer);
+            offers.retain(|other, _| *other != signer && spec.verifiers.contains(other));
+            self.remove_retired_descriptors(spec)?;
         }
 
         let complete = self.list_descriptors(chain);
@@ -94,6 +96,19 @@ impl SnapshotStore {
         }
         stored.iter().try_for_each(|unreferenced| chunk_directory.remove_file(&unreferenced.to_string()))?;
         Ok(missing)
+    }
+
+    /// Removes the descriptors of former verifiers once the current ones cover their blocks.
+    fn remove_retired_descriptors(&self, spec: &ChainSpec) -> io::Result<()> {
+        let coverage = self.get_coverage(spec);
+        for Signed { value, signature } in self.list_descriptors(spec.id) {
+            let is_covered = value.block_number <= coverage.block_number && value.base_height <= coverage.base_height;
+            if is_covered && !spec.verifiers.contains(&signature.signer) {
+                self.directory.remove_file(&format_descriptor_name(spec.id, signature.signer))?;
+                self.complete.lock().entry(spec.id).or_default().remove(&signature.signer);
+            }
+        }
+        Ok(())
     }
 
     /// Stores a chunk of the snapshot that `signer` has offered.
@@ -125,4 +140,8 @@ impl SnapshotStore {
     pub fn replace_chunk(&self, chain: ChainId, chunk: &[u8]) -> io::Result<()> {
         self.open_chunk_directory(chain)?.write_file(&SnapshotDescriptor::hash_chunk(chunk).to_string(), chunk)
     }
+}
+
+fn format_descriptor_name(chain: ChainId, signer: NodeId) -> String {
+    format!("{chain}-{signer}")
 }

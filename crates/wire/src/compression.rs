@@ -12,11 +12,13 @@ const MAX_UNCOMPRESSED_BYTES: usize = 64 << 20;
 /// No LZ4 block expands more than this, so a larger stated length is refused before it is allocated.
 const MAX_EXPANSION_RATIO: usize = 256;
 
-pub(crate) fn compress_field<T: BorshSerialize>(value: &T, writer: &mut impl Write) -> io::Result<()> {
+/// Writes the compressed encoding of `value`.
+pub fn compress_field<T: BorshSerialize>(value: &T, writer: &mut impl Write) -> io::Result<()> {
     lz4_flex::compress_prepend_size(&codec::encode(value)).serialize(writer)
 }
 
-pub(crate) fn decompress_field<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
+/// Reads the output of [`compress_field`], which may be untrusted.
+pub fn decompress_field<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
     let bytes = Vec::<u8>::deserialize_reader(reader)?;
     let (length, block) = lz4_flex::block::uncompressed_size(&bytes).map_err(io::Error::other)?;
     let limit = MAX_UNCOMPRESSED_BYTES.min(block.len().saturating_mul(MAX_EXPANSION_RATIO));

@@ -3,7 +3,7 @@
 //! Method ids are grouped by role: 1xx base validators, 2xx storage nodes, 3xx sequencers, 4xx rollup nodes.
 
 pub mod base;
-mod compression;
+pub mod compression;
 pub mod log;
 pub mod rollup;
 pub mod sequencer;

@@ -20,7 +20,7 @@ pub const MAX_REQUESTED_BATCHES: usize = 4096;
 /// Size of one chunk of a snapshot.
 pub const MAX_SNAPSHOT_CHUNK_BYTES: usize = 8 << 20;
 /// Chunks of one snapshot.
-pub const MAX_SNAPSHOT_CHUNKS: usize = 4096;
+pub const MAX_SNAPSHOT_CHUNKS: usize = 16_384;
 
 /// Call, from sequencers only: stores the batches durably, and then signs the manifest.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

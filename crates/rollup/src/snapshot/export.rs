@@ -1,26 +1,36 @@
-//! Makes snapshots from the stored state, for peers and for the storage group.
+//! Makes snapshots from the stored state, and streams them to peers.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_network::Publisher;
-use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Height, Inclusion, NodeId, codec};
+use interlane_network::{NetworkError, Publisher};
+use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Height, Inclusion, NodeId};
+use interlane_runtime::Entries;
 use interlane_wire::Refusal;
 use interlane_wire::rollup::SubscribeSnapshot;
+use tokio::sync::MutexGuard;
+use tracing::info;
 
-use super::{CHUNK_BYTES, SNAPSHOT_VERSION, Snapshot, SnapshotError};
-use crate::ChainHandle;
+use super::format::encode_group;
+use super::{CHUNK_BYTES, Snapshot, SnapshotError};
 use crate::consumption::list_queues;
 use crate::node::Node;
-use crate::persistence::StoredHead;
+use crate::persistence::{ALL_KEYS, KeyRange, StoredHead, StoredState};
+use crate::{ChainHandle, StorageError};
 
 /// Consumers are asked once for the snapshots of all chains that are made within this time.
 const MAX_COUNT_AGE: Duration = Duration::from_secs(5);
+/// Time for a peer to accept a chunk. An open scan keeps the store from deleting old versions.
+const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 
-struct EncodedSnapshot {
-    block_number: u64,
-    resume_height: Height,
-    chunks: Vec<Bytes>,
+/// A snapshot whose entries have not been read yet.
+pub(super) struct Export {
+    pub block_number: u64,
+    /// The inputs of all later blocks are above this finalized height.
+    pub base_height: Height,
+    /// The result of [`Snapshot::encode_prefix`].
+    pub prefix: Vec<u8>,
+    pub scans: Vec<(KeyRange, Entries)>,
 }
 
 /// A snapshot costs a scan of the chain's state, so only registered nodes get one.
@@ -28,51 +38,85 @@ pub(crate) async fn publish_snapshot(
     node: Arc<Node>,
     peer: NodeId,
     SubscribeSnapshot(chain): SubscribeSnapshot,
-    mut publisher: Publisher<Bytes>,
+    publisher: Publisher<Bytes>,
 ) -> Result<(), Refusal> {
     if !node.base.read().head.registry.addresses.contains_key(&peer) {
         return Err(Refusal::Invalid(format!("node {peer} is not in the registry")));
     }
-    let snapshot = node.require_chain(chain)?.export_snapshot().await;
-    for chunk in snapshot.map_err(|error| Refusal::Unavailable(error.to_string()))?.chunks {
-        publisher.send(&chunk).await;
-    }
-    Ok(())
+    node.require_chain(chain)?.send_snapshot(publisher).await.map_err(|error| Refusal::Unavailable(error.to_string()))
 }
 
 impl ChainHandle {
-    /// Stores a snapshot on the storage group, which lets it and the validators prune the blocks before it.
-    pub(crate) async fn upload_snapshot(&self) -> Result<(), SnapshotError> {
-        let EncodedSnapshot { block_number, resume_height, chunks } = self.export_snapshot().await?;
-        let (group, base_height) = (self.get_storage_group(), resume_height.saturating_sub(1));
-        Ok(interlane_storage::upload_snapshot(&self.node.network, &group, self.id(), base_height, block_number, chunks)
-            .await?)
+    /// Sends the entries as they are read. Every chunk but the last has [`CHUNK_BYTES`].
+    async fn send_snapshot(&self, mut publisher: Publisher<Bytes>) -> Result<(), SnapshotError> {
+        let Export { prefix: mut buffer, scans, block_number, .. } =
+            self.start_export(self.node.store.write_lock.lock().await, vec![ALL_KEYS]).await?;
+        let entries: Entries = Box::new(scans.into_iter().flat_map(|(_, entries)| entries));
+        let (mut entries, mut entry_count) = (entries.peekable(), 0_u64);
+        for chunk_index in 0.. {
+            let fill_buffer = move || -> Result<_, StorageError> {
+                while buffer.len() < CHUNK_BYTES && entries.peek().is_some() {
+                    let counted = entries.by_ref().inspect(|_| entry_count += 1);
+                    buffer.extend_from_slice(&itertools::process_results(counted, |mut rows| encode_group(&mut rows))?);
+                }
+                Ok((buffer, entries, entry_count))
+            };
+            let permit = self.node.export_permits.acquire().await;
+            (buffer, entries, entry_count) = self.node.runtime.run_blocking(fill_buffer).await?;
+            drop(permit);
+            let remainder = buffer.split_off(buffer.len().min(CHUNK_BYTES));
+            let chunk = Bytes::from(std::mem::replace(&mut buffer, remainder));
+            self.node.runtime.timeout(SEND_TIMEOUT, publisher.send(&chunk)).await.map_err(NetworkError::from)?;
+            if chunk.len() < CHUNK_BYTES {
+                let byte_count = chunk_index * CHUNK_BYTES + chunk.len();
+                info!(chain = %self.id(), number = block_number, entry_count, byte_count, "sent a snapshot");
+                break;
+            }
+        }
+        Ok(())
     }
 
-    async fn export_snapshot(&self) -> Result<EncodedSnapshot, SnapshotError> {
+    /// Opens scans of `ranges` at the stored block, releases the state's write lock `guard`, and proves that block.
+    pub(super) async fn start_export(
+        &self,
+        guard: MutexGuard<'_, ()>,
+        ranges: Vec<KeyRange>,
+    ) -> Result<Export, SnapshotError> {
         let history = self.get_history().map_err(Refusal::from)?.clone();
-        let _permit = self.node.export_permits.acquire().await;
-        let handle = self.clone();
-        let state = self.node.runtime.run_blocking(move || handle.node.store.read_state(handle.index())).await?;
-        let state = state.ok_or(SnapshotError::NotStored)?;
-        let (record, finality) = self.prove_head(&state.head).await?;
-        let queues = list_queues(self.id(), state.list_channel_records()?.iter());
+        // Channels are never removed, so the finalized state has every channel of the stored one.
+        let finalized = self.chain.progress.read().finalized.clone().ok_or(SnapshotError::NotStored)?;
+        let (node, index) = (self.node.clone(), self.index());
+        let open_scans = move || -> Result<_, SnapshotError> {
+            let head = node.store.read_head(index)?.ok_or(SnapshotError::NotStored)?;
+            let peers = finalized.state.channels().iter_records().map(|(peer, _)| peer);
+            let scans = ranges.into_iter().map(|range| (range.clone(), node.store.scan_entries(index, range)));
+            Ok((head, node.store.read_channel_records(index, peers)?, scans.collect()))
+        };
+        let (head, channel_records, scans) = self.node.runtime.run_blocking(open_scans).await?;
+        drop(guard);
+
+        let (record, finality) = self.prove_head(&head).await?;
+        let queues = list_queues(self.id(), channel_records.iter());
         let consumers = queues.iter().map(|(queue, _)| queue.consumer).collect();
         self.node.refresh_consumed_counts(consumers, MAX_COUNT_AGE).await;
 
         let node = self.node.clone();
-        let encode_snapshot = move || {
+        let encode_prefix = move || {
             let queues = queues.into_iter().map(|(queue, head)| {
                 history.export_queue(queue, node.consumed.get_count(queue).min(head.leaf_count)..head.leaf_count)
             });
-            let StoredHead { block_number, resume_height, .. } = state.head;
-            let receipts = history.get_hashed_receipts(block_number)?;
+            let StoredHead { block_number, resume_height, .. } = head;
+            let (state, receipts) =
+                (StoredState { head, entries: Vec::new() }, history.get_hashed_receipts(block_number)?);
             let snapshot = Snapshot { finality, record, state, receipts, queues: queues.collect::<Result<_, _>>()? };
-            let bytes = Bytes::from(codec::encode_versioned(SNAPSHOT_VERSION, &snapshot));
-            let chunks = bytes.chunks(CHUNK_BYTES).map(|chunk| bytes.slice_ref(chunk)).collect();
-            Ok(EncodedSnapshot { block_number, resume_height, chunks })
+            Ok(Export {
+                block_number,
+                base_height: resume_height.saturating_sub(1),
+                prefix: snapshot.encode_prefix(),
+                scans,
+            })
         };
-        self.node.runtime.run_blocking(encode_snapshot).await
+        self.node.runtime.run_blocking(encode_prefix).await
     }
 
     /// Finds the commitment to `head` in the block that accepted it or, for an idle chain, in the newest block.

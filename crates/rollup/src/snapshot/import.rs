@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use interlane_execution::ChainState;
 use interlane_network::NetworkError;
-use interlane_primitives::{ChainIndex, Hash, NodeId, codec};
+use interlane_primitives::{ChainIndex, Hash, NodeId};
 use interlane_wire::rollup::SubscribeSnapshot;
 use tracing::{info, warn};
 
-use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, SNAPSHOT_VERSION, Snapshot, SnapshotError};
+use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, Snapshot, SnapshotError};
 use crate::ChainHandle;
 use crate::chain::{FinalizedBlock, MAX_CHAIN_LAG, RETRY_DELAY};
 use crate::consumption::list_queues;
@@ -132,7 +132,7 @@ impl ChainHandle {
     }
 
     fn verify_snapshot(&self, bytes: &[u8], genesis: &ChainState) -> Result<VerifiedSnapshot, SnapshotError> {
-        let snapshot: Snapshot = codec::decode_versioned(SNAPSHOT_VERSION, bytes)?;
+        let snapshot = Snapshot::decode(bytes)?;
         self.node.base_client.light_client().verify_finality(&snapshot.finality)?.verify_record(&snapshot.record)?;
         let block = snapshot.state.restore(genesis)?;
         let header = block.state.header();

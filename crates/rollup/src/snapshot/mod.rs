@@ -3,8 +3,12 @@
 //! A snapshot is checked from the genesis alone, so it can come from any peer or from the storage group, however much
 //! the validators have pruned.
 
+mod change_log;
 mod export;
+mod format;
 mod import;
+mod layout;
+mod upload;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_history::{HashedReceipts, QueueSnapshot};
@@ -12,14 +16,14 @@ use interlane_primitives::codec::DecodeError;
 use interlane_primitives::{ChainRecord, FinalityProof, Inclusion};
 use interlane_wire::Refusal;
 
+pub(crate) use self::change_log::ChangeLog;
 pub(crate) use self::export::publish_snapshot;
+pub(crate) use self::upload::upload_snapshots;
 use crate::StorageError;
 use crate::persistence::StoredState;
 
-/// Version of [`Snapshot`].
-const SNAPSHOT_VERSION: u8 = 3;
 const CHUNK_BYTES: usize = 2 * 1024 * 1024;
-/// About 100 million changed state entries.
+/// The uncompressed size of about 100 million changed state entries.
 const MAX_SNAPSHOT_BYTES: u64 = 8 << 30;
 
 #[derive(BorshSerialize, BorshDeserialize)]

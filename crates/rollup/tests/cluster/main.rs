@@ -6,5 +6,6 @@ mod ordering;
 mod outbox;
 mod recovery;
 mod relaying;
+mod snapshots;
 mod speculation;
 mod traffic;

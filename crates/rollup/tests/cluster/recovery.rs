@@ -86,11 +86,11 @@ fn altered_snapshots_are_refused_and_a_correct_one_is_loaded() {
                 Direction::Incoming,
                 move |_, chunk| {
                     let mut bytes = chunk.to_vec();
-                    if let Some(offset) = bytes.windows(32).position(|key| key == derive_account_key(RECIPIENT))
+                    if let Some(offset) = bytes.windows(16).position(|key| key == &derive_account_key(RECIPIENT)[8..24])
                         && counter.fetch_add(1, Ordering::Relaxed) < 2
                     {
-                        // The last byte of the recipient's balance, after the key and the value's length.
-                        bytes[offset + 32 + 4 + 31] += 100;
+                        // Compression leaves the key as a literal. With another key, the recipient has no balance.
+                        bytes[offset] ^= 1;
                     }
                     Some(bytes.into())
                 },

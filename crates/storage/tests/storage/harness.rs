@@ -12,7 +12,7 @@ use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
 use interlane_storage::{Config, Handle, QuorumError, certify_batches, upload_snapshot};
 use interlane_wire::base::{ChainFilter, PostSlots};
-use interlane_wire::storage::{GetBatches, UploadBatches};
+use interlane_wire::storage::{GetBatches, SnapshotDescriptor, UploadBatches};
 
 pub const CHAIN: ChainId = ChainId(TestNetwork::LEDGER.0 + 1);
 pub const TIMEOUT: Duration = Duration::from_secs(20);
@@ -105,8 +105,11 @@ impl Group {
     }
 
     pub async fn upload_snapshot(&self, key: &NodeKey, height: Height, block_number: u64) -> Result<(), QuorumError> {
-        upload_snapshot(&self.connect_as(key), &self.members, CHAIN, height, block_number, create_chunks(block_number))
-            .await
+        let chunks = create_chunks(block_number);
+        let chunk_hashes = Vec::from_iter(chunks.iter().map(|chunk| SnapshotDescriptor::hash_chunk(chunk)));
+        let chunks = chunk_hashes.iter().copied().zip(chunks).collect();
+        let descriptor = SnapshotDescriptor { chain: CHAIN, base_height: height, block_number, chunk_hashes };
+        upload_snapshot(&self.connect_as(key), &self.members, descriptor, &chunks).await
     }
 }
 

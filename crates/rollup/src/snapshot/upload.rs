@@ -1,0 +1,74 @@
+//! Keeps a verifier's snapshots on the storage groups current, which lets them and the validators prune older blocks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use interlane_primitives::{Bytes, ChainIndex};
+use interlane_wire::storage::SnapshotDescriptor;
+use tracing::warn;
+
+use super::layout::Layout;
+use super::{CHUNK_BYTES, SnapshotError};
+use crate::ChainHandle;
+use crate::node::Node;
+
+/// Recorded changes of all chains that start the uploads before their interval has passed.
+const MAX_PENDING_BYTES: usize = 128 << 20;
+
+/// Uploads the snapshots of all rollups in turn. That of an idle rollup is repeated too, because its resume height
+/// advances.
+pub(crate) async fn upload_snapshots(node: Arc<Node>) {
+    let (config, runtime, change_log) = (&node.config, &node.runtime, &node.store.change_log);
+    let interval =
+        config.retention.map_or(config.snapshot_interval, |retention| config.snapshot_interval.min(retention / 2));
+    let (mut layouts, mut started_at) = (BTreeMap::new(), runtime.now());
+    loop {
+        runtime.sleep(config.checkpoint_interval).await;
+        if runtime.now() - started_at < interval && change_log.get_byte_count() < MAX_PENDING_BYTES {
+            continue;
+        }
+        started_at = runtime.now();
+        let mut previous_layouts = std::mem::take(&mut layouts);
+        for handle in node.list_chains() {
+            let index = handle.index();
+            if index == ChainIndex::LEDGER || !handle.is_verifier() || handle.check_ready().is_err() {
+                continue;
+            }
+            match handle.upload_snapshot(previous_layouts.remove(&index).unwrap_or_default()).await {
+                Ok(layout) => drop(layouts.insert(index, layout)),
+                Err(error) => {
+                    warn!(chain = %handle.id(), %error, "failed to upload a snapshot");
+                    change_log.stop_recording(index);
+                }
+            }
+        }
+        for index in previous_layouts.into_keys() {
+            change_log.stop_recording(index);
+        }
+    }
+}
+
+impl ChainHandle {
+    /// Stores the successor of the snapshot with `layout`, and returns its layout.
+    async fn upload_snapshot(&self, mut layout: Layout) -> Result<Layout, SnapshotError> {
+        let permit = self.node.export_permits.acquire().await;
+        let guard = self.node.store.write_lock.lock().await;
+        let changes = self.node.store.change_log.restart_recording(self.index());
+        let export = self.start_export(guard, layout.remove_oldest_ranges(changes.as_deref())).await?;
+        let (chain, base_height, block_number) = (self.id(), export.base_height, export.block_number);
+        let encode_chunks = move || -> Result<_, crate::StorageError> {
+            let mut chunks = layout.append_groups(changes.unwrap_or_default(), export.scans)?;
+            let mut chunk_hashes =
+                Vec::from_iter(export.prefix.chunks(CHUNK_BYTES).map(SnapshotDescriptor::hash_chunk));
+            chunks.extend(
+                chunk_hashes.iter().copied().zip(export.prefix.chunks(CHUNK_BYTES).map(Bytes::copy_from_slice)),
+            );
+            chunk_hashes.extend(layout.iter_hashes());
+            Ok((layout, SnapshotDescriptor { chain, base_height, block_number, chunk_hashes }, chunks))
+        };
+        let (layout, descriptor, chunks) = self.node.runtime.run_blocking(encode_chunks).await?;
+        drop(permit);
+        interlane_storage::upload_snapshot(&self.node.network, &self.get_storage_group(), descriptor, &chunks).await?;
+        Ok(layout)
+    }
+}

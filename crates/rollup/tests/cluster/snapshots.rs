@@ -1,0 +1,57 @@
+//! Snapshots that are large enough to be uploaded incrementally.
+
+use std::time::Duration;
+
+use alloy_primitives::{U256, hex};
+use interlane_execution::UnsignedTransaction;
+
+use crate::harness::*;
+
+/// Initialization code that sets the slots 1 to 512 to their own numbers.
+const FILL_STORAGE: [u8; 16] = hex!("610200 5b 808055 60019003 80 600357 00");
+const CONTRACT_COUNT: u64 = 160;
+
+#[test]
+fn rollup_is_rebuilt_from_incremental_snapshots() {
+    run_configured_cluster(
+        |config| config.retention = Some(Duration::from_secs(2)),
+        async |mut cluster| {
+            let fetch_chunk_hashes = async |cluster: &Cluster| {
+                let member = &cluster.keys.genesis.validators[..1];
+                let mut listed = interlane_storage::list_snapshots(&cluster.client, member, SOURCE).await.into_iter();
+                let verifier = cluster.get_node_id(VERIFIERS[0]);
+                listed.find(|descriptor| descriptor.signature.signer == verifier).unwrap().value.chunk_hashes
+            };
+            let mut previous_hashes = Vec::new();
+            for nonce in 0..CONTRACT_COUNT {
+                if nonce >= CONTRACT_COUNT - 3 {
+                    cluster.sleep_ms(3_000).await;
+                    previous_hashes = fetch_chunk_hashes(&cluster).await;
+                }
+                let transaction = cluster.wallet.sign_transaction(UnsignedTransaction {
+                    chain: SOURCE,
+                    nonce,
+                    gas_limit: 12_000_000,
+                    to: None,
+                    value: U256::ZERO,
+                    input: FILL_STORAGE.to_vec().into(),
+                });
+                cluster.get_chain(OPERATOR, SOURCE).submit_transactions(vec![transaction]).await.remove(0).unwrap();
+                cluster.sleep_ms(20).await;
+            }
+            cluster.sleep_ms(25_000).await;
+            let hashes = fetch_chunk_hashes(&cluster).await;
+            assert!(hashes != previous_hashes && hashes.iter().any(|hash| previous_hashes.contains(hash)));
+
+            ROLLUP_HOSTS.iter().for_each(|host| cluster.simulation.wipe_disk(host));
+            cluster.start_host(OPERATOR).await;
+            cluster.assert_first_balance(OPERATOR, 0).await;
+            let chain = cluster.get_chain(OPERATOR, SOURCE);
+            let state = chain.get_finalized_state().unwrap();
+            assert!(chain.get_history().unwrap().get_earliest_number() > state.header().number);
+            for contract in (0..CONTRACT_COUNT).map(|nonce| cluster.wallet.address().create(nonce)) {
+                assert_eq!(state.get_storage(contract, U256::from(512)).0, U256::from(512).to_be_bytes());
+            }
+        },
+    );
+}
