@@ -1,5 +1,7 @@
 //! Matches finalized blocks with the operations that a client sent. Free of I/O.
 
+use std::collections::BTreeMap;
+
 use foldhash::HashMap;
 use interlane_api::{BlockOutcomes, MessageEvent, Status, TransactionOutcome};
 use interlane_primitives::{ChainId, ChainIndex, Hash, MessageId};
@@ -34,25 +36,24 @@ pub struct Tracker {
     pub recent_cross_latencies_ms: Vec<f64>,
     /// By the hash of the operation's transaction, or of its repair.
     operation_indexes: HashMap<Hash, u32>,
-    messages: HashMap<MessageId, MessageTrace>,
+    /// Those of all clients. A hash table would stop the dispatcher for up to seconds whenever it grows.
+    messages: BTreeMap<MessageId, MessageTrace>,
     /// By the hash of the transaction, or the id of the message, that sent them.
-    caused_messages: HashMap<Hash, MessageId>,
+    caused_messages: BTreeMap<Hash, MessageId>,
     chains: HashMap<ChainIndex, ChainProgress>,
 }
 
 impl Tracker {
     /// Starts tracking `operations`.
     pub fn new(operations: Vec<OperationRecord>) -> Self {
-        // Growing a large table would stop the dispatcher for tens of milliseconds.
-        let message_count = operations.iter().map(|entry| entry.operation.iter_hops().count()).sum();
         Self {
             operation_indexes: operations.iter().map(|entry| entry.transaction_hash).zip(0..).collect(),
             record: ClientRecord { operations, ..ClientRecord::default() },
             resolved_count: 0,
             finalized_count: 0,
             recent_cross_latencies_ms: Vec::new(),
-            messages: HashMap::with_capacity_and_hasher(message_count, Default::default()),
-            caused_messages: HashMap::with_capacity_and_hasher(message_count, Default::default()),
+            messages: BTreeMap::new(),
+            caused_messages: BTreeMap::new(),
             chains: HashMap::default(),
         }
     }
