@@ -29,9 +29,11 @@ impl From<NotReady> for Refusal {
     }
 }
 
-/// Why a chain takes no new transactions at the moment.
+/// Why a chain does not take a transaction at the moment.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Overload {
+    #[error("the chain is at its capacity, and prefers higher gas prices, then lower nonces")]
+    LowPriority,
     #[error("the transaction pool is full")]
     PoolFull,
     #[error("more than {limit} transactions are waiting for admission")]
@@ -52,6 +54,7 @@ impl Overload {
     /// Returns the value of the `reason` label in metrics.
     pub(crate) fn get_label(&self) -> &'static str {
         match self {
+            Self::LowPriority => "low_priority",
             Self::PoolFull => "pool_full",
             Self::AdmissionQueueFull { .. } => "admission_queue_full",
             Self::GapQueueFull => "gap_queue_full",

@@ -12,6 +12,7 @@
 
 mod admission;
 mod attestation;
+mod backlog;
 mod base;
 mod batches;
 mod chain;

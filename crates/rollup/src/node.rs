@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use interlane_follower::BaseClient;
@@ -39,6 +40,8 @@ pub(crate) struct Node {
     pub headers: Arc<FinalizedHeaders>,
     pub batches: BatchCache,
     pub submissions: SubmissionQueue,
+    /// The size of the transactions of all chains that wait for a lower nonce.
+    pub total_gapped_bytes: Arc<AtomicUsize>,
     pub reports: ReportQueue,
     pub history: History,
     pub store: StateStore,
@@ -66,6 +69,7 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
         base_client,
         batches: BatchCache::default(),
         submissions: SubmissionQueue::default(),
+        total_gapped_bytes: Arc::default(),
         reports: ReportQueue::default(),
         history: History::open(runtime, network.network_id())?,
         store: StateStore::open(runtime)?,
@@ -117,7 +121,7 @@ impl Node {
             let is_assigned = spec.operators.contains(&node_id) || spec.verifiers.contains(&node_id);
             let mut chains = self.chains.write();
             if is_assigned && !chains.contains_key(&spec.id) {
-                let chain = Arc::new(Chain::new(spec.id, index, &self.config));
+                let chain = Arc::new(Chain::new(spec.id, index, self));
                 chains.insert(spec.id, chain.clone());
                 self.runtime.spawn(ChainHandle { node: self.clone(), chain }.run_chain());
             } else if !is_assigned && let Some(chain) = chains.remove(&spec.id) {

@@ -25,8 +25,8 @@ use tracing::error;
 pub(crate) use self::progress::{BaseRecord, FinalizedBlock, PendingBlock, Progress};
 use crate::admission::AdmissionQueue;
 use crate::mempool::{Mempool, PoolLimits};
-use crate::node::wait_until;
-use crate::{ChainHandle, Config, ProvedState};
+use crate::node::{Node, wait_until};
+use crate::{ChainHandle, ProvedState};
 
 /// A chain is unready once a finalized commitment has waited this long, and one block time, for the node's own result.
 pub(crate) const MAX_CHAIN_LAG: Duration = Duration::from_secs(1);
@@ -66,10 +66,10 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
-    pub fn new(id: ChainId, index: ChainIndex, config: &Config) -> Self {
-        let parameters = config.genesis.parameters;
+    pub fn new(id: ChainId, index: ChainIndex, node: &Node) -> Self {
+        let parameters = node.parameters;
         let limits = PoolLimits {
-            capacity_bytes: config.pool_capacity_bytes,
+            capacity_bytes: node.config.pool_capacity_bytes,
             resubmit_timeout: Duration::from_millis(750) + 3 * parameters.block_time(),
             gap_timeout: Duration::from_secs(180) + 8 * parameters.finality_wait(),
         };
@@ -77,7 +77,7 @@ impl Chain {
             id,
             index,
             progress: RwLock::new(Progress::new(parameters)),
-            mempool: RwLock::new(Mempool::new(limits)),
+            mempool: RwLock::new(Mempool::new(limits, node.total_gapped_bytes.clone())),
             history: OnceLock::new(),
             finalized_number: watch::Sender::new(0),
             proved_state: Default::default(),

@@ -13,6 +13,7 @@ use interlane_runtime::Instant;
 
 use super::MAX_CHAIN_LAG;
 use crate::NotReady;
+use crate::backlog::{Backlog, BacklogMonitor};
 use crate::inputs::{ChainInput, InputChain, get_window_length};
 use crate::node::record_stage;
 
@@ -65,6 +66,7 @@ pub(crate) struct UncheckedCommitment {
 pub(crate) struct Progress {
     parameters: Parameters,
     pub inputs: InputChain,
+    pub backlog: BacklogMonitor,
     /// The finalized record, then each later one. Empty until the feed has started.
     pub records: VecDeque<BaseRecord>,
     pub unchecked: VecDeque<UncheckedCommitment>,
@@ -90,6 +92,7 @@ impl Progress {
         Self {
             parameters,
             inputs: InputChain::new(parameters, InputCursor::default()),
+            backlog: BacklogMonitor::new(parameters.block_time()),
             records: VecDeque::new(),
             unchecked: VecDeque::new(),
             finalized_height: 0,
@@ -172,7 +175,28 @@ impl Progress {
             self.records.pop_front();
         }
         self.inputs.prune(u64::MAX, self.finalized_height.saturating_sub(get_window_length(&self.parameters)));
+        if update.is_some()
+            || self.get_completed_number() < self.inputs.get_tip().number
+            || self.backlog.get_admitted_share(now).is_some()
+        {
+            self.backlog.record_backlog(self.measure_backlog(now), now);
+        }
         update.is_some() || before != (self.inputs.start().number, self.inputs.get_tip(), self.records.len())
+    }
+
+    /// Returns the number of the newest block that is both executed and committed.
+    fn get_completed_number(&self) -> u64 {
+        self.get_tip_number().min(self.get_committed_number())
+    }
+
+    fn measure_backlog(&self, now: Instant) -> Backlog {
+        let completed_number = self.get_completed_number();
+        let completed_bytes = self.inputs.count_bytes_through(completed_number);
+        Backlog {
+            completed_bytes,
+            pending_bytes: self.inputs.count_bytes_through(u64::MAX) - completed_bytes,
+            age: self.get_arrival_after(completed_number).map(|arrival| now - arrival).unwrap_or_default(),
+        }
     }
 
     fn push_unchecked(&mut self, commitment: Commitment, commit_height: Height, finalized_at: Instant) {
@@ -233,8 +257,12 @@ impl Progress {
     }
 
     /// Returns when the oldest input after block `number` reached this node through the base layer. A reorg
-    /// can drop the commitment to an old input, so no input counts as older than the last reorg.
+    /// can drop the commitment to an old input, so no input counts as older than the last reorg. One that has left the
+    /// window counts as exactly that old.
     pub fn get_arrival_after(&self, number: u64) -> Option<Instant> {
+        if number < self.inputs.start().number {
+            return Some(self.reorged_at);
+        }
         self.inputs
             .get_input(number + 1)
             .filter(|input| input.base_height.is_some())

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use interlane_primitives::{BlockInput, Hash, Header, Height, InputCursor, Parameters, SlotInput, Usage};
+use interlane_primitives::{BlockInput, Hash, Header, Height, InputContent, InputCursor, Parameters, SlotInput, Usage};
 use interlane_runtime::Instant;
 
 /// Batches in one chain's previews. About 100 arrive per second, and each is kept while its anchor is valid.
@@ -34,6 +34,13 @@ impl ChainInput {
         let cursor = input.to_cursor();
         Arc::new(Self { input, cursor, base_height, received_at: now })
     }
+
+    fn count_bytes(&self) -> u64 {
+        match &self.input.content {
+            InputContent::Batches(batches) => batches.iter().map(|batch| batch.usage.bytes).sum(),
+            InputContent::Forced(batch) => batch.compute_usage().bytes,
+        }
+    }
 }
 
 struct Preview {
@@ -48,6 +55,8 @@ pub(crate) struct InputChain {
     parameters: Parameters,
     /// The cursor before the window. It is finalized.
     start: InputCursor,
+    /// The size of the inputs that have left the window.
+    pruned_bytes: u64,
     confirmed: VecDeque<Arc<ChainInput>>,
     speculative: Vec<Arc<ChainInput>>,
     speculative_usage: Usage,
@@ -64,6 +73,7 @@ impl InputChain {
         Self {
             parameters,
             start,
+            pruned_bytes: 0,
             confirmed: VecDeque::new(),
             speculative: Vec::new(),
             speculative_usage: Usage::default(),
@@ -99,6 +109,12 @@ impl InputChain {
     /// Returns the input hash of block `number`, if it is in the window or at its start.
     pub fn get_input_hash(&self, number: u64) -> Option<Hash> {
         if number == self.start.number { Some(self.start.hash) } else { Some(self.get_input(number)?.cursor.hash) }
+    }
+
+    /// Returns the size of the base layer's inputs up to block `number`, counted from the last reset.
+    pub fn count_bytes_through(&self, number: u64) -> u64 {
+        let inputs = self.confirmed.iter().take_while(|input| input.cursor.number <= number);
+        self.pruned_bytes + inputs.map(|input| input.count_bytes()).sum::<u64>()
     }
 
     /// Applies a base block, which replaces every block at or above its height.
@@ -158,6 +174,7 @@ impl InputChain {
             |input: &mut Arc<ChainInput>| input.cursor.number <= number && input.base_height <= Some(finalized_height);
         while let Some(input) = self.confirmed.pop_front_if(is_obsolete) {
             self.start = input.cursor;
+            self.pruned_bytes += input.count_bytes();
         }
     }
 

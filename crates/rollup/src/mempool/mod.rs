@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use alloy_primitives::U256;
@@ -22,12 +23,14 @@ use crate::error::{AdmissionError, Overload};
 const MAX_NONCE_GAP: u64 = 65_536;
 /// Estimated memory of one transaction beside its bytes.
 const TRANSACTION_OVERHEAD_BYTES: usize = 512;
+/// A chain's gapped transactions may always fill its capacity divided by this, whatever other chains hold.
+const RESERVED_GAP_DIVISOR: usize = 512;
 /// The resubmission timeout doubles at most this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 
 #[derive(Clone, Copy)]
 pub(crate) struct PoolLimits {
-    /// Gapped transactions may fill half of this.
+    /// Gapped transactions may fill half of this, and those of all the process's chains together all of it.
     pub capacity_bytes: usize,
     pub resubmit_timeout: Duration,
     /// A sender's gapped transactions are dropped once none has been released for this long.
@@ -82,6 +85,8 @@ pub(crate) struct Mempool {
     outgoing: VecDeque<(Instant, AdmittedTransaction)>,
     used_bytes: usize,
     gapped_bytes: usize,
+    /// The sum of `gapped_bytes` over the pools of the process.
+    total_gapped_bytes: Arc<AtomicUsize>,
 }
 
 fn get_footprint(transaction: &Transaction) -> usize {
@@ -89,9 +94,9 @@ fn get_footprint(transaction: &Transaction) -> usize {
 }
 
 impl Mempool {
-    pub fn new(limits: PoolLimits) -> Self {
+    pub fn new(limits: PoolLimits, total_gapped_bytes: Arc<AtomicUsize>) -> Self {
         let (by_hash, senders, timers, outgoing) = Default::default();
-        Self { limits, by_hash, senders, timers, outgoing, used_bytes: 0, gapped_bytes: 0 }
+        Self { limits, by_hash, senders, timers, outgoing, used_bytes: 0, gapped_bytes: 0, total_gapped_bytes }
     }
 
     pub fn get_transaction_count(&self) -> usize {
@@ -132,11 +137,12 @@ impl Mempool {
         queue.reserved_cost += U256::from(max_cost);
         let footprint = get_footprint(&transaction);
         self.used_bytes += footprint;
-        if nonce >= queue.next_nonce {
-            self.gapped_bytes += footprint;
+        let next_nonce = queue.next_nonce;
+        if nonce >= next_nonce {
+            self.set_gapped_bytes(self.gapped_bytes + footprint);
         }
         // `nonce` is below `next_nonce` if a rollback has reopened a gap.
-        let first_nonce = queue.next_nonce.clamp(state.nonce, nonce);
+        let first_nonce = next_nonce.clamp(state.nonce, nonce);
         self.by_hash.insert(hash, transaction);
         self.release_from(sender, first_nonce, now);
         if is_new_sender {
@@ -176,10 +182,23 @@ impl Mempool {
         if self.used_bytes + footprint > self.limits.capacity_bytes {
             return Err(Overload::PoolFull.into());
         }
-        if nonce > next_nonce && self.gapped_bytes + footprint > self.limits.capacity_bytes / 2 {
+        if nonce > next_nonce && !self.has_gap_capacity(footprint) {
             return Err(Overload::GapQueueFull.into());
         }
         Ok(())
+    }
+
+    /// Gapped transactions can stay for minutes. The number of the others follows the chain's throughput.
+    fn has_gap_capacity(&self, footprint: usize) -> bool {
+        let (capacity, own_bytes) = (self.limits.capacity_bytes, self.gapped_bytes + footprint);
+        let total_bytes = self.total_gapped_bytes.load(Ordering::Relaxed) + footprint;
+        own_bytes <= capacity / RESERVED_GAP_DIVISOR || (own_bytes <= capacity / 2 && total_bytes <= capacity)
+    }
+
+    fn set_gapped_bytes(&mut self, byte_count: usize) {
+        // The addition wraps, so it also subtracts.
+        self.total_gapped_bytes.fetch_add(byte_count.wrapping_sub(self.gapped_bytes), Ordering::Relaxed);
+        self.gapped_bytes = byte_count;
     }
 
     /// Releases the consecutive transactions from `first_nonce`. Those after them are gapped.
@@ -194,12 +213,12 @@ impl Mempool {
         }
         let crossed = queue.transactions.range(next_nonce.min(queue.next_nonce)..next_nonce.max(queue.next_nonce));
         let crossed_bytes: usize = crossed.map(|(_, entry)| get_footprint(&self.by_hash[&entry.0])).sum();
-        if next_nonce > queue.next_nonce {
-            self.gapped_bytes -= crossed_bytes;
+        let has_advanced = next_nonce > std::mem::replace(&mut queue.next_nonce, next_nonce);
+        self.set_gapped_bytes(if has_advanced {
+            self.gapped_bytes - crossed_bytes
         } else {
-            self.gapped_bytes += crossed_bytes;
-        }
-        queue.next_nonce = next_nonce;
+            self.gapped_bytes + crossed_bytes
+        });
     }
 
     fn remove_transaction(&mut self, sender: Address, nonce: u64) -> Option<()> {
@@ -207,14 +226,15 @@ impl Mempool {
         let (hash, max_cost) = *queue.transactions.remove(&nonce)?;
         let footprint = get_footprint(&*self.by_hash.remove(&hash)?);
         self.used_bytes -= footprint;
-        if nonce >= queue.next_nonce {
-            self.gapped_bytes -= footprint;
-        }
+        let is_gapped = nonce >= queue.next_nonce;
         if nonce >= queue.state_nonce {
             queue.reserved_cost -= U256::from(max_cost);
         }
         if queue.transactions.is_empty() {
             self.senders.remove(&sender);
+        }
+        if is_gapped {
+            self.set_gapped_bytes(self.gapped_bytes - footprint);
         }
         Some(())
     }
@@ -340,7 +360,8 @@ impl Mempool {
 
     /// Removes every transaction.
     pub fn clear(&mut self) {
-        *self = Self::new(self.limits);
+        self.set_gapped_bytes(0);
+        *self = Self::new(self.limits, self.total_gapped_bytes.clone());
     }
 }
 

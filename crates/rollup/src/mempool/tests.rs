@@ -9,7 +9,10 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 const FOOTPRINT: usize = TRANSACTION_OVERHEAD_BYTES + 1;
 
 fn create_pool() -> Mempool {
-    Mempool::new(PoolLimits { capacity_bytes: 8 * FOOTPRINT, resubmit_timeout: TIMEOUT, gap_timeout: 10 * TIMEOUT })
+    Mempool::new(
+        PoolLimits { capacity_bytes: 8 * FOOTPRINT, resubmit_timeout: TIMEOUT, gap_timeout: 10 * TIMEOUT },
+        Arc::default(),
+    )
 }
 
 fn create_transaction(nonce: u64, max_cost: Amount) -> Arc<Transaction> {
@@ -94,6 +97,18 @@ fn f27_capacity_is_bounded_and_freed_by_finalization() {
     assert_eq!(pool.get_transaction_count(), 8);
     pool.apply_finalized([(SENDER, 23)].into_iter());
     assert_eq!((pool.used_bytes, pool.gapped_bytes, pool.senders.len()), (0, 0, 0));
+}
+
+#[test]
+fn f27_gapped_transactions_are_bounded_over_all_chains() {
+    let mut first = create_pool();
+    let [mut second, mut third] = [(); 2].map(|()| Mempool::new(first.limits, first.total_gapped_bytes.clone()));
+    insert_nonces(&mut first, 20..24).unwrap();
+    insert_nonces(&mut second, 20..24).unwrap();
+    assert_eq!(insert_nonces(&mut third, [20]), Err(Overload::GapQueueFull.into()));
+    assert_eq!(insert_nonces(&mut third, [0]), Ok(()));
+    first.clear();
+    assert_eq!(insert_nonces(&mut third, 20..24), Ok(()));
 }
 
 #[test]

@@ -3,6 +3,8 @@
 //! Overload is refused first, before any signature is recovered. Each chain has its own queue and a bounded number
 //! of jobs, so a flooded chain does not delay the others. The jobs can finish in any order; the pool sorts by nonce.
 
+mod shedding;
+
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -17,6 +19,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::{Notify, oneshot};
 
+use self::shedding::{LoadShedder, Priority};
 use crate::node::record_stage;
 use crate::{AdmissionError, ChainHandle, NotReady, Overload};
 
@@ -27,7 +30,7 @@ const MAX_JOBS: usize = 8;
 /// A job takes no further request once it has this many transactions. It takes more the longer the queue is.
 const MIN_JOB_SIZE: usize = 32;
 const MAX_JOB_SIZE: usize = 256;
-/// How far execution, commitments or submission may lag before new transactions are refused.
+/// How far execution, commitments or submission may lag before all new transactions are refused.
 ///
 /// A refusal holds all later nonces of its sender until the client retries, so a brief lag is cheaper to wait out.
 const MAX_PIPELINE_LAG: Duration = Duration::from_millis(2500);
@@ -45,6 +48,7 @@ struct Request {
 pub(crate) struct AdmissionQueue {
     requests: Mutex<QueuedRequests>,
     pushed: Notify,
+    shedder: Mutex<LoadShedder>,
 }
 
 #[derive(Default)]
@@ -87,18 +91,41 @@ impl ChainHandle {
     ///
     /// The node resubmits an admitted transaction until its nonce is finalized, but does not store it on disk.
     pub async fn submit_transactions(&self, transactions: Vec<Bytes>) -> Vec<Result<Hash, AdmissionError>> {
+        let admitted_share = self.chain.progress.read().backlog.get_admitted_share(self.node.runtime.now());
+        let Some(admitted_share) = admitted_share.filter(|_| self.check_ready().is_ok()) else {
+            return self.admit_transactions(transactions).await;
+        };
+        let is_admitted = self.select_admitted(&transactions, admitted_share);
+        let admitted = transactions.into_iter().zip(&is_admitted).filter(|(_, is_admitted)| **is_admitted);
+        let mut results = self.admit_transactions(admitted.map(|(raw, _)| raw).collect()).await.into_iter();
+        let refusal = AdmissionError::from(Overload::LowPriority);
+        record_refusals(&refusal, is_admitted.len() - results.len());
+        let get_result =
+            |is_admitted: bool| is_admitted.then(|| results.next()).flatten().unwrap_or(Err(refusal.clone()));
+        is_admitted.into_iter().map(get_result).collect()
+    }
+
+    /// Returns which of `transactions` an overloaded chain takes. Invalid ones pass, to be refused with their cause.
+    fn select_admitted(&self, transactions: &[Bytes], admitted_share: f64) -> Vec<bool> {
+        let find_priority =
+            |raw: &Bytes| Some(Priority::from(&UnrecoveredTransaction::decode(raw.clone(), self.id()).ok()?));
+        let priorities = Vec::from_iter(transactions.iter().map(find_priority));
+        let valid = priorities.iter().flatten().copied();
+        let mut selection = self.chain.admissions.shedder.lock().select_admitted(valid, admitted_share).into_iter();
+        priorities.iter().map(|priority| priority.and_then(|_| selection.next()).unwrap_or(true)).collect()
+    }
+
+    async fn admit_transactions(&self, transactions: Vec<Bytes>) -> Vec<AdmissionResult> {
+        if transactions.is_empty() {
+            return Vec::new();
+        }
         let transaction_count = transactions.len();
         let result = match self.queue_request(transactions) {
             Ok(receiver) => receiver.await.map_err(|_| NotReady::Starting.into()),
             Err(error) => Err(error),
         };
         result.unwrap_or_else(|error| {
-            let reason: &'static str = match &error {
-                AdmissionError::Overloaded(overload) => overload.get_label(),
-                _ => "not_ready",
-            };
-            metrics::counter!("interlane_rollup_retryable_refusals_total", "reason" => reason)
-                .increment(transaction_count as u64);
+            record_refusals(&error, transaction_count);
             vec![Err(error); transaction_count]
         })
     }
@@ -133,10 +160,7 @@ impl ChainHandle {
         if let Some(lag) = find_lag(progress.get_arrival_after(progress.get_tip_number()), 1) {
             return Err(Overload::ExecutionLag { lag });
         }
-        // An uncommitted input that has left the window has no arrival time, and counts from the node's start.
-        let committed_number = progress.get_committed_number();
-        let expired_arrival = (committed_number < progress.inputs.start().number).then(Instant::default);
-        match find_lag(progress.get_arrival_after(committed_number).or(expired_arrival), 2) {
+        match find_lag(progress.get_arrival_after(progress.get_committed_number()), 2) {
             Some(lag) => Err(Overload::CommitmentLag { lag }),
             None => Ok(()),
         }
@@ -193,6 +217,15 @@ impl ChainHandle {
             drop(reply.send(results));
         }
     }
+}
+
+fn record_refusals(error: &AdmissionError, transaction_count: usize) {
+    let reason = match error {
+        AdmissionError::Overloaded(overload) => overload.get_label(),
+        _ => "not_ready",
+    };
+    metrics::counter!("interlane_rollup_retryable_refusals_total", "reason" => reason)
+        .increment(transaction_count as u64);
 }
 
 /// Returns each transaction with its sender's account.
