@@ -1,15 +1,21 @@
 //! Checks claimed public keys of many signatures with one multi-scalar multiplication.
 //!
 //! A key `Q` is the one that `(r, s, parity)` recovers for the hash `z` exactly if `R = (z / s) G + (r / s) Q`, where `R`
-//! is the point with `x = r` and that parity. The equations are summed with 128-bit coefficients that are derived from
-//! all inputs, so a false one passes with probability `2^-128`.
+//! is the point with `x = r` and that parity. The equations are summed with 64-bit coefficients that the operating
+//! system draws anew for each check. Nobody can search for a false hint in advance, and one passes on one node with
+//! probability `2^-64`.
 
 use std::collections::BTreeMap;
 
 use alloy_primitives::{B256, Signature, U256};
 use ark_ec::{AffineRepr, VariableBaseMSM};
 use ark_ff::{BigInt, PrimeField, Zero};
-use ark_secp256k1::{Affine, Fr, Projective};
+use ark_secp256k1::Fr;
+
+use crate::curve::{Affine, Projective, split_term};
+
+/// The library sums scalars below `2^64` in a separate pass, which costs more than adding them to that of the others.
+const COEFFICIENT_SHIFT_BITS: u32 = 56;
 
 /// The big-endian `x` and `y` of the claimed public key, then the `y` of `R`. It is never trusted.
 pub type SignerHint = [u8; 96];
@@ -31,35 +37,30 @@ pub fn verify_hints(claims: &[(&Signature, &B256, &SignerHint)]) -> bool {
 }
 
 fn compute_weighted_sum(claims: &[(&Signature, &B256, &SignerHint)]) -> Option<Projective> {
-    let mut transcript = Vec::with_capacity(claims.len() * (65 + 32 + 96));
-    let mut s_inverses = Vec::with_capacity(claims.len());
-    for &(signature, signing_hash, hint) in claims {
-        [&signature.as_bytes()[..], &signing_hash[..], hint].iter().for_each(|part| transcript.extend_from_slice(part));
-        s_inverses.push(parse_nonzero::<Fr>(signature.s()).filter(|_| signature.normalize_s().is_none())?);
-    }
+    let parse_low_s =
+        |signature: &Signature| parse_nonzero(signature.s()).filter(|_| signature.normalize_s().is_none());
+    let mut s_inverses: Vec<Fr> = claims.iter().map(|(signature, ..)| parse_low_s(signature)).collect::<Option<_>>()?;
     ark_ff::batch_inversion(&mut s_inverses);
-    let mut coefficients = vec![[0; 16]; claims.len()];
-    let mut hasher = blake3::Hasher::new_derive_key("interlane 1 signer hint coefficients");
-    hasher.update(&transcript).finalize_xof().fill(coefficients.as_flattened_mut());
+    let mut coefficients = vec![[0; 8]; claims.len()];
+    getrandom::fill(coefficients.as_flattened_mut()).ok()?;
 
-    let (mut points, mut scalars) = (vec![Affine::generator()], vec![Fr::zero()]);
+    let (mut terms, mut generator_scalar) = (Vec::with_capacity(3 * claims.len() + 2), Fr::zero());
     // The signatures of one sender share a term.
-    let mut key_indexes = BTreeMap::new();
+    let mut key_scalars = BTreeMap::<_, Fr>::new();
     for ((&(signature, signing_hash, hint), s_inverse), coefficient) in claims.iter().zip(s_inverses).zip(coefficients)
     {
         let [key_x, key_y, nonce_y] = [0, 32, 64].map(|offset| U256::from_be_slice(&hint[offset..offset + 32]));
-        let coefficient = Fr::from(u128::from_le_bytes(coefficient));
-        points.push(-parse_point(signature.r(), nonce_y).filter(|_| nonce_y.bit(0) == signature.v())?);
-        scalars.push(coefficient);
-        let key_index = *key_indexes.entry(&hint[..64]).or_insert(points.len());
-        if key_index == points.len() {
-            points.push(parse_point(key_x, key_y)?);
-            scalars.push(Fr::zero());
-        }
+        let coefficient = Fr::from(u128::from(u64::from_le_bytes(coefficient)) << COEFFICIENT_SHIFT_BITS);
+        terms.push((-parse_point(signature.r(), nonce_y).filter(|_| nonce_y.bit(0) == signature.v())?, coefficient));
         let weight = coefficient * s_inverse;
-        scalars[key_index] += weight * parse_nonzero::<Fr>(signature.r())?;
-        scalars[0] += weight * Fr::from_be_bytes_mod_order(signing_hash.as_slice());
+        *key_scalars.entry((key_x, key_y)).or_default() += weight * parse_nonzero::<Fr>(signature.r())?;
+        generator_scalar += weight * Fr::from_be_bytes_mod_order(signing_hash.as_slice());
     }
+    terms.extend(split_term(Affine::generator(), generator_scalar));
+    for ((key_x, key_y), scalar) in key_scalars {
+        terms.extend(split_term(parse_point(key_x, key_y)?, scalar));
+    }
+    let (points, scalars): (Vec<_>, Vec<_>) = terms.into_iter().unzip();
     Projective::msm(&points, &scalars).ok()
 }
 

@@ -44,8 +44,7 @@ fn ten_million_random_signatures_match_without_the_fallback() {
     check_random_signatures(rand::random(), 290_000);
 }
 
-#[test]
-fn boundary_values_match() {
+fn list_boundary_requests() -> Vec<(Signature, B256)> {
     let values = list_boundary_values();
     let mut requests = Vec::new();
     for (r, s) in values.iter().flat_map(|r| values.iter().map(move |s| (*r, *s))) {
@@ -54,14 +53,19 @@ fn boundary_values_match() {
         }
     }
     requests.shuffle(&mut StdRng::seed_from_u64(2));
+    requests
+}
+
+#[test]
+fn boundary_values_match() {
+    let requests = list_boundary_requests();
     let expected = recover_separately(&requests);
     assert!(expected.iter().flatten().count() > 500);
     assert_eq!(recover_signers(&requests), expected);
 }
 
 /// With `R = k * G`, the two scalars can be chosen so that partial sums coincide or cancel.
-#[test]
-fn exceptional_additions_match() {
+fn list_exceptional_requests() -> Vec<(Signature, B256)> {
     let mut requests = Vec::new();
     for nonce in (1..20u64).map(U256::from) {
         let point =
@@ -75,6 +79,12 @@ fn exceptional_additions_match() {
             }
         }
     }
+    requests
+}
+
+#[test]
+fn exceptional_additions_match() {
+    let requests = list_exceptional_requests();
     let expected = recover_separately(&requests);
     assert!(expected.contains(&None), "no key is the point at infinity");
     assert_ne!(recover_with_simd(&requests), Some(expected.clone()), "no valid signature needs the fallback");
@@ -89,7 +99,7 @@ fn sign_hashes(rng: &mut StdRng, signer_count: u8) -> (Vec<(Signature, B256)>, V
         let (recovery_id, bytes) = signature.serialize_compact();
         (Signature::from_bytes_and_parity(&bytes, recovery_id == RecoveryId::One), B256::new(hash))
     };
-    let requests: Vec<_> = (0..MIN_HINTED_BATCH_SIZE + 2).map(sign_hash).collect();
+    let requests: Vec<_> = (0..50).map(sign_hash).collect();
     let hints = requests.iter().map(create_true_hint).collect();
     (requests, hints)
 }
@@ -116,6 +126,37 @@ fn true_hints_are_accepted_and_may_be_incomplete() {
         let (requests, hints) = sign_hashes(&mut StdRng::seed_from_u64(3), signer_count);
         assert!(check_hinted_recovery(&requests, &hints));
         assert!(check_hinted_recovery(&requests, &hints[..MIN_HINTED_BATCH_SIZE]));
+    }
+}
+
+#[test]
+fn hints_of_boundary_values_and_of_equal_or_opposite_points_are_accepted() {
+    let mut requests = list_boundary_requests();
+    requests.extend(list_exceptional_requests());
+    requests.retain(|(signature, signing_hash)| recover_signer(signature, *signing_hash).is_some());
+    let hints = Vec::from_iter(requests.iter().map(create_true_hint));
+    for batch_size in [MIN_HINTED_BATCH_SIZE, 300] {
+        for (requests, hints) in requests.chunks(batch_size).zip(hints.chunks(batch_size)) {
+            assert!(check_hinted_recovery(requests, hints));
+        }
+    }
+}
+
+#[test]
+fn split_terms_are_short_and_have_the_same_sum() {
+    use ark_ec::{AffineRepr, CurveGroup};
+    use ark_ff::{BigInteger, PrimeField};
+    use ark_secp256k1::Fr;
+
+    let mut rng = StdRng::seed_from_u64(6);
+    let mut values = list_boundary_values();
+    values.extend((0..1_000).map(|_| U256::from_be_bytes::<32>(rng.random())));
+    for value in values {
+        let point = (curve::Affine::generator() * Fr::from(rng.random::<u64>())).into_affine();
+        let scalar = Fr::from_le_bytes_mod_order(&value.as_le_bytes());
+        let terms = curve::split_term(point, scalar);
+        assert!(terms.iter().all(|(_, scalar)| scalar.into_bigint().num_bits() <= 128), "scalar {value}");
+        assert_eq!(terms.iter().map(|(point, scalar)| *point * scalar).sum::<curve::Projective>(), point * scalar);
     }
 }
 
