@@ -12,8 +12,8 @@ use crate::{Transaction, UnrecoveredTransaction};
 
 /// Items of one parallel task: enough to recover senders efficiently, and to outweigh waking a thread.
 const ITEMS_PER_TASK: usize = 2 * interlane_recovery::EFFICIENT_BATCH_SIZE;
-/// Items of one parallel task if most have hints. Larger tasks cost less CPU and take longer; this one takes about 8 ms.
-const HINTED_ITEMS_PER_TASK: usize = 320;
+/// Items of one task if most have hints. It takes about 8 ms; a larger one would delay its block.
+pub const HINTED_ITEMS_PER_TASK: usize = 400;
 
 /// An item after decoding and sender recovery.
 #[derive(Clone, Debug)]

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::keccak256;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use interlane_execution::{PreparedBatch, UnpreparedBatch, prepare_batches};
+use interlane_execution::PreparedBatch;
 use interlane_primitives::limits::MAX_BATCH_BYTES;
-use interlane_primitives::{Batch, BatchInfo, BlockInput, Bytes, ChainId, Hash, Hashable, InputContent, NodeId};
+use interlane_primitives::{Batch, BatchInfo, BlockInput, ChainId, Hash, Hashable, InputContent, NodeId};
 use interlane_runtime::Instant;
 use interlane_wire::sequencer::AnnouncedBatch;
 use parking_lot::Mutex;
@@ -20,6 +19,7 @@ use crate::ChainHandle;
 use crate::chain::RETRY_DELAY;
 use crate::inputs::ChainInput;
 use crate::node::Node;
+use crate::preparation::{Preparation, Preparer};
 
 /// One sequencer's announced batches that no input has named. Further ones are fetched once they are ordered.
 const MAX_UNORDERED_BYTES: usize = 32 * 1024 * 1024;
@@ -56,11 +56,16 @@ impl Entry {
 pub(crate) struct BatchCache {
     entries: Mutex<Entries>,
     fetch_permits: Semaphore,
+    preparer: Preparer,
 }
 
 impl Default for BatchCache {
     fn default() -> Self {
-        Self { entries: Mutex::default(), fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES) }
+        Self {
+            entries: Mutex::default(),
+            fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
+            preparer: Preparer::default(),
+        }
     }
 }
 
@@ -99,20 +104,6 @@ impl BatchCache {
     }
 }
 
-/// A batch, and where its prepared form is awaited.
-struct Preparation {
-    handle: ChainHandle,
-    announced: AnnouncedBatch,
-    output: oneshot::Sender<Arc<PreparedBatch>>,
-}
-
-impl Preparation {
-    fn new(handle: ChainHandle, announced: AnnouncedBatch) -> (Self, BatchFuture) {
-        let (output, receiver) = oneshot::channel();
-        (Self { handle, announced, output }, share_batch(receiver))
-    }
-}
-
 fn share_batch<E>(result: impl Future<Output = Result<Arc<PreparedBatch>, E>> + Send + 'static) -> BatchFuture {
     let batch = async move {
         if let Ok(batch) = result.await {
@@ -124,46 +115,20 @@ fn share_batch<E>(result: impl Future<Output = Result<Arc<PreparedBatch>, E>> + 
     batch.boxed().shared()
 }
 
-/// Prepares the batches together, because checking more signer hints at once costs less for each.
-fn start_preparations(node: &Node, preparations: Vec<Preparation>) {
-    let network_id = node.network.network_id();
-    let prepare = move || {
-        let items =
-            Vec::from_iter(preparations.iter().map(|entry| entry.announced.batch.decode_items().unwrap_or_default()));
-        let batches = Vec::from_iter(preparations.iter().zip(&items).map(|(entry, items)| UnpreparedBatch {
-            chain: entry.handle.id(),
-            items,
-            signer_hints: &entry.announced.signer_hints,
-        }));
-        // The node that admitted a transaction has already recovered its sender.
-        let mempools = preparations.iter().map(|entry| &entry.handle.chain.mempool);
-        let mempools =
-            Vec::from_iter(mempools.map(|mempool| (mempool.read().get_transaction_count() > 0).then_some(mempool)));
-        let find_recovered = |index: usize, raw: &Bytes| {
-            let (mempool, hash) = (mempools[index]?, keccak256(raw));
-            mempool.read().get_transaction(&hash).cloned()
-        };
-        let prepared = prepare_batches(network_id, &batches, find_recovered);
-        for (Preparation { output, .. }, batch) in preparations.into_iter().zip(prepared) {
-            // The batch may have left the cache.
-            drop(output.send(Arc::new(batch)));
-        }
-    };
-    node.runtime.spawn(node.runtime.compute(prepare));
-}
-
 /// Starts to recover the senders of batches that have not been ordered yet.
 pub(crate) fn add_announced_batches(node: &Node, sequencer: NodeId, batches: Vec<(ChainHandle, AnnouncedBatch)>) {
     let preparations = batches.into_iter().filter_map(|(handle, batch)| handle.cache_announced_batch(sequencer, batch));
-    start_preparations(node, preparations.collect());
+    node.batches.preparer.start_preparations(node, preparations);
 }
 
 impl ChainHandle {
     fn cache_announced_batch(&self, sequencer: NodeId, announced: AnnouncedBatch) -> Option<Preparation> {
         let key = (self.id(), announced.batch.compute_hash());
         let batch_bytes = announced.batch.0.len();
-        let byte_count = batch_bytes + size_of_val(&*announced.signer_hints) + ENTRY_OVERHEAD_BYTES;
-        let (preparation, batch) = Preparation::new(self.clone(), announced);
+        let hint_bytes: usize = announced.signer_hints.iter().flatten().map(|hint| hint.len()).sum();
+        let byte_count = batch_bytes + hint_bytes + ENTRY_OVERHEAD_BYTES;
+        let (output, receiver) = oneshot::channel();
+        let batch = share_batch(receiver);
         {
             let Entries { by_digest, unordered_bytes } = &mut *self.node.batches.entries.lock();
             let unordered_bytes = unordered_bytes.entry(sequencer).or_default();
@@ -179,7 +144,7 @@ impl ChainHandle {
         }
         // The preview that names the batch can have arrived first.
         self.chain.update_progress_if(|progress| progress.inputs.get_tip().number > progress.get_tip_number());
-        Some(preparation)
+        Some(Preparation::new(self.clone(), announced, output))
     }
 
     /// Returns the batches of `input`, and starts to fetch those that were not announced.
@@ -207,9 +172,10 @@ impl ChainHandle {
         let handle = self.clone();
         let fetch = async move {
             let announced = AnnouncedBatch { batch: handle.fetch_batch(digest).await, signer_hints: Arc::default() };
-            let (preparation, batch) = Preparation::new(handle.clone(), announced);
-            start_preparations(&handle.node, vec![preparation]);
-            batch.await
+            let (output, receiver) = oneshot::channel();
+            let preparation = Preparation::new(handle.clone(), announced, output);
+            handle.node.batches.preparer.start_preparations(&handle.node, [preparation]);
+            share_batch(receiver).await
         };
         share_batch(self.node.runtime.spawn(fetch).abort_on_drop())
     }

@@ -27,6 +27,7 @@ mod maintenance;
 mod mempool;
 mod node;
 mod persistence;
+mod preparation;
 mod previews;
 mod proofs;
 mod server;
