@@ -1,5 +1,6 @@
 //! What sequencers answer.
 
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -45,11 +46,24 @@ impl From<Bytes> for AdmittedTransaction {
 }
 
 /// A batch that has just been cut.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize)]
 pub struct AnnouncedBatch {
     pub batch: Batch,
     /// By item index. The list may be shorter than the batch.
     pub signer_hints: Arc<[Option<SignerHint>]>,
+}
+
+/// Keeps at most one hint for each signature that the batch has room for. An absent hint is one encoded byte, and
+/// eight bytes of memory.
+impl BorshDeserialize for AnnouncedBatch {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        const SIGNATURE_BYTES: usize = 64;
+        let (batch, hint_count) = <(Batch, u32)>::deserialize_reader(reader)?;
+        let mut hints = (0..hint_count).map(|_| Option::<SignerHint>::deserialize_reader(reader));
+        let signer_hints = hints.by_ref().take(batch.0.len() / SIGNATURE_BYTES).collect::<io::Result<_>>()?;
+        hints.try_for_each(|hint| hint.map(drop))?;
+        Ok(Self { batch, signer_hints })
+    }
 }
 
 /// Call, from anyone: deliveries, whose headers need not be finalized yet. A duplicate counts as accepted.
@@ -90,4 +104,20 @@ pub struct ShareLosingSlot(pub Signed<SlotHeader>);
 pub struct RequestSlots {
     pub start: u64,
     pub end: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use interlane_primitives::codec;
+
+    use super::*;
+
+    #[test]
+    fn hints_beyond_the_size_of_their_batch_are_dropped() -> Result<(), codec::DecodeError> {
+        let hints = [vec![Some(Arc::new([7; 96]))], vec![None; 100_000]].concat();
+        let announced = AnnouncedBatch { batch: Batch(vec![0; 200].into()), signer_hints: hints.clone().into() };
+        let decoded: [AnnouncedBatch; 2] = codec::decode(&codec::encode(&[&announced, &announced]))?;
+        assert!(decoded.iter().all(|decoded| decoded.batch == announced.batch && *decoded.signer_hints == hints[..3]));
+        Ok(())
+    }
 }
