@@ -147,7 +147,15 @@ impl Archive {
         let (HeaderRecord { header, hash, certificate }, location) =
             self.read_value(&create_key(BLOCK_PREFIX, height))?;
         let (chains, registry) = decode_value(&self.read_record(location)?)?;
-        Ok(CommittedBlock { header, hash, certificate, chains, registry, snapshot: None })
+        Ok(CommittedBlock {
+            header,
+            hash,
+            certificate,
+            chains,
+            registry,
+            snapshot: None,
+            chain_tree: Default::default(),
+        })
     }
 
     pub fn read_registry(&self, hash: Hash) -> io::Result<Arc<Registry>> {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use interlane_merkle::IndexTree;
 use interlane_primitives::{Bytes, ChainIndex, ChainRecord, Hash, Header, Height, Registry};
 use interlane_settlement::Settlement;
 use interlane_wire::base::ChainUpdate;
@@ -25,6 +26,8 @@ pub(crate) struct CommittedBlock {
     pub registry: Option<Arc<Registry>>,
     /// The state after the block, at multiples of [`SNAPSHOT_INTERVAL`]. It is not read back from the archive.
     pub snapshot: Option<Settlement>,
+    /// The tree under the header's `chains_root`. It is not read back from the archive.
+    pub chain_tree: IndexTree,
 }
 
 impl CommittedBlock {
@@ -37,6 +40,7 @@ impl CommittedBlock {
             chains: branch.chains.clone(),
             registry: branch.has_new_registry.then(|| settlement.registry().clone()),
             snapshot: settlement.head().height.is_multiple_of(SNAPSHOT_INTERVAL).then(|| settlement.clone()),
+            chain_tree: settlement.chain_tree().clone(),
         }
     }
 }
@@ -47,15 +51,18 @@ pub(crate) struct FinalizedState {
     pub header: Header,
     pub registry: Arc<Registry>,
     /// By chain index.
-    pub records: Vec<ChainRecord>,
+    pub records: Arc<Vec<ChainRecord>>,
+    pub chain_tree: IndexTree,
 }
 
 impl FinalizedState {
     fn apply_block(&mut self, block: &CommittedBlock) {
         self.header = block.header.clone();
-        self.records.resize(block.header.chain_count.into(), ChainRecord::default());
+        self.chain_tree = block.chain_tree.clone();
+        let records = Arc::make_mut(&mut self.records);
+        records.resize(block.header.chain_count.into(), ChainRecord::default());
         for ChainUpdate { chain, .. } in block.chains.iter() {
-            self.records[usize::from(chain.proof.index.0)] = chain.record;
+            records[usize::from(chain.proof.index.0)] = chain.record;
         }
         if let Some(registry) = &block.registry {
             self.registry = registry.clone();
@@ -75,9 +82,10 @@ impl Chain {
     /// Creates a chain whose `head` is known to be finalized: the genesis, or a snapshot.
     pub fn new(head: Branch) -> Self {
         let settlement = &head.settlement;
-        let records = (0..).map_while(|index| settlement.get_record(ChainIndex(index)).copied()).collect();
+        let records = Arc::new((0..).map_while(|index| settlement.get_record(ChainIndex(index)).copied()).collect());
         let (header, registry) = (settlement.header().clone(), settlement.registry().clone());
-        Self { finalized: FinalizedState { header, registry, records }, head: Arc::new(head), blocks: VecDeque::new() }
+        let finalized = FinalizedState { header, registry, records, chain_tree: settlement.chain_tree().clone() };
+        Self { finalized, head: Arc::new(head), blocks: VecDeque::new() }
     }
 
     /// Returns the canonical block at `height`, if it is in memory.

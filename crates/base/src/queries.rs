@@ -2,16 +2,15 @@
 
 use std::sync::Arc;
 
-use interlane_merkle::IndexTree;
 use interlane_network::Publisher;
-use interlane_primitives::{Block, ChainIndex, ChainRecord, FinalityProof, Hashable, Header, Height, Inclusion, codec};
+use interlane_primitives::{Block, ChainIndex, ChainRecord, FinalityProof, Header, Height, Inclusion, codec};
 use interlane_wire::Refusal;
 use interlane_wire::base::{
     BaseStatus, BaseUpdate, ChainFilter, ChainUpdate, Checkpoint, GetBlocks, GetCheckpoint, GetHeaders, SubscribeBase,
 };
 
 use crate::archive::Archive;
-use crate::chain::CommittedBlock;
+use crate::chain::{CommittedBlock, FinalizedState};
 use crate::validator::{Validator, convert_read_error};
 
 const MAX_HEADERS_PER_ANSWER: u32 = 2048;
@@ -100,7 +99,7 @@ impl Validator {
         let (header, chains) = match request.height {
             None => {
                 self.check_head_is_current().map_err(Refusal::Unavailable)?;
-                (finalized.header.clone(), prove_records(&finalized.records, &request.chains))
+                (finalized.header.clone(), prove_records(&finalized, &request.chains))
             }
             Some(0) => {
                 let genesis = self.client.light_client().get_genesis_state(&request.chains);
@@ -180,10 +179,7 @@ fn refuse_unfinalized(height: Height) -> Refusal {
     Refusal::Unavailable(format!("the validator has not finalized base height {height}"))
 }
 
-fn prove_records(records: &[ChainRecord], filter: &ChainFilter) -> Vec<Inclusion<ChainRecord>> {
-    let records = (0..).map(ChainIndex).zip(records);
-    let mut tree = IndexTree::default();
-    records.clone().for_each(|(index, record)| tree.set(index, record.compute_hash()));
-    let selected = records.filter(|(index, _)| filter.contains(*index));
-    selected.map(|(index, &record)| Inclusion { record, proof: tree.prove(index) }).collect()
+fn prove_records(state: &FinalizedState, filter: &ChainFilter) -> Vec<Inclusion<ChainRecord>> {
+    let selected = (0..).map(ChainIndex).zip(state.records.iter()).filter(|(index, _)| filter.contains(*index));
+    selected.map(|(index, &record)| Inclusion { record, proof: state.chain_tree.prove(index) }).collect()
 }

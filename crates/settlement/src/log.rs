@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_merkle::IndexTree;
 use interlane_primitives::codec::{self, DecodeError};
 use interlane_primitives::{
     Amount, Block, BlockRef, Body, ChainId, ChainIndex, ChainRecord, Fault, FaultRequest, Genesis, Hash, Hashable,
@@ -230,6 +231,11 @@ impl Settlement {
     /// Returns the record of the chain at `index` with its path to the head's `chains_root`.
     pub fn prove_record(&self, index: ChainIndex) -> Option<Inclusion<ChainRecord>> {
         self.get_record(index).map(|&record| Inclusion { record, proof: self.state().chain_tree.prove(index) })
+    }
+
+    /// Returns the tree whose root is the head's `chains_root`.
+    pub fn chain_tree(&self) -> &IndexTree {
+        &self.state().chain_tree
     }
 
     /// Encodes the state. Validators at the same log index produce the same bytes.
