@@ -36,6 +36,7 @@ pub(crate) struct VoteId {
 type RecordedVotes = [VoteId; RECORDED_VOTE_COUNT];
 
 pub(crate) struct VoteMark {
+    runtime: Runtime,
     file: Arc<dyn File>,
     votes: Mutex<Option<RecordedVotes>>,
 }
@@ -47,7 +48,7 @@ impl VoteMark {
         let file = runtime.open_key_directory()?.open_file(&name)?;
         // An unreadable mark counts as missing, which only delays voting.
         let votes = codec::decode_versioned(FORMAT_VERSION, &file.read_at(0, file.get_length()? as usize)?).ok();
-        Ok(Self { file, votes: Mutex::new(votes) })
+        Ok(Self { runtime: runtime.clone(), file, votes: Mutex::new(votes) })
     }
 
     /// Returns the recorded votes, or `None` if the mark is missing.
@@ -64,9 +65,11 @@ impl VoteMark {
         let mut votes = recorded.unwrap_or_default();
         votes.rotate_right(1);
         votes[0] = vote;
-        self.file.write_at(0, &codec::encode_versioned(FORMAT_VERSION, &votes))?;
-        // A mark that a power loss has rewound would accept the journal of a recent backup.
-        self.file.sync()?;
+        let (bytes, started_at) = (codec::encode_versioned(FORMAT_VERSION, &votes), self.runtime.now());
+        // A mark that a power loss has rewound would accept the journal of a recent backup. The voter must wait, because
+        // it also sends its vote inside certificates.
+        self.runtime.block_in_place(|| self.file.write_at(0, &bytes).and_then(|()| self.file.sync()))?;
+        metrics::histogram!("interlane_log_vote_mark_sync_seconds").record(self.runtime.now() - started_at);
         *recorded = Some(votes);
         Ok(())
     }

@@ -168,6 +168,16 @@ impl Runtime {
         self.start_job(job, |handle, job| drop(handle.spawn_blocking(job)))
     }
 
+    /// Runs `job`, which may block on the disk, for a caller that cannot await. Other tasks move to another thread.
+    pub fn block_in_place<T>(&self, job: impl FnOnce() -> T) -> T {
+        match &self.0.executor {
+            Executor::Tokio { handle, .. } if handle.runtime_flavor() == tokio::runtime::RuntimeFlavor::MultiThread => {
+                tokio::task::block_in_place(job)
+            }
+            _ => job(),
+        }
+    }
+
     fn start_job<T: Send + 'static>(
         &self,
         job: impl FnOnce() -> T + Send + 'static,
