@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// The shortest time between two uploads of batches.
+    /// The time between two uploads of batches under load. It is shortened until it divides the block time. Each batch
+    /// makes a block on its rollup, so a lower value trades CPU for latency. See `journal/batch-schedule.md`.
     pub batch_interval_ms: u64,
-    /// The shortest time between two slots, unless a base block arrives. Each slot makes a block on its rollups.
+    /// How long the leader collects certificates for one slot, unless a base block arrives first.
     pub slot_interval_ms: u64,
     /// The sequencer votes against a leader once base blocks of this duration, and at least two, have had no slot.
     pub silence_timeout_ms: u64,
@@ -23,8 +24,8 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            batch_interval_ms: 20,
-            slot_interval_ms: 25,
+            batch_interval_ms: 50,
+            slot_interval_ms: 12,
             silence_timeout_ms: 150,
             censorship_timeout_ms: 300,
             upload_before_finality: true,

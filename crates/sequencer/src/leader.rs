@@ -23,14 +23,19 @@ const REPOST_BLOCKS: u64 = 2;
 pub(crate) async fn run_ordering(sequencer: Arc<Sequencer>) {
     let (runtime, mut base) = (sequencer.runtime(), sequencer.base.clone());
     let mut watchdog = Watchdog::default();
-    let mut next_slot_at = runtime.now();
+    // Set while certificates wait for a slot.
+    let mut slot_deadline = None;
     let mut heartbeat = runtime.sleep(HEARTBEAT_INTERVAL);
     loop {
         let wait_for_certificate = async {
-            if next_slot_at > runtime.now() {
-                runtime.sleep_until(next_slot_at).await;
-            }
-            sequencer.slot_signal.notified().await;
+            let deadline = match slot_deadline {
+                Some(deadline) => deadline,
+                None => {
+                    sequencer.slot_signal.notified().await;
+                    *slot_deadline.insert(runtime.now() + Duration::from_millis(sequencer.config.slot_interval_ms))
+                }
+            };
+            runtime.sleep_until(deadline).await;
         };
         let allow_empty = tokio::select! {
             biased;
@@ -46,16 +51,17 @@ pub(crate) async fn run_ordering(sequencer: Arc<Sequencer>) {
             }
             () = wait_for_certificate => false,
         };
+        slot_deadline = None;
         // Each base block gets a slot at once: it carries the deliveries that the block has made final, and it shows
         // that an idle leader is running.
         if let Some(slot) = sign_slot(&sequencer, allow_empty) {
-            next_slot_at = runtime.now() + Duration::from_millis(sequencer.config.slot_interval_ms);
             publish_slot(&sequencer, slot);
         }
     }
 }
 
 fn apply_view(sequencer: &Sequencer, view: Arc<BaseView>) {
+    sequencer.schedule.lock().record_block(view.head().header.timestamp_ms, sequencer.runtime().now());
     let (mut order_book, mut batcher) = (sequencer.order_book.lock(), sequencer.batcher.lock());
     batcher.deliveries.retain_headers(|header| has_usable_header(&view, sequencer.parameters(), header));
     let (height, epoch) = (view.head().header.height, view.head().header.epoch);

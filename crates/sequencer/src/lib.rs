@@ -13,6 +13,7 @@ mod leader;
 mod order_book;
 mod peers;
 mod previews;
+mod schedule;
 mod uploads;
 mod watchdog;
 
@@ -32,6 +33,7 @@ use tokio::sync::Notify;
 use crate::batcher::Batcher;
 use crate::order_book::OrderBook;
 use crate::previews::Previews;
+use crate::schedule::CutSchedule;
 
 /// The state that a sequencer's tasks and handlers share. Lock `order_book` before `batcher`.
 struct Sequencer {
@@ -41,6 +43,7 @@ struct Sequencer {
     base: ViewWatch,
     order_book: Mutex<OrderBook>,
     batcher: Mutex<Batcher>,
+    schedule: Mutex<CutSchedule>,
     previews: Arc<Previews>,
     /// The batcher may have something to cut.
     batch_signal: Notify,
@@ -97,6 +100,7 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
                 network.runtime().now(),
             )),
             batcher: Mutex::new(Batcher::new(genesis.parameters, &config)),
+            schedule: Mutex::new(CutSchedule::new(genesis.parameters.block_time_ms, config.batch_interval_ms)),
             network,
             genesis,
             config,

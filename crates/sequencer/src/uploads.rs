@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_follower::BaseView;
-use interlane_primitives::limits::{MAX_MANIFEST_BATCHES, MAX_UPLOAD_BYTES};
+use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_BATCH_GAS, MAX_MANIFEST_BATCHES, MAX_UPLOAD_BYTES};
 use interlane_primitives::{AvailabilityCertificate, Batch, BatchInfo, Hashable, Manifest, Usage};
 use interlane_runtime::Task;
 use interlane_storage::certify_batches;
@@ -22,6 +22,8 @@ use crate::{Sequencer, peers};
 const MAX_PENDING_BYTES: usize = 64 << 20;
 /// What an upload counts against that limit beyond its batches, which bounds their number too.
 const UPLOAD_OVERHEAD_BYTES: usize = 64 << 10;
+/// A larger batch may have left input behind, so the next cut does not wait for its turn.
+const BACKLOG_THRESHOLD: Usage = Usage { bytes: MAX_BATCH_BYTES as u64 * 2 / 3, gas: MAX_BATCH_GAS * 2 / 3 };
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Groups are independent, so one without a quorum delays no other.
@@ -38,11 +40,12 @@ pub(crate) async fn run_uploads(sequencer: Arc<Sequencer>) {
         if batches.is_empty() {
             continue;
         }
-        let interval = sequencer.runtime().sleep(Duration::from_millis(sequencer.config.batch_interval_ms));
+        let (cut_at, mut has_backlog) = (sequencer.runtime().now(), false);
         let take_hints =
             |cut: &mut CutBatch| ((cut.chain, cut.min_anchor), Arc::from(std::mem::take(&mut cut.signer_hints)));
         let mut hints: BTreeMap<_, _> = batches.iter_mut().map(take_hints).collect();
         for (upload, byte_count) in pack_uploads(&sequencer, &view, batches) {
+            has_backlog |= upload.manifest.batches.iter().any(|batch| !batch.usage.fits_within(BACKLOG_THRESHOLD));
             let create_group =
                 || GroupUploads { capacity: Arc::new(Semaphore::new(MAX_PENDING_BYTES)), last_task: None };
             let group = groups.entry(upload.manifest.storage_group).or_insert_with(create_group);
@@ -62,7 +65,8 @@ pub(crate) async fn run_uploads(sequencer: Arc<Sequencer>) {
         }
         // A chain may have had more than one batch of input.
         sequencer.batch_signal.notify_one();
-        interval.await;
+        let next_cut_at = sequencer.schedule.lock().get_next_cut(cut_at, has_backlog);
+        sequencer.runtime().sleep_until(next_cut_at).await;
     }
 }
 
@@ -129,6 +133,7 @@ async fn complete_upload(
     sequencer.batcher.lock().upload_errors.remove(&upload.manifest.storage_group);
     if let Ok(certificate) = result {
         sequencer.record_stage("certificate", started_at);
+        sequencer.schedule.lock().record_certificate(sequencer.runtime().now() - started_at);
         share_certificate(&sequencer, Arc::new(certificate));
     }
 }
