@@ -41,14 +41,18 @@ impl Auditor {
         target_height: Height,
         mut observe: impl FnMut(AuditedHeight),
     ) -> Result<Self, AuditError> {
-        let mut page = self.source.fetch_page(target_height).await?;
+        let (mut page, mut passed_heights) = (self.source.fetch_page(target_height).await?, Vec::new());
         while !page.blocks.is_empty() {
             let mut replayer = self.replayer;
             let replay = self.network.runtime().compute(move || (replayer.replay_page(&page), replayer));
-            let ((heights, replayer), next_page) = futures::join!(replay, self.source.fetch_page(target_height));
-            heights?.into_iter().for_each(&mut observe);
-            (self.replayer, page) = (replayer, next_page?);
+            let observe_and_fetch = async {
+                passed_heights.into_iter().for_each(&mut observe);
+                self.source.fetch_page(target_height).await
+            };
+            let ((heights, replayer), next_page) = futures::join!(replay, observe_and_fetch);
+            (passed_heights, self.replayer, page) = (heights?, replayer, next_page?);
         }
+        passed_heights.into_iter().for_each(observe);
         Ok(self)
     }
 }

@@ -105,10 +105,8 @@ async fn fetch_batches(network: &Network, bases: &[Arc<BaseBlock>]) -> Result<Ve
             digests.extend(update.inputs.iter().flat_map(list_digests));
         }
     }
-    let mut batches = Vec::new();
-    for (members, digests) in digests_by_group {
-        let fetched = interlane_storage::fetch_batches(network, members, &digests).await?;
-        batches.extend(digests.into_iter().zip(fetched));
-    }
-    Ok(batches)
+    let fetches =
+        digests_by_group.iter().map(|(members, digests)| interlane_storage::fetch_batches(network, members, digests));
+    let batches = futures::future::try_join_all(fetches).await?;
+    Ok(digests_by_group.into_values().flatten().zip(batches.into_iter().flatten()).collect())
 }
