@@ -4,9 +4,11 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
 use interlane_api::{InterlaneApiClient, NetworkFile};
-use interlane_primitives::hash_value;
+use interlane_primitives::{ChainSpec, hash_value};
 use tokio::net::TcpListener;
 
 use super::coordination::{ClientHello, Connection, accept_clients};
@@ -14,7 +16,7 @@ use super::{WorkloadArguments, prepare_report_path};
 use crate::clock::RunClock;
 use crate::faults::FaultReport;
 use crate::load::endpoints::connect_websocket;
-use crate::report::{Measurements, Report};
+use crate::report::{Measurements, Report, summarize_latencies};
 use crate::scenario::Scenario;
 use crate::schedule::Schedule;
 use crate::signing::SignedSchedule;
@@ -89,7 +91,8 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
         return Ok(true);
     }
 
-    futures::future::try_join_all(scenario.chains.iter().map(|chain| wait_until_ready(&chain.urls))).await?;
+    let chains = scenario.chains.iter().zip(&network.genesis.registry.chains);
+    try_join_all(chains.map(|(chain, spec)| wait_for_chain(&chain.urls, spec))).await?;
     scenario.history.preload(&scenario.chains, &scenario.signer).await?;
     let (mut clients, lead_time_ms) = accept_clients(listener, client_count, &hello).await?;
     let origin_unix_ms = scenario.choose_origin_unix_ms(Duration::from_millis(lead_time_ms));
@@ -99,8 +102,10 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
     let setup_s = setup_start.elapsed().as_secs_f64();
     eprintln!("ready after {setup_s:.1} s; time 0 is Unix time {origin_unix_ms} ms");
     let mut record = scenario.apply_load(schedule, RunClock::new(origin_unix_ms), true).await?;
-    for client in &mut clients {
-        record.merge(client.receive_value().await.context("cannot receive the record of another client")?);
+    let records = try_join_all(clients.iter_mut().map(Connection::receive_value)).await;
+    records.context("cannot receive the record of another client")?.into_iter().for_each(|other| record.merge(other));
+    if let Some(latency) = summarize_latencies(&workload, &record.operations).get("cross") {
+        eprintln!("all clients, before the checks: cross-rollup p50 {} ms, p99 {} ms", latency.p50, latency.p99);
     }
 
     let faults = workload
@@ -131,26 +136,29 @@ fn assign_chains(workload: &Workload, client_count: usize) -> Vec<usize> {
     owners
 }
 
-/// Waits for every endpoint of one chain, and checks that the chain has no block yet.
-async fn wait_until_ready(urls: &[String]) -> Result<()> {
+/// Waits for as many of `urls` as the genesis gives the chain nodes. The others can belong to nodes that join later.
+async fn wait_for_chain(urls: &[String], spec: &ChainSpec) -> Result<()> {
+    let endpoints: FuturesUnordered<_> = urls.iter().map(|url| wait_for_endpoint(url)).collect();
+    endpoints.take(spec.operators.len() + spec.verifiers.len()).try_collect().await
+}
+
+/// Waits until the endpoint is ready, and checks that its chain has no block yet.
+async fn wait_for_endpoint(url: &str) -> Result<()> {
     let start = Instant::now();
-    for url in urls {
-        loop {
-            let reason = match async { connect_websocket(url).await?.get_node_status().await }.await {
-                Ok(status) if status.is_ready => {
-                    let block_number = status.finalized_block;
-                    ensure!(
-                        block_number == 0,
-                        "{url} is at block {block_number}; a run needs a new network, whose nonces and balances it knows"
-                    );
-                    break;
-                }
-                Ok(status) => status.not_ready_reason.unwrap_or_default(),
-                Err(error) => error.to_string(),
-            };
-            ensure!(start.elapsed() < READINESS_TIMEOUT, "{url} is not ready after {READINESS_TIMEOUT:?}: {reason}");
-            tokio::time::sleep(READINESS_POLL_INTERVAL).await;
-        }
+    loop {
+        let reason = match async { connect_websocket(url).await?.get_node_status().await }.await {
+            Ok(status) if status.is_ready => {
+                let block_number = status.finalized_block;
+                ensure!(
+                    block_number == 0,
+                    "{url} is at block {block_number}; a run needs a new network, whose nonces and balances it knows"
+                );
+                return Ok(());
+            }
+            Ok(status) => status.not_ready_reason.unwrap_or_default(),
+            Err(error) => error.to_string(),
+        };
+        ensure!(start.elapsed() < READINESS_TIMEOUT, "{url} is not ready after {READINESS_TIMEOUT:?}: {reason}");
+        tokio::time::sleep(READINESS_POLL_INTERVAL).await;
     }
-    Ok(())
 }

@@ -115,10 +115,10 @@ impl Report {
             checks,
             notes,
             setup_s: measurements.setup_s,
-            offered_tps: offered.clone().count() as f64 / workload.duration_s,
+            offered_tps: offered.count() as f64 / workload.duration_s,
             finalized_tps: receipts.count() as f64 / workload.duration_s,
             cross_floor_ms: workload.base_layer.compute_floor_ms(1),
-            latency_ms: summarize_latencies(offered),
+            latency_ms: summarize_latencies(workload, &record.operations),
             operations,
             timeline: timeline::build_timeline(workload, &record.operations, &resources),
             client_counters: record.counters,
@@ -151,11 +151,14 @@ impl Report {
     }
 }
 
-fn summarize_latencies<'a>(
-    operations: impl Iterator<Item = &'a OperationRecord>,
+/// Returns the latencies of the operations after the warm-up, by class.
+pub fn summarize_latencies(
+    workload: &Workload,
+    operations: &[OperationRecord],
 ) -> BTreeMap<&'static str, LatencySummary> {
     let mut latencies_ms = BTreeMap::<_, Vec<_>>::new();
-    for entry in operations {
+    let window_us = 0..to_microseconds(workload.duration_s);
+    for entry in operations.iter().filter(|entry| window_us.contains(&entry.operation.time_us)) {
         let class = match entry.operation.kind {
             OperationKind::LocalTransfer | OperationKind::TokenTransfer | OperationKind::ContractCall => "local",
             OperationKind::CrossPayment | OperationKind::CrossCall => "cross",

@@ -4,6 +4,7 @@ use std::fmt;
 
 use foldhash::HashMap;
 use interlane_primitives::{Address, AssetIndex, ChainIndex};
+use rayon::prelude::*;
 
 use crate::contract::iter_written_slots;
 use crate::load::history::{HISTORY_RECIPIENT, HistoryPlan};
@@ -50,35 +51,33 @@ pub fn compute_expected_state(
     history: &HistoryPlan,
     operations: &[OperationRecord],
 ) -> ExpectedState {
-    let chains = (0..=workload.rollups.count).map(ChainIndex);
-    let state = chains.clone().map(|_| HashMap::default()).collect();
-    let mut model = Model { wallets, initial_balance: workload.wallets.initial_balance.into(), state };
-    for chain in chains {
+    let mut operations_by_chain = vec![Vec::new(); usize::from(workload.rollups.count) + 1];
+    for entry @ OperationRecord { operation, .. } in operations {
+        let chains = std::iter::once(operation.source).chain(operation.iter_hops().map(|(_, destination)| destination));
+        chains.for_each(|chain| operations_by_chain[usize::from(chain.0)].push(entry));
+    }
+    let compute_chain = |(chain, operations): (ChainIndex, Vec<&OperationRecord>)| {
+        let initial_balance = workload.wallets.initial_balance.into();
+        let mut model = Model { wallets, initial_balance, chain, values: HashMap::default() };
         let overdraft_wallet = Recipient::Wallet(wallets.layout.get_reserved_index(ReservedWallet::Overdraft));
         model.change_balance(chain, overdraft_wallet, AssetIndex::NATIVE, Some(0));
-        model.change_value(
-            chain,
-            StateKey::Balance { holder: INVALID_RECIPIENT, asset: AssetIndex::NATIVE },
-            0,
-            Some(0),
-        );
-    }
-    for (&(_, destination), &count) in &history.0 {
-        model.change_value(
-            destination,
-            StateKey::Balance { holder: HISTORY_RECIPIENT, asset: AssetIndex::NATIVE },
-            0,
-            Some(count.into()),
-        );
-    }
-    operations.iter().for_each(|entry| model.apply_operation(entry));
-    model.state
+        let create_key = |holder| StateKey::Balance { holder, asset: AssetIndex::NATIVE };
+        model.change_value(chain, create_key(INVALID_RECIPIENT), 0, Some(0));
+        for (&(_, destination), &count) in &history.0 {
+            model.change_value(destination, create_key(HISTORY_RECIPIENT), 0, Some(count.into()));
+        }
+        operations.into_iter().for_each(|entry| model.apply_operation(entry));
+        model.values
+    };
+    (0..=workload.rollups.count).into_par_iter().map(ChainIndex).zip(operations_by_chain).map(compute_chain).collect()
 }
 
+/// The values of `chain`. Changes to other chains are ignored.
 struct Model<'a> {
     wallets: &'a Wallets,
     initial_balance: i128,
-    state: ExpectedState,
+    chain: ChainIndex,
+    values: HashMap<StateKey, Option<i128>>,
 }
 
 impl Model<'_> {
@@ -125,7 +124,9 @@ impl Model<'_> {
     }
 
     fn change_value(&mut self, chain: ChainIndex, key: StateKey, initial_value: i128, change: Option<i128>) {
-        let value = self.state[usize::from(chain.0)].entry(key).or_insert(Some(initial_value));
-        *value = value.zip(change).map(|(value, change)| value + change);
+        if chain == self.chain {
+            let value = self.values.entry(key).or_insert(Some(initial_value));
+            *value = value.zip(change).map(|(value, change)| value + change);
+        }
     }
 }
