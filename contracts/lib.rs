@@ -1,4 +1,4 @@
-//! The compiled example and test contracts, with bindings for the members that Rust code uses.
+//! The gateway's bindings, which are generated from its Solidity source, and the compiled example and test contracts.
 
 use alloy_primitives::{Bytes, hex};
 
@@ -7,8 +7,6 @@ use alloy_primitives::{Bytes, hex};
 pub struct Artifact(&'static str);
 
 impl Artifact {
-    /// `src/IGateway.sol`, which has no bytecode.
-    pub const GATEWAY: Self = Self(include_str!("artifacts/IGateway.json"));
     /// `examples/Shop.sol`.
     pub const SHOP: Self = Self(include_str!("artifacts/Shop.json"));
     /// `examples/Rewards.sol`.
@@ -31,6 +29,9 @@ impl Artifact {
         [&bytecode.expect("build.js writes hexadecimal bytecode"), arguments].concat().into()
     }
 }
+
+alloy_sol_types::sol!(#![sol(extra_derives(Debug, PartialEq, Eq))] "src/IGateway.sol");
+alloy_sol_types::sol!(#![sol(extra_derives(Debug, PartialEq, Eq))] "src/IReturnCallback.sol");
 
 alloy_sol_types::sol! {
     #[derive(Debug, PartialEq, Eq)]

@@ -1,7 +1,8 @@
-//! The Solidity interfaces of the gateway and the assets. `contracts/src` declares the same members for contract authors.
+//! The Solidity interfaces of the gateway and the assets. Those in `contracts/src` are generated from there.
 
 use alloy_primitives::{Address, Bytes};
 use alloy_sol_types::{SolInterface, sol};
+pub use interlane_contracts::{IGateway, IReturnCallback};
 use interlane_primitives::ChainId;
 pub use interlane_primitives::GATEWAY_ADDRESS;
 pub use interlane_primitives::derive_asset_address;
@@ -13,64 +14,6 @@ pub const DEFAULT_MESSAGE_GAS: u64 = 500_000;
 const INTEROPERABLE_PREFIX: [u8; 4] = [0, 1, 0, 0];
 
 sol! {
-    #[derive(Debug, PartialEq, Eq)]
-    interface IGateway {
-        function send(
-            uint64 destination, address recipient, address asset, uint256 amount,
-            uint64 deadlineMs, uint64 gasLimit, bytes payload
-        ) external payable returns (bytes32 messageId);
-        function sendWithCallback(
-            uint64 destination, address recipient, address asset, uint256 amount,
-            uint64 deadlineMs, uint64 gasLimit, bytes payload, uint64 callbackGasLimit
-        ) external payable returns (bytes32 messageId);
-        function sendMessage(bytes recipient, bytes payload, bytes[] attributes)
-            external payable returns (bytes32 sendId);
-        function supportsAttribute(bytes4 selector) external view returns (bool);
-        function resend(
-            uint64 destination, uint64 nonce, address sender, address recipient,
-            uint64 deadlineMs, uint64 gasLimit, bytes payload, uint64 newGasLimit
-        ) external returns (bytes32 messageId);
-        function isResendable(bytes32 messageId) external view returns (bool);
-        function getCurrentMessage() external view returns (
-            bytes32 messageId, uint64 source, address sender, address recipient, address asset, uint256 amount
-        );
-        function forceInclude(uint64 chainId, bytes item) external;
-        function forceTransaction(uint64 chainId, bytes transaction) external;
-
-        event MessageQueued(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce);
-        event MessageExecuted(bytes32 indexed messageId, uint64 indexed source, uint64 nonce, bool success);
-        event MessageExpired(bytes32 indexed messageId, uint64 indexed source, uint64 nonce);
-        event MessageRefunded(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce);
-        event ValueReturned(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce);
-        event MessageResent(bytes32 indexed messageId, bytes32 indexed newMessageId);
-        event MessageSent(
-            bytes32 indexed sendId, bytes sender, bytes recipient, bytes payload, uint256 value, bytes[] attributes
-        );
-
-        error UnknownChain(uint64 chainId);
-        error UnknownAsset(address asset);
-        error SendToOwnChain(uint64 chainId);
-        error PayloadWithoutGas();
-        error ValueMismatch(uint256 expected, uint256 actual);
-        error DeadlinePassed(uint64 deadlineMs, uint64 timestampMs);
-        error PayloadTooLarge(uint256 size, uint256 maximum);
-        error GasLimitTooHigh(uint256 gasLimit, uint256 maximum);
-        error GasLimitTooLow(uint256 gasLimit, uint256 minimum);
-        error WithdrawalWithCall();
-        error InvalidRecipient(address recipient);
-        error InvalidInteroperableAddress(bytes recipient);
-        error UnsupportedAttribute(bytes4 selector);
-        error InvalidAttribute(bytes attribute);
-        error NotResendable(bytes32 messageId);
-        error NoCurrentMessage();
-        error RecipientHasNoCode(address recipient);
-        error UnexpectedReturnValue();
-        error LedgerOnly();
-        error InvalidForcedItem();
-        error InvalidCallData();
-        error DelegatedCall();
-    }
-
     /// The ERC-7786 attributes that `sendMessage` supports.
     #[derive(Debug, PartialEq, Eq)]
     interface IAttributes {
@@ -82,12 +25,6 @@ sol! {
     #[derive(Debug, PartialEq, Eq)]
     interface IRecipient {
         function receiveMessage(bytes32 receiveId, bytes sender, bytes payload) external payable returns (bytes4);
-    }
-
-    #[derive(Debug, PartialEq, Eq)]
-    interface IReturnCallback {
-        function onMessageReturned(bytes32 messageId, uint64 destination, address asset, uint256 amount, bool expired)
-            external;
     }
 
     #[derive(Debug, PartialEq, Eq)]

@@ -5,8 +5,8 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import type { Hex } from "viem";
-import { computeMessageId, LightClient, VerificationError, type Message } from "../src/index.js";
-import { repositoryRoot } from "./support/devnet.js";
+import { computeMessageId, gatewayAbi, LightClient, VerificationError, type Message } from "../src/index.js";
+import { readArtifact, repositoryRoot } from "./support/devnet.js";
 
 const { genesis, networkId, cases, proofs } = JSON.parse(
   readFileSync(join(repositoryRoot, "crates/client/tests/proof-vectors.json"), "utf8"),
@@ -23,6 +23,16 @@ const verifiers: Record<string, (proof: Hex, query: any) => unknown> = {
 };
 
 test("network id", () => assert.equal(client.networkId, networkId));
+
+test("the gateway's ABI is a subset of the Solidity interface", () => {
+  const describeMember = (member: object) =>
+    JSON.stringify(member, ["type", "name", "inputs", "outputs", "stateMutability"]);
+  const expected = readArtifact("IGateway").abi.map(describeMember);
+  assert.deepEqual(
+    gatewayAbi.map(describeMember).filter((member) => !expected.includes(member)),
+    [],
+  );
+});
 
 for (const { name, kind, proof, expected, ...query } of cases) {
   const verifyProof = () => verifiers[kind](proofs[proof], query);

@@ -1,28 +1,8 @@
 //! The shipped Solidity sources and unmodified OpenZeppelin contracts.
 
-use std::collections::BTreeSet;
-
 use interlane_contracts::{CrosschainToken, Rewards, Shop};
 
 use crate::harness::*;
-
-#[test]
-fn solidity_interface_matches_the_gateway() {
-    let artifact = Artifact::GATEWAY.parse_json();
-    let mut actual = BTreeSet::new();
-    for member in artifact["abi"].as_array().unwrap() {
-        let types: Vec<_> =
-            member["inputs"].as_array().unwrap().iter().map(|input| input["type"].as_str().unwrap()).collect();
-        actual.insert(format!("{}({})", member["name"].as_str().unwrap(), types.join(",")));
-    }
-    let expected = [
-        IGateway::IGatewayCalls::SIGNATURES,
-        IGateway::IGatewayEvents::SIGNATURES,
-        IGateway::IGatewayErrors::SIGNATURES,
-        &[IERC20::ERC20InsufficientBalance::SIGNATURE],
-    ];
-    assert_eq!(actual, expected.concat().into_iter().map(String::from).collect());
-}
 
 fn buy_order(network: &mut Network, shop: Address, asset: AssetIndex, order_id: u64) -> Receipt {
     let payload = order_id.abi_encode().into();
