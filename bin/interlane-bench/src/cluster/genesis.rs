@@ -1,10 +1,11 @@
 //! The shape and the initial state of a workload's network.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use interlane_execution::{AccountGroup, Allocation};
 use interlane_node::local::LocalSpec;
-use interlane_node::{AllocationFile, HostDirectory, NodeError};
+use interlane_node::{AllocationFile, HostDirectory, NodeError, Settings};
 use interlane_primitives::{AssetIndex, ChainIndex};
 use rayon::prelude::*;
 
@@ -30,6 +31,14 @@ pub fn derive_spec(workload: &Workload) -> LocalSpec {
         has_fault_key: true,
         ..LocalSpec::default()
     }
+}
+
+/// Lifts the limit of queries for each client address if the workload polls, because all its wallets share an address.
+pub fn allow_polling(workload: &Workload, mut settings: Settings) -> Settings {
+    if workload.client.poll_interval_ms > 0 {
+        settings.rpc.max_queries_per_second = NonZeroU32::new(1_000_000).expect("the rate is not 0");
+    }
+    settings
 }
 
 /// Returns the funded wallets of `chain` and, on a rollup, the contracts.

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 use super::WorkloadArguments;
 use crate::clock::read_unix_time_ms;
-use crate::cluster::genesis::{build_allocation, derive_spec, write_allocations};
+use crate::cluster::genesis::{allow_polling, build_allocation, derive_spec, write_allocations};
 use crate::wallets::Wallets;
 
 /// The arguments of `allocate`.
@@ -51,7 +51,8 @@ pub fn prepare_network(arguments: PrepareArguments) -> Result<()> {
     let workload = arguments.common.workload.load_workload()?;
     let directory = HostDirectory::new(&arguments.common.data_dir)?;
     let Topology { hosts, settings, rollups: placed_rollups, .. } = Topology::read(&arguments.topology)?;
-    let mut topology = Topology { hosts, settings, ..derive_spec(&workload).create_topology()? };
+    let mut topology =
+        Topology { hosts, settings: allow_polling(&workload, settings), ..derive_spec(&workload).create_topology()? };
     for rollup in &mut topology.rollups {
         let placed_rollup = placed_rollups.iter().find(|placed| placed.name == rollup.name);
         Chain { operators: rollup.operators, verifiers: rollup.verifiers, .. } =

@@ -9,7 +9,7 @@ use interlane_node::{HostDirectory, files};
 
 use super::{WorkloadArguments, prepare_report_path};
 use crate::clock::RunClock;
-use crate::cluster::genesis::{derive_spec, write_allocations};
+use crate::cluster::genesis::{allow_polling, derive_spec, write_allocations};
 use crate::cluster::{Cluster, telemetry};
 use crate::faults::control::NodeControl;
 use crate::faults::{BaseObserver, FaultInjector, is_candidate};
@@ -99,7 +99,7 @@ fn prepare_network(
     let has_entries = directory.read_dir().is_ok_and(|mut entries| entries.next().is_some());
     ensure!(!has_entries, "--data-dir {} is not empty, and a run needs a new network", directory.display());
     let settings = arguments.node_settings.as_deref().map(files::read_toml).transpose()?.unwrap_or_default();
-    let mut spec = LocalSpec { settings, ..derive_spec(workload) };
+    let mut spec = LocalSpec { settings: allow_polling(workload, settings), ..derive_spec(workload) };
     let mut ports = None;
     spec.base_port = match arguments.base_port {
         Some(base_port) => base_port,

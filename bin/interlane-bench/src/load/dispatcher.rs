@@ -8,8 +8,10 @@ use interlane_api::ErrorCode;
 use interlane_primitives::ChainIndex;
 use jsonrpsee::types::ErrorObjectOwned;
 
+use super::polling::{Poll, PollLog};
 use super::submitter::{BatchSenders, Request, RequestBatch};
 use super::tracker::Tracker;
+use crate::record::DeliveryOutcome;
 use crate::schedule::{ExtraSubmission, InvalidKind};
 use crate::signing::{SignedSchedule, Signer};
 use crate::workload::Client;
@@ -17,6 +19,7 @@ use crate::workload::Client;
 /// The open-loop sender. It never waits for an answer.
 pub struct Dispatcher<'a> {
     pub tracker: Tracker,
+    pub polls: PollLog,
     /// Operations sent at least once, which are a prefix of the schedule.
     pub sent_count: usize,
     /// The longest delay of a first send after its scheduled time. It is part of the measured latency.
@@ -41,6 +44,7 @@ impl<'a> Dispatcher<'a> {
     /// Returns a dispatcher that has sent nothing.
     pub fn new(signer: &'a Signer, client: Client, schedule: SignedSchedule, batch_senders: Vec<BatchSenders>) -> Self {
         Self {
+            polls: PollLog::new(if client.poll_interval_ms > 0 { schedule.operations.len() } else { 0 }),
             tracker: Tracker::new(schedule.operations),
             sent_count: 0,
             max_lag_us: 0,
@@ -59,7 +63,7 @@ impl<'a> Dispatcher<'a> {
 
     /// Returns whether everything has been sent and resolved.
     pub fn is_finished(&self) -> bool {
-        self.extras.is_empty() && self.tracker.resolved_count == self.transactions.len()
+        self.extras.is_empty() && self.poll_queue.is_empty() && self.tracker.resolved_count == self.transactions.len()
     }
 
     /// Sends everything that is due at `now_us`.
@@ -94,7 +98,7 @@ impl<'a> Dispatcher<'a> {
         let code = ErrorCode::from_code(error.code());
         let counter_name = match (request, code) {
             (Request::Invalid { kind, .. }, _) => format!("invalid_refused_{kind}"),
-            (Request::TransactionQuery(_) | Request::MessageQuery(_), _) => "status_queries_refused".to_owned(),
+            (Request::TransactionQuery(..) | Request::MessageQuery(..), _) => "status_queries_refused".to_owned(),
             _ if super::is_repeat_refusal(error) => "repeats_refused".to_owned(),
             (Request::Auxiliary { .. }, _) => "duplicates_and_repairs_refused".to_owned(),
             (&Request::Operation { operation_index, .. }, Some(code)) if !code.is_retryable() => {
@@ -186,17 +190,21 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    /// Queries the chain on which the next step of an unresolved operation happens.
+    /// Queries the chain on which an operation's next or last step happens, until an answer has reported its outcome.
     fn poll_status(&mut self, operation_index: usize, now_us: i64) {
-        let entry = &self.tracker.record.operations[operation_index];
-        if entry.repair_gas_used.is_some() || entry.get_resolution_time_us().is_some() {
+        let entry = &mut self.tracker.record.operations[operation_index];
+        let is_unreported = self.polls.has_unreported_result(operation_index, entry);
+        if entry.repair_gas_used.is_some() || (entry.get_resolution_time_us().is_some() && !is_unreported) {
             return;
         }
+        let poll = is_unreported.then_some(Poll { operation_index, send_time_us: now_us });
         let (chain, request) = match entry.operation.iter_hops().zip(&entry.messages).last() {
             Some(((source, destination), message)) => {
-                (if message.delivery.is_some() { source } else { destination }, Request::MessageQuery(message.id))
+                let is_returning =
+                    message.delivery.is_some_and(|delivery| delivery.outcome != DeliveryOutcome::Executed);
+                (if is_returning { source } else { destination }, Request::MessageQuery(message.id, poll))
             }
-            None => (entry.operation.source, Request::TransactionQuery(entry.transaction_hash)),
+            None => (entry.operation.source, Request::TransactionQuery(entry.transaction_hash, poll)),
         };
         self.tracker.record.counters.add("status_queries_sent", 1);
         self.push_request(chain, 0, request);

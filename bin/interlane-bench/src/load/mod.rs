@@ -3,6 +3,7 @@
 mod dispatcher;
 pub mod endpoints;
 pub mod history;
+mod polling;
 mod submitter;
 mod subscriber;
 #[cfg(test)]
@@ -23,7 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use crate::clock::{RunClock, to_microseconds};
-use crate::record::{ClientRecord, OperationRecord};
+use crate::record::ClientRecord;
 use crate::report::statistics::LatencySummary;
 use crate::signing::{SignedSchedule, Signer};
 use crate::workload::Workload;
@@ -40,7 +41,10 @@ pub enum Event {
         time_us: i64,
         blocks: Vec<BlockOutcomes>,
     },
-    Refusals(Vec<(submitter::Request, ErrorObjectOwned)>),
+    Replies {
+        time_us: i64,
+        replies: submitter::Replies,
+    },
     /// No endpoint of the chain answered a batch.
     Unanswered {
         request_count: usize,
@@ -78,7 +82,7 @@ pub async fn apply_load(
         }
         let [transactions, queries] = [endpoints.clone(), Arc::new(endpoints.clone_disconnected())].map(|endpoints| {
             let (batch_sender, batches) = futures::channel::mpsc::unbounded();
-            tasks.spawn(submitter::submit_batches(endpoints, batches, event_sender.clone()));
+            tasks.spawn(submitter::submit_batches(endpoints, batches, clock, event_sender.clone()));
             batch_sender
         });
         batch_senders.push(submitter::BatchSenders { transactions, queries });
@@ -110,7 +114,7 @@ pub async fn apply_load(
     let mut record = dispatcher.tracker.record;
     record.max_dispatch_lag_us = dispatcher.max_lag_us;
     if workload.client.poll_interval_ms > 0 {
-        record.operations.iter_mut().for_each(|entry| delay_to_next_poll(entry, workload.client.poll_interval_ms));
+        dispatcher.polls.delay_results(&mut record.operations, drain_end_us);
     }
     Ok(record)
 }
@@ -125,23 +129,13 @@ fn handle_event(dispatcher: &mut Dispatcher, event: Event) {
         Event::Blocks { chain, time_us, blocks } => {
             blocks.iter().for_each(|block| dispatcher.tracker.apply_block(chain, time_us, block))
         }
-        Event::Refusals(refusals) => {
-            refusals.iter().for_each(|(request, error)| dispatcher.handle_refusal(request, error))
+        Event::Replies { time_us, replies } => {
+            replies.refusals.iter().for_each(|(request, error)| dispatcher.handle_refusal(request, error));
+            replies.answered_polls.into_iter().for_each(|poll| dispatcher.polls.add_answer(poll, time_us));
         }
         Event::Unanswered { request_count } => {
             dispatcher.tracker.record.counters.add("unanswered_requests", request_count as u64)
         }
-    }
-}
-
-/// A client that polls learns of a result only with the operation's first query after it.
-fn delay_to_next_poll(entry: &mut OperationRecord, poll_interval_ms: u32) {
-    let start_us = entry.operation.time_us;
-    let message_times = entry.messages.iter_mut().flat_map(|message| {
-        message.delivery.iter_mut().map(|delivery| &mut delivery.time_us).chain(&mut message.return_time_us)
-    });
-    for time_us in entry.receipt.iter_mut().map(|receipt| &mut receipt.time_us).chain(message_times) {
-        *time_us = start_us + time_us.abs_diff(start_us).next_multiple_of(u64::from(poll_interval_ms) * 1000) as i64;
     }
 }
 

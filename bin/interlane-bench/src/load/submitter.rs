@@ -17,6 +17,8 @@ use tokio::sync::mpsc;
 
 use super::Event;
 use super::endpoints::ChainEndpoints;
+use super::polling::Poll;
+use crate::clock::RunClock;
 use crate::schedule::InvalidKind;
 
 const MAX_BATCH_LENGTH: usize = 500;
@@ -39,8 +41,9 @@ pub enum Request {
     Auxiliary {
         transaction: Bytes,
     },
-    TransactionQuery(Hash),
-    MessageQuery(MessageId),
+    /// The poll is present if its answer reports something new.
+    TransactionQuery(Hash, Option<Poll>),
+    MessageQuery(MessageId, Option<Poll>),
 }
 
 /// Requests that are sent together.
@@ -64,7 +67,7 @@ impl RequestBatch {
 impl Request {
     /// Returns whether the request asks for a status.
     pub fn is_query(&self) -> bool {
-        matches!(self, Self::TransactionQuery(_) | Self::MessageQuery(_))
+        matches!(self, Self::TransactionQuery(..) | Self::MessageQuery(..))
     }
 
     /// Returns the method and its one parameter.
@@ -73,10 +76,17 @@ impl Request {
             Self::Operation { transaction, .. }
             | Self::Invalid { transaction, .. }
             | Self::Auxiliary { transaction } => ("eth_sendRawTransaction", transaction),
-            Self::TransactionQuery(hash) => ("interlane_getMessagesByTransaction", hash.as_slice()),
-            Self::MessageQuery(id) => ("interlane_getMessageStatus", id.as_slice()),
+            Self::TransactionQuery(hash, _) => ("interlane_getMessagesByTransaction", hash.as_slice()),
+            Self::MessageQuery(id, _) => ("interlane_getMessageStatus", id.as_slice()),
         }
     }
+}
+
+/// The replies to one batch that the dispatcher needs.
+#[derive(Default)]
+pub struct Replies {
+    pub refusals: Vec<(Request, ErrorObjectOwned)>,
+    pub answered_polls: Vec<Poll>,
 }
 
 /// The queues of one chain. Queries have their own connections, so that they never delay a transaction in the client.
@@ -95,10 +105,11 @@ impl BatchSenders {
     }
 }
 
-/// Sends `batches` in order without waiting for answers, and reports every refusal.
+/// Sends `batches` in order without waiting for answers, and reports every refusal and answered poll.
 pub async fn submit_batches(
     endpoints: Arc<ChainEndpoints>,
     batches: impl Stream<Item = RequestBatch>,
+    clock: RunClock,
     events: mpsc::Sender<Event>,
 ) {
     let (endpoints, events) = (&endpoints, &events);
@@ -106,8 +117,8 @@ pub async fn submit_batches(
         .for_each_concurrent(MAX_CONCURRENT_BATCHES, |batch| async move {
             let event =
                 match endpoints.call_from(batch.endpoint_offset, |client| send_batch(client, &batch.requests)).await {
-                    Ok(refusals) if refusals.is_empty() => return,
-                    Ok(refusals) => Event::Refusals(refusals),
+                    Ok(replies) if replies.refusals.is_empty() && replies.answered_polls.is_empty() => return,
+                    Ok(replies) => Event::Replies { time_us: clock.read_time_us(), replies },
                     Err(error) => {
                         tracing::debug!(chain = %endpoints.chain_id, %error, "no endpoint accepted a batch");
                         Event::Unanswered { request_count: batch.requests.len() }
@@ -118,22 +129,23 @@ pub async fn submit_batches(
         .await;
 }
 
-async fn send_batch(
-    client: Arc<WsClient>,
-    requests: &[Request],
-) -> Result<Vec<(Request, ErrorObjectOwned)>, ClientError> {
+async fn send_batch(client: Arc<WsClient>, requests: &[Request]) -> Result<Replies, ClientError> {
     let mut batch = BatchRequestBuilder::new();
     for (method, parameter) in requests.iter().map(Request::get_call) {
         batch.insert(method, [alloy_primitives::hex::encode_prefixed(parameter)])?;
     }
-    let mut refusals = Vec::new();
-    let responses = client.batch_request::<IgnoredAny>(batch).await?;
+    let mut replies = Replies::default();
+    let responses = client.batch_request::<Option<IgnoredAny>>(batch).await?;
     for (request, response) in requests.iter().zip(responses) {
         match response {
             Err(error) if error.code() == ErrorCode::NotReady as i32 => return Err(error.into_owned().into()),
-            Err(error) => refusals.push((request.clone(), error.into_owned())),
-            Ok(IgnoredAny) => {}
+            Err(error) => replies.refusals.push((request.clone(), error.into_owned())),
+            Ok(answer) => {
+                if let Request::TransactionQuery(_, poll) | Request::MessageQuery(_, poll) = request {
+                    replies.answered_polls.extend(answer.and(*poll));
+                }
+            }
         }
     }
-    Ok(refusals)
+    Ok(replies)
 }

@@ -4,6 +4,7 @@ use interlane_api::{BlockOutcomes, MessageEvent, Status, TransactionOutcome};
 use interlane_primitives::{ChainId, ChainIndex, Hash};
 
 use super::dispatcher::Dispatcher;
+use super::polling::{Poll, PollLog};
 use super::tracker::Tracker;
 use crate::fixture::{create_network_file, create_payment, load_workload};
 use crate::record::{Invariant, OperationStatus};
@@ -94,4 +95,18 @@ fn retries_back_off_rotate_endpoints_and_end_in_a_nonce_repair() {
     dispatcher.tracker.apply_block(ChainIndex(1), 8_000_000, &create_block(1, Some(repair_hash), &[]));
     assert!(dispatcher.is_finished());
     assert_eq!(dispatcher.tracker.record.operations[0].compute_latency_ms(), f64::INFINITY);
+}
+
+#[test]
+fn a_polling_client_learns_of_a_result_only_from_an_answer_to_a_later_query() {
+    let mut tracker = Tracker::new(vec![create_payment(0)]);
+    let hash = tracker.record.operations[0].transaction_hash;
+    tracker.apply_block(ChainIndex(1), 250, &create_block(1, Some(hash), &[]));
+    let (mut polls, operations) = (PollLog::new(1), &mut tracker.record.operations);
+    polls.add_answer(Poll { operation_index: 0, send_time_us: 200 }, 260);
+    assert!(polls.has_unreported_result(0, &mut operations[0]));
+    polls.add_answer(Poll { operation_index: 0, send_time_us: 400 }, 430);
+    assert!(!polls.has_unreported_result(0, &mut operations[0]));
+    polls.delay_results(operations, 9000);
+    assert_eq!(operations[0].receipt.unwrap().time_us, 430);
 }
