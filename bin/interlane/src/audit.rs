@@ -4,7 +4,6 @@ use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use interlane_api::NetworkFile;
 use interlane_audit::{AuditError, AuditReport, AuditedHeight, Auditor, MessageCounts};
 use interlane_network::Network;
 use interlane_node::{HostDirectory, create_allocation_loader};
@@ -12,11 +11,12 @@ use interlane_primitives::Genesis;
 use interlane_runtime::Runtime;
 use serde_json::json;
 
+use crate::network_path::NetworkPath;
+
 #[derive(clap::Args, Default)]
 pub struct Args {
-    /// The network's network.json
-    #[arg(long, value_name = "FILE", env = "INTERLANE_NETWORK")]
-    network: PathBuf,
+    #[command(flatten)]
+    network: NetworkPath,
     /// The directory of the genesis allocation files [default: allocations, beside the network file]
     #[arg(long = "allocation-dir", value_name = "DIR")]
     allocation_directory: Option<PathBuf>,
@@ -31,15 +31,15 @@ pub struct Args {
 impl Args {
     /// Returns the default options for the network file at `network_path`.
     pub fn new(network_path: &Path) -> Self {
-        Self { network: network_path.into(), ..Self::default() }
+        Self { network: NetworkPath { path: network_path.into() }, ..Self::default() }
     }
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let genesis = NetworkFile::read(&args.network)?.genesis;
+    let genesis = args.network.read_file()?.genesis;
     let allocation_directory = match args.allocation_directory {
         Some(directory) => directory,
-        None => HostDirectory::new(&args.network.canonicalize()?.with_file_name(""))?.get_allocation_directory(),
+        None => HostDirectory::new(&args.network.path.canonicalize()?.with_file_name(""))?.get_allocation_directory(),
     };
     match audit_network(&genesis, allocation_directory, args.require_resolved).await {
         Ok(report) if args.json => println!("{:#}", json!({ "status": "passed", "report": report })),

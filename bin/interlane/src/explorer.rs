@@ -1,16 +1,14 @@
 //! `interlane explorer`.
 
-use std::path::PathBuf;
-
 use anyhow::Context;
-use interlane_api::NetworkFile;
 use tokio::net::TcpListener;
+
+use crate::network_path::NetworkPath;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The network's `network.json`
-    #[arg(long, value_name = "FILE", env = "INTERLANE_NETWORK")]
-    network: PathBuf,
+    #[command(flatten)]
+    network: NetworkPath,
     /// The address to serve the page on
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:8400")]
     listen: String,
@@ -21,7 +19,7 @@ pub async fn bind_listener(address: &str) -> anyhow::Result<TcpListener> {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let (network, listener) = (NetworkFile::read(&args.network)?, bind_listener(&args.listen).await?);
+    let (network, listener) = (args.network.read_file()?, bind_listener(&args.listen).await?);
     println!("The explorer is at http://{}", listener.local_addr()?);
     Ok(interlane_explorer::serve(listener, network).await?)
 }

@@ -6,6 +6,7 @@ mod demo;
 mod deployment;
 mod devnet;
 mod explorer;
+mod network_path;
 mod registry;
 mod relay;
 mod wallet;

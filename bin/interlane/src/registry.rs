@@ -1,9 +1,6 @@
 //! `interlane registry`, and the connection to the base validators that `interlane change` shares.
 
-use std::{
-    path::PathBuf,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use interlane_api::NetworkFile;
@@ -14,14 +11,15 @@ use interlane_primitives::{ChainSet, Genesis};
 use interlane_runtime::Runtime;
 use interlane_wire::base::ChainFilter;
 
+use crate::network_path::NetworkPath;
+
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The network's network.json
-    #[arg(long, value_name = "FILE", env = "INTERLANE_NETWORK")]
-    network: PathBuf,
+    #[command(flatten)]
+    network: NetworkPath,
     /// Replace the chains, RPC URLs and assets in the network file with those of the registry
     #[arg(long)]
     update: bool,
@@ -59,12 +57,12 @@ pub async fn retry_fetch<T>(fetch: impl AsyncFn() -> Result<T, FetchError>) -> R
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let file = NetworkFile::read(&args.network)?;
+    let file = args.network.read_file()?;
     let registry = Validators::new(&file.genesis)?.fetch_state().await?.registry;
     if args.update {
         let NetworkFile { base, rollups, assets, .. } = create_network_file(&file.genesis, &registry);
-        println!("{} now lists {} rollups and {} assets.", args.network.display(), rollups.len(), assets.len());
-        NetworkFile { base, rollups, assets, ..file }.write(&args.network)?;
+        println!("{} now lists {} rollups and {} assets.", args.network.path.display(), rollups.len(), assets.len());
+        NetworkFile { base, rollups, assets, ..file }.write(&args.network.path)?;
     } else {
         println!("{}", serde_json::to_string_pretty(&registry)?);
     }

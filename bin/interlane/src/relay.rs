@@ -1,32 +1,37 @@
 //! `interlane relay`.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
-use interlane_client::{Client, ClientOptions, MessageStatus, NetworkFile, Status, parse::parse_chain};
+use interlane_client::{
+    Client, ClientOptions, MessageStatus, NetworkFile, Status,
+    parse::{parse_chain, parse_hash},
+};
 use interlane_network::Network;
 use interlane_node::{ProcessSettings, listen_for_termination, monitoring};
 use interlane_primitives::{ChainId, Hash};
 use interlane_relayer::ClearingReport;
 use interlane_runtime::Runtime;
 
+use crate::network_path::NetworkPath;
+use crate::wallet::get_chain_name;
+
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The network's network.json
-    #[arg(long, value_name = "FILE", env = "INTERLANE_NETWORK")]
-    network: PathBuf,
+    #[command(flatten)]
+    network: NetworkPath,
     /// Resolve this channel's current messages and their returns, say what was done, and exit
     #[arg(long, num_args = 2, value_names = ["SOURCE", "DESTINATION"], action = clap::ArgAction::Set)]
     channel: Vec<String>,
     /// Likewise for one message, by its id or its transaction's hash. Earlier messages of its channel go first
-    #[arg(long, value_name = "HASH", conflicts_with = "channel")]
+    #[arg(long, value_name = "HASH", conflicts_with = "channel", value_parser = parse_hash)]
     message: Option<Hash>,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let file = NetworkFile::read(&args.network)?;
+    let file = args.network.read_file()?;
     monitoring::initialize_logging(&ProcessSettings::default())?;
     let network = Network::from_genesis(&Runtime::without_storage(), &file.genesis, None);
     if let [source, destination] = &args.channel[..] {
@@ -65,6 +70,7 @@ async fn clear_channel(
         0 => "no message was waiting".to_owned(),
         count => format!("delivered {count} (nonces {} to {})", message_nonces.start, message_nonces.end - 1),
     };
+    let [source, destination] = [source, destination].map(|chain| get_chain_name(file, chain));
     println!("Channel {source} -> {destination}: {deliveries}, returned {return_count}.");
     println!("This relayer submitted {submitted_count} entries. Final at base height {finalized_height}.");
     Ok(())

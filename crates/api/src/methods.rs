@@ -6,9 +6,9 @@ use jsonrpsee::core::{RpcResult, SubscriptionResult};
 use jsonrpsee::proc_macros::rpc;
 
 use crate::{
-    AssetSupply, BalanceProof, BlockOutcomes, ChainProof, ChannelCounters, ChannelProof, DeliveryProof, Encoded,
-    MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeProof, PageRequest, RegistryProof, SubmittedDelivery,
-    TransactionProof,
+    AssetSupply, BalanceProof, BalancesProof, BlockOutcomes, ChainProof, ChannelCounters, ChannelProof, DeliveryProof,
+    Encoded, MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeProof, PageRequest, RegistryProof,
+    SubmittedDelivery, TransactionProof,
 };
 
 #[rpc(client, server, namespace = "interlane")]
@@ -71,6 +71,10 @@ pub trait InterlaneApi {
     #[method(name = "getBalanceProof")]
     async fn get_balance_proof(&self, wallet: Address, asset: Address) -> RpcResult<Encoded<BalanceProof>>;
 
+    /// Proves the finalized balances of `wallet` in each of `assets`, under one state root.
+    #[method(name = "getBalancesProof")]
+    async fn get_balances_proof(&self, wallet: Address, assets: Vec<Address>) -> RpcResult<Encoded<BalancesProof>>;
+
     /// Proves the receipt of a finalized transaction, or returns null if there is none.
     #[method(name = "getTransactionProof")]
     async fn get_transaction_proof(&self, hash: Hash) -> RpcResult<Option<Encoded<TransactionProof>>>;
@@ -88,10 +92,20 @@ pub trait InterlaneApi {
     async fn encode_forced_transaction(&self, transaction: Bytes) -> RpcResult<Bytes>;
 
     /// Streams finalized blocks in order, without gaps. Each item holds the blocks that are new since the last one.
-    #[subscription(name = "subscribeOutcomes" => "outcomes", unsubscribe = "unsubscribeOutcomes", item = Vec<BlockOutcomes>)]
+    #[subscription(
+        name = "subscribeOutcomes" => "outcomes",
+        unsubscribe = "unsubscribeOutcomes",
+        item = Vec<BlockOutcomes>,
+        with_extensions
+    )]
     async fn subscribe_outcomes(&self, filter: Option<OutcomeFilter>) -> SubscriptionResult;
 
     /// Streams the status of one message: at once if this chain knows it, then after each step on this chain.
-    #[subscription(name = "subscribeMessage" => "message", unsubscribe = "unsubscribeMessage", item = MessageStatus)]
+    #[subscription(
+        name = "subscribeMessage" => "message",
+        unsubscribe = "unsubscribeMessage",
+        item = MessageStatus,
+        with_extensions
+    )]
     async fn subscribe_message(&self, id: MessageId) -> SubscriptionResult;
 }

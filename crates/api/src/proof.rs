@@ -67,6 +67,14 @@ pub struct BalanceProof {
     pub state_proof: Bytes,
 }
 
+/// Several balances under one finalized state root.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BalancesProof {
+    pub chain: ChainProof,
+    /// One for each requested asset, like [`BalanceProof::state_proof`].
+    pub state_proofs: Vec<Bytes>,
+}
+
 /// A transaction's receipt under a finalized block hash.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TransactionProof {

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use alloy_primitives::U128;
+use futures::{StreamExt, TryStreamExt, stream};
 use interlane_api::{InterlaneApiClient, NetworkFile};
 use interlane_execution::abi::IERC20;
 use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, ChainId, Parameters, Registry};
 use jsonrpsee::core::client::ClientT;
+use parking_lot::Mutex;
 
 use crate::endpoints::Endpoints;
 use crate::nonces::NonceReservations;
@@ -117,6 +119,25 @@ impl Client {
         balance.await
     }
 
+    /// Like [`Self::get_balance`] for each of `assets`, with one proof for all of them.
+    pub async fn get_balances(
+        &self,
+        chain: ChainId,
+        assets: &[(AssetIndex, Address)],
+        holder: Address,
+    ) -> Result<Vec<Amount>, ClientError> {
+        let (indexes, addresses): (Vec<_>, Vec<_>) = assets.iter().copied().unzip();
+        if self.options.trusts_nodes {
+            return stream::iter(addresses).then(|asset| self.get_balance(chain, asset, holder)).try_collect().await;
+        }
+        let (indexes, addresses, minimum_ms) = (&indexes, &addresses, self.get_minimum_proof_time());
+        let balances = self.get_endpoints(chain)?.fetch_answer(|rpc| async move {
+            let proof = rpc.get_balances_proof(holder, addresses.clone()).await?.0;
+            Ok(self.verifier.verify_balances(chain, indexes, holder, minimum_ms, &proof)?)
+        });
+        balances.await
+    }
+
     pub(crate) fn get_endpoints(&self, chain: ChainId) -> Result<&Endpoints, ClientError> {
         self.endpoints.get(&chain).ok_or(ClientError::NoEndpoints(chain))
     }
@@ -135,13 +156,34 @@ impl Client {
         oldest_ms.max(self.verifier.get_newest_timestamp_ms())
     }
 
+    /// Runs `future` until the timeout, whose error names the last failure that `future` has retried.
     pub(crate) async fn limit_time<T>(
         &self,
         operation: String,
+        last_failure: &LastFailure,
         future: impl Future<Output = Result<T, ClientError>>,
     ) -> Result<T, ClientError> {
         let timeout = self.options.timeout;
-        tokio::time::timeout(timeout, future).await.unwrap_or(Err(ClientError::Timeout { operation, timeout }))
+        tokio::time::timeout(timeout, future).await.unwrap_or_else(|_| {
+            let cause = last_failure.0.lock().take().map(|error| format!(" (last error: {error})"));
+            Err(ClientError::Timeout { operation: operation + &cause.unwrap_or_default(), timeout })
+        })
+    }
+}
+
+/// The failure of a repeated query's latest attempt.
+#[derive(Default)]
+pub(crate) struct LastFailure(Mutex<Option<ClientError>>);
+
+impl LastFailure {
+    /// Returns `result`, with `None` in place of a failure that a later attempt may not have.
+    pub fn record_attempt<T>(&self, result: Result<Option<T>, ClientError>) -> Result<Option<T>, ClientError> {
+        let (result, failure) = match result {
+            Err(error @ (ClientError::Unavailable(_) | ClientError::Refused { .. })) => (Ok(None), Some(error)),
+            result => (result, None),
+        };
+        *self.0.lock() = failure;
+        result
     }
 }
 

@@ -13,6 +13,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::ClientError;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A full page of messages with the largest payloads exceeds jsonrpsee's default of 10 MiB.
+const MAX_RESPONSE_BYTES: u32 = 32 << 20;
 /// How long a request runs alone before the next endpoint is asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// How long requests are repeated while every endpoint is unavailable.
@@ -118,7 +120,8 @@ impl Endpoints {
         if let Some(client) = cached.get() {
             return Ok(client.clone());
         }
-        let client = HttpClient::builder().request_timeout(REQUEST_TIMEOUT).build(url)?;
+        let client =
+            HttpClient::builder().request_timeout(REQUEST_TIMEOUT).max_response_size(MAX_RESPONSE_BYTES).build(url)?;
         Ok(cached.get_or_init(|| client).clone())
     }
 }

@@ -11,6 +11,7 @@ use jsonrpsee::http_client::HttpClient;
 use jsonrpsee::ws_client::WsClientBuilder;
 use tokio::time::{sleep, timeout};
 
+use crate::client::LastFailure;
 use crate::overview::MAX_CONCURRENT_REQUESTS;
 use crate::verifier::check_field;
 use crate::{Client, ClientError, Outcome};
@@ -116,14 +117,14 @@ impl Client {
         id: MessageId,
         known: Status,
     ) -> Result<MessageStatus, ClientError> {
-        self.limit_time(format!("the next step of {known} message {id}"), async {
+        let last_failure = LastFailure::default();
+        self.limit_time(format!("the next step of {known} message {id}"), &last_failure, async {
             let mut next_chain = source;
             for attempt in 0u32.. {
-                match self.get_message(source, id).await {
-                    Ok(Some(message)) if message.status > known => return Ok(message),
-                    Ok(Some(message)) if message.status == Status::Sent => next_chain = message.destination,
-                    Ok(_) | Err(ClientError::Unavailable(_) | ClientError::Refused { .. }) => {}
-                    Err(error) => return Err(error),
+                match last_failure.record_attempt(self.get_message(source, id).await)? {
+                    Some(message) if message.status > known => return Ok(message),
+                    Some(message) if message.status == Status::Sent => next_chain = message.destination,
+                    _ => {}
                 }
                 // A notification is only a hint. The delay limits the cost of false ones, and the timeout of lost ones.
                 sleep(self.parameters().block_time() / 10 * attempt.min(20)).await;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alloy_primitives::hex;
 use interlane_api::NetworkFile;
-use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, ChainId};
+use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, ChainId, Hash};
 
 use crate::Deadline;
 
@@ -57,6 +57,29 @@ pub fn parse_amount(text: &str, decimals: u8) -> Result<Amount, ParseError> {
     amount.ok_or_else(|| create_error("it exceeds the supply of any asset"))
 }
 
+/// Splits an amount such as `25 USDC` or `10gwei` into its number and its unit, if it has one.
+pub fn split_unit(text: &str) -> (&str, Option<&str>) {
+    let is_digit = |character: char| character.is_ascii_digit();
+    let is_exponent = |(number, suffix): (&str, &str)| {
+        let digits = suffix.strip_prefix(['e', 'E']).map(|rest| rest.trim_start_matches(['+', '-']));
+        !number.ends_with(' ') && digits.is_some_and(|digits| digits.starts_with(is_digit))
+    };
+    let starts_unit =
+        |&(index, character): &(usize, char)| character.is_alphabetic() && !is_exponent(text.split_at(index));
+    match text.char_indices().find(starts_unit).map(|(index, _)| text.split_at(index)) {
+        Some((number, unit)) if !number.trim().is_empty() && !text.trim().starts_with("0x") => {
+            (number, Some(unit.trim()))
+        }
+        _ => (text, None),
+    }
+}
+
+/// Returns the decimals of `wei`, `gwei` or `ether`, which are units of the native asset.
+pub fn get_native_unit_decimals(unit: &str) -> Option<u8> {
+    let units = [("wei", 0), ("gwei", 9), ("ether", 18)];
+    units.into_iter().find_map(|(name, decimals)| unit.eq_ignore_ascii_case(name).then_some(decimals))
+}
+
 /// Formats `amount` in whole units, without trailing zeros.
 pub fn format_amount(amount: Amount, decimals: u8) -> String {
     let digits = format!("{amount:0>width$}", width = usize::from(decimals) + 1);
@@ -68,6 +91,12 @@ pub fn format_amount(amount: Amount, decimals: u8) -> String {
 pub fn parse_hexadecimal(text: &str) -> Result<Vec<u8>, ParseError> {
     hex::decode(text.trim().to_ascii_lowercase())
         .map_err(|error| create_invalid_error("hexadecimal value", text, error))
+}
+
+/// Parses a message id or a transaction hash.
+pub fn parse_hash(text: &str) -> Result<Hash, ParseError> {
+    let hash = parse_hexadecimal(text).ok().and_then(|bytes| Hash::try_from(&bytes[..]).ok());
+    hash.ok_or_else(|| create_invalid_error("hash", text, "expected 64 hexadecimal digits"))
 }
 
 /// Parses an address. Mixed case is an EIP-55 checksum, and must be right.
@@ -88,11 +117,12 @@ pub fn parse_address(text: &str) -> Result<Address, ParseError> {
     Ok(address)
 }
 
-/// Finds a chain by its id or its name, ignoring case and separators. `base` and `ledger` also name the base ledger.
+/// Finds a chain by its id, its CAIP-2 id or its name, ignoring case and separators. `base` and `ledger` also name the base ledger.
 pub fn parse_chain(text: &str, network: &NetworkFile) -> Result<ChainId, ParseError> {
     let normalize = |name: &str| name.to_lowercase().replace(|character: char| !character.is_alphanumeric(), "");
     let key = normalize(text);
-    let id = key.strip_prefix("0x").map_or_else(|| text.trim().parse(), |digits| u64::from_str_radix(digits, 16)).ok();
+    let decimal_id = || text.trim().trim_start_matches("eip155:").parse();
+    let id = key.strip_prefix("0x").map_or_else(decimal_id, |digits| u64::from_str_radix(digits, 16)).ok();
     if let Some(chain) = network.iter_chains().find(|chain| chain.name == text.trim() || Some(chain.chain_id.0) == id) {
         return Ok(chain.chain_id);
     }
@@ -125,24 +155,29 @@ pub fn parse_asset(text: &str, assets: &[AssetSpec]) -> Result<(AssetIndex, Asse
     }
 }
 
-/// Parses a duration with units, such as `500ms`, `1.5h` or `2 hours 30 min`. In either case, `m` is minutes.
+/// Parses a duration with units, such as `500ms`, `1.5h` or `2 hours and 30 min`. In either case, `m` is minutes.
 pub fn parse_duration(text: &str) -> Result<Duration, ParseError> {
-    humantime::parse_duration(&text.trim().to_lowercase())
-        .map_err(|error| create_invalid_error("duration", text, error))
+    let normalized = text.to_lowercase().replace(", ", " ");
+    let words: Vec<_> = normalized.split_whitespace().filter(|word| !["in", "and"].contains(word)).collect();
+    // humantime joins the digits around a space, so it would read `1 30m` as 130 minutes.
+    if words.windows(2).any(|pair| pair[0].ends_with(char::is_numeric) && pair[1].starts_with(char::is_numeric)) {
+        return Err(create_invalid_error("duration", text, "each number needs a unit, as in 1h 30m"));
+    }
+    humantime::parse_duration(&words.join(" ")).map_err(|error| create_invalid_error("duration", text, error))
 }
 
-/// Parses `never`, a duration from now, or a UTC time such as `2030-01-31T12:00:00Z`.
+/// Parses `never`, a duration from now, or a time with its zone, such as `2030-01-31T12:00:00+02:00`.
 pub fn parse_deadline(text: &str) -> Result<Deadline, ParseError> {
     if ["never", "none", "0"].contains(&&*text.trim().to_lowercase()) {
         return Ok(Deadline::Never);
-    } else if !text.contains(':') {
+    } else if !text.contains([':', '-', '/']) {
         return parse_duration(text).map(Deadline::After);
     }
-    let time = humantime::parse_rfc3339(&text.trim().to_uppercase().replacen(' ', "T", 1));
-    let time =
-        time.map_err(|_| create_invalid_error("deadline", text, "expected a UTC time such as 2030-01-31T12:00:00Z"))?;
+    let normalized = text.trim().to_uppercase().replace(" UTC", "Z").replace(" +", "+").replace(" -", "-");
+    let expected = "expected a duration, or a date with a time and a zone, such as 2030-01-31 12:00 UTC";
+    let time: jiff::Timestamp = normalized.parse().map_err(|_| create_invalid_error("deadline", text, expected))?;
     // Time 0 would mean no deadline.
-    Ok(Deadline::At(time.duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_millis().max(1) as u64))
+    Ok(Deadline::At(time.as_millisecond().max(1) as u64))
 }
 
 #[cfg(test)]
@@ -202,11 +237,38 @@ mod tests {
 
     #[test]
     fn deadlines_need_units() {
-        for text in ["90m", "90M", "1.5h", " 1 hour 30 min "] {
+        for text in ["90m", "90M", "1.5h", " 1 hour 30 min ", "1 hour, 30 minutes", "in 1 hour and 30 minutes"] {
             assert_eq!(parse_deadline(text), Ok(Deadline::After(Duration::from_secs(5400))));
         }
         assert_eq!(parse_deadline("Never"), Ok(Deadline::Never));
-        assert_eq!(parse_deadline("2001-09-09 01:46:40z"), Ok(Deadline::At(1_000_000_000_000)));
-        assert!(parse_deadline("90").unwrap_err().to_string().contains("unit"));
+        for text in [
+            "2001-09-09 01:46:40z",
+            "2001-09-09 01:46:40 UTC",
+            "2001-09-09T03:46:40+02:00",
+            "2001-09-08 20:46:40 -0500",
+        ] {
+            assert_eq!(parse_deadline(text), Ok(Deadline::At(1_000_000_000_000)), "{text}");
+        }
+        assert_eq!(parse_deadline("2001-09-09 01:47 utc"), Ok(Deadline::At(1_000_000_020_000)));
+        for (text, expected) in
+            [("90", "unit"), ("1 30m", "unit"), ("2030-01-31", "zone"), ("2030-01-31 12:00", "zone")]
+        {
+            assert!(parse_deadline(text).unwrap_err().to_string().contains(expected), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_unit_is_not_confused_with_an_exponent() {
+        for (text, expected) in [
+            ("25 USDC ", ("25 ", Some("USDC"))),
+            ("1ether", ("1", Some("ether"))),
+            ("2e-3ETH", ("2e-3", Some("ETH"))),
+            ("1 000 E2E", ("1 000 ", Some("E2E"))),
+            ("1E3", ("1E3", None)),
+            ("0x10", ("0x10", None)),
+            ("all", ("all", None)),
+        ] {
+            assert_eq!(split_unit(text), expected);
+        }
     }
 }

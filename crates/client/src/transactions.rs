@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
+use crate::client::LastFailure;
 use crate::{Client, ClientError, InvalidAnswer};
 
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -182,15 +183,13 @@ impl Client {
 
     /// Waits until the transaction with `hash` is finalized.
     pub async fn wait_for_receipt(&self, chain: ChainId, hash: Hash) -> Result<TransactionReceipt, ClientError> {
-        self.limit_time(format!("the finalization of transaction {hash}"), async {
+        let last_failure = LastFailure::default();
+        self.limit_time(format!("the finalization of transaction {hash}"), &last_failure, async {
             loop {
                 let next_poll = Instant::now() + (self.parameters().block_time() / 2).min(MAX_POLL_INTERVAL);
-                match self.get_receipt(chain, hash).await {
-                    Ok(Some(receipt)) => return Ok(receipt),
-                    Ok(None) | Err(ClientError::Unavailable(_) | ClientError::Refused { .. }) => {
-                        tokio::time::sleep_until(next_poll).await
-                    }
-                    Err(error) => return Err(error),
+                match last_failure.record_attempt(self.get_receipt(chain, hash).await)? {
+                    Some(receipt) => return Ok(receipt),
+                    None => tokio::time::sleep_until(next_poll).await,
                 }
             }
         })

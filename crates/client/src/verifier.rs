@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use interlane_api::{
-    BalanceProof, ChainProof, ChannelProof, DeliveryProof, OutcomeProof, RegistryProof, TransactionProof,
+    BalanceProof, BalancesProof, ChainProof, ChannelProof, DeliveryProof, OutcomeProof, RegistryProof, TransactionProof,
 };
 use interlane_channel::{DeliveryError, ProvenDelivery};
-use interlane_execution::{Account, ReceiptProof, derive_account_key};
+use interlane_execution::{Account, ReceiptProof, derive_account_key, verify_balance};
 use interlane_follower::{FinalizedHeader, LightClient, VerificationError};
 use interlane_merkle::{ProofError, verify_inclusion, verify_state_proof};
 use interlane_primitives::codec::{self, DecodeError};
@@ -92,9 +92,24 @@ impl Verifier {
         minimum_ms: u64,
         proof: &BalanceProof,
     ) -> Result<Amount, InvalidAnswer> {
+        let proof = BalancesProof { chain: proof.chain.clone(), state_proofs: vec![proof.state_proof.clone()] };
+        Ok(self.verify_balances(chain, &[asset], holder, minimum_ms, &proof)?[0])
+    }
+
+    /// Like [`Self::verify_balance`], for each of `assets`.
+    pub fn verify_balances(
+        &self,
+        chain: ChainId,
+        assets: &[AssetIndex],
+        holder: Address,
+        minimum_ms: u64,
+        proof: &BalancesProof,
+    ) -> Result<Vec<Amount>, InvalidAnswer> {
         let state_root = self.verify_commitment(chain, &proof.chain)?.state_root;
         check_freshness(&proof.chain.finality, minimum_ms)?;
-        Ok(interlane_execution::verify_balance(state_root, asset, holder, &codec::decode(&proof.state_proof)?)?)
+        check_field("number of balances", assets.len(), proof.state_proofs.len())?;
+        let proofs = assets.iter().zip(&proof.state_proofs);
+        proofs.map(|(&asset, proof)| Ok(verify_balance(state_root, asset, holder, &codec::decode(proof)?)?)).collect()
     }
 
     /// Returns a finalized nonce of `wallet`. Nonces only grow, so an old proof gives a lower bound.

@@ -38,4 +38,4 @@ pub use config::{AllocationLoader, Config};
 pub use error::{AdmissionError, NotReady, Overload, StorageError};
 pub use handle::{ChainHandle, RollupHandle};
 pub use node::start;
-pub use proofs::ProvedState;
+pub use proofs::{HeaderAge, ProvedState};

@@ -27,6 +27,15 @@ pub struct ProvedState {
     pub finality: Arc<FinalityProof>,
 }
 
+/// How old the base header of a [`ProvedState`] may be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HeaderAge {
+    /// Recent enough to relay against, which suffices for facts that never change.
+    Recent,
+    /// The newest finalized header. Light clients refuse a balance under an older header than one they have seen.
+    Newest,
+}
+
 /// A committed state whose header may not be finalized, with the outbox entries up to it.
 pub(crate) struct CommittedOutbox {
     pub state: ChainState,
@@ -37,17 +46,22 @@ pub(crate) struct CommittedOutbox {
 }
 
 impl ChainHandle {
-    /// Returns a finalized state that is not older than [`Self::get_finalized_state`], under a recent header.
+    /// Returns a finalized state that is not older than [`Self::get_finalized_state`], under a header of `age`.
     ///
-    /// It asks a validator at most once for each commitment.
-    pub async fn get_proved_state(&self) -> Result<ProvedState, Refusal> {
+    /// It asks a validator only if the chain's record is unchanged since an older header, and caches the answer.
+    pub async fn get_proved_state(&self, age: HeaderAge) -> Result<ProvedState, Refusal> {
+        let min_height = if age == HeaderAge::Newest { self.node.base.read().finalized.header.height } else { 0 };
         let number = self.get_finalized_state()?.header().number;
         let mut cached = self.chain.proved_state.lock().await;
-        let is_current = |proved: &ProvedState| proved.state.header().number >= number && self.is_recent(proved.header);
-        if let Some(proved) = cached.as_ref().filter(|proved| is_current(proved)) {
+        let is_current = |proved: &ProvedState| {
+            proved.state.header().number >= number
+                && proved.header.height >= min_height
+                && self.is_recent(proved.header)
+        };
+        *cached = cached.take().filter(is_current).or_else(|| self.prove_from_feed().filter(is_current));
+        if let Some(proved) = &*cached {
             return Ok(proved.clone());
         }
-        *cached = None;
         let fetch = async {
             loop {
                 // A validator can be behind this node, or ahead of its execution.
@@ -62,6 +76,28 @@ impl ChainHandle {
         let proved = self.node.runtime.timeout(MAX_CHAIN_LAG, fetch).await;
         let proved = proved.map_err(|_| Refusal::Unavailable("no validator proved the finalized state".into()))??;
         Ok(cached.insert(proved).clone())
+    }
+
+    /// Proves the finalized record under the header that last changed it, with what the base feed has delivered.
+    fn prove_from_feed(&self) -> Option<ProvedState> {
+        let (state, header, chain) = {
+            let progress = self.chain.progress.read();
+            let record = progress.records.front()?;
+            (
+                progress.find_committed_state(&record.chain.record.commitment)?.clone(),
+                record.header,
+                record.chain.clone(),
+            )
+        };
+        let head = self.node.base.read().head.clone();
+        if !self.is_recent(header) || header.height > head.header.finalized.height {
+            return None;
+        }
+        let get_header = |height| self.node.headers.get_header(height).map(|(_, header)| (*header).clone());
+        let headers = (header.height..=head.header.finalized.height).map(get_header).chain([Some(head.header.clone())]);
+        let finality =
+            FinalityProof { certificate: head.certificate.clone()?, headers: headers.collect::<Option<_>>()? };
+        Some(ProvedState { state, chain, header, finality: finality.into() })
     }
 
     /// Drops the cached proof once it is old. Its state keeps every trie node that later blocks have replaced.
@@ -125,7 +161,7 @@ impl ChainHandle {
             return Ok(outbox);
         }
         // The feed proves a record only in the block that changes it, so that of an idle chain grows old.
-        let ProvedState { state, chain, header, .. } = self.get_proved_state().await?;
+        let ProvedState { state, chain, header, .. } = self.get_proved_state(HeaderAge::Recent).await?;
         let pending = self.chain.progress.read().pending.iter().cloned().collect();
         Ok(CommittedOutbox { state, chain, header, history, pending })
     }

@@ -15,22 +15,45 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use crate::Config;
 use crate::error::{Result, RpcError};
 use crate::eth::Filters;
+use crate::interlane::OutboxIndexes;
 use crate::query_pool::run_with_low_priority;
-use crate::view::View;
+use crate::view::{HistoryReader, View};
+
+/// The kinds of work that have threads of their own, so that an excess of one does not delay the others.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum JobClass {
+    Query,
+    /// Subscriptions whose items are expensive to build.
+    BulkStream,
+    /// Subscriptions that report outcomes. They alone run at the normal priority.
+    OutcomeStream,
+}
+
+/// By [`JobClass`].
+type ThreadPermits = [Arc<Semaphore>; 3];
+
+fn create_thread_permits(thread_count: usize) -> ThreadPermits {
+    std::array::from_fn(|_| Arc::new(Semaphore::new(thread_count)))
+}
 
 /// What all chains of the server share.
 pub(crate) struct Node {
     pub runtime: Runtime,
     pub rollup: RollupHandle,
     pub config: Config,
-    query_threads: Arc<Semaphore>,
-    stream_threads: Arc<Semaphore>,
+    pub outbox_indexes: OutboxIndexes,
+    threads: ThreadPermits,
 }
 
 impl Node {
     pub fn new(runtime: Runtime, rollup: RollupHandle, config: Config) -> Self {
-        let [query_threads, stream_threads] = [(); 2].map(|()| Arc::new(Semaphore::new(config.query_threads.get())));
-        Self { runtime, rollup, query_threads, stream_threads, config }
+        Self {
+            runtime,
+            rollup,
+            threads: create_thread_permits(config.query_threads.get()),
+            config,
+            outbox_indexes: OutboxIndexes::default(),
+        }
     }
 
     pub fn list_chain_ids(&self) -> Vec<ChainId> {
@@ -71,22 +94,9 @@ impl Node {
         Ok(View {
             node: self.clone(),
             state: handle.get_finalized_state()?,
-            history: handle.get_history()?.clone(),
-            initial_earliest_number: handle.get_history()?.get_earliest_number(),
+            history: HistoryReader::new(handle.get_history()?.clone()),
             handle,
         })
-    }
-}
-
-/// Acquires a permit of each semaphore in turn. `job` holds them, because it runs on after its client disconnects.
-async fn attach_permits<T, F: FnOnce() -> T>(
-    semaphores: [&Arc<Semaphore>; 2],
-    job: F,
-) -> impl FnOnce() -> T + use<T, F> {
-    let permits = (semaphores[0].clone().acquire_owned().await, semaphores[1].clone().acquire_owned().await);
-    move || {
-        let _permits = permits;
-        job()
     }
 }
 
@@ -94,8 +104,7 @@ struct ChainData {
     node: Arc<Node>,
     id: ChainId,
     queued_queries: Semaphore,
-    query_threads: Arc<Semaphore>,
-    stream_threads: Arc<Semaphore>,
+    threads: ThreadPermits,
     subscriptions: Arc<Semaphore>,
     outcome_streams: Semaphore,
     filters: Filters,
@@ -112,8 +121,7 @@ impl Chain {
         Self(Arc::new(ChainData {
             id,
             queued_queries: Semaphore::new(node.config.max_queued_queries as usize),
-            query_threads: Arc::new(Semaphore::new(node.config.query_threads.get().div_ceil(2))),
-            stream_threads: Arc::new(Semaphore::new(node.config.query_threads.get().div_ceil(2))),
+            threads: create_thread_permits(node.config.query_threads.get().div_ceil(2)),
             subscriptions: Arc::new(Semaphore::new(node.config.max_subscriptions_per_chain as usize)),
             outcome_streams: Semaphore::new(node.config.max_outcome_streams_per_chain as usize),
             filters: Filters::default(),
@@ -197,18 +205,22 @@ impl Chain {
     pub async fn query<T: Send + 'static>(&self, job: impl FnOnce(&View) -> Result<T> + Send + 'static) -> Result<T> {
         let _permit = self.reserve_query()?;
         let chain = self.clone();
-        self.run_on_query_thread(move || job(&chain.get_view()?)).await
+        self.run_job(JobClass::Query, move || job(&chain.get_view()?)).await
     }
 
-    /// Runs `job` once a query thread is free. The caller bounds the number of waiting jobs.
-    pub async fn run_on_query_thread<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        run_with_low_priority(attach_permits([&self.0.query_threads, &self.node().query_threads], job).await).await
-    }
-
-    /// Runs a subscription's `job`. It does not wait behind queries, which would delay the report of outcomes.
-    pub async fn run_on_stream_thread<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let job = attach_permits([&self.0.stream_threads, &self.node().stream_threads], job).await;
-        self.node().runtime.run_blocking(job).await
+    /// Runs `job` once a thread of `class` is free. The caller bounds the number of waiting jobs.
+    pub async fn run_job<T: Send + 'static>(&self, class: JobClass, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let acquire_permit = |permits: &ThreadPermits| permits[class as usize].clone().acquire_owned();
+        let permits = (acquire_permit(&self.0.threads).await, acquire_permit(&self.node().threads).await);
+        // The job holds the permits, because it runs on after its client disconnects.
+        let job = move || {
+            let _permits = permits;
+            job()
+        };
+        match class {
+            JobClass::OutcomeStream => self.node().runtime.run_blocking(job).await,
+            JobClass::Query | JobClass::BulkStream => run_with_low_priority(job).await,
+        }
     }
 
     /// Waits until block `number` is finalized, and returns the newest finalized number.

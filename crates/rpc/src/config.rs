@@ -15,6 +15,8 @@ pub struct Config {
     pub max_connections: u32,
     pub max_request_bytes: u32,
     pub max_response_bytes: u32,
+    /// Requests and unsent answers of all connections together. Each connection may buffer 256 KiB regardless.
+    pub max_buffered_bytes: usize,
     pub max_batch_entries: u32,
     pub max_subscriptions_per_connection: u32,
     pub max_subscriptions_per_chain: u32,
@@ -22,7 +24,7 @@ pub struct Config {
     pub max_outcome_streams_per_chain: u32,
     pub max_filters_per_chain: usize,
     /// Low-priority threads that run calls and read history at one time. One chain can occupy half of them.
-    /// Subscriptions that read old blocks have as many again.
+    /// The `eth_` and the `interlane_` subscriptions each have as many again.
     pub query_threads: NonZeroUsize,
     /// Queries of one chain that may wait for a thread. Further ones get a retryable error.
     pub max_queued_queries: u32,
@@ -51,6 +53,7 @@ impl Default for Config {
             max_connections: 4096,
             max_request_bytes: 16 << 20,
             max_response_bytes: 64 << 20,
+            max_buffered_bytes: 1 << 30,
             max_batch_entries: 4096,
             max_subscriptions_per_connection: 1024,
             max_subscriptions_per_chain: 4096,

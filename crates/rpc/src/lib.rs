@@ -8,6 +8,7 @@ mod config;
 mod error;
 mod eth;
 mod interlane;
+mod memory;
 mod query_pool;
 mod server;
 mod subscription;

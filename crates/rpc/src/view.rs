@@ -12,15 +12,47 @@ use crate::Config;
 use crate::chain::Node;
 use crate::error::{Result, RpcError};
 
+/// A chain's history, for the duration of one query.
+pub(crate) struct HistoryReader {
+    history: ChainHistory,
+    initial_earliest_number: u64,
+}
+
+impl HistoryReader {
+    pub fn new(history: ChainHistory) -> Self {
+        Self { initial_earliest_number: history.get_earliest_number(), history }
+    }
+
+    /// Returns the block from which the history has been complete for every read of this query. During a query, a
+    /// backfill can add blocks that an earlier read missed, and pruning can remove blocks.
+    pub fn get_earliest_number(&self) -> u64 {
+        self.initial_earliest_number.max(self.history.get_earliest_number())
+    }
+
+    /// Checks that no block from `number` on is missing. Block 0 has no receipts, so it does not count.
+    pub fn check_retained(&self, number: u64) -> Result<()> {
+        match self.get_earliest_number() {
+            earliest if number.max(1) < earliest => Err(HistoryError::BlockPruned { number, earliest }.into()),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl std::ops::Deref for HistoryReader {
+    type Target = ChainHistory;
+
+    fn deref(&self) -> &ChainHistory {
+        &self.history
+    }
+}
+
 /// What one query reads. History can be ahead of `state`, and a view ignores those blocks, so a client that has seen a
 /// receipt also sees its effects under `latest`.
 pub(crate) struct View {
     pub node: Arc<Node>,
     pub handle: ChainHandle,
     pub state: ChainState,
-    pub history: ChainHistory,
-    /// The history's earliest block when the view was made.
-    pub initial_earliest_number: u64,
+    pub history: HistoryReader,
 }
 
 impl View {
@@ -36,23 +68,9 @@ impl View {
         &self.node.config
     }
 
-    /// Returns the block from which the history has been complete for every read of this view. During a query, a
-    /// backfill can add blocks that an earlier read missed, and pruning can remove blocks.
-    pub fn get_earliest_number(&self) -> u64 {
-        self.initial_earliest_number.max(self.history.get_earliest_number())
-    }
-
-    /// Checks that no block from `number` on is missing. Block 0 has no receipts, so it does not count.
-    pub fn check_retained(&self, number: u64) -> Result<()> {
-        match self.get_earliest_number() {
-            earliest if number.max(1) < earliest => Err(HistoryError::BlockPruned { number, earliest }.into()),
-            _ => Ok(()),
-        }
-    }
-
     /// Returns `result`, that of a lookup of `hash`, unless it is `None` and a block that this node lacks may hold `hash`.
     pub fn confirm_lookup<T>(&self, hash: Hash, result: Option<T>) -> Result<Option<T>> {
-        let earliest = self.get_earliest_number();
+        let earliest = self.history.get_earliest_number();
         // The history is read last, so that a transaction that is finalized meanwhile is found in one of the two.
         if result.is_some()
             || earliest == 1
@@ -68,6 +86,11 @@ impl View {
 
     /// Returns the block and index of the finalized receipt with `hash`.
     pub fn find_receipt(&self, hash: Hash) -> Result<Option<(Arc<ChainBlock>, usize)>> {
+        // Clients poll for pending transactions, whose unused nonce saves the search.
+        let pooled = self.handle.get_pool_transaction(&hash);
+        if pooled.is_some_and(|transaction| transaction.nonce >= self.state.get_account(transaction.sender).nonce) {
+            return Ok(None);
+        }
         Ok(self.history.find_blocks_by_hash(hash, self.number())?.into_iter().find_map(|block| {
             let index = block.receipts.iter().position(|receipt| receipt.hash == hash)?;
             Some((block, index))
@@ -83,5 +106,36 @@ impl View {
                 _ => None,
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interlane_execution::BlockHeader;
+    use interlane_history::{HashedReceipts, History};
+    use interlane_primitives::{Hashable, NetworkId};
+    use interlane_runtime::{Runtime, RuntimeConfig};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_query_that_spans_the_end_of_a_backfill_reports_the_blocks_that_it_missed() {
+        let directory = tempfile::tempdir().unwrap();
+        let [data_directory, key_directory] = ["data", "keys"].map(|name| directory.path().join(name));
+        let runtime = Runtime::new(RuntimeConfig { data_directory, key_directory }).unwrap();
+        let history = History::open(&runtime, NetworkId::default()).unwrap();
+        let chain = history.open_chain(BlockHeader::default(), Hash::ZERO).unwrap();
+        let header = BlockHeader { number: 1, ..BlockHeader::default() };
+        let block = Arc::new(ChainBlock { header, hash: header.compute_hash(), receipts: vec![], skipped: vec![] });
+        chain.import_snapshot(header, Hash::ZERO, &HashedReceipts::default(), Vec::new()).unwrap();
+
+        let spanning_query = HistoryReader::new(chain.clone());
+        assert_eq!(spanning_query.find_blocks_by_hash(block.hash, 1).unwrap(), []);
+        chain.insert_skipped_blocks(&[(block.clone(), None)]).unwrap();
+        assert_eq!(spanning_query.check_retained(1).unwrap_err().0.code(), ErrorCode::PrunedHistory as i32);
+
+        let later_query = HistoryReader::new(chain);
+        assert_eq!(later_query.find_blocks_by_hash(block.hash, 1).unwrap(), [block]);
+        later_query.check_retained(1).unwrap();
     }
 }

@@ -100,6 +100,23 @@ test("search lists a wallet's messages, and shows other input as text", async ()
   await waitForText("#result", "actual: <b>bold</b>");
 });
 
+test("a change of the leading sequencer shows as a new epoch", async () => {
+  await page.goto(network.explorerUrl);
+  await waitForText("#leader", "Leader");
+  const sequencers = network.nodes.filter(({ role }) => role === "sequencer");
+  let index = 0;
+  await waitUntil("a new epoch", async () => {
+    const { pid } = sequencers[index++ % sequencers.length];
+    process.kill(pid, "SIGSTOP");
+    try {
+      await wallet.waitForMessageOutcome({ hash: await wallet.sendMessage(payment) });
+    } finally {
+      process.kill(pid, "SIGCONT");
+    }
+    return page.locator("#events tr", { hasText: /Epoch \d+ followed epoch/ }).count();
+  });
+});
+
 test("the page fits a phone, and no script has failed", async () => {
   await page.setViewportSize({ width: 390, height: 800 });
   await page.goto(network.explorerUrl);

@@ -91,7 +91,10 @@ test("blocks, transactions and receipts agree for each transaction type, on ever
     assert.deepEqual([receipt.type, receipt.status, receipt.effectiveGasPrice], [numberToHex(type), "0x1", "0x3"]);
     const block = await call("eth_getBlockByHash", blockHash, true);
     const transaction = await call("eth_getTransactionByHash", transactionHash);
-    assert.deepEqual(block.transactions, [transaction]);
+    const { transactions, uncles, size, ...header } = block;
+    assert.deepEqual([transactions, uncles, size > 0, header.mixHash], [[transaction], [], true, block.parentHash]);
+    assert.deepEqual(await call("eth_getHeaderByHash", blockHash), header);
+    assert.deepEqual([await call("eth_coinbase"), await call("eth_baseFee")], [block.miner, block.baseFeePerGas]);
     assert.deepEqual([block.gasUsed, block.logsBloom], [receipt.cumulativeGasUsed, receipt.logsBloom]);
     assert.equal((await call("eth_getBlockByNumber", numberToHex(blockNumber - 1), false)).hash, block.parentHash);
     assert.deepEqual(await call("eth_getTransactionByBlockNumberAndIndex", blockNumber, "0x0"), transaction);
@@ -120,6 +123,15 @@ test("a state that was served as latest stays readable by its number", async () 
   assert.equal(await call("eth_getBalance", recipient, number), "0x0");
   assert.equal(await call("eth_getBalance", recipient, "latest"), "0x5");
   await assertError(url, -32001, /header not found/, "eth_getBalance", recipient, "0xffffffffffffffff");
+});
+
+test("storage is read by one key or by several", async () => {
+  // The creation code stores 7 at key 1.
+  const { contractAddress } = await runTransaction({ to: undefined, data: "0x6007600155" });
+  assert.equal(await call("eth_getStorageAt", contractAddress, "0x1"), pad("0x07"));
+  const values = await call("eth_getStorageValues", { [contractAddress]: [pad("0x01"), zeroHash] });
+  assert.deepEqual(values, { [contractAddress]: [pad("0x07"), zeroHash] });
+  await assertError(url, -32602, /no storage key/, "eth_getStorageValues", { [contractAddress]: [] });
 });
 
 test("a batch keeps its order, and one bad entry affects no other", async () => {
@@ -183,6 +195,7 @@ test("queries, filters and subscriptions return the same logs", async (context) 
   ];
   const logs = await openSubscription(context, url, "eth_subscribe", "logs", filter);
   const heads = await openSubscription(context, url, "eth_subscribe", "newHeads");
+  const blockReceipts = await openSubscription(context, url, "eth_subscribe", "transactionReceipts");
   const receipts = [];
   for (const recipient of [first, other, second]) receipts.push(await runTransaction(buildTransfer(recipient)));
   const [expected, blockHashes] = [
@@ -196,7 +209,14 @@ test("queries, filters and subscriptions return the same logs", async (context) 
   assert.deepEqual(await call("eth_getFilterChanges", logFilterId), []);
   assert.deepEqual(await call("eth_getFilterLogs", logFilterId), expected);
   assert.deepEqual(await call("eth_getFilterChanges", blockFilterId), blockHashes);
-  await waitUntil("notifications", () => logs.items.length >= 2 && heads.items.length >= 3);
+  await waitUntil(
+    "notifications",
+    () => logs.items.length >= 2 && heads.items.length >= 3 && blockReceipts.items.length >= 3,
+  );
+  assert.deepEqual(
+    blockReceipts.items,
+    receipts.map((receipt) => [receipt]),
+  );
   assert.deepEqual(logs.items, expected);
   assert.deepEqual(
     heads.items.map(({ hash }) => hash),
@@ -222,6 +242,20 @@ test("status by id, nonce and transaction gives the stage and the revert reason"
   );
   assert.match(status.revertReason, /RecipientHasNoCode/);
   assert.deepEqual(await call("interlane_getMessageByNonce", peer.chainId, nonce), status);
+  const queries = [
+    ...Array.from({ length: 70 }, () => ["interlane_getMessageStatus", id, status]),
+    ["interlane_getMessageStatus", "0x12", -32602],
+    ["interlane_getMessagesByTransaction", transactionHash, [status]],
+    ["interlane_getMessagesByTransaction", zeroHash, null],
+  ];
+  const replies = await postJson(
+    url,
+    queries.map(([method, hash], index) => createRequest(method, [hash], index)),
+  );
+  assert.deepEqual(
+    replies.map((reply: any) => [reply.id, reply.error?.code ?? reply.result]),
+    queries.map(([, , expected], index) => [index, expected]),
+  );
 
   const outcomes = await openSubscription(context, url, "interlane_subscribeOutcomes", {
     fromBlock: Number(blockNumber),

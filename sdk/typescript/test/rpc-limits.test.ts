@@ -1,27 +1,20 @@
-/** The limits and the example in `docs/rpc.md`, on a devnet whose limits are small. */
+/** The limits in `docs/rpc.md`, on a devnet whose limits are small. */
 
 import assert from "node:assert/strict";
-import { readFileSync, symlinkSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { erc20Abi, pad } from "viem";
-import { repositoryRoot, runProgram, startDevnet, waitUntil } from "./support/devnet.js";
+import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
 import { assertError, createRequest, getResult, openSubscription, postJson } from "./support/rpc.js";
 import { createWallet, waitForSuccess } from "./support/wallet.js";
 import { InterlaneClient } from "../src/index.js";
 
-const { directory, network } = await startDevnet(
+const { network } = await startDevnet(
   "--settings",
   join(repositoryRoot, "sdk/typescript/test/support/small-limits.toml"),
 );
 const [url, otherChainUrl] = network.rollups.map(({ rpcUrls }) => rpcUrls[1]);
 const wallet = createWallet(network, { ...network.rollups[0], rpcUrls: [url] });
-
-test("the documented example runs", async () => {
-  const [, script] = readFileSync(join(repositoryRoot, "docs/rpc.md"), "utf8").match(/```sh\n(.*?)```/s) ?? [];
-  symlinkSync(directory, join(directory, "devnet"));
-  assert.equal(JSON.parse((await runProgram("sh", ["-ec", script], { cwd: directory })).stdout).result.isReady, true);
-});
 
 test("a log query over a limit names a range that fits, and a selective one covers any range", async () => {
   const filterId = await getResult(url, "eth_newFilter", {});

@@ -26,6 +26,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Args {
     /// The network's network.json
     #[arg(long, value_name = "FILE", env = "INTERLANE_NETWORK", default_value = "network.json", global = true)]
+    #[arg(value_parser = crate::network_path::resolve_path)]
     network: PathBuf,
     /// The change file. Drafting an operation creates it or appends to it
     #[arg(long, value_name = "FILE", default_value = "change.json", global = true)]

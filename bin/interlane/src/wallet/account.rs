@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use interlane_client::{NetworkFile, Wallet, parse};
-use interlane_primitives::{Address, Hash};
+use interlane_primitives::Address;
 
 const KEY_VARIABLE: &str = "INTERLANE_PRIVATE_KEY";
 
@@ -59,6 +59,5 @@ fn read_key_file(path: &Path) -> Result<Wallet> {
 
 /// The error never quotes `text`.
 fn parse_key(text: &str) -> Result<Wallet> {
-    let key = parse::parse_hexadecimal(text).ok().and_then(|bytes| Hash::try_from(&bytes[..]).ok());
-    Ok(Wallet::from_private_key(key.context("expected 64 hexadecimal digits")?)?)
+    Ok(Wallet::from_private_key(parse::parse_hash(text).ok().context("expected 64 hexadecimal digits")?)?)
 }

@@ -7,13 +7,13 @@ mod send;
 mod status;
 
 use std::io::Write;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use interlane_client::{Client, ClientOptions, NetworkFile, parse};
+use interlane_client::{Client, ClientOptions, parse};
 
 pub use self::format::{format_quantity, get_chain_name};
+use crate::network_path::NetworkPath;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -48,9 +48,8 @@ pub async fn run(command: Command) -> Result<()> {
 /// The options of every command here.
 #[derive(clap::Args)]
 struct CommonArgs {
-    /// The network's network.json
-    #[arg(long, value_name = "FILE", env = "INTERLANE_NETWORK")]
-    network: PathBuf,
+    #[command(flatten)]
+    network: NetworkPath,
     /// Print the result as JSON, with amounts in the asset's smallest unit
     #[arg(long)]
     json: bool,
@@ -64,7 +63,7 @@ struct CommonArgs {
 
 impl CommonArgs {
     fn create_client(&self) -> Result<Client> {
-        let network = NetworkFile::read(&self.network)?;
+        let network = self.network.read_file()?;
         let defaults = ClientOptions::new(&network.genesis.parameters);
         let timeout = self.timeout.unwrap_or(defaults.timeout);
         Ok(Client::with_options(network, ClientOptions { trusts_nodes: self.no_verify, timeout, ..defaults })?)

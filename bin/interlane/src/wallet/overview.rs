@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use interlane_client::parse::{format_amount, parse_chain};
+use interlane_primitives::AssetIndex;
 use serde_json::json;
 
 use super::CommonArgs;
@@ -54,20 +55,15 @@ pub async fn show_balances(args: BalanceArgs) -> Result<()> {
     };
     let selected = args.chain.map(|text| parse_chain(&text, network)).transpose()?;
     let assets = match &args.asset {
-        Some(text) => vec![client.find_asset(text).await?.1],
-        None => client.fetch_registry().await?.assets,
+        Some(text) => vec![client.find_asset(text).await?],
+        None => (0..).map(AssetIndex).zip(client.fetch_registry().await?.assets).collect(),
     };
-    let chains = Vec::from_iter(network.iter_chains().filter(|chain| selected.is_none_or(|id| id == chain.chain_id)));
-    // A chain's first query opens a connection and makes its node ask a validator, so chains overlap before assets do.
-    let (assets, queries_per_chain) = (&assets, MAX_CONCURRENT_QUERIES.div_ceil(chains.len().max(1)));
-    let queries = stream::iter(chains).map(|chain| {
-        let queries = stream::iter(assets).map(move |asset| async move {
-            let balance = client.get_balance(chain.chain_id, asset.address, holder).await;
-            balance
-                .map(|balance| (chain, asset, balance))
-                .with_context(|| format!("cannot read the balance on {}", chain.name))
-        });
-        queries.buffered(queries_per_chain).try_collect::<Vec<_>>()
+    let keys = &Vec::from_iter(assets.iter().map(|(index, asset)| (*index, asset.address)));
+    let chains = network.iter_chains().filter(|chain| selected.is_none_or(|id| id == chain.chain_id));
+    let queries = stream::iter(chains).map(async |chain| {
+        let balances = client.get_balances(chain.chain_id, keys, holder).await;
+        let balances = balances.with_context(|| format!("cannot read the balances on {}", chain.name))?;
+        anyhow::Ok(Vec::from_iter(assets.iter().zip(balances).map(|((_, asset), balance)| (chain, asset, balance))))
     });
     let (mut rows, mut entries) = (vec![["CHAIN", "ASSET", "BALANCE"].map(String::from)], Vec::new());
     for (chain, asset, balance) in queries.buffered(MAX_CONCURRENT_QUERIES).try_concat().await? {

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use interlane_client::{Client, ClientError, Deadline, MessageStatus, SendRequest, Status, parse};
-use interlane_primitives::{ChainId, MessageId};
+use interlane_primitives::{Amount, AssetSpec, ChainId, MessageId};
 use serde_json::json;
 
 use super::CommonArgs;
@@ -50,12 +50,12 @@ pub struct WithdrawArgs {
 
 #[derive(clap::Args)]
 struct TransferArgs {
-    /// In whole units, such as 1.5
+    /// In whole units, such as 1.5, or with a unit, such as "25 USDC" or 10gwei
     #[arg(long, allow_negative_numbers = true)]
     amount: String,
-    /// The asset's symbol or address
-    #[arg(long, default_value = "native")]
-    asset: String,
+    /// The asset's symbol or address [default: the amount's unit, or else the native asset]
+    #[arg(long)]
+    asset: Option<String>,
     /// An address or the index of a devnet account [default: the sender]
     #[arg(long, value_name = "ADDRESS")]
     recipient: Option<String>,
@@ -108,13 +108,13 @@ async fn run_transfer(
     let (source, destination) = (resolve_chain(source)?, resolve_chain(destination)?);
     ensure!(source != destination, "the source and the destination are both {}", get_chain_name(network, source));
     let wallet = args.account.load_wallet(network)?;
-    let (_, asset) = client.find_asset(&args.asset).await?;
+    let (amount, asset) = resolve_amount(&client, &args.amount, args.asset.as_deref()).await?;
     let request = SendRequest {
         source,
         destination,
         recipient: args.recipient.as_ref().map_or(Ok(wallet.address()), |text| resolve_address(text, network))?,
         asset: asset.address,
-        amount: parse::parse_amount(&args.amount, asset.decimals)?,
+        amount,
         deadline: args.deadline.unwrap_or_default(),
         ..request
     };
@@ -156,6 +156,23 @@ async fn run_transfer(
         message.status
     );
     Ok(())
+}
+
+/// Returns the amount in the smallest unit, and its asset, which the amount's unit or `asset_option` names.
+async fn resolve_amount(client: &Client, text: &str, asset_option: Option<&str>) -> Result<(Amount, AssetSpec)> {
+    let (number, unit) = parse::split_unit(text);
+    let native_decimals = unit.and_then(parse::get_native_unit_decimals);
+    let unit_asset = if native_decimals.is_some() { Some("native") } else { unit };
+    let (index, asset) = client.find_asset(unit_asset.or(asset_option).unwrap_or("native")).await?;
+    if let Some(option) = asset_option {
+        ensure!(client.find_asset(option).await?.0 == index, "the amount {text:?} is not in --asset {option}");
+    }
+    ensure!(
+        native_decimals.is_none() || asset.decimals == 18,
+        "the unit of {text:?} needs a native asset of 18 decimals, actual {}",
+        asset.decimals
+    );
+    Ok((parse::parse_amount(number, native_decimals.unwrap_or(asset.decimals))?, asset))
 }
 
 async fn follow_message(

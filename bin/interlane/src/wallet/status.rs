@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use interlane_api::MessageStep;
 use interlane_client::{Client, MessageStatus, NetworkFile, Status, parse};
-use interlane_primitives::{AssetSpec, ChainId, Hash};
+use interlane_primitives::{AssetSpec, ChainId};
 use serde_json::json;
 
 use super::CommonArgs;
@@ -48,7 +48,7 @@ pub async fn show_status(args: Args) -> Result<()> {
 }
 
 async fn find_messages(client: &Client, args: &Args) -> Result<Vec<MessageStatus>> {
-    if let Some(hash) = parse::parse_hexadecimal(&args.query).ok().and_then(|bytes| Hash::try_from(&bytes[..]).ok()) {
+    if let Ok(hash) = parse::parse_hash(&args.query) {
         return client
             .find_messages(hash)
             .await?

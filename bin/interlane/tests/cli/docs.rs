@@ -1,42 +1,19 @@
-//! The manual's commands run, and its limits are those of the code.
+//! The manual's limits are those of the code. `sdk/typescript/test/docs.test.ts` runs its commands.
+
+use std::collections::BTreeMap;
 
 use interlane_execution::{MAX_REVERT_DATA_BYTES, gas::MAX_TRANSACTION_GAS};
 use interlane_primitives::limits::*;
 
-use crate::support::*;
-
 fn read_page(name: &str) -> String {
     std::fs::read_to_string(format!("{}/../../docs/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap()
-}
-
-/// Runs the commands of the page `name` on a new devnet, apart from those that start a network. Returns their outputs.
-async fn run_page_commands(name: &str) -> Vec<String> {
-    let (network, page, mut outputs) = (TestDevnet::start().await, read_page(name), Vec::new());
-    let commands = page.lines().filter_map(|line| line.strip_prefix("interlane "));
-    for command in commands.filter(|&command| !command.starts_with("devnet") && command != "demo") {
-        let output = expect_success(network.run_command(command).await);
-        assert_ne!(output, "", "{command}");
-        outputs.push(output);
-    }
-    outputs
-}
-
-#[tokio::test]
-async fn command_line_reference_runs() {
-    assert!(run_page_commands("cli.md").await.len() >= 7);
-}
-
-#[tokio::test]
-async fn quick_start_runs() {
-    let audit = run_page_commands("quick-start.md").await.pop().unwrap();
-    assert!(audit.contains("2 sent"), "{audit}");
 }
 
 fn parse_limit(text: &str) -> Option<u128> {
     if let Some(exponent) = text.strip_prefix("2^") {
         return Some(1 << exponent.parse::<u32>().ok()?);
     }
-    let units = [(" KiB", 1 << 10), (" MiB", 1 << 20), ("", 1)];
+    let units = [(" KiB", 1 << 10), (" MiB", 1 << 20), (" GiB", 1 << 30), ("", 1)];
     let (number, factor) = units.into_iter().find_map(|(unit, factor)| Some((text.strip_suffix(unit)?, factor)))?;
     Some(number.replace(',', "").parse::<u128>().ok()? * factor)
 }
@@ -68,4 +45,18 @@ fn documented_limits_equal_the_constants() {
         MAX_FINALITY_DEPTH.into(),
     ];
     assert_eq!(actual, expected);
+}
+
+#[test]
+fn documented_rpc_limits_equal_the_defaults() {
+    let (page, mut actual) = (read_page("rpc.md"), BTreeMap::new());
+    for row in page.split("## Limits").nth(1).unwrap().lines().filter(|line| line.starts_with("| `")) {
+        let [keys, values] = [1, 2].map(|column| row.split('|').nth(column).unwrap().trim().split(", "));
+        let parse_entry = |(key, value): (&str, _)| Some((key.replace('`', ""), parse_limit(value)?));
+        actual.extend(keys.zip(values).filter_map(parse_entry));
+    }
+    let defaults = serde_json::json!(interlane_node::Settings::default().rpc);
+    let numbers =
+        defaults.as_object().unwrap().iter().filter_map(|(key, value)| Some((key.clone(), value.as_u64()?.into())));
+    assert_eq!(actual, numbers.collect());
 }

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use interlane_client::{Client, ClientError, ClientOptions, NetworkFile, SendRequest, Status, Wallet};
-use interlane_primitives::Address;
+use interlane_primitives::{Address, AssetIndex};
 use jsonrpsee::RpcModule;
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
@@ -15,6 +15,7 @@ use crate::support::TestDevnet;
 
 const RECIPIENT: Address = Address::repeat_byte(0xb0);
 const BALANCE: &str = "interlane_getBalanceProof";
+const BALANCES: &str = "interlane_getBalancesProof";
 const RECEIPT: &str = "interlane_getTransactionProof";
 const STATUS: &str = "interlane_getMessageStatus";
 const DELIVERY: &str = "interlane_getDeliveryProof";
@@ -39,9 +40,18 @@ impl LyingNode {
         let upstream = HttpClient::builder().build(&network.rollups[rollup_index].rpc_urls[0]).unwrap();
         let answers = Arc::<Mutex<Answers>>::default();
         let mut module = RpcModule::new((upstream.clone(), answers.clone()));
-        for method in
-            [BALANCE, RECEIPT, STATUS, DELIVERY, OUTCOME, CHANNEL, SUBMIT, "eth_getTransactionCount", "eth_estimateGas"]
-        {
+        for method in [
+            BALANCE,
+            BALANCES,
+            RECEIPT,
+            STATUS,
+            DELIVERY,
+            OUTCOME,
+            CHANNEL,
+            SUBMIT,
+            "eth_getTransactionCount",
+            "eth_estimateGas",
+        ] {
             let registration = module.register_async_method(method, move |parameters, context, _| async move {
                 let fixed = context.1.lock().unwrap().iter().find(|answer| answer.0 == method).cloned();
                 match fixed {
@@ -111,6 +121,16 @@ async fn client_detects_each_lie_and_fails_over() {
             destination_node.set_answers(vec![(BALANCE, node.fetch_answer(BALANCE, json!([holder, native])).await)]);
         expect_invalid(alone.get_balance(destination, native, RECIPIENT).await);
         assert_eq!(client.get_balance(destination, native, RECIPIENT).await.unwrap(), 5);
+    }
+
+    // Fewer balances than requested, and the balances in another order.
+    let token = network.assets[1].address;
+    let assets = [(AssetIndex(0), native), (AssetIndex(1), token)];
+    for proved_assets in [vec![native], vec![token, native]] {
+        let proof = destination_node.fetch_answer(BALANCES, json!([RECIPIENT, proved_assets])).await;
+        let [alone, client] = destination_node.set_answers(vec![(BALANCES, proof)]);
+        expect_invalid(alone.get_balances(destination, &assets, RECIPIENT).await);
+        assert_eq!(client.get_balances(destination, &assets, RECIPIENT).await.unwrap(), [5, 0]);
     }
 
     // A balance from before an outcome that the client has seen.

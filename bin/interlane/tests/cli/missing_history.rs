@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use interlane_api::{ErrorCode, InterlaneApiClient, Role};
-use interlane_client::{Client, ClientError, SendRequest, Status, Wallet};
+use interlane_client::{Client, ClientError, ClientOptions, SendRequest, Status, Wallet};
 use interlane_node::local::LocalSpec;
 use interlane_node::{LogTarget, NodeProcess};
 use jsonrpsee::core::client::ClientT;
@@ -136,4 +136,33 @@ async fn status_with_a_missing_step_is_an_error() {
     restore_verifier(&mut devnet).await;
     let result = call_method(&source_url, "interlane_getMessageByNonce", json!([destination, 2])).await;
     assert!(result.unwrap_err().has_code(ErrorCode::PrunedHistory));
+}
+
+#[tokio::test]
+async fn an_unresolved_message_is_found_by_id_and_relayed_without_its_source_block() {
+    let mut devnet = start_devnet().await;
+    devnet.kill_role(Role::Relayer).await;
+    let mut network = devnet.devnet.network_file.clone();
+    let client = Client::new(network.clone()).unwrap();
+    let wallet = Wallet::from_private_key(network.accounts[0].private_key).unwrap();
+    let (source, destination) = (network.rollups[0].chain_id, network.rollups[1].chain_id);
+    let mut ids = Vec::new();
+    for (source, destination) in [(source, destination), (source, destination), (destination, source)] {
+        let payment = SendRequest { source, destination, recipient: wallet.address(), ..SendRequest::default() };
+        ids.push(client.send_message(&wallet, &payment).await.unwrap());
+    }
+    let [source_url, _] = restore_verifier(&mut devnet).await;
+    network.rollups[0].rpc_urls = vec![source_url];
+
+    let client = Client::new(network).unwrap();
+    let message = client.find_messages(ids[1]).await.unwrap().unwrap().remove(0);
+    assert_eq!((message.status, message.nonce, message.queued), (Status::Sent, 1, None));
+    assert_eq!(client.relay_message(source, ids[1]).await.unwrap().status, Status::Executed);
+    let mut similar_id = ids[1];
+    similar_id[31] ^= 1;
+    assert!(client.get_message(source, similar_id).await.unwrap_err().has_code(ErrorCode::PrunedHistory));
+    let network = client.network().clone();
+    let options = ClientOptions { timeout: Duration::from_secs(10), ..ClientOptions::new(&network.genesis.parameters) };
+    let error = Client::with_options(network, options).unwrap().wait_for_outcome(source, similar_id).await.unwrap_err();
+    assert!(error.to_string().contains("last error"), "{error}");
 }

@@ -47,6 +47,10 @@ async fn commands_report_outcomes_and_name_the_cause_of_errors() {
     let supply = &network.run_json::<Value>("supply").await[1];
     assert_eq!((&supply["escrow"], &supply["rollups"]), (&json!("0"), &supply["deposits"]));
 
+    for (amount, expected) in [("2.5usdc", (1, 2_500_000)), ("3Gwei", (0, 3_000_000_000))] {
+        let deposit: MessageStatus = network.run_json(&format!("deposit --to eip155:42001 --amount {amount}")).await;
+        assert_eq!(deposit.content.map(|content| (content.asset.0, content.amount)), Some(expected));
+    }
     for (name, text, mode) in [
         ("empty.key", "11".repeat(32) + "\r\n", 0o600),
         ("public.key", "11".repeat(32), 0o644),
@@ -59,6 +63,8 @@ async fn commands_report_outcomes_and_name_the_cause_of_errors() {
         ("--to mars --amount 1", "unknown chain \"mars\": expected one of base, rollup-0"),
         ("--to ledger --amount 1", "both base"),
         ("--to rollup-0 --amount 1 --asset gold", "unknown asset"),
+        ("--to rollup-0 --amount 1gold", "unknown asset"),
+        ("--to rollup-0 --amount 1gwei --asset USDC", "is not in --asset USDC"),
         ("--to rollup-0 --amount -1", "not negative"),
         ("--to rollup-0 --amount 1e12", "insufficient funds"),
         ("--to rollup-0 --amount 1e12 --asset USDC", "ERC20InsufficientBalance"),

@@ -120,7 +120,11 @@ fn hosted_chains_follow_the_registry() {
 #[test]
 fn node_releases_an_old_proved_state() {
     run_cluster(async |cluster| {
-        let proved = cluster.get_chain(OPERATOR, DESTINATION).get_proved_state().await.unwrap();
+        let proved = cluster
+            .get_chain(OPERATOR, DESTINATION)
+            .get_proved_state(interlane_rollup::HeaderAge::Recent)
+            .await
+            .unwrap();
         let count_references = || std::sync::Arc::strong_count(&proved.finality);
         assert_eq!(count_references(), 2);
         cluster.simulation.wait_until(std::time::Duration::from_secs(10), || count_references() == 1).await;

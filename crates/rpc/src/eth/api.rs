@@ -1,9 +1,11 @@
 //! The Ethereum methods that a node answers.
 
+use std::collections::BTreeMap;
+
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, B256, Bytes, U64, U128, U256};
 use alloy_rpc_types_eth::{
-    Block, FeeHistory, Filter, FilterChanges, Index, Log, SyncStatus, Transaction, TransactionReceipt,
+    Block, FeeHistory, Filter, FilterChanges, Header, Index, Log, SyncStatus, Transaction, TransactionReceipt,
     TransactionRequest,
 };
 use jsonrpsee::core::{RpcResult, SubscriptionResult};
@@ -13,12 +15,16 @@ use serde::Deserialize;
 /// State or block overrides. They are refused, because ignoring them would give a wrong answer.
 pub(super) type Overrides = serde_json::Map<String, serde_json::Value>;
 
+/// Storage keys or values, by account.
+pub(super) type StorageLists<T> = BTreeMap<Address, Vec<T>>;
+
 /// The last two repeat the `interlane_` subscriptions, for libraries that can only call `eth_subscribe`.
 #[derive(Clone, Copy, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub enum SubscriptionKind {
     NewHeads,
     Logs,
+    TransactionReceipts,
     InterlaneOutcomes,
     InterlaneMessage,
 }
@@ -37,9 +43,11 @@ pub trait EthApi {
     fn get_chain_id(&self) -> RpcResult<U64>;
     #[method(name = "eth_accounts")]
     fn list_accounts(&self) -> RpcResult<Vec<Address>>;
+    #[method(name = "eth_coinbase")]
+    fn get_fee_account(&self) -> RpcResult<Address>;
     #[method(name = "eth_syncing")]
     fn get_sync_status(&self) -> RpcResult<SyncStatus>;
-    #[method(name = "eth_gasPrice")]
+    #[method(name = "eth_gasPrice", aliases = ["eth_baseFee"])]
     fn get_gas_price(&self) -> RpcResult<U64>;
     #[method(name = "eth_maxPriorityFeePerGas")]
     fn get_priority_fee(&self) -> RpcResult<U64>;
@@ -55,6 +63,8 @@ pub trait EthApi {
     fn get_block_number(&self) -> RpcResult<U64>;
     #[method(name = "eth_getBlockByNumber", aliases = ["eth_getBlockByHash"])]
     async fn get_block(&self, block: BlockId, has_full_transactions: Option<bool>) -> RpcResult<Option<Block>>;
+    #[method(name = "eth_getHeaderByNumber", aliases = ["eth_getHeaderByHash"])]
+    async fn get_header(&self, block: BlockId) -> RpcResult<Option<Header>>;
     #[method(name = "eth_getBlockTransactionCountByNumber", aliases = ["eth_getBlockTransactionCountByHash"])]
     async fn count_block_transactions(&self, block: BlockId) -> RpcResult<Option<U64>>;
     #[method(name = "eth_getUncleCountByBlockNumber", aliases = ["eth_getUncleCountByBlockHash"])]
@@ -76,6 +86,12 @@ pub trait EthApi {
     async fn get_code(&self, address: Address, block: Option<BlockId>) -> RpcResult<Bytes>;
     #[method(name = "eth_getStorageAt")]
     async fn get_storage(&self, address: Address, slot: U256, block: Option<BlockId>) -> RpcResult<B256>;
+    #[method(name = "eth_getStorageValues")]
+    async fn get_storage_values(
+        &self,
+        keys: StorageLists<U256>,
+        block: Option<BlockId>,
+    ) -> RpcResult<StorageLists<B256>>;
     #[method(name = "eth_call")]
     async fn simulate_call(
         &self,
@@ -115,6 +131,6 @@ pub trait EthApi {
     #[method(name = "eth_uninstallFilter")]
     fn uninstall_filter(&self, id: U128) -> RpcResult<bool>;
 
-    #[subscription(name = "eth_subscribe" => "eth_subscription", unsubscribe = "eth_unsubscribe", item = ())]
+    #[subscription(name = "eth_subscribe" => "eth_subscription", unsubscribe = "eth_unsubscribe", item = (), with_extensions)]
     async fn subscribe(&self, kind: SubscriptionKind, argument: Option<serde_json::Value>) -> SubscriptionResult;
 }

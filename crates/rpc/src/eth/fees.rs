@@ -30,7 +30,7 @@ pub(super) fn build_fee_history(
         let message = format!("request beyond head block: requested {last_number}, head {latest}");
         return Err(RpcError::new(ErrorCode::InvalidParameters, message));
     }
-    let earliest = match view.get_earliest_number() {
+    let earliest = match view.history.get_earliest_number() {
         1 => 0,
         earliest => earliest.min(last_number),
     };

@@ -80,7 +80,7 @@ impl Filters {
         Ok(entry.1.clone())
     }
 
-    pub(super) fn uninstall(&self, id: U128) -> bool {
+    pub fn uninstall(&self, id: U128) -> bool {
         self.0.lock().remove(&id).is_some()
     }
 

@@ -46,6 +46,8 @@ pub(super) fn format_header_with_logs<'a>(
         gas_limit: BLOCK_GAS_LIMIT.max(header.gas_used),
         gas_used: header.gas_used,
         timestamp: header.timestamp_ms / 1000,
+        // The value of `block.prevrandao`.
+        mix_hash: header.parent_hash,
         base_fee_per_gas: Some(BASE_FEE),
         // A local EVM that forks the chain refuses a header without these two.
         blob_gas_used: Some(0),
@@ -141,15 +143,19 @@ pub(super) fn format_logs(block: &ChainBlock, filter: &alloy_rpc_types_eth::Filt
         .map(|(log_index, (receipt_index, log))| format_log(block, receipt_index, log_index, log))
 }
 
-/// Formats the receipts of `block` from `first_index` on.
-pub(super) fn format_receipts(block: &ChainBlock, first_index: usize) -> impl Iterator<Item = TransactionReceipt> {
+/// Formats the receipts of `block` whose hash `is_selected`.
+pub(super) fn format_receipts(
+    block: &ChainBlock,
+    is_selected: impl Fn(Hash) -> bool,
+) -> impl Iterator<Item = TransactionReceipt> {
     let totals = block.receipts.iter().scan((0, 0), |(gas_used, log_count), receipt| {
         let first_log_index = *log_count;
         *gas_used += receipt.gas_used;
         *log_count += receipt.logs.len();
         Some((receipt, *gas_used, first_log_index))
     });
-    totals.enumerate().skip(first_index).map(|(index, (receipt, cumulative_gas_used, first_log_index))| {
+    let selected = totals.enumerate().filter(move |(_, (receipt, ..))| is_selected(receipt.hash));
+    selected.map(|(index, (receipt, cumulative_gas_used, first_log_index))| {
         let logs = (first_log_index..).zip(&receipt.logs);
         let logs = logs.map(|(log_index, log)| format_log(block, index, log_index, log)).collect();
         let body = alloy_consensus::Receipt { status: receipt.is_success.into(), cumulative_gas_used, logs };

@@ -10,19 +10,22 @@ use super::format::format_logs;
 use crate::error::{Result, RpcError};
 use crate::view::View;
 
-/// Addresses and topics in one filter.
-const MAX_FILTER_VALUES: usize = 1000;
+/// Addresses, topics, hashes or storage keys in one request.
+const MAX_REQUEST_VALUES: usize = 1000;
 /// An address or topic in more blocks of the range than this is too common to narrow a search.
 const MAX_CLAUSE_BLOCKS: usize = 50_000;
 
-pub(super) fn validate_filter(filter: &Filter) -> Result<()> {
-    match filter.address.len() + filter.topics.iter().map(|topics| topics.len()).sum::<usize>() {
-        0..=MAX_FILTER_VALUES => Ok(()),
-        actual => {
-            let message = format!("the filter has {actual} addresses and topics, maximum {MAX_FILTER_VALUES}");
-            Err(RpcError::new(ErrorCode::InvalidParameters, message))
-        }
+pub(super) fn check_value_count(actual: usize, subject: &str) -> Result<()> {
+    if actual > MAX_REQUEST_VALUES {
+        let message = format!("the request has {actual} {subject}, maximum {MAX_REQUEST_VALUES}");
+        return Err(RpcError::new(ErrorCode::InvalidParameters, message));
     }
+    Ok(())
+}
+
+pub(super) fn validate_filter(filter: &Filter) -> Result<()> {
+    let topic_count: usize = filter.topics.iter().map(|topics| topics.len()).sum();
+    check_value_count(filter.address.len() + topic_count, "addresses and topics")
 }
 
 /// Returns the logs that match `filter`.
@@ -59,7 +62,7 @@ pub(super) fn find_logs(view: &View, filter: &Filter) -> Result<Vec<Log>> {
 ///
 /// The prefix has at least one block, so that a caller can always advance.
 pub(super) fn scan_logs(view: &View, filter: &Filter, numbers: RangeInclusive<u64>) -> Result<(Vec<Log>, u64)> {
-    view.check_retained(*numbers.start())?;
+    view.history.check_retained(*numbers.start())?;
     let config = view.config();
     let candidates = search_candidates(view, filter, &numbers)?
         .unwrap_or_else(|| numbers.clone().take(config.max_log_blocks.max(1).saturating_add(1)).collect());
@@ -75,7 +78,7 @@ pub(super) fn scan_logs(view: &View, filter: &Filter, numbers: RangeInclusive<u6
         }
     }
     // Pruning may have removed index runs during the search.
-    view.check_retained(*numbers.start())?;
+    view.history.check_retained(*numbers.start())?;
     Ok((logs, *numbers.end()))
 }
 

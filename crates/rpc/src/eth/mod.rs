@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, B256, Bytes, U64, U128, U256, keccak256};
 use alloy_rpc_types_eth::{
-    Block, FeeHistory, Filter, FilterChanges, Index, Log, SyncInfo, SyncStatus, Transaction, TransactionReceipt,
-    TransactionRequest,
+    Block, FeeHistory, Filter, FilterChanges, Header, Index, Log, SyncInfo, SyncStatus, Transaction,
+    TransactionReceipt, TransactionRequest,
 };
 use interlane_api::ErrorCode;
 use interlane_execution::gas::BASE_FEE;
@@ -26,7 +26,7 @@ use jsonrpsee::types::ErrorObjectOwned;
 use jsonrpsee::{Extensions, PendingSubscriptionSink};
 
 pub(crate) use self::api::EthApiServer;
-use self::api::{Overrides, SubscriptionKind};
+use self::api::{Overrides, StorageLists, SubscriptionKind};
 pub(crate) use self::filters::Filters;
 use self::format::{format_pending_transaction, format_receipts, format_transaction};
 use crate::chain::Chain;
@@ -78,6 +78,10 @@ impl EthApiServer for Chain {
         Ok(Vec::new())
     }
 
+    fn get_fee_account(&self) -> RpcResult<Address> {
+        Ok(self.node().get_fee_account(self.id()))
+    }
+
     fn get_sync_status(&self) -> RpcResult<SyncStatus> {
         let handle = self.get_handle()?;
         let current_block = U256::from(*handle.subscribe_finalized().borrow());
@@ -116,6 +120,10 @@ impl EthApiServer for Chain {
         Ok(self.query(move |_| view.get_formatted_block(block, has_full_transactions.unwrap_or(false))).await?)
     }
 
+    async fn get_header(&self, block: BlockId) -> RpcResult<Option<Header>> {
+        Ok(self.get_block(block, None).await?.map(|block| Header { size: None, ..block.header }))
+    }
+
     async fn count_block_transactions(&self, block: BlockId) -> RpcResult<Option<U64>> {
         self.read_block(block, |block| Some(U64::from(block.receipts.len()))).await
     }
@@ -125,7 +133,7 @@ impl EthApiServer for Chain {
     }
 
     async fn get_block_receipts(&self, block: BlockId) -> RpcResult<Option<Vec<TransactionReceipt>>> {
-        self.read_block(block, |block| Some(format_receipts(block, 0).collect())).await
+        self.read_block(block, |block| Some(format_receipts(block, |_| true).collect())).await
     }
 
     async fn get_transaction_by_index(&self, block: BlockId, Index(index): Index) -> RpcResult<Option<Transaction>> {
@@ -172,6 +180,22 @@ impl EthApiServer for Chain {
 
     async fn get_storage(&self, address: Address, slot: U256, block: Option<BlockId>) -> RpcResult<B256> {
         Ok(self.find_state(block).await?.get_storage(address, slot))
+    }
+
+    async fn get_storage_values(
+        &self,
+        keys: StorageLists<U256>,
+        block: Option<BlockId>,
+    ) -> RpcResult<StorageLists<B256>> {
+        match keys.values().map(Vec::len).sum() {
+            0 => return Err(ErrorCode::InvalidParameters.with_message("the request has no storage key")),
+            key_count => logs::check_value_count(key_count, "storage keys")?,
+        }
+        let state = self.find_state(block).await?;
+        let read_values = |(address, keys): (Address, Vec<U256>)| {
+            (address, keys.into_iter().map(|key| state.get_storage(address, key)).collect())
+        };
+        Ok(keys.into_iter().map(read_values).collect())
     }
 
     async fn simulate_call(
@@ -245,9 +269,10 @@ impl EthApiServer for Chain {
     async fn subscribe(
         &self,
         pending: PendingSubscriptionSink,
+        extensions: &Extensions,
         kind: SubscriptionKind,
         argument: Option<serde_json::Value>,
     ) -> SubscriptionResult {
-        streams::run_subscription(self, pending, kind, argument.unwrap_or_default()).await
+        streams::run_subscription(self, pending, extensions, kind, argument.unwrap_or_default()).await
     }
 }

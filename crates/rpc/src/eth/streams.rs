@@ -1,42 +1,76 @@
 //! `eth_subscribe`, and waiting for one receipt.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use alloy_rpc_types_eth::{Filter, TransactionReceipt};
+use alloy_rpc_types_eth::{Filter, Header, TransactionReceipt};
 use interlane_api::{ErrorCode, InterlaneApiServer};
+use interlane_execution::ChainBlock;
+use interlane_history::FinalizedHeader;
 use interlane_primitives::Hash;
-use jsonrpsee::PendingSubscriptionSink;
 use jsonrpsee::core::SubscriptionResult;
+use jsonrpsee::{Extensions, PendingSubscriptionSink};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, from_value};
 use tokio::time::{Instant, timeout_at};
 
 use super::api::SubscriptionKind;
 use super::format::{format_header, format_logs, format_receipts};
-use super::logs::validate_filter;
-use crate::chain::Chain;
+use super::logs::{check_value_count, validate_filter};
+use crate::chain::{Chain, JobClass};
 use crate::error::Result;
 use crate::subscription::{Blocks, Start, stream_blocks};
 use crate::view::View;
 
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "camelCase", default, deny_unknown_fields)]
+struct ReceiptFilter {
+    /// Empty for all transactions.
+    transaction_hashes: HashSet<Hash>,
+}
+
 pub(super) async fn run_subscription(
     chain: &Chain,
     pending: PendingSubscriptionSink,
+    extensions: &Extensions,
     kind: SubscriptionKind,
     argument: Value,
 ) -> SubscriptionResult {
     let error = match kind {
-        SubscriptionKind::NewHeads => return stream_headers(chain, pending).await,
-        SubscriptionKind::Logs => match from_value::<Option<Filter>>(argument) {
-            Ok(filter) => return stream_logs(chain, pending, filter.unwrap_or_default()).await,
+        SubscriptionKind::NewHeads => {
+            let fee_account = chain.node().get_fee_account(chain.id());
+            let list_headers = move |stored: &FinalizedHeader, block: &ChainBlock| {
+                vec![Header { size: None, ..format_header(block, stored.commitment, fee_account) }]
+            };
+            return stream_new_blocks(chain, pending, extensions, Ok(()), list_headers).await;
+        }
+        SubscriptionKind::Logs => match from_value::<Option<Filter>>(argument).map(Option::unwrap_or_default) {
+            Ok(filter) => {
+                let validity = validate_filter(&filter);
+                let list_logs = move |_: &FinalizedHeader, block: &ChainBlock| format_logs(block, &filter).collect();
+                return stream_new_blocks(chain, pending, extensions, validity, list_logs).await;
+            }
+            Err(error) => error,
+        },
+        SubscriptionKind::TransactionReceipts => match from_value(argument).map(Option::unwrap_or_default) {
+            Ok(ReceiptFilter { transaction_hashes: hashes }) => {
+                let validity = check_value_count(hashes.len(), "transaction hashes");
+                let list_receipts = move |_: &FinalizedHeader, block: &ChainBlock| {
+                    let receipts =
+                        Vec::from_iter(format_receipts(block, |hash| hashes.is_empty() || hashes.contains(&hash)));
+                    if receipts.is_empty() { Vec::new() } else { vec![receipts] }
+                };
+                return stream_new_blocks(chain, pending, extensions, validity, list_receipts).await;
+            }
             Err(error) => error,
         },
         SubscriptionKind::InterlaneOutcomes => match from_value(argument) {
-            Ok(filter) => return chain.subscribe_outcomes(pending, filter).await,
+            Ok(filter) => return chain.subscribe_outcomes(pending, extensions, filter).await,
             Err(error) => error,
         },
         SubscriptionKind::InterlaneMessage => match from_value(argument) {
-            Ok(id) => return chain.subscribe_message(pending, id).await,
+            Ok(id) => return chain.subscribe_message(pending, extensions, id).await,
             Err(error) => error,
         },
     };
@@ -44,21 +78,19 @@ pub(super) async fn run_subscription(
     Ok(())
 }
 
-async fn stream_headers(chain: &Chain, pending: PendingSubscriptionSink) -> SubscriptionResult {
-    let list_headers = |blocks: Blocks| {
-        let fee_account = chain.node().get_fee_account(chain.id());
-        let headers = blocks.iter().map(|(stored, block)| format_header(block, stored.commitment, fee_account));
-        ControlFlow::Continue(headers.collect())
+/// Sends the items of each new block, unless `validity`, that of the subscription's filter, is an error.
+async fn stream_new_blocks<T: Serialize>(
+    chain: &Chain,
+    pending: PendingSubscriptionSink,
+    extensions: &Extensions,
+    validity: Result<()>,
+    list_items: impl Fn(&FinalizedHeader, &ChainBlock) -> Vec<T> + Send + 'static,
+) -> SubscriptionResult {
+    let start = validity.and_then(|()| Start::at_block(chain, None));
+    let list_items = move |blocks: Blocks| {
+        ControlFlow::Continue(blocks.iter().flat_map(|(stored, block)| list_items(stored, block)).collect())
     };
-    stream_blocks(chain, pending, Start::at_block(chain, None), list_headers).await
-}
-
-async fn stream_logs(chain: &Chain, pending: PendingSubscriptionSink, filter: Filter) -> SubscriptionResult {
-    let start = validate_filter(&filter).and_then(|()| Start::at_block(chain, None));
-    let list_logs = |blocks: Blocks| {
-        ControlFlow::Continue(blocks.iter().flat_map(|(_, block)| format_logs(block, &filter)).collect())
-    };
-    stream_blocks(chain, pending, start, list_logs).await
+    stream_blocks(chain, pending, extensions, JobClass::BulkStream, start, list_items).await
 }
 
 /// Returns the receipt with `hash`, if it is finalized within `timeout`.
@@ -70,7 +102,7 @@ pub(super) async fn wait_for_receipt(
     let deadline = Instant::now() + timeout;
     let find_receipt = move |view: &View| {
         let receipt = view.confirm_lookup(hash, view.find_receipt(hash)?)?;
-        Ok((view.number(), receipt.and_then(|(block, index)| format_receipts(&block, index).next())))
+        Ok((view.number(), receipt.and_then(|(block, _)| format_receipts(&block, |actual| actual == hash).next())))
     };
     loop {
         let (searched_number, receipt) = chain.query(find_receipt).await?;

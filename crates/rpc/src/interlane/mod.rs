@@ -1,5 +1,6 @@
 //! The `interlane_` namespace. [`InterlaneApiServer`] documents each method.
 
+mod outbox_index;
 mod outcomes;
 mod proofs;
 mod status;
@@ -9,20 +10,21 @@ use std::ops::ControlFlow;
 use alloy_primitives::Bytes;
 use alloy_sol_types::SolCall;
 use interlane_api::{
-    AssetSupply, BalanceProof, ChainProof, ChannelCounters, ChannelProof, DeliveryProof, Encoded, InterlaneApiServer,
-    MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeProof, PageRequest, RegistryProof, SubmittedDelivery,
-    TransactionProof,
+    AssetSupply, BalanceProof, BalancesProof, ChainProof, ChannelCounters, ChannelProof, DeliveryProof, Encoded,
+    InterlaneApiServer, MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeProof, PageRequest,
+    RegistryProof, SubmittedDelivery, TransactionProof,
 };
 use interlane_execution::Transaction;
 use interlane_execution::abi::IGateway;
 use interlane_primitives::{Address, AssetIndex, AssetSpec, AssetTotals, ChainId, Hash, MessageId, QueueKind};
-use jsonrpsee::PendingSubscriptionSink;
+use interlane_rollup::HeaderAge;
 use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
+use jsonrpsee::{Extensions, PendingSubscriptionSink};
 
-use crate::chain::Chain;
+pub(crate) use self::outbox_index::OutboxIndexes;
+use crate::chain::{Chain, JobClass};
 use crate::error::RpcError;
 use crate::subscription::{Blocks, Items, Start, stream_blocks};
-use crate::view::View;
 
 /// Sends `status`, and ends the subscription if it is terminal.
 fn list_status_items(status: Option<MessageStatus>) -> Items<MessageStatus> {
@@ -77,11 +79,7 @@ impl InterlaneApiServer for Chain {
     }
 
     async fn get_message_status(&self, id: MessageId) -> RpcResult<Option<MessageStatus>> {
-        let find_status = move |view: &View| {
-            let status = view.confirm_lookup(id, view.find_status(id)?)?;
-            status.map(|status| view.check_earlier_steps(status)).transpose()
-        };
-        Ok(self.query(find_status).await?)
+        Ok(self.query(move |view| view.get_message_status(id)).await?)
     }
 
     async fn get_message_by_nonce(&self, destination: ChainId, nonce: u64) -> RpcResult<Option<MessageStatus>> {
@@ -89,7 +87,7 @@ impl InterlaneApiServer for Chain {
     }
 
     async fn get_messages_by_transaction(&self, hash: Hash) -> RpcResult<Option<Vec<MessageStatus>>> {
-        Ok(self.query(move |view| view.confirm_lookup(hash, view.find_statuses_by_transaction(hash)?)).await?)
+        Ok(self.query(move |view| view.get_messages_by_transaction(hash)).await?)
     }
 
     async fn get_messages_by_wallet(&self, wallet: Address, page: Option<PageRequest>) -> RpcResult<MessagePage> {
@@ -97,7 +95,7 @@ impl InterlaneApiServer for Chain {
     }
 
     async fn get_chain_proof(&self) -> RpcResult<Encoded<ChainProof>> {
-        Ok(Encoded(self.get_proved_state().await?.1))
+        Ok(Encoded(self.get_proved_state(HeaderAge::Newest).await?.1))
     }
 
     async fn get_registry_proof(&self) -> RpcResult<Encoded<RegistryProof>> {
@@ -111,21 +109,28 @@ impl InterlaneApiServer for Chain {
         start: u64,
         count: u64,
     ) -> RpcResult<Encoded<DeliveryProof>> {
-        self.prove(move |prover| prover.prove_range(consumer, kind, start..start.saturating_add(count)))
-            .await
-            .map(Encoded)
+        self.prove(HeaderAge::Recent, move |prover| {
+            prover.prove_range(consumer, kind, start..start.saturating_add(count))
+        })
+        .await
+        .map(Encoded)
     }
 
     async fn get_channel_proof(&self, peer: ChainId) -> RpcResult<Option<Encoded<ChannelProof>>> {
-        Ok(self.prove(move |prover| prover.prove_channel(peer)).await?.map(Encoded))
+        Ok(self.prove(HeaderAge::Newest, move |prover| prover.prove_channel(peer)).await?.map(Encoded))
     }
 
     async fn get_outcome_proof(&self, source: ChainId, nonce: u64) -> RpcResult<Option<Encoded<OutcomeProof>>> {
-        Ok(self.prove(move |prover| prover.prove_outcome(source, nonce)).await?.map(Encoded))
+        Ok(self.prove(HeaderAge::Recent, move |prover| prover.prove_outcome(source, nonce)).await?.map(Encoded))
     }
 
     async fn get_balance_proof(&self, wallet: Address, asset: Address) -> RpcResult<Encoded<BalanceProof>> {
-        self.prove(move |prover| prover.prove_balance(wallet, asset)).await.map(Encoded)
+        let Encoded(BalancesProof { chain, mut state_proofs }) = self.get_balances_proof(wallet, vec![asset]).await?;
+        Ok(Encoded(BalanceProof { chain, state_proof: state_proofs.remove(0) }))
+    }
+
+    async fn get_balances_proof(&self, wallet: Address, assets: Vec<Address>) -> RpcResult<Encoded<BalancesProof>> {
+        self.prove(HeaderAge::Newest, move |prover| prover.prove_balances(wallet, &assets)).await.map(Encoded)
     }
 
     async fn get_transaction_proof(&self, hash: Hash) -> RpcResult<Option<Encoded<TransactionProof>>> {
@@ -148,10 +153,11 @@ impl InterlaneApiServer for Chain {
     async fn subscribe_outcomes(
         &self,
         pending: PendingSubscriptionSink,
+        extensions: &Extensions,
         filter: Option<OutcomeFilter>,
     ) -> SubscriptionResult {
         let OutcomeFilter { from_block, messages_only } = filter.unwrap_or_default();
-        let list_items = |blocks: Blocks| {
+        let list_items = move |blocks: Blocks| {
             let item: Vec<_> =
                 blocks.iter().filter_map(|(_, block)| outcomes::list_outcomes(block, messages_only)).collect();
             ControlFlow::Continue(if item.is_empty() { Vec::new() } else { vec![item] })
@@ -160,21 +166,26 @@ impl InterlaneApiServer for Chain {
             Ok(permit) => (permit, Start::at_block(self, from_block)),
             Err(error) => (None, Err(error)),
         };
-        stream_blocks(self, pending, start, list_items).await
+        stream_blocks(self, pending, extensions, JobClass::OutcomeStream, start, list_items).await
     }
 
-    async fn subscribe_message(&self, pending: PendingSubscriptionSink, id: MessageId) -> SubscriptionResult {
+    async fn subscribe_message(
+        &self,
+        pending: PendingSubscriptionSink,
+        extensions: &Extensions,
+        id: MessageId,
+    ) -> SubscriptionResult {
         let mut known = None;
         let start = self.query(move |view| Ok((view.number(), view.find_status(id)?))).await.map(|(number, status)| {
             known = status;
             Start { next_number: number + 1, initial_items: list_status_items(known.clone()) }
         });
-        let list_items = |blocks: Blocks| {
+        let list_items = move |blocks: Blocks| {
             let steps = blocks.iter().filter_map(|(_, block)| status::describe_message(block, id));
             let Some(update) = steps.reduce(MessageStatus::merge) else { return list_status_items(None) };
             known = Some(known.take().into_iter().fold(update, MessageStatus::merge));
             list_status_items(known.clone())
         };
-        stream_blocks(self, pending, start, list_items).await
+        stream_blocks(self, pending, extensions, JobClass::OutcomeStream, start, list_items).await
     }
 }

@@ -4,18 +4,19 @@ use std::ops::Range;
 use std::time::Duration;
 
 use interlane_api::{
-    BalanceProof, ChainProof, ChannelProof, DeliveryProof, ErrorCode, OutcomeProof, RegistryProof, TransactionProof,
+    BalancesProof, ChainProof, ChannelProof, DeliveryProof, ErrorCode, OutcomeProof, RegistryProof, TransactionProof,
 };
 use interlane_channel::{OutboxStore, build_delivery};
 use interlane_execution::{BlockHeader, ChainState, ReceiptProof, derive_balance_key};
 use interlane_history::{ChainHistory, HistoryError};
+use interlane_primitives::limits::MAX_ASSETS;
 use interlane_primitives::{
     Address, AssetIndex, ChainId, ChainIndex, Hash, Hashable, Height, QueueEntries, QueueId, QueueKind, codec,
 };
-use interlane_rollup::ProvedState;
+use interlane_rollup::{HeaderAge, ProvedState};
 use jsonrpsee::core::RpcResult;
 
-use crate::chain::Chain;
+use crate::chain::{Chain, JobClass};
 use crate::error::{Result, RpcError};
 use crate::view::View;
 
@@ -34,8 +35,8 @@ pub(super) struct Prover<'a> {
 
 impl Chain {
     /// Returns the newest finalized state with the proof of its commitment.
-    pub(super) async fn get_proved_state(&self) -> Result<(ChainState, ChainProof)> {
-        let ProvedState { state, chain, finality, .. } = self.get_handle()?.get_proved_state().await?;
+    pub(super) async fn get_proved_state(&self, age: HeaderAge) -> Result<(ChainState, ChainProof)> {
+        let ProvedState { state, chain, finality, .. } = self.get_handle()?.get_proved_state(age).await?;
         // A validator can prove a block just before this node has added it to its history.
         let number = state.header().number;
         let describe_timeout =
@@ -51,15 +52,17 @@ impl Chain {
     /// Runs `build` on a query thread.
     pub(super) async fn prove<T: Send + 'static>(
         &self,
+        age: HeaderAge,
         build: impl FnOnce(Prover) -> Result<T> + Send + 'static,
     ) -> RpcResult<T> {
         let _permit = self.reserve_query()?;
-        let ((state, proof), view) = (self.get_proved_state().await?, self.get_view()?);
-        Ok(self.run_on_query_thread(move || build(Prover { view: &view, state, proof })).await?)
+        let ((state, proof), view) = (self.get_proved_state(age).await?, self.get_view()?);
+        Ok(self.run_job(JobClass::Query, move || build(Prover { view: &view, state, proof })).await?)
     }
 
     pub(super) async fn prove_registry(&self) -> Result<RegistryProof> {
-        let (ChainProof { finality, .. }, registry) = (self.get_proved_state().await?.1, self.node().get_registry());
+        let (ChainProof { finality, .. }, registry) =
+            (self.get_proved_state(HeaderAge::Newest).await?.1, self.node().get_registry());
         if registry.compute_hash() != finality.headers[0].registry_hash {
             return Err(RpcError::new(ErrorCode::NotReady, "the registry has just changed; retry"));
         }
@@ -85,7 +88,7 @@ impl Prover<'_> {
             let message = format!("chain {} has no finalized {kind} for chain {consumer}", history.chain_id());
             return Err(RpcError::new(ErrorCode::NotFound, message));
         };
-        let delivery = build_delivery(history, finality.headers[0].compute_ref(), chain, channel, kind, range)?;
+        let delivery = build_delivery(&**history, finality.headers[0].compute_ref(), chain, channel, kind, range)?;
         Ok(DeliveryProof { finality, delivery })
     }
 
@@ -101,11 +104,19 @@ impl Prover<'_> {
         Ok(Some(OutcomeProof::Returns(Box::new(self.prove_range(source, QueueKind::Returns, range)?))))
     }
 
-    pub(super) fn prove_balance(self, wallet: Address, asset: Address) -> Result<BalanceProof> {
-        let index = self.view.node.get_registry().assets.iter().position(|spec| spec.address == asset);
-        let index = index.ok_or_else(|| RpcError::new(ErrorCode::InvalidInput, format!("unknown asset {asset}")))?;
-        let state_proof = self.state.prove(&derive_balance_key(AssetIndex(index as u16), wallet));
-        Ok(BalanceProof { chain: self.proof, state_proof: codec::encode(&state_proof).into() })
+    pub(super) fn prove_balances(self, wallet: Address, assets: &[Address]) -> Result<BalancesProof> {
+        if assets.len() > MAX_ASSETS {
+            let message = format!("the request has {} assets, maximum {MAX_ASSETS}", assets.len());
+            return Err(RpcError::new(ErrorCode::InvalidParameters, message));
+        }
+        let registry = self.view.node.get_registry();
+        let prove_balance = |asset: &Address| {
+            let index = registry.assets.iter().position(|spec| spec.address == *asset);
+            let index =
+                index.ok_or_else(|| RpcError::new(ErrorCode::InvalidInput, format!("unknown asset {asset}")))?;
+            Ok(codec::encode(&self.state.prove(&derive_balance_key(AssetIndex(index as u16), wallet))).into())
+        };
+        Ok(BalancesProof { state_proofs: assets.iter().map(prove_balance).collect::<Result<_>>()?, chain: self.proof })
     }
 }
 
@@ -163,7 +174,7 @@ pub(super) async fn prove_transaction(chain: &Chain, hash: Hash) -> Result<Optio
     {
         ChainProof { finality, chain: record }
     } else {
-        chain.get_proved_state().await?.1
+        chain.get_proved_state(HeaderAge::Recent).await?.1
     };
     let build_proof = move |view: &View| {
         let descendants = read_descendants(view, block.header.number, proof.chain.record.commitment.block_number)?;

@@ -84,8 +84,18 @@ fn find_channel(state: &ChainState, peer: ChainId) -> ChannelRecord {
 }
 
 impl View {
+    /// Answers `interlane_getMessageStatus`.
+    pub fn get_message_status(&self, id: MessageId) -> Result<Option<MessageStatus>> {
+        self.confirm_lookup(id, self.find_status(id)?)?.map(|status| self.check_earlier_steps(status)).transpose()
+    }
+
+    /// Answers `interlane_getMessagesByTransaction`.
+    pub fn get_messages_by_transaction(&self, hash: Hash) -> Result<Option<Vec<MessageStatus>>> {
+        self.confirm_lookup(hash, self.find_statuses_by_transaction(hash)?)
+    }
+
     /// Returns the message's finalized steps on this chain alone.
-    fn find_local_status(&self, id: MessageId) -> Result<Option<MessageStatus>> {
+    pub(super) fn find_local_status(&self, id: MessageId) -> Result<Option<MessageStatus>> {
         let blocks = self.history.find_blocks_by_hash(id, self.number())?;
         Ok(blocks.iter().filter_map(|block| describe_message(block, id)).reduce(MessageStatus::merge))
     }
@@ -135,7 +145,7 @@ impl View {
         let is_unreturned = match destination {
             Some(destination) if status.status == Status::Sent => {
                 let is_consumed = status.nonce < find_channel(&destination.state, status.source).consumed_messages;
-                return if is_consumed { destination.check_retained(0) } else { Ok(()) };
+                return if is_consumed { destination.history.check_retained(0) } else { Ok(()) };
             }
             Some(destination) => {
                 let queue = QueueId { producer: status.destination, consumer: status.source, kind: QueueKind::Returns };
@@ -145,15 +155,15 @@ impl View {
             None => return_count == 0,
         };
         let next_number = status.queued.as_ref().map_or(0, |step| step.block_number + 1);
-        if is_unreturned { Ok(()) } else { self.check_retained(next_number) }
+        if is_unreturned { Ok(()) } else { self.history.check_retained(next_number) }
     }
 
     /// Returns `status`, unless it lacks an earlier step on a hosted chain. It is then the data of an error.
-    pub(super) fn check_earlier_steps(&self, status: MessageStatus) -> Result<MessageStatus> {
+    fn check_earlier_steps(&self, status: MessageStatus) -> Result<MessageStatus> {
         let lacks_delivery = status.status > Status::Sent && status.delivered.is_none();
         for (chain, is_missing) in [(status.source, status.queued.is_none()), (status.destination, lacks_delivery)] {
             if is_missing && self.node.get_chain_handle(chain).is_ok() {
-                let result = self.node.get_view(chain).and_then(|view| view.check_retained(0));
+                let result = self.node.get_view(chain).and_then(|view| view.history.check_retained(0));
                 result.map_err(|error| error.with_data(&status))?;
             }
         }
@@ -168,10 +178,30 @@ impl View {
         };
         let status =
             self.find_local_status(id)?.or_else(|| self.handle.list_pending_blocks().iter().find_map(find_pending));
+        let status = match status {
+            None if self.history.get_earliest_number() > 1 => self.find_pruned_status(id)?,
+            status => status,
+        };
         status.map(|status| self.add_peer_steps(status)).transpose()
     }
 
+    /// Returns the status of a message that is in the outbox, although this node lacks the block that queued it.
+    fn find_pruned_status(&self, id: MessageId) -> Result<Option<MessageStatus>> {
+        for (destination, nonce) in self.node.outbox_indexes.list_candidates(self, id)? {
+            if let Some(status) = self.find_outbox_status(destination, nonce)?.filter(|status| status.id == id) {
+                return Ok(Some(status));
+            }
+        }
+        Ok(None)
+    }
+
     pub(super) fn find_status_by_nonce(&self, destination: ChainId, nonce: u64) -> Result<Option<MessageStatus>> {
+        let status = self.find_outbox_status(destination, nonce)?;
+        status.map(|status| self.check_earlier_steps(self.add_peer_steps(status)?)).transpose()
+    }
+
+    /// Returns the steps on this chain of the outbox's message at `nonce`.
+    fn find_outbox_status(&self, destination: ChainId, nonce: u64) -> Result<Option<MessageStatus>> {
         let queue = QueueId { producer: self.chain_id(), consumer: destination, kind: QueueKind::Messages };
         let entries = self.history.read_entries(queue, nonce..nonce.saturating_add(1), usize::MAX)?;
         let QueueEntries::Messages(mut messages) = entries else { return Ok(None) };
@@ -180,11 +210,10 @@ impl View {
         let id = message.compute_id(self.state.channels().network_id());
         let sent = create_status(id, self.chain_id(), destination, nonce, Status::Sent);
         let sent = MessageStatus { content: Some(message.into()), ..sent };
-        let status = self.find_local_status(id)?.into_iter().fold(sent, MessageStatus::merge);
-        self.check_earlier_steps(self.add_peer_steps(status)?).map(Some)
+        Ok(Some(self.find_local_status(id)?.into_iter().fold(sent, MessageStatus::merge)))
     }
 
-    pub(super) fn find_statuses_by_transaction(&self, hash: Hash) -> Result<Option<Vec<MessageStatus>>> {
+    fn find_statuses_by_transaction(&self, hash: Hash) -> Result<Option<Vec<MessageStatus>>> {
         if let Some((block, index)) = self.find_receipt(hash)? {
             let sent_messages = block.receipts[index].sent_messages.iter();
             return sent_messages
@@ -209,7 +238,7 @@ impl View {
         let end = page.cursor.unwrap_or(PageCursor { block_number: u64::MAX, event_index: 0 });
         let last_number = end.block_number.min(self.number());
         let numbers = self.history.search_blocks(Term::Wallet(wallet), 0..=last_number, limit + 2)?;
-        let (mut messages, earliest_block) = (Vec::new(), self.get_earliest_number());
+        let (mut messages, earliest_block) = (Vec::new(), self.history.get_earliest_number());
         for &block_number in numbers.iter().rev() {
             let block = match self.history.get_block(block_number) {
                 Err(HistoryError::BlockPruned { .. }) => continue,

@@ -1,10 +1,12 @@
-//! Backpressure and timeouts for one TCP connection.
+//! Backpressure, timeouts and memory accounting for one TCP connection.
 //!
 //! jsonrpsee fills a connection's buffers with answers that the peer does not read, and has no write timeout. This
 //! wrapper stops reading while a write is blocked, and closes the connection if that lasts or if it is idle.
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
@@ -12,8 +14,16 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::frames::FrameTracker;
+use crate::Config;
+use crate::memory::ConnectionMemory;
+
 pub(super) struct Connection<S> {
     stream: S,
+    memory: Arc<ConnectionMemory>,
+    /// Set by the request that upgrades the connection.
+    pub is_websocket: Arc<AtomicBool>,
+    frames: FrameTracker,
     write_timeout: Duration,
     /// Present while a write is blocked.
     write_deadline: Option<Pin<Box<Sleep>>>,
@@ -28,10 +38,14 @@ pub(super) struct Connection<S> {
 }
 
 impl<S> Connection<S> {
-    pub fn new(stream: S, write_timeout: Duration, idle_timeout: Duration, permit: OwnedSemaphorePermit) -> Self {
+    pub fn new(stream: S, config: &Config, memory: Arc<ConnectionMemory>, permit: OwnedSemaphorePermit) -> Self {
+        let idle_timeout = Duration::from_millis(config.idle_timeout_ms.get());
         Self {
             stream,
-            write_timeout,
+            frames: FrameTracker::new(memory.create_reservation(), config.max_request_bytes as usize),
+            memory,
+            is_websocket: Arc::default(),
+            write_timeout: Duration::from_millis(config.write_timeout_ms),
             write_deadline: None,
             idle_timeout,
             last_transfer: Instant::now(),
@@ -66,9 +80,16 @@ impl<S: AsyncRead + Unpin> AsyncRead for Connection<S> {
             self.blocked_reader = Some(context.waker().clone());
             return Poll::Pending;
         }
-        if let Poll::Ready(result) = Pin::new(&mut self.stream).poll_read(context, buffer) {
+        let initial_length = buffer.filled().len();
+        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        if self.is_websocket.load(Ordering::Relaxed) {
+            self.frames.inspect_frames(&buffer.filled()[initial_length..])?;
+        } else {
+            self.frames.inspect_http(&buffer.filled()[initial_length..]);
+        }
+        if result.is_ready() {
             self.last_transfer = Instant::now();
-            return Poll::Ready(result);
+            return result;
         }
         ready!(self.poll_idle_timeout(context));
         metrics::counter!("interlane_rpc_idle_timeouts_total").increment(1);
@@ -81,7 +102,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Connection<S> {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.check_timeout()?;
         let result = match Pin::new(&mut self.stream).poll_write(context, bytes) {
-            Poll::Ready(result) => result,
+            Poll::Ready(result) => result.inspect(|&byte_count| self.memory.release_sent_bytes(byte_count)),
             Poll::Pending => {
                 let timeout = self.write_timeout;
                 ready!(self.write_deadline.get_or_insert_with(|| Box::pin(sleep(timeout))).as_mut().poll(context));
@@ -108,8 +129,6 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Connection<S> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use futures::FutureExt;
     use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
     use tokio::sync::Semaphore;
@@ -119,7 +138,12 @@ mod tests {
     fn create_connection(write_timeout: Duration, idle_timeout: Duration) -> (Connection<DuplexStream>, DuplexStream) {
         let (stream, peer) = duplex(4);
         let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-        (Connection::new(stream, write_timeout, idle_timeout, permit), peer)
+        let config = Config {
+            write_timeout_ms: write_timeout.as_millis() as u64,
+            idle_timeout_ms: (idle_timeout.as_millis() as u64).try_into().unwrap(),
+            ..Config::default()
+        };
+        (Connection::new(stream, &config, crate::memory::MemoryBudget::new(0).add_connection(), permit), peer)
     }
 
     #[tokio::test]

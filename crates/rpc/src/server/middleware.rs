@@ -1,42 +1,42 @@
-//! Applies the rate limit, records metrics, and admits a batch's transactions together, before its queries.
-//!
-//! jsonrpsee runs a batch's entries one after another, which would recover one sender at a time.
+//! Applies the rate limit and the memory budget to each call, and records metrics.
 
-use std::collections::BTreeMap;
 use std::future::Future;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use alloy_primitives::Bytes;
+use alloy_primitives::U128;
 use interlane_api::ErrorCode;
-use interlane_primitives::Hash;
-use jsonrpsee::core::server::{BatchResponseBuilder, MethodResponse, Methods, ResponsePayload};
-use jsonrpsee::server::middleware::rpc::{Batch, BatchEntry, Notification, RpcService, RpcServiceT};
-use jsonrpsee::types::Request;
+use jsonrpsee::core::server::{MethodResponse, Methods};
+use jsonrpsee::server::middleware::rpc::{Batch, Notification, RpcService, RpcServiceT};
+use jsonrpsee::types::error::{INVALID_REQUEST_CODE, OVERSIZED_RESPONSE_CODE};
+use jsonrpsee::types::{ErrorObject, Id, Request};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
 use super::rate_limit::{Decision, QueryLimiter};
 use crate::chain::Chain;
-use crate::error::RpcError;
-use crate::eth::BatchStart;
+use crate::memory::ConnectionMemory;
 
-const REFUSAL_DELAY: Duration = Duration::from_secs(1);
+pub(super) const REFUSAL_DELAY: Duration = Duration::from_secs(1);
+/// A refusal repeats the id and is outside the memory budget.
+const MAX_ID_BYTES: usize = 1024;
 
 /// The sender of one HTTP request, or the peer of one WebSocket connection.
 pub(super) struct Client {
     address: IpAddr,
     limiter: Arc<QueryLimiter>,
+    pub memory: Arc<ConnectionMemory>,
     last_transaction_time: Mutex<Option<Instant>>,
 }
 
 impl Client {
-    pub fn new(address: IpAddr, limiter: Arc<QueryLimiter>) -> Self {
-        Self { address, limiter, last_transaction_time: Mutex::default() }
+    pub fn new(address: IpAddr, limiter: Arc<QueryLimiter>, memory: Arc<ConnectionMemory>) -> Self {
+        Self { address, limiter, memory, last_transaction_time: Mutex::default() }
     }
 
-    fn record_transaction(&self) {
+    pub fn record_transaction(&self) {
         *self.last_transaction_time.lock() = Some(Instant::now());
     }
 
@@ -53,20 +53,26 @@ pub(super) struct Middleware {
     pub client: Arc<Client>,
 }
 
-/// Returns the transaction of a well-formed `eth_sendRawTransaction`.
-fn parse_transaction(request: &Request) -> Option<Bytes> {
-    let parameters = request.params.as_ref().filter(|_| request.method == "eth_sendRawTransaction")?;
-    serde_json::from_str::<(Bytes,)>(parameters.get()).ok().map(|(transaction,)| transaction)
+/// Returns the only parameter of `request`, if it is a well-formed call of `method`.
+pub(super) fn parse_parameter<T: DeserializeOwned>(request: &Request, method: &str) -> Option<T> {
+    let parameters = request.params.as_ref().filter(|_| request.method == method)?;
+    serde_json::from_str::<(T,)>(parameters.get()).ok().map(|(parameter,)| parameter)
 }
 
-fn record_error(response: &MethodResponse) {
+/// Returns the id of the filter that `request` advances. If the answer is too large to send, the filter must be
+/// uninstalled, because its next poll would silently skip those changes.
+pub(super) fn parse_polled_filter(request: &Request) -> Option<U128> {
+    parse_parameter(request, "eth_getFilterChanges")
+}
+
+pub(super) fn record_error(response: &MethodResponse) {
     if let Some(code) = response.as_error_code() {
         metrics::counter!("interlane_rpc_errors_total", "code" => code.to_string()).increment(1);
     }
 }
 
 impl Middleware {
-    fn check_rate(&self, request: &Request) -> Decision {
+    pub(super) fn check_rate(&self, request: &Request) -> Decision {
         if matches!(request.method_name(), "eth_sendRawTransaction" | "eth_sendRawTransactionSync") {
             self.client.record_transaction();
             return Decision::Answer;
@@ -78,12 +84,16 @@ impl Middleware {
         }
     }
 
-    async fn answer_call(&self, request: Request<'_>, decision: Decision) -> MethodResponse {
+    pub(super) async fn answer_call(&self, mut request: Request<'_>, decision: Decision) -> MethodResponse {
         let response = if decision == Decision::Answer {
             // Only registered names become labels, so that clients cannot create metrics.
             let method = self.methods.method_with_name(&request.method).map_or("unknown", |(name, _)| name);
-            let start = Instant::now();
+            let (start, filter_id) = (Instant::now(), parse_polled_filter(&request));
+            request.extensions.insert(self.client.memory.clone());
             let response = self.inner.call(request).await;
+            if response.as_error_code() == Some(OVERSIZED_RESPONSE_CODE) {
+                self.uninstall_filters(filter_id);
+            }
             metrics::histogram!("interlane_rpc_request_seconds", "method" => method).record(start.elapsed());
             response
         } else {
@@ -95,56 +105,31 @@ impl Middleware {
         response
     }
 
-    /// Admits the transactions of `batch`, and returns their results by the entry's index.
-    async fn admit_transactions(&self, batch: &Batch<'_>) -> BTreeMap<usize, Result<Hash, RpcError>> {
-        let transactions = batch.iter().enumerate().filter_map(|(index, entry)| match entry {
-            Ok(BatchEntry::Call(request)) => Some((index, parse_transaction(request)?.0)),
-            _ => None,
-        });
-        let (indexes, encodings): (Vec<_>, Vec<_>) = transactions.unzip();
-        if indexes.is_empty() {
-            return BTreeMap::new();
+    pub(super) fn uninstall_filters(&self, ids: impl IntoIterator<Item = U128>) {
+        for id in ids {
+            self.chain.filters().uninstall(id);
         }
-        self.client.record_transaction();
-        indexes.into_iter().zip(self.chain.submit_transactions(encodings).await).collect()
     }
 
-    async fn run_batch(&self, batch: Batch<'_>) -> Result<MethodResponse, MethodResponse> {
-        let mut responses = BatchResponseBuilder::new_with_limit(self.chain.config().max_response_bytes as usize);
-        let (has_entries, start) = (!batch.is_empty(), BatchStart(Instant::now()));
-        let (mut admissions, mut is_delayed) = (self.admit_transactions(&batch).await, false);
-        for (index, entry) in batch.into_iter().enumerate() {
-            match (entry, admissions.remove(&index)) {
-                (Ok(BatchEntry::Call(request)), Some(result)) => {
-                    let response = match result {
-                        Ok(hash) => MethodResponse::response(request.id, ResponsePayload::success(hash), usize::MAX),
-                        Err(error) => MethodResponse::error(request.id, error.0),
-                    };
-                    record_error(&response);
-                    responses.append(response)?;
-                }
-                (Ok(BatchEntry::Call(mut request)), None) => {
-                    // Cheap methods and refusals never yield, and a long batch must not occupy the executor.
-                    tokio::task::consume_budget().await;
-                    request.extensions.insert(start);
-                    let decision = self.check_rate(&request);
-                    is_delayed |= decision == Decision::RefuseAfterDelay;
-                    responses.append(self.answer_call(request, decision).await)?;
-                }
-                (Ok(BatchEntry::Notification(notification)), _) => drop(self.notification(notification).await),
-                (Err(malformed), _) => {
-                    let (error, id) = malformed.into_parts();
-                    responses.append(MethodResponse::error(id, error))?;
-                }
-            }
+    async fn run_call(&self, request: Request<'_>) -> MethodResponse {
+        if request.id.as_str().is_some_and(|id| id.len() > MAX_ID_BYTES) {
+            let message = format!("the request's id exceeds {MAX_ID_BYTES} bytes");
+            return MethodResponse::error(Id::Null, ErrorObject::owned(INVALID_REQUEST_CODE, message, None::<()>));
         }
-        if is_delayed {
+        let (decision, id, filter_id) = (self.check_rate(&request), request.id.clone(), parse_polled_filter(&request));
+        if decision == Decision::RefuseAfterDelay {
             sleep(REFUSAL_DELAY).await;
         }
-        if has_entries && responses.is_empty() {
-            return Ok(MethodResponse::notification());
+        let response = self.answer_call(request, decision).await;
+        // jsonrpsee has already sent the answer to a subscription.
+        let byte_count = if response.is_subscription() { 0 } else { response.as_ref().len() };
+        let mut reservation = self.client.memory.create_reservation();
+        if let Err(error) = reservation.add_bytes(byte_count) {
+            self.uninstall_filters(filter_id);
+            return MethodResponse::error(id, error.0);
         }
-        Ok(MethodResponse::from_batch(responses.finish()))
+        reservation.hold_until_sent(byte_count);
+        response
     }
 }
 
@@ -156,20 +141,23 @@ impl RpcServiceT for Middleware {
     fn call<'a>(&self, request: Request<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
         let middleware = self.clone();
         async move {
-            let decision = middleware.check_rate(&request);
-            if decision == Decision::RefuseAfterDelay {
-                sleep(REFUSAL_DELAY).await;
-            }
-            middleware.answer_call(request, decision).await
+            let response = middleware.run_call(request).await;
+            middleware.client.memory.release_message();
+            response
         }
     }
 
     fn batch<'a>(&self, batch: Batch<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
         let middleware = self.clone();
-        async move { middleware.run_batch(batch).await.unwrap_or_else(|refusal| refusal) }
+        async move {
+            let response = middleware.run_batch(batch).await;
+            middleware.client.memory.release_message();
+            response
+        }
     }
 
     fn notification<'a>(&self, notification: Notification<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
+        self.client.memory.release_message();
         self.inner.notification(notification)
     }
 }

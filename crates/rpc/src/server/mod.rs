@@ -1,16 +1,21 @@
 //! The listener, and the routing of each request to the chain in its path.
 
+mod batch;
 mod connection;
+mod frames;
 mod middleware;
 mod rate_limit;
 
 use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::StreamExt;
 use governor::clock::MonotonicClock;
+use http_body_util::{BodyStream, StreamBody};
 use interlane_api::{ErrorCode, InterlaneApiServer};
 use interlane_primitives::ChainId;
 use interlane_rollup::RollupHandle;
@@ -24,7 +29,7 @@ use jsonrpsee::server::{
     StopHandle, TowerServiceBuilder, serve, stop_channel,
 };
 use jsonrpsee::types::{Id, SubscriptionId};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tower::layer::util::Identity;
@@ -38,6 +43,7 @@ use crate::Config;
 use crate::chain::{Chain, Node};
 use crate::error::{Result, RpcError};
 use crate::eth::EthApiServer;
+use crate::memory::{ConnectionMemory, MemoryBudget};
 
 /// Messages that wait for one WebSocket connection before its subscriptions pause.
 const MESSAGE_BUFFER_CAPACITY: u32 = 64;
@@ -107,6 +113,21 @@ impl IdProvider for HexadecimalIds {
     }
 }
 
+/// What the requests of one connection share.
+#[derive(Clone)]
+struct Peer {
+    address: IpAddr,
+    memory: Arc<ConnectionMemory>,
+    is_websocket: Arc<AtomicBool>,
+}
+
+type HttpResult = std::result::Result<HttpResponse, BoxError>;
+
+fn create_error_response(status: u16, error: &RpcError) -> HttpResult {
+    let response = HttpResponse::<()>::builder().status(status).header("content-type", "application/json");
+    Ok(response.body(MethodResponse::error(Id::Null, error.0.clone()).to_string().into())?)
+}
+
 struct Router {
     node: Arc<Node>,
     limiter: Arc<QueryLimiter>,
@@ -121,8 +142,7 @@ struct Router {
 impl Router {
     async fn accept_connections(self: Arc<Self>, listener: TcpListener, cors: CorsLayer) {
         let permits = Arc::new(Semaphore::new(self.node.config.max_connections as usize));
-        let write_timeout = Duration::from_millis(self.node.config.write_timeout_ms);
-        let idle_timeout = Duration::from_millis(self.node.config.idle_timeout_ms.get());
+        let budget = MemoryBudget::new(self.node.config.max_buffered_bytes);
         loop {
             let (stream, address) = match listener.accept().await {
                 Ok((stream, address)) => (stream, address.ip()),
@@ -136,28 +156,39 @@ impl Router {
                 metrics::counter!("interlane_rpc_refused_connections_total").increment(1);
                 continue;
             };
-            let router = self.clone();
-            let route_request =
-                move |request: HttpRequest<_>| router.clone().route_request(address, request.map(HttpBody::new));
-            let service = cors.layer(tower::service_fn(route_request));
-            self.node.runtime.spawn(serve(Connection::new(stream, write_timeout, idle_timeout, permit), service));
+            let memory = budget.add_connection();
+            let connection = Connection::new(stream, &self.node.config, memory.clone(), permit);
+            let (router, peer) =
+                (self.clone(), Peer { address, memory, is_websocket: connection.is_websocket.clone() });
+            let answer_request =
+                move |request: HttpRequest<_>| router.clone().answer_request(peer.clone(), request.map(HttpBody::new));
+            self.node.runtime.spawn(serve(connection, cors.layer(tower::service_fn(answer_request))));
         }
     }
 
-    async fn route_request(
-        self: Arc<Self>,
-        address: IpAddr,
-        request: HttpRequest,
-    ) -> std::result::Result<HttpResponse, BoxError> {
+    /// Answers `request`, whose body counts against the memory budget as it arrives.
+    async fn answer_request(self: Arc<Self>, peer: Peer, request: HttpRequest) -> HttpResult {
+        let usage = Arc::new((Mutex::new(peer.memory.create_reservation()), OnceLock::new()));
+        let body_usage = usage.clone();
+        let request = request.map(|body| {
+            HttpBody::new(StreamBody::new(BodyStream::new(body).map(move |frame| {
+                let (frame, (reservation, refusal)) = (frame?, &*body_usage);
+                let result = reservation.lock().add_bytes(frame.data_ref().map_or(0, |data| data.len()));
+                result.map(|()| frame).map_err(|error| BoxError::from(refusal.get_or_init(|| error).to_string()))
+            })))
+        });
+        let response = self.route_request(&peer, request).await?;
+        peer.is_websocket.store(response.status() == 101, Ordering::Relaxed);
+        usage.1.get().map_or(Ok(response), |refusal| create_error_response(503, refusal))
+    }
+
+    async fn route_request(&self, peer: &Peer, request: HttpRequest) -> HttpResult {
         let (chain, methods) = match self.find_route(request.uri().path().trim_matches('/')) {
             Ok(route) => route,
-            Err(error) => {
-                let body = MethodResponse::error(Id::Null, error.0).to_string();
-                let response = HttpResponse::<()>::builder().status(404).header("content-type", "application/json");
-                return Ok(response.body(body.into())?);
-            }
+            Err(error) => return create_error_response(404, &error),
         };
-        let (named_methods, client) = (methods.clone(), Arc::new(Client::new(address, self.limiter.clone())));
+        let named_methods = methods.clone();
+        let client = Arc::new(Client::new(peer.address, self.limiter.clone(), peer.memory.clone()));
         let middleware = RpcServiceBuilder::new().layer_fn(move |inner| Middleware {
             inner,
             chain: chain.clone(),

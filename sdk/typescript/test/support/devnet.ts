@@ -24,7 +24,7 @@ export const runProgram = promisify(execFile);
 
 export type DevnetFile = Required<NetworkFile> & {
   explorerUrl: string;
-  nodes: { name: string; role: string; pid: number; dataDir: string; command: string[] }[];
+  nodes: { name: string; role: string; pid: number; dataDir: string; command: string[]; metricsUrl: string }[];
 };
 
 export function readArtifact(name: string): { abi: Abi; bytecode: Hex } {
