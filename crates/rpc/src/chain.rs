@@ -1,6 +1,6 @@
 //! The server's access to the rollup node, and the limits that keep one chain's queries from starving the others.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,9 +15,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use crate::Config;
 use crate::error::{Result, RpcError};
 use crate::eth::Filters;
-use crate::interlane::OutboxIndexes;
 use crate::query_pool::run_with_low_priority;
-use crate::view::{HistoryReader, View};
+use crate::view::{HistoryReader, Indexes, View};
 
 /// The kinds of work that have threads of their own, so that an excess of one does not delay the others.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,7 +40,7 @@ pub(crate) struct Node {
     pub runtime: Runtime,
     pub rollup: RollupHandle,
     pub config: Config,
-    pub outbox_indexes: OutboxIndexes,
+    indexes: Mutex<BTreeMap<ChainId, Arc<Indexes>>>,
     threads: ThreadPermits,
 }
 
@@ -52,7 +51,7 @@ impl Node {
             rollup,
             threads: create_thread_permits(config.query_threads.get()),
             config,
-            outbox_indexes: OutboxIndexes::default(),
+            indexes: Mutex::default(),
         }
     }
 
@@ -95,6 +94,7 @@ impl Node {
             node: self.clone(),
             state: handle.get_finalized_state()?,
             history: HistoryReader::new(handle.get_history()?.clone()),
+            indexes: self.indexes.lock().entry(chain_id).or_default().clone(),
             handle,
         })
     }

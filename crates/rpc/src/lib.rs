@@ -10,6 +10,7 @@ mod eth;
 mod interlane;
 mod memory;
 mod query_pool;
+mod receipt_index;
 mod server;
 mod subscription;
 mod view;

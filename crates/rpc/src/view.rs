@@ -7,10 +7,13 @@ use interlane_execution::{ChainBlock, ChainState, Origin, Transaction};
 use interlane_history::{ChainHistory, HistoryError};
 use interlane_primitives::{ChainId, Hash};
 use interlane_rollup::ChainHandle;
+use parking_lot::Mutex;
 
 use crate::Config;
 use crate::chain::Node;
 use crate::error::{Result, RpcError};
+use crate::interlane::OutboxIndex;
+use crate::receipt_index::ReceiptIndex;
 
 /// A chain's history, for the duration of one query.
 pub(crate) struct HistoryReader {
@@ -46,6 +49,20 @@ impl std::ops::Deref for HistoryReader {
     }
 }
 
+/// What the server keeps in memory to find one chain's receipts and messages.
+#[derive(Default)]
+pub(crate) struct Indexes {
+    receipts: Mutex<ReceiptIndex>,
+    pub outbox: Mutex<OutboxIndex>,
+}
+
+/// A block, and the index of a receipt in it.
+type LocatedReceipt = (Arc<ChainBlock>, usize);
+
+fn check_location(block: Arc<ChainBlock>, index: usize, hash: Hash) -> Option<LocatedReceipt> {
+    (block.receipts.get(index)?.hash == hash).then_some((block, index))
+}
+
 /// What one query reads. History can be ahead of `state`, and a view ignores those blocks, so a client that has seen a
 /// receipt also sees its effects under `latest`.
 pub(crate) struct View {
@@ -53,6 +70,7 @@ pub(crate) struct View {
     pub handle: ChainHandle,
     pub state: ChainState,
     pub history: HistoryReader,
+    pub indexes: Arc<Indexes>,
 }
 
 impl View {
@@ -85,11 +103,18 @@ impl View {
     }
 
     /// Returns the block and index of the finalized receipt with `hash`.
-    pub fn find_receipt(&self, hash: Hash) -> Result<Option<(Arc<ChainBlock>, usize)>> {
+    pub fn find_receipt(&self, hash: Hash) -> Result<Option<LocatedReceipt>> {
         // Clients poll for pending transactions, whose unused nonce saves the search.
         let pooled = self.handle.get_pool_transaction(&hash);
         if pooled.is_some_and(|transaction| transaction.nonce >= self.state.get_account(transaction.sender).nonce) {
             return Ok(None);
+        }
+        let location = self.indexes.receipts.lock().get_location(hash);
+        if let Some((number, index)) = location.filter(|&(number, _)| number <= self.number())
+            && let Ok(Some(block)) = self.history.get_block(number)
+            && let Some(receipt) = check_location(block, index, hash)
+        {
+            return Ok(Some(receipt));
         }
         Ok(self.history.find_blocks_by_hash(hash, self.number())?.into_iter().find_map(|block| {
             let index = block.receipts.iter().position(|receipt| receipt.hash == hash)?;
@@ -97,11 +122,19 @@ impl View {
         }))
     }
 
+    /// Returns the block and index of the speculative receipt with `hash`.
+    pub fn find_pending_receipt(&self, hash: Hash) -> Option<LocatedReceipt> {
+        let (blocks, mut receipts) = (self.handle.list_pending_blocks(), self.indexes.receipts.lock());
+        receipts.update_blocks(&blocks);
+        let (number, index) = receipts.get_location(hash)?;
+        check_location(blocks.into_iter().find(|block| block.header.number == number)?, index, hash)
+    }
+
     /// Returns the transaction with `hash` from the node's pool or from a speculative block.
     pub fn find_pending_transaction(&self, hash: Hash) -> Option<Arc<Transaction>> {
         self.handle.get_pool_transaction(&hash).or_else(|| {
-            let blocks = self.handle.list_pending_blocks();
-            match &blocks.iter().flat_map(|block| &block.receipts).find(|receipt| receipt.hash == hash)?.origin {
+            let (block, index) = self.find_pending_receipt(hash)?;
+            match &block.receipts[index].origin {
                 Origin::Transaction(transaction) => Some(transaction.clone()),
                 _ => None,
             }

@@ -21,7 +21,7 @@ use interlane_rollup::HeaderAge;
 use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
 use jsonrpsee::{Extensions, PendingSubscriptionSink};
 
-pub(crate) use self::outbox_index::OutboxIndexes;
+pub(crate) use self::outbox_index::OutboxIndex;
 use crate::chain::{Chain, JobClass};
 use crate::error::RpcError;
 use crate::subscription::{Blocks, Items, Start, stream_blocks};

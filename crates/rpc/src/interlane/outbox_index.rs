@@ -3,12 +3,10 @@
 //! The history indexes only retained blocks, but the outbox keeps a message until it is resolved. The entries without a
 //! block are a prefix of their queue, which is indexed here in memory on the first lookup after each pruning.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
 
 use interlane_channel::{OutboxStore, compute_leaves};
 use interlane_primitives::{ChainId, MessageId, QueueId, QueueKind};
-use parking_lot::Mutex;
 
 use crate::error::Result;
 use crate::view::View;
@@ -48,7 +46,7 @@ impl QueueIndex {
 }
 
 #[derive(Default)]
-struct OutboxIndex {
+pub(crate) struct OutboxIndex {
     /// The history's earliest block at the last update.
     earliest_number: u64,
     queues: BTreeMap<QueueId, QueueIndex>,
@@ -73,21 +71,16 @@ impl OutboxIndex {
     }
 }
 
-/// The index of each hosted chain.
-#[derive(Default)]
-pub(crate) struct OutboxIndexes(Mutex<HashMap<ChainId, Arc<Mutex<OutboxIndex>>>>);
-
-impl OutboxIndexes {
-    /// Returns the destination and nonce of each message of the view's chain that lacks its block and may have `id`.
-    pub(super) fn list_candidates(&self, view: &View, id: MessageId) -> Result<Vec<(ChainId, u64)>> {
-        let chain = self.0.lock().entry(view.chain_id()).or_default().clone();
-        let (mut chain, earliest_number) = (chain.lock(), view.history.get_earliest_number());
-        if chain.earliest_number != earliest_number {
-            chain.update_queues(view)?;
-            chain.earliest_number = earliest_number;
+impl View {
+    /// Returns the destination and nonce of each message of this chain that lacks its block and may have `id`.
+    pub(super) fn list_outbox_candidates(&self, id: MessageId) -> Result<Vec<(ChainId, u64)>> {
+        let (mut outbox, earliest_number) = (self.indexes.outbox.lock(), self.history.get_earliest_number());
+        if outbox.earliest_number != earliest_number {
+            outbox.update_queues(self)?;
+            outbox.earliest_number = earliest_number;
         }
         let expected = compute_fingerprint(id);
-        let queues = chain.queues.iter().filter(|(_, index)| index.fingerprints.contains(&expected));
+        let queues = outbox.queues.iter().filter(|(_, index)| index.fingerprints.contains(&expected));
         let candidates = queues.flat_map(|(queue, index)| {
             let entries = (index.first_nonce..).zip(&index.fingerprints);
             entries.filter(|&(_, &actual)| actual == expected).map(|(nonce, _)| (queue.consumer, nonce))

@@ -187,7 +187,7 @@ impl View {
 
     /// Returns the status of a message that is in the outbox, although this node lacks the block that queued it.
     fn find_pruned_status(&self, id: MessageId) -> Result<Option<MessageStatus>> {
-        for (destination, nonce) in self.node.outbox_indexes.list_candidates(self, id)? {
+        for (destination, nonce) in self.list_outbox_candidates(id)? {
             if let Some(status) = self.find_outbox_status(destination, nonce)?.filter(|status| status.id == id) {
                 return Ok(Some(status));
             }
@@ -222,9 +222,9 @@ impl View {
                 .collect::<Result<_>>()
                 .map(Some);
         }
-        Ok(self.handle.list_pending_blocks().iter().find_map(|block| {
-            let steps = Step::iter_queued(block.receipts.iter().find(|receipt| receipt.hash == hash)?);
-            Some(steps.map(|step| describe_step(&block.header, step, Status::Pending)).collect())
+        Ok(self.find_pending_receipt(hash).map(|(block, index)| {
+            let steps = Step::iter_queued(&block.receipts[index]);
+            steps.map(|step| describe_step(&block.header, step, Status::Pending)).collect()
         }))
     }
 
