@@ -5,7 +5,7 @@ cd "$(dirname "$0")/.."
 
 scripts/install-packages.sh 'build-essential:cc --version' 'perl:perl -MFindBin -e 1' 'nodejs:node --version' \
   'npm:npm --version' 'python3-venv:python3 -m ensurepip --version' 'chromium:chromium --version' \
-  'curl:curl --version' 'jq:jq --version'
+  'curl:curl --version' 'jq:jq --version' 'xz-utils:xz --version'
 
 cargo test --release --workspace --locked --no-fail-fast
 

@@ -4,3 +4,4 @@ mod deployment;
 mod devnet;
 mod load;
 mod program;
+mod upgrade;

@@ -54,13 +54,15 @@ impl Drop for Daemon {
 pub struct Workspace {
     directory: TempDir,
     pub ports: PortReservation,
+    pub program: PathBuf,
     _guard: MutexGuard<'static, ()>,
 }
 
 impl Workspace {
     pub async fn new() -> Self {
         let guard = NETWORK_LOCK.lock().await;
-        Self { directory: tempfile::tempdir().unwrap(), ports: PortReservation::new().unwrap(), _guard: guard }
+        let (directory, ports) = (tempfile::tempdir().unwrap(), PortReservation::new().unwrap());
+        Self { directory, ports, program: env!("CARGO_BIN_EXE_interlane").into(), _guard: guard }
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -68,7 +70,7 @@ impl Workspace {
     }
 
     fn create_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_interlane"));
+        let mut command = Command::new(&self.program);
         command
             .args(arguments.split_whitespace())
             .current_dir(&self.directory)

@@ -26,20 +26,20 @@ impl PortReservation {
     /// The number of ports in a reservation.
     pub const PORT_COUNT: u16 = BLOCK_SIZE - 1;
 
-    /// Reserves the first free block. A listener on the block's last port marks it as taken.
+    /// Reserves the first free block.
     pub fn new() -> Result<Self, NodeError> {
-        let bind_port = |port| TcpListener::bind((LOOPBACK_ADDRESS, port)).ok();
         let search_range = find_search_range();
-        let reservation = search_range.clone().step_by(BLOCK_SIZE.into()).find_map(|base_port| {
-            let marker_port = base_port + Self::PORT_COUNT;
-            let marker = bind_port(marker_port)?;
-            (base_port..marker_port)
-                .all(|port| bind_port(port).is_some())
-                .then_some(Self { base_port, _marker: marker })
-        });
-        reservation.ok_or_else(|| {
+        search_range.clone().step_by(BLOCK_SIZE.into()).find_map(Self::from_base_port).ok_or_else(|| {
             NodeError::Configuration(format!("no {BLOCK_SIZE} consecutive ports are free in {search_range:?}"))
         })
+    }
+
+    /// Reserves the block that starts at `base_port`, if it is free. A listener on its last port marks it as taken.
+    pub fn from_base_port(base_port: u16) -> Option<Self> {
+        let bind_port = |port| TcpListener::bind((LOOPBACK_ADDRESS, port)).ok();
+        let marker_port = base_port.checked_add(Self::PORT_COUNT)?;
+        let marker = bind_port(marker_port)?;
+        (base_port..marker_port).all(|port| bind_port(port).is_some()).then_some(Self { base_port, _marker: marker })
     }
 
     /// Returns the first port.

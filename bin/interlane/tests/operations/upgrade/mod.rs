@@ -1,0 +1,172 @@
+//! Starts this build on the files that each release wrote.
+//!
+//! An archive in `tests/releases` holds a killed devnet with its throwaway keys, and the answers that its nodes gave.
+
+mod recording;
+
+use std::path::{Path, PathBuf};
+
+use interlane_api::{InterlaneApiClient, NodeEntry, Role};
+use interlane_client::{Client, NetworkFile, SendRequest, Status};
+use interlane_node::{files, local::PortReservation, topology::Topology};
+use interlane_primitives::{Address, MessageId};
+use jsonrpsee::{core::client::ClientT, http_client::HttpClient};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::{
+    load::get_wallet,
+    program::{Daemon, Workspace, wait_until},
+};
+
+const ARCHIVE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases");
+/// The nodes' addresses are part of the genesis, so a recorded network cannot move to other ports.
+const BASE_PORT: u16 = 7900;
+const RECIPIENT: Address = Address::repeat_byte(0xaa);
+
+/// One JSON-RPC call to one node, and its result.
+#[derive(Debug, Serialize, Deserialize)]
+struct Answer {
+    url: String,
+    method: String,
+    parameters: Vec<Value>,
+    result: Value,
+}
+
+/// What a release reported before its nodes were killed.
+#[derive(Default, Serialize, Deserialize)]
+struct Recording {
+    /// Answers that need only the newest state.
+    state_answers: Vec<Answer>,
+    history_answers: Vec<Answer>,
+    /// Unrelayed messages of the first rollup, each with the outcome that it must reach.
+    unresolved_messages: Vec<(MessageId, Status)>,
+}
+
+/// An unpacked archive.
+struct Release {
+    workspace: Workspace,
+    network: NetworkFile,
+    recording: Recording,
+}
+
+fn list_archives() -> Vec<PathBuf> {
+    let paths = Vec::from_iter(std::fs::read_dir(ARCHIVE_DIRECTORY).unwrap().map(|entry| entry.unwrap().path()));
+    assert!(!paths.is_empty(), "{ARCHIVE_DIRECTORY} has no archive");
+    paths
+}
+
+async fn create_workspace() -> Workspace {
+    let mut workspace = Workspace::new().await;
+    workspace.ports = wait_until(async || PortReservation::from_base_port(BASE_PORT).ok_or("a port is in use")).await;
+    workspace
+}
+
+fn run_tar(workspace: &Workspace, archive_path: &Path, arguments: &str) {
+    let mut command = std::process::Command::new("tar");
+    command.args(["--use-compress-program=xz -9", "--file"]).arg(archive_path).args(arguments.split_whitespace());
+    assert!(command.current_dir(workspace.get_path("")).status().unwrap().success());
+}
+
+async fn call_method(url: &str, method: &str, parameters: &[Value]) -> Value {
+    let rpc = HttpClient::builder().build(url).unwrap();
+    wait_until(async || rpc.request(method, parameters).await.map_err(|error| (url, method, parameters, error))).await
+}
+
+/// Returns whether `actual` equals `expected`, apart from added fields of objects.
+fn includes_value(actual: &Value, expected: &Value) -> bool {
+    match (actual, expected) {
+        (Value::Object(actual), Value::Object(expected)) => expected
+            .iter()
+            .all(|(key, expected)| actual.get(key).is_some_and(|actual| includes_value(actual, expected))),
+        (Value::Array(actual), Value::Array(expected)) => {
+            actual.len() == expected.len()
+                && actual.iter().zip(expected).all(|(actual, expected)| includes_value(actual, expected))
+        }
+        _ => actual == expected,
+    }
+}
+
+async fn check_answers(answers: &[Answer]) {
+    for Answer { url, method, parameters, result: expected } in answers {
+        let actual = call_method(url, method, parameters).await;
+        assert!(
+            includes_value(&actual, expected),
+            "{method} {parameters:?} at {url}: expected {expected}, actual {actual}"
+        );
+    }
+}
+
+impl Release {
+    async fn unpack(archive_path: &Path) -> Self {
+        let workspace = create_workspace().await;
+        run_tar(&workspace, archive_path, "--extract");
+        let network = NetworkFile::read(&workspace.get_path("devnet/network.json")).unwrap();
+        Self { network, recording: files::read_json(&workspace.get_path("recording.json")).unwrap(), workspace }
+    }
+
+    /// Starts nodes from the configuration files that the release wrote.
+    fn start_nodes(&self, is_selected: impl Fn(&NodeEntry) -> bool) -> Vec<Daemon> {
+        let nodes = self.network.nodes.iter().filter(|node| is_selected(node));
+        nodes
+            .map(|node| self.workspace.start_daemon(&format!("node --config devnet/config/{}.toml", node.name)))
+            .collect()
+    }
+
+    /// Checks that old and new messages are resolved, and that the whole log replays to its commitments.
+    async fn check_progress(&self) {
+        let client = Client::new(self.network.clone()).unwrap();
+        let (source, destination) = (self.network.rollups[0].chain_id, self.network.rollups[1].chain_id);
+        let payment = SendRequest { source, destination, recipient: RECIPIENT, amount: 1, ..Default::default() };
+        let id = client.send_message(&get_wallet(0), &payment).await.unwrap();
+        self.workspace.run_command("relay --network devnet/network.json --channel rollup-0 rollup-1").await;
+        assert_eq!(client.wait_for_outcome(source, id).await.unwrap().status, Status::Executed);
+        self.workspace.run_command("audit --network devnet/network.json --require-resolved").await;
+    }
+}
+
+#[tokio::test]
+async fn nodes_open_the_data_of_every_release() {
+    for archive_path in list_archives() {
+        let release = Release::unpack(&archive_path).await;
+        Topology::read(&release.workspace.get_path("devnet/topology.toml")).unwrap();
+        // Without its fourth validator, the log advances only if the others can read their journals and vote marks.
+        let _nodes = release.start_nodes(|node| node.role != Role::Relayer && node.name != "base-3");
+        call_method(&release.network.base.rpc_urls[0], "eth_blockNumber", &[]).await;
+        let _validator = release.start_nodes(|node| node.name == "base-3");
+        check_answers(&release.recording.state_answers).await;
+        check_answers(&release.recording.history_answers).await;
+        let _relayers = release.start_nodes(|node| node.role == Role::Relayer);
+        let (client, source) = (Client::new(release.network.clone()).unwrap(), release.network.rollups[0].chain_id);
+        for &(id, expected) in &release.recording.unresolved_messages {
+            assert_eq!(client.wait_for_outcome(source, id).await.unwrap().status, expected);
+        }
+        release.check_progress().await;
+    }
+}
+
+#[tokio::test]
+async fn rollups_rebuild_from_the_snapshots_of_every_release() {
+    for archive_path in list_archives() {
+        let release = Release::unpack(&archive_path).await;
+        let Release { workspace, network, recording } = &release;
+        for node in network.nodes.iter().filter(|node| matches!(node.role, Role::Operator | Role::Verifier)) {
+            std::fs::remove_dir_all(workspace.get_path(&format!("devnet/data/{}", node.name))).unwrap();
+        }
+        // A node with a retention does not backfill, so its earliest block shows that it loaded a snapshot.
+        // The relayers serve only the ledger, so that the rollups keep their recorded state.
+        let settings = "rollup = { max_replay_ms = 0, retention_ms = 3_600_000 }\nrelayer.producers = [42000]";
+        std::fs::write(workspace.get_path("settings.toml"), settings).unwrap();
+        let _devnet = workspace.start_daemon("devnet --data-dir devnet --settings settings.toml");
+        check_answers(&recording.state_answers).await;
+        for rollup in &network.rollups {
+            let mut earliest_blocks = Vec::new();
+            for url in &rollup.rpc_urls {
+                let status = HttpClient::builder().build(url).unwrap().get_node_status().await.unwrap();
+                earliest_blocks.push(status.earliest_block);
+            }
+            assert!(earliest_blocks.iter().any(|&number| number > 1), "no node loaded a snapshot of {}", rollup.name);
+        }
+        release.check_progress().await;
+    }
+}

@@ -1,0 +1,141 @@
+//! Records the archive of a release. `docs/testing.md` has the command.
+
+use std::{path::Path, time::Duration};
+
+use alloy_primitives::{U64, bytes};
+use interlane_api::Role;
+use interlane_client::{Client, Deadline, NetworkFile, SendRequest, Status};
+use interlane_node::files;
+use interlane_primitives::Address;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use super::{ARCHIVE_DIRECTORY, Answer, BASE_PORT, RECIPIENT, Recording, call_method, create_workspace, run_tar};
+use crate::{
+    load::{execute_payment, get_wallet},
+    program::{Workspace, send_signal, wait_until},
+};
+
+/// Short segments and intervals make a short run write every format.
+const SETTINGS: &str = "storage.segment_size_bytes = 2048\nrollup.snapshot_interval_ms = 2000";
+/// Covers a settlement snapshot, which is written every 256 blocks, and a snapshot of each rollup.
+const SNAPSHOT_DELAY: Duration = Duration::from_secs(20);
+
+/// Sends one message of each kind and changes the registry. Returns the address of a contract on the second rollup.
+async fn create_history(workspace: &Workspace, client: &Client, payment: &SendRequest) -> Address {
+    let wallet = get_wallet(0);
+    for command in [
+        "deposit --to rollup-0 --amount 250 --asset USDC",
+        "send --from rollup-0 --to rollup-1 --amount 1.5 --asset USDC --recipient 1",
+        "withdraw --from rollup-1 --amount 1 --force",
+    ] {
+        workspace.run_command(&format!("{command} --network devnet/network.json")).await;
+    }
+    for action in [
+        &format!("add-asset --symbol GOLD --name Gold --decimals 2 --supply 100 --issuer {}", wallet.address()),
+        "sign --key devnet/keys/governor.key",
+        "submit",
+    ] {
+        workspace.run_command(&format!("change --network devnet/network.json {action}")).await;
+    }
+    // Every call adds 1 to storage slot 0, and logs an event with the topic 1.
+    let init_code = bytes!("6c5f546001015f5560015f5fa1005f52600d6013f3");
+    let contract = client.deploy_contract(&wallet, payment.destination, init_code).await.unwrap();
+    let call =
+        interlane_client::TransactionRequest { chain: payment.destination, to: Some(contract), ..Default::default() };
+    assert!(
+        client.execute_transaction(&client.sign_transaction(&wallet, call).await.unwrap()).await.unwrap().is_success
+    );
+    let id = client.send_message(&wallet, &SendRequest { payload: bytes!("01"), ..payment.clone() }).await.unwrap();
+    assert_eq!(client.wait_for_outcome(payment.source, id).await.unwrap().status, Status::Returned);
+    execute_payment(client, &wallet, payment).await;
+    contract
+}
+
+async fn record_answer(answers: &mut Vec<Answer>, url: &str, method: &str, parameters: &[Value]) -> Value {
+    let result = call_method(url, method, parameters).await;
+    answers.push(Answer {
+        url: url.into(),
+        method: method.into(),
+        parameters: parameters.into(),
+        result: result.clone(),
+    });
+    result
+}
+
+async fn record_node_answers(recording: &mut Recording, url: &str, contract: Address) {
+    let Recording { state_answers, history_answers, .. } = recording;
+    let (sender, latest) = (json!(get_wallet(0).address()), json!("latest"));
+    for method in ["eth_getBalance", "eth_getTransactionCount", "eth_getCode"] {
+        for address in [sender.clone(), json!(RECIPIENT), json!(contract)] {
+            record_answer(state_answers, url, method, &[address, latest.clone()]).await;
+        }
+    }
+    record_answer(state_answers, url, "eth_getStorageAt", &[json!(contract), json!("0x0"), latest.clone()]).await;
+    record_answer(state_answers, url, "eth_getBlockByNumber", &[latest, json!(false)]).await;
+    record_answer(state_answers, url, "interlane_getSupply", &[]).await;
+    let last_number = record_answer(state_answers, url, "eth_blockNumber", &[]).await;
+    for number in 0..=serde_json::from_value::<U64>(last_number).unwrap().to::<u64>() {
+        let block =
+            record_answer(history_answers, url, "eth_getBlockByNumber", &[json!(U64::from(number)), json!(true)]).await;
+        for transaction in block["transactions"].as_array().unwrap() {
+            record_answer(history_answers, url, "eth_getTransactionReceipt", &[transaction["hash"].clone()]).await;
+        }
+    }
+    record_answer(history_answers, url, "eth_getLogs", &[json!({ "fromBlock": "earliest", "address": contract })])
+        .await;
+    record_answer(history_answers, url, "interlane_getMessagesByWallet", &[sender]).await;
+}
+
+#[tokio::test]
+#[ignore = "writes the archive of a new release"]
+async fn record_release() {
+    let archive_path =
+        Path::new(ARCHIVE_DIRECTORY).join(std::env::var("RELEASE_NAME").expect("RELEASE_NAME") + ".tar.xz");
+    assert!(!archive_path.exists(), "{} already exists", archive_path.display());
+    let mut workspace = create_workspace().await;
+    if let Some(program) = std::env::var_os("RELEASE_PROGRAM") {
+        workspace.program = program.into();
+    }
+    std::fs::write(workspace.get_path("settings.toml"), SETTINGS).unwrap();
+    let mut devnet = workspace.start_daemon(&format!(
+        "devnet --data-dir devnet --rollups 2 --base-port {BASE_PORT} --settings settings.toml"
+    ));
+    let network_path = workspace.get_path("devnet/network.json");
+    let network = wait_until(async || NetworkFile::read(&network_path)).await;
+    let client = Client::new(network.clone()).unwrap();
+    let (source, destination) = (network.rollups[0].chain_id, network.rollups[1].chain_id);
+    let payment = SendRequest { source, destination, recipient: RECIPIENT, amount: 5, ..Default::default() };
+    let contract = create_history(&workspace, &client, &payment).await;
+
+    let (relayers, other_nodes): (Vec<_>, Vec<_>) = network.nodes.iter().partition(|node| node.role == Role::Relayer);
+    relayers.iter().for_each(|node| send_signal(node.pid, Signal::KILL));
+    let mut recording = Recording::default();
+    for (deadline, outcome) in
+        [(Deadline::Never, Status::Executed), (Deadline::After(SNAPSHOT_DELAY / 2), Status::Refunded)]
+    {
+        let id = client.send_message(&get_wallet(0), &SendRequest { deadline, ..payment.clone() }).await.unwrap();
+        recording.unresolved_messages.push((id, outcome));
+    }
+    tokio::time::sleep(SNAPSHOT_DELAY).await;
+    for url in network.iter_chains().flat_map(|chain| &chain.rpc_urls) {
+        record_node_answers(&mut recording, url, contract).await;
+    }
+    files::write_json(&workspace.get_path("recording.json"), &recording).unwrap();
+
+    // The devnet deletes `network.json` when it stops. The paths in it and in the configuration become relative.
+    let network_text = files::read_text(&network_path).unwrap();
+    other_nodes.iter().for_each(|node| send_signal(node.pid, Signal::KILL));
+    assert!(devnet.terminate().success());
+    let directory = workspace.get_path("devnet").display().to_string();
+    std::fs::write(
+        network_path,
+        network_text.replace(&directory, ".").replace(&network.nodes[0].command[0], "interlane"),
+    )
+    .unwrap();
+    for node in &network.nodes {
+        let path = workspace.get_path(&format!("devnet/config/{}.toml", node.name));
+        std::fs::write(&path, files::read_text(&path).unwrap().replace(&directory, "..")).unwrap();
+    }
+    run_tar(&workspace, &archive_path, "--create --sparse --numeric-owner --exclude=logs devnet recording.json");
+}
