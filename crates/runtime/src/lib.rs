@@ -6,6 +6,7 @@
 mod directory;
 mod handle;
 mod segment_log;
+mod segment_scan;
 #[cfg(feature = "simulation")]
 pub mod simulation;
 mod socket;
@@ -16,7 +17,8 @@ mod time;
 pub use directory::{Directory, File};
 pub use handle::{Runtime, RuntimeConfig};
 pub use segment_log::{RecordLocation, SegmentLog};
-pub use socket::{Listener, Socket, SocketReader, SocketWriter};
+pub use segment_scan::{SCAN_INTERVAL, SegmentScan};
+pub use socket::{Listener, Socket, SocketReader, SocketWriter, get_host_prefix};
 pub use store::{Entries, Keyspace, Store, WriteBatch};
 pub use task::{Aborted, Task};
 pub use time::{Instant, Sleep, TimedOut};

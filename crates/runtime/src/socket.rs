@@ -1,6 +1,9 @@
 //! Ordered byte streams: TCP, or simulated links.
 
-use std::{io, net::ToSocketAddrs};
+use std::{
+    io,
+    net::{IpAddr, Ipv6Addr, ToSocketAddrs},
+};
 
 use bytes::{Bytes, BytesMut};
 use tokio::{
@@ -15,6 +18,14 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// Bytes in the kernel's send queue cannot be overtaken by a later control message (`journal/transport.md`).
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
+
+/// Returns what identifies a host for quotas: its IPv4 address, or its IPv6 /64 prefix, all of which one host can use.
+pub fn get_host_prefix(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() & u128::MAX << 64).into(),
+        address => address,
+    }
+}
 
 /// Accepts connections.
 pub enum Listener {
@@ -60,6 +71,8 @@ pub struct Socket {
     pub reader: SocketReader,
     /// The sending direction.
     pub writer: SocketWriter,
+    /// The peer's [`get_host_prefix`], or its host name in simulation.
+    pub remote_host: String,
 }
 
 impl Socket {
@@ -68,8 +81,9 @@ impl Socket {
         // Only latency depends on it, so a kernel without the option is not an error.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
+        let remote_host = get_host_prefix(stream.peer_addr()?.ip()).to_string();
         let (reader, writer) = stream.into_split();
-        Ok(Self { reader: SocketReader::Tcp(reader), writer: SocketWriter::Tcp(writer) })
+        Ok(Self { reader: SocketReader::Tcp(reader), writer: SocketWriter::Tcp(writer), remote_host })
     }
 }
 

@@ -1,4 +1,4 @@
-//! Accepts connections, limits what each peer can hold open, and dispatches requests to handlers.
+//! Accepts connections, and dispatches their requests to handlers.
 //!
 //! Anyone may connect. Peers without a known address share one set of limits, so they cannot exclude registered nodes.
 
@@ -13,34 +13,25 @@ use interlane_primitives::NodeId;
 use interlane_runtime::{Listener, Task};
 use interlane_wire::Refusal;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
-use super::{MAX_UNREAD_BYTES, Responder, Window};
+use super::{
+    MAX_UNREAD_BYTES, Responder, Window,
+    quota::{Allowance, Quota},
+};
 use crate::{
     Direction, Network,
-    budget::Budget,
     frame::{CREDIT_BYTES, Frame, Kind, MAX_REQUEST_BYTES, create_protocol_error},
     handshake::Session,
     interceptor::Target,
-    outbox::Outbox,
     transport::exchange_frames,
 };
 
 /// An unfinished handshake is aborted once this many later connections have been accepted.
 const MAX_HANDSHAKE_COUNT: usize = 1024;
-const MAX_CONNECTIONS_PER_REGISTERED_PEER: usize = 16;
-const MAX_ANONYMOUS_CONNECTIONS: usize = 256;
-/// Running calls and subscriptions of one registered peer, or of all anonymous peers.
-const MAX_OPEN_REQUESTS: usize = 4096;
 const MAX_SUBSCRIPTIONS_PER_CONNECTION: usize = 256;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
-
-#[derive(Clone)]
-struct Quota {
-    connections: Arc<Semaphore>,
-    requests: Arc<Semaphore>,
-    buffers: Budget,
-}
+/// The method id of the refusal of a request without a handler. Each id in use has a send queue and a metric series.
+const UNKNOWN_METHOD: u16 = 0;
 
 /// The key `None` stands for all anonymous peers.
 type Quotas = Arc<Mutex<BTreeMap<Option<NodeId>, Quota>>>;
@@ -67,11 +58,11 @@ impl Network {
                     continue;
                 }
             };
-            let (network, quotas) = (self.clone(), quotas.clone());
+            let (network, quotas, host) = (self.clone(), quotas.clone(), socket.remote_host.clone());
             let handshake = self.runtime().spawn(async move {
                 match network.0.identity.accept(socket).await {
                     Ok((peer, session)) => {
-                        drop(network.runtime().spawn(network.clone().serve_connection(peer, session, quotas)))
+                        drop(network.runtime().spawn(network.clone().serve_connection(peer, host, session, quotas)))
                     }
                     Err(error) => tracing::debug!(%error, "incoming handshake failed"),
                 }
@@ -81,30 +72,16 @@ impl Network {
         }
     }
 
-    async fn serve_connection(self, peer: NodeId, session: Session, quotas: Quotas) {
+    async fn serve_connection(self, peer: NodeId, host: String, session: Session, quotas: Quotas) {
         let is_registered = self.0.addresses.read().contains_key(&peer);
-        let max_connections =
-            if is_registered { MAX_CONNECTIONS_PER_REGISTERED_PEER } else { MAX_ANONYMOUS_CONNECTIONS };
-        let create_quota = || Quota {
-            connections: Semaphore::new(max_connections).into(),
-            requests: Semaphore::new(MAX_OPEN_REQUESTS).into(),
-            buffers: Budget::default(),
+        let (key, create_quota) = (is_registered.then_some(peer), || Quota::new(is_registered));
+        let Some(allowance) = quotas.lock().entry(key).or_insert_with(create_quota).admit_connection(host) else {
+            return tracing::debug!(%peer, "refused a connection above the limit");
         };
-        let quota = quotas.lock().entry(is_registered.then_some(peer)).or_insert_with(create_quota).clone();
-        let Ok(_permit) = quota.connections.try_acquire() else {
-            return tracing::debug!(%peer, max_connections, "refused a connection above the limit");
-        };
-        let outbox = Arc::new(Outbox::new(quota.buffers));
-        let mut connection = Connection {
-            network: self.clone(),
-            peer,
-            outbox: outbox.clone(),
-            requests: quota.requests,
-            subscriptions: BTreeMap::new(),
-        };
+        let outbox = allowance.outbox.clone();
+        let mut connection = Connection { network: self.clone(), peer, allowance, subscriptions: BTreeMap::new() };
         let handle_frame = |frame| connection.handle_frame(frame);
         let Err(error) = exchange_frames(self.runtime(), session, &outbox, MAX_REQUEST_BYTES, handle_frame).await;
-        outbox.close();
         tracing::debug!(%peer, %error, "incoming connection ended");
     }
 }
@@ -112,8 +89,7 @@ impl Network {
 struct Connection {
     network: Network,
     peer: NodeId,
-    outbox: Arc<Outbox>,
-    requests: Arc<Semaphore>,
+    allowance: Arc<Allowance>,
     /// Dropping an entry aborts its handler.
     subscriptions: BTreeMap<u64, (Arc<Window>, Task)>,
 }
@@ -122,15 +98,15 @@ impl Connection {
     fn handle_frame(&mut self, frame: Frame) -> io::Result<()> {
         match frame.kind {
             Kind::Notify | Kind::Call | Kind::Subscribe => {
-                let responder = Responder {
+                let mut responder = Responder {
                     network: self.network.clone(),
-                    outbox: self.outbox.clone(),
+                    outbox: self.allowance.outbox.clone(),
                     peer: self.peer,
                     method: frame.method,
                     stream_id: (frame.kind != Kind::Notify).then_some(frame.stream_id),
                     window: Arc::default(),
                 };
-                if let Err(refusal) = self.start_handler(frame, &responder) {
+                if let Err(refusal) = self.start_handler(frame, &mut responder) {
                     tracing::debug!(peer = %self.peer, method = responder.method, %refusal, "refused a request");
                     responder.send_refusal(&refusal);
                 }
@@ -149,22 +125,22 @@ impl Connection {
         Ok(())
     }
 
-    fn start_handler(&mut self, frame: Frame, responder: &Responder) -> Result<(), Refusal> {
+    fn start_handler(&mut self, frame: Frame, responder: &mut Responder) -> Result<(), Refusal> {
         let Frame { kind, method, stream_id, payload } = frame;
         let target = Target::Request(Direction::Incoming, method);
         let Some(payload) = self.network.0.interceptors.apply(target, self.peer, payload) else { return Ok(()) };
         let is_subscription = kind == Kind::Subscribe;
-        let handler = self.network.0.handlers.0.read().get(&(method, is_subscription)).cloned();
-        let handler =
-            handler.ok_or_else(|| Refusal::Unavailable(format!("method {method} has no {kind:?} handler")))?;
-        if self.outbox.get_queued_bytes(method) >= MAX_UNREAD_BYTES / 4 {
+        let Some(handler) = self.network.0.handlers.0.read().get(&(method, is_subscription)).cloned() else {
+            responder.method = UNKNOWN_METHOD;
+            return Err(Refusal::Unavailable(format!("method {method} has no {kind:?} handler")));
+        };
+        if self.allowance.outbox.get_queued_bytes(method) >= MAX_UNREAD_BYTES / 4 {
             return Err(Refusal::Unavailable(format!("earlier responses of method {method} are unread")));
         }
         if is_subscription && self.subscriptions.len() >= MAX_SUBSCRIPTIONS_PER_CONNECTION {
             return Err(Refusal::Unavailable(format!("{MAX_SUBSCRIPTIONS_PER_CONNECTION} subscriptions are open")));
         }
-        let permit = self.requests.clone().try_acquire_owned();
-        let permit = permit.map_err(|_| Refusal::Unavailable(format!("{MAX_OPEN_REQUESTS} requests are open")))?;
+        let permit = self.allowance.admit_request(payload.len())?;
         if let Some(future) = handler(responder.clone(), &payload)? {
             let task = self.network.runtime().spawn(async move {
                 future.await;

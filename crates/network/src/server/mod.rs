@@ -1,6 +1,7 @@
 //! The listening side: typed handlers.
 
 mod connection;
+mod quota;
 
 use std::{
     collections::BTreeMap,

@@ -255,6 +255,32 @@ fn anonymous_peers_cannot_exhaust_a_registered_peers_quota() {
 }
 
 #[test]
+fn one_anonymous_host_cannot_exclude_another() {
+    run_pair(12, async |simulation, server, client, peer| {
+        server.network.serve_calls(|_, _: Echo| std::future::pending());
+        let _calls: Vec<_> = (0..4096).map(|_| client.call(peer, &Echo(vec![]), TIMEOUT)).collect();
+        assert!(matches!(client.call(peer, &Echo(vec![]), TIMEOUT).await, Err(NetworkError::Refused(_))));
+        let clients: Vec<_> = (0..300).map(|_| create_client(simulation.runtime(), &server).0).collect();
+        let results = join_all(clients.iter().map(|client| client.call(peer, &Record(0), TIMEOUT))).await;
+        assert_eq!(results.iter().flatten().count(), 255);
+
+        let (other_client, _) = create_client(&simulation.start_process("other"), &server);
+        assert_eq!(other_client.call(peer, &Record(0), TIMEOUT).await, Ok(()));
+    });
+}
+
+#[test]
+fn a_running_request_counts_by_its_size() {
+    run_pair(13, async |_, server, client, peer| {
+        server.network.serve_calls(|_, _: Echo| std::future::pending());
+        let _calls: Vec<_> = (0..4000).map(|_| client.call(peer, &Echo(vec![]), TIMEOUT)).collect();
+        let result = client.call(peer, &Echo(vec![0; 15 << 20]), TIMEOUT).await;
+        assert!(matches!(result, Err(NetworkError::Refused(Refusal::Unavailable(_)))), "{result:?}");
+        assert_eq!(client.call(peer, &Record(0), TIMEOUT).await, Ok(()));
+    });
+}
+
+#[test]
 fn interceptors_alter_and_drop_messages() {
     run_pair(11, async |_, server, client, peer| {
         client.intercept_requests(Direction::Outgoing, |_, Echo(bytes)| Some(Echo(bytes.repeat(2))));

@@ -3,7 +3,7 @@
 //! A refusal costs the node's executor about as much as a cheap answer, and a client that retries at once would turn
 //! immediate refusals into a busy loop. So refusals have a rate too, beyond which they are delayed.
 
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::num::NonZeroU32;
 
 use governor::clock::{Clock, MonotonicClock};
@@ -34,12 +34,9 @@ impl<C: Clock + Clone> QueryLimiter<C> {
         Self { answers: create_limiter(queries_per_second), refusals: create_limiter(refusals_per_second) }
     }
 
-    /// Counts one query from `address`. An IPv6 client is its /64 prefix, because one host can use all of it.
+    /// Counts one query from `address`.
     pub fn check_query(&self, address: IpAddr) -> Decision {
-        let client = match address.to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() & u128::MAX << 64).into(),
-            address => address,
-        };
+        let client = interlane_runtime::get_host_prefix(address);
         if self.answers.check_key(&client).is_ok() {
             Decision::Answer
         } else if self.refusals.check_key(&client).is_ok() {

@@ -119,7 +119,8 @@ impl Process {
             self.sleep(self.environment.links.get_config(route).latency).await;
             self.environment.links.wait_until_open(route).await;
         }
-        let create_socket = |reader, writer| Socket {
+        let create_socket = |reader, writer: PipeWriter| Socket {
+            remote_host: writer.route.1.clone(),
             reader: SocketReader::Simulated(reader),
             writer: SocketWriter::Simulated(writer),
         };
