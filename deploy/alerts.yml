@@ -84,3 +84,8 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot write to its disk"
+      - alert: InterlaneCorruptData
+        expr: interlane_corrupt_segments_total > 0 or interlane_storage_corrupt_reads_total > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has found corrupt data on its disk"

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{Bytes, Hash, Header, Height, Registry, codec};
-use interlane_runtime::{Keyspace, RecordLocation, Runtime, SegmentLog, Store, WriteBatch};
+use interlane_runtime::{Keyspace, RecordLocation, Runtime, SCAN_INTERVAL, SegmentLog, SegmentScan, Store, WriteBatch};
 use interlane_settlement::Settlement;
 use interlane_wire::base::{CertifiedHeader, SnapshotInfo};
 
@@ -71,23 +71,24 @@ fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> io::Result<T> {
     codec::decode_versioned(FORMAT_VERSION, bytes).map_err(io::Error::other)
 }
 
+fn scan_snapshots(keyspace: &Keyspace) -> impl DoubleEndedIterator<Item = io::Result<SnapshotIndex>> + use<> {
+    keyspace.scan_prefix([SNAPSHOT_PREFIX]).map(|entry| decode_value(&entry?.1))
+}
+
 impl Archive {
     /// Opens the archive, and returns it with its newest snapshot. A new archive starts with `genesis`.
     pub fn open(runtime: &Runtime, genesis: &Settlement) -> io::Result<(Self, Settlement)> {
         let store = runtime.open_store()?;
-        let archive = Self {
-            keyspace: store.open_keyspace("base")?,
-            segments: SegmentLog::open(runtime.open_directory("base")?, SEGMENT_SIZE_BYTES)?,
-            store,
-            pruned_height: AtomicU64::new(0),
-            archived_height: AtomicU64::new(0),
-        };
-        let (Some(oldest), Some(newest)) = (archive.scan_snapshots().next(), archive.scan_snapshots().next_back())
-        else {
+        let keyspace = store.open_keyspace("base")?;
+        let newest = scan_snapshots(&keyspace).next_back().transpose()?.map(|(_, location)| location);
+        let segments = SegmentLog::open(runtime.open_directory("base")?, SEGMENT_SIZE_BYTES, newest)?;
+        runtime.spawn(SegmentScan::new(runtime, &segments, "base", SCAN_INTERVAL).report_corrupt_segments());
+        let archive = Self { store, keyspace, segments, pruned_height: 0.into(), archived_height: 0.into() };
+        let (Some(oldest), Some(newest)) = (archive.scan_snapshots().next(), newest) else {
             archive.commit_snapshot(WriteBatch::new(), genesis)?;
             return Ok((archive, genesis.clone()));
         };
-        let settlement = Settlement::decode_snapshot(&archive.read_record(newest?.1)?).map_err(io::Error::other)?;
+        let settlement = Settlement::decode_snapshot(&archive.read_record(newest)?).map_err(io::Error::other)?;
         archive.pruned_height.store(oldest?.0.height, Ordering::SeqCst);
         archive.archived_height.store(settlement.head().height, Ordering::SeqCst);
         Ok((archive, settlement))
@@ -172,7 +173,7 @@ impl Archive {
 
     /// Returns the snapshots by increasing height.
     pub fn scan_snapshots(&self) -> impl DoubleEndedIterator<Item = io::Result<SnapshotIndex>> + use<> {
-        self.keyspace.scan_prefix([SNAPSHOT_PREFIX]).map(|entry| decode_value(&entry?.1))
+        scan_snapshots(&self.keyspace)
     }
 
     fn commit_snapshot(&self, mut batch: WriteBatch, settlement: &Settlement) -> io::Result<()> {

@@ -22,7 +22,7 @@ impl ChainHistory {
         let _guard = self.lock_writes();
         let (storage, earliest) = (&self.0.storage, self.get_earliest_number());
         let tables = &storage.tables;
-        let (mut batch, mut postings, mut last_segment) = (WriteBatch::new(), Vec::new(), 0);
+        let (mut batch, mut postings, mut last_record) = (WriteBatch::new(), Vec::new(), None);
         for (block, commitment) in blocks.iter().filter(|(block, _)| block.header.number < earliest) {
             let key = build_block_key(self.chain_id(), block.header.number);
             let known: Option<HeaderRow> = read_value(&tables.headers, key)?;
@@ -35,11 +35,11 @@ impl ChainHistory {
             batch.insert(&tables.headers, key, encode_value(&row));
             SegmentUse::new(location.segment, &block.header).write_if_newer(tables, &mut batch)?;
             postings.extend(list_postings(storage.index_seed, block));
-            last_segment = location.segment;
+            last_record = Some(location);
         }
-        if !batch.is_empty() {
+        if let Some(last_record) = last_record {
             storage.log.sync()?;
-            storage.commit_postings(postings, last_segment, batch)?;
+            storage.commit_postings(postings, last_record, batch)?;
         }
         if blocks.last().is_some_and(|(block, _)| block.header.number + 1 >= earliest) {
             let mut batch = WriteBatch::new();

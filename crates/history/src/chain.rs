@@ -224,6 +224,8 @@ impl ChainHistory {
             Some(Ok(record)) => decode_receipts(&record, header.chain)?,
             Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
             _ if header.receipt_count == 0 => Vec::new(),
+            // Pruning raises the earliest number before it deletes a segment, so this one was lost.
+            Some(Err(error)) if number >= self.get_earliest_number() => return Err(error.into()),
             _ => return Err(self.describe_pruned_block(number)),
         };
         let block = Arc::new(ChainBlock { header, hash: header.compute_hash(), receipts, skipped: Vec::new() });

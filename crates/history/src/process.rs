@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use interlane_execution::{BlockHeader, ChainBlock};
 use interlane_primitives::{ChainId, Hash, NetworkId};
-use interlane_runtime::{Runtime, SegmentLog, WriteBatch};
+use interlane_runtime::{RecordLocation, Runtime, SCAN_INTERVAL, SegmentLog, SegmentScan, WriteBatch};
 use parking_lot::Mutex;
 use quick_cache::{Weighter, sync::Cache};
 use rand::Rng;
@@ -67,10 +67,11 @@ impl History {
         let tables = Tables::open(runtime.open_store()?)?;
         let directory = runtime.open_directory("history")?;
         let seed_key = Metadata::IndexSeed.build_key(&[]);
+        let last_record = read_value(&tables.metadata, Metadata::LastRecord.build_key(&[]))?;
         let storage = Arc::new(Storage {
             network_id,
             index_seed: read_value(&tables.metadata, seed_key)?.unwrap_or_else(|| runtime.create_rng().random()),
-            log: SegmentLog::open(directory.open_subdirectory("blocks")?, segment_size_bytes)?,
+            log: SegmentLog::open(directory.open_subdirectory("blocks")?, segment_size_bytes, last_record)?,
             index: Index::open(directory.open_subdirectory("index")?, tables.clone())?,
             tables,
             block_cache: Cache::with_weighter(BLOCK_CACHE_ITEMS, BLOCK_CACHE_BYTES, BlockWeighter),
@@ -79,6 +80,7 @@ impl History {
         });
         let (compaction_requests, receiver) = mpsc::channel(1);
         runtime.spawn(run_compaction(runtime.clone(), Arc::downgrade(&storage), receiver));
+        runtime.spawn(SegmentScan::new(runtime, &storage.log, "history", SCAN_INTERVAL).report_corrupt_segments());
         Ok(Self { storage, chains: Arc::default(), compaction_requests })
     }
 
@@ -112,10 +114,21 @@ impl History {
 }
 
 impl Storage {
-    /// Commits `batch` atomically with `postings`, and with the seed without which they cannot be found.
-    pub fn commit_postings(&self, postings: Vec<Posting>, last_segment: u32, mut batch: WriteBatch) -> Result<()> {
-        batch.insert(&self.tables.metadata, Metadata::IndexSeed.build_key(&[]), encode_value(&self.index_seed));
-        self.index.insert(postings, last_segment, batch)
+    /// Commits `batch`, which refers to synced records up to `last_record`, atomically with `postings` and with the seed
+    /// without which they cannot be found.
+    pub fn commit_postings(
+        &self,
+        postings: Vec<Posting>,
+        last_record: RecordLocation,
+        mut batch: WriteBatch,
+    ) -> Result<()> {
+        let (metadata, record_key) = (&self.tables.metadata, Metadata::LastRecord.build_key(&[]));
+        // A sync that is retried after a backfill refers to older records.
+        if read_value(metadata, &record_key)? < Some(last_record) {
+            batch.insert(metadata, record_key, encode_value(&last_record));
+        }
+        batch.insert(metadata, Metadata::IndexSeed.build_key(&[]), encode_value(&self.index_seed));
+        self.index.insert(postings, last_record.segment, batch)
     }
 
     /// Writes records, then their postings, then the one batch that refers to both. The caller holds `write_lock`.
@@ -139,8 +152,8 @@ impl Storage {
         let mut batch = WriteBatch::new();
         unsynced.iter().for_each(|data| data.write_rows(&mut batch));
         let postings: Vec<_> = blocks.iter().map(|recent| recent.get_postings(self.index_seed)).collect();
-        let last_segment = blocks.iter().filter_map(|recent| Some(recent.location.get()?.segment)).fold(0, u32::max);
-        self.commit_postings(postings.concat(), last_segment, batch)?;
+        let last_record = blocks.iter().filter_map(|recent| recent.location.get()).max();
+        self.commit_postings(postings.concat(), *last_record.expect("unsynced data has a block"), batch)?;
         // The rows are readable now. A retry must not write them again, because outbox rows could then overlap.
         unsynced.iter().for_each(UnsyncedData::release_memory);
         Ok(())

@@ -18,6 +18,8 @@ pub(crate) enum Metadata {
     Queue,
     Segment,
     HashedReceipts,
+    /// The location of the newest record that a row refers to.
+    LastRecord,
 }
 
 impl Metadata {

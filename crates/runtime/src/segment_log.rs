@@ -78,14 +78,27 @@ fn create_corruption_error(segment: u32, offset: u32) -> io::Error {
 
 impl SegmentLog {
     /// Opens or creates the log in `directory`. A new segment starts once the last one has `segment_size_bytes`.
-    pub fn open(directory: Directory, segment_size_bytes: u32) -> io::Result<Self> {
+    ///
+    /// A corrupt record looks like a torn write, so nothing is truncated up to `last_synced`, the newest location that
+    /// the caller has stored. The records after a corrupt one then survive, and no stored location is assigned again.
+    pub fn open(
+        directory: Directory,
+        segment_size_bytes: u32,
+        last_synced: Option<RecordLocation>,
+    ) -> io::Result<Self> {
         let mut numbers: BTreeSet<u32> =
             directory.list_files()?.iter().filter_map(|name| name.strip_suffix(FILE_SUFFIX)?.parse().ok()).collect();
-        let segment = numbers.last().copied().unwrap_or(0);
+        let segment = numbers.last().copied().max(last_synced.map(|location| location.segment)).unwrap_or(0);
         numbers.insert(segment);
         let file = directory.open_file(&format_file_name(segment))?;
+        let synced_length = (last_synced.filter(|location| location.segment == segment))
+            .map_or(0, |location| u64::from(location.offset) + HEADER_LENGTH as u64 + u64::from(location.length));
+        if file.get_length()? < synced_length {
+            tracing::error!(segment, synced_length, "a segment has lost synced records");
+            file.set_length(synced_length)?;
+        }
         let file_length = file.get_length()?;
-        let mut remainder = file.read_at(0, file_length as usize)?;
+        let mut remainder = file.read_at(synced_length, (file_length - synced_length) as usize)?;
         while split_record(&mut remainder).is_some() {}
         let length = file_length - remainder.len() as u64;
         if !remainder.is_empty() {

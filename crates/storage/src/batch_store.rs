@@ -4,7 +4,7 @@
 //! again after a restart. A full segment's index moves to the key-value store, so neither memory nor restart time grows
 //! with history.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -52,7 +52,7 @@ struct SegmentIndex {
 }
 
 pub(crate) struct BatchStore {
-    log: SegmentLog,
+    pub log: SegmentLog,
     store: Store,
     keyspace: Keyspace,
     /// The segments that have no summary in `keyspace`.
@@ -63,7 +63,7 @@ pub(crate) struct BatchStore {
 
 impl BatchStore {
     pub fn open(runtime: &Runtime, segment_size_bytes: u32) -> io::Result<Self> {
-        let log = SegmentLog::open(runtime.open_directory("batches")?, segment_size_bytes)?;
+        let log = SegmentLog::open(runtime.open_directory("batches")?, segment_size_bytes, None)?;
         let store = runtime.open_store()?;
         let batches = Self {
             log,
@@ -127,6 +127,19 @@ impl BatchStore {
         }
         let newest = self.keyspace.scan_prefix([LOCATION_PREFIX, digest.as_slice()].concat()).next_back();
         newest.map(|entry| decode_stored(&entry?.1)).transpose()
+    }
+
+    /// Returns the digests of the batches in `segment`, without reading it. This scans the whole index.
+    pub fn list_digests(&self, segment: u32) -> io::Result<Vec<Hash>> {
+        if let Some(index) = self.recent.lock().get(&segment) {
+            return Ok(Vec::from_iter(BTreeSet::from_iter(index.locations.keys().copied())));
+        }
+        let mut digests = Vec::new();
+        for entry in self.keyspace.scan_prefix(LOCATION_PREFIX) {
+            digests
+                .extend(entry?.0[LOCATION_PREFIX.len()..].strip_suffix(&segment.to_be_bytes()).map(Hash::from_slice));
+        }
+        Ok(digests)
     }
 
     /// Moves the indexes of full segments from memory to the store.

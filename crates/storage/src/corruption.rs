@@ -1,10 +1,11 @@
-//! Replaces the batches and snapshot chunks that a read has found corrupt by copies from the rest of the group.
+//! Scans for corrupt batches and snapshot chunks, and replaces them by copies from the rest of the group.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_primitives::{ChainId, Hash};
+use interlane_runtime::SegmentScan;
 use tracing::warn;
 
 use crate::batch_store::{BatchRecord, UNKNOWN_CHAIN};
@@ -14,6 +15,8 @@ use crate::uploads::store_records;
 use crate::{fetch_batches, fetch_snapshot_chunk};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// With chunks of 2 MiB, a scan reads 8 MiB per second.
+const PAUSE_PER_CHUNK: Duration = Duration::from_millis(250);
 const MAX_PENDING_CORRUPTIONS: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,12 +26,49 @@ pub(crate) enum Corruption {
 }
 
 impl StorageNode {
-    /// A report that is dropped, or whose repair fails, is repeated by the next read.
+    /// A report that is dropped, or whose repair fails, is repeated by the next read or scan.
     pub fn report_corruption(&self, corruption: Corruption) {
         metrics::counter!("interlane_storage_corrupt_reads_total").increment(1);
         let mut corruptions = self.corruptions.lock();
         if corruptions.len() < MAX_PENDING_CORRUPTIONS {
             corruptions.insert(corruption);
+        }
+    }
+}
+
+pub(crate) async fn scan_batches(node: Arc<StorageNode>) {
+    let interval = Duration::from_millis(node.config.scan_interval_ms);
+    let mut scan = SegmentScan::new(node.runtime(), &node.batches.log, "batches", interval);
+    loop {
+        let segment = scan.find_corrupt_segment().await;
+        let read_batches = node.access_disk(move |node| {
+            for digest in node.batches.list_digests(segment)? {
+                node.batches.read_batch(digest, || node.report_corruption(Corruption::Batch(digest)))?;
+            }
+            Ok(())
+        });
+        if let Err(error) = read_batches.await {
+            warn!(segment, %error, "cannot list the batches of a corrupt segment");
+        }
+    }
+}
+
+pub(crate) async fn scan_chunks(node: Arc<StorageNode>) {
+    loop {
+        node.runtime().sleep(Duration::from_millis(node.config.scan_interval_ms).max(PAUSE_PER_CHUNK)).await;
+        let chains = Vec::from_iter(node.iter_rollups(&node.get_registry()).map(|(_, spec)| spec.id));
+        for chain in chains {
+            let descriptors = node.snapshots.list_descriptors(chain).into_iter();
+            for hash in BTreeSet::from_iter(descriptors.flat_map(|descriptor| descriptor.value.chunk_hashes)) {
+                node.runtime().sleep(PAUSE_PER_CHUNK).await;
+                let corruption = Corruption::Chunk(chain, hash);
+                let read_chunk = move |node: &StorageNode| {
+                    node.snapshots.read_chunk(chain, hash, || node.report_corruption(corruption))
+                };
+                if node.access_disk(read_chunk).await.is_err() {
+                    node.report_corruption(corruption);
+                }
+            }
         }
     }
 }

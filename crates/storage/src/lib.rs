@@ -22,6 +22,7 @@ pub use client::{
 };
 use interlane_network::Network;
 use interlane_primitives::Genesis;
+use interlane_runtime::SCAN_INTERVAL;
 use interlane_settlement::ConfigurationError;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -37,11 +38,13 @@ pub struct Config {
     pub retention_ms: Option<u64>,
     /// Size of one file of batches, which is the unit of deletion.
     pub segment_size_bytes: u32,
+    /// Pause before each scan of all batches and snapshots for corruption.
+    pub scan_interval_ms: u64,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { retention_ms: None, segment_size_bytes: 32 << 20 }
+        Self { retention_ms: None, segment_size_bytes: 32 << 20, scan_interval_ms: SCAN_INTERVAL.as_millis() as u64 }
     }
 }
 
@@ -74,6 +77,8 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
     runtime.spawn(uploads::write_batches(node.clone(), write_receiver));
     runtime.spawn(repair::repair_batches(node.clone()));
     runtime.spawn(repair::repair_snapshots(node.clone()));
+    runtime.spawn(corruption::scan_batches(node.clone()));
+    runtime.spawn(corruption::scan_chunks(node.clone()));
     runtime.spawn(corruption::replace_corrupt_data(node.clone()));
     runtime.spawn(retention::maintain_segments(node.clone()));
     Ok(Handle(node))

@@ -164,3 +164,46 @@ fn large_logs_count_towards_the_backlog() {
         assert!(history.is_backlogged());
     });
 }
+
+#[test]
+fn damage_to_the_last_segment_never_yields_the_receipts_of_another_block() {
+    for is_truncated in [false, true] {
+        Simulation::run(1, |simulation| async move {
+            let (runtime, mut source) = (simulation.start_process("node"), TestChain::new());
+            let add_blocks = |runtime: &Runtime, source: &mut TestChain| {
+                let (history, chain) = open_history(runtime);
+                (0..3).for_each(|_| source.add_block(0, 0));
+                source.append_all(&chain);
+                history.sync().unwrap();
+                chain
+            };
+            add_blocks(&runtime, &mut source);
+            let directory = runtime.open_directory("history").unwrap().open_subdirectory("blocks").unwrap();
+            let segment = directory.open_file(&directory.list_files().unwrap()[0]).unwrap();
+            if is_truncated { segment.set_length(20) } else { segment.write_at(20, b"corrupt") }.unwrap();
+
+            let chain = add_blocks(&simulation.start_process("node"), &mut source);
+            let result = chain.get_block(1);
+            assert!(matches!(result, Err(HistoryError::Io(_))), "{result:?}");
+            source.assert_blocks(&chain, if is_truncated { 4 } else { 2 });
+        });
+    }
+}
+
+#[test]
+fn a_lost_segment_is_an_error_instead_of_an_unknown_hash() {
+    Simulation::run(1, |simulation| async move {
+        let (runtime, mut source) = (simulation.start_process("node"), TestChain::new());
+        let (history, chain) = open_history(&runtime);
+        while count_files(&runtime, "blocks") < 2 {
+            source.add_block(0, 0);
+            source.append_all(&chain);
+            history.sync().unwrap();
+        }
+        let directory = runtime.open_directory("history").unwrap().open_subdirectory("blocks").unwrap();
+        directory.remove_file(&directory.list_files().unwrap()[0]).unwrap();
+        let (_history, chain) = open_history(&simulation.start_process("node"));
+        let result = chain.find_blocks_by_hash(source.blocks[0].0.receipts[0].hash, u64::MAX);
+        assert!(matches!(result, Err(HistoryError::Io(_))), "{result:?}");
+    });
+}

@@ -102,7 +102,7 @@ impl Cluster {
         if VALIDATORS.contains(&host) {
             let config = interlane_base::Config { retention_ms, ..Default::default() };
             interlane_base::start(&network, genesis.clone(), config).await.unwrap();
-            let config = interlane_storage::Config { retention_ms, segment_size_bytes: 512 };
+            let config = interlane_storage::Config { retention_ms, segment_size_bytes: 512, ..Default::default() };
             interlane_storage::start(&network, genesis.clone(), config).unwrap();
         }
         if SEQUENCERS.contains(&host) {

@@ -21,7 +21,7 @@ fn run_on_both_runtimes(test: impl AsyncFn(Runtime)) {
 }
 
 fn open_log(runtime: &Runtime) -> SegmentLog {
-    SegmentLog::open(runtime.open_directory("log").unwrap(), 100).unwrap()
+    SegmentLog::open(runtime.open_directory("log").unwrap(), 100, None).unwrap()
 }
 
 fn read_payloads(log: &SegmentLog) -> Vec<Vec<u8>> {

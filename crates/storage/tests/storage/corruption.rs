@@ -53,6 +53,31 @@ fn a_corrupt_snapshot_chunk_is_replaced() {
 }
 
 #[test]
+fn a_scan_replaces_corrupt_data_that_nobody_reads() {
+    Simulation::run(1, |simulation| async move {
+        let mut group = Group::start(simulation.clone(), None).await;
+        for seed in 0..3 {
+            group.order_batch(&create_batch(seed)).await;
+        }
+        group.upload_snapshot(&group.keys.verifiers[0], 1, 1).await.unwrap();
+        simulation.sleep(REPAIR_DELAY).await;
+        let (runtime, hash) =
+            (simulation.start_process("base-0"), SnapshotDescriptor::hash_chunk(&create_chunks(1)[0]));
+        let batches = runtime.open_directory("batches").unwrap();
+        batches.open_file(&batches.list_files().unwrap()[0]).unwrap().write_at(100, &[0xff]).unwrap();
+        let chunks = runtime.open_directory("stored-snapshots").unwrap().open_subdirectory(&CHAIN.to_string()).unwrap();
+        chunks.write_file(&hash.to_string(), b"corrupt").unwrap();
+        group.config.scan_interval_ms = 1000;
+        group.restart_member(0).await;
+
+        simulation.sleep(4 * REPAIR_DELAY).await;
+        assert!(group.has_batch(0, &create_batch(0)).await);
+        let chunk = fetch_snapshot_chunk(&group.sequencer, &group.members[..1], CHAIN, hash).await;
+        assert_eq!(chunk.unwrap(), create_chunks(1)[0]);
+    });
+}
+
+#[test]
 fn repair_detects_omitted_inputs() {
     Simulation::run(1, |simulation| async move {
         let group = Group::start(simulation.clone(), None).await;

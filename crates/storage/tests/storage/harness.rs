@@ -22,7 +22,7 @@ pub struct Group {
     pub keys: TestNetwork,
     pub sequencer: Network,
     pub members: Vec<NodeId>,
-    config: Config,
+    pub config: Config,
     base: Option<ViewWatch>,
 }
 
@@ -37,7 +37,7 @@ impl Group {
             members: keys.genesis.validators.clone(),
             simulation,
             keys,
-            config: Config { retention_ms, segment_size_bytes: 1 },
+            config: Config { retention_ms, segment_size_bytes: 1, ..Config::default() },
             base: None,
         };
         for index in 0..group.members.len() {
