@@ -26,7 +26,7 @@ use crate::application::ApplicationAdapter;
 use crate::certificate::Scheme;
 use crate::entry::Entry;
 use crate::progress::{ACKNOWLEDGEMENT_BATCH_SIZE, ActivityReporter, EntryReporter, Progress};
-use crate::rejoin::RejoinGuard;
+use crate::rejoin::{JournalSummary, RejoinGuard, VotingStart};
 use crate::vote_mark::VoteMark;
 use crate::{Application, Config, LogError};
 
@@ -80,9 +80,9 @@ pub(crate) async fn start_engine(
         config,
     };
     let guard = RejoinGuard { context, network: network.clone(), scheme, vote_mark, progress };
-    let is_journal_current = guard.check_journal(engine.page_cache.clone()).await?;
+    let journal = guard.read_journal(engine.page_cache.clone()).await?;
     let marshal = engine.start_marshal().await?;
-    runtime.spawn(Box::pin(engine.run_simplex(guard, is_journal_current, marshal.clone(), application)));
+    runtime.spawn(Box::pin(engine.run_simplex(guard, journal, marshal.clone(), application)));
     Ok(marshal)
 }
 
@@ -163,17 +163,18 @@ impl Engine {
     async fn run_simplex(
         self,
         guard: RejoinGuard,
-        is_journal_current: bool,
+        journal: JournalSummary,
         mut marshal: Marshal,
         application: Arc<dyn Application>,
     ) {
         // A peer may vote as soon as it has this node's answer, so the channels are opened first.
-        let [votes, mut certificates, resolver] = [Channel::Vote, Channel::Certificate, Channel::Resolver]
+        let [mut votes, mut certificates, resolver] = [Channel::Vote, Channel::Certificate, Channel::Resolver]
             .map(|channel| self.transport.open_channel(channel));
-        guard.serve_peers(is_journal_current);
         let mut floor = Floor::Genesis(self.genesis.digest());
-        if !is_journal_current && let Some(safe) = guard.wait_for_safe_floor(&mut certificates.1, &mut marshal).await {
-            floor = Floor::Finalized(safe);
+        match guard.wait_for_voting_start(&journal, &mut certificates.1, &mut marshal).await {
+            VotingStart::FromJournal => {}
+            VotingStart::AfterFinalization(finalization) => floor = Floor::Finalized(finalization),
+            VotingStart::AfterView(view) => votes.0.min_vote_view = view + 1,
         }
 
         let Config { block_time, timeout_margin, .. } = self.config;

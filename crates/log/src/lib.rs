@@ -10,6 +10,7 @@ mod certificate;
 mod engine;
 mod entry;
 mod progress;
+mod received_votes;
 mod rejoin;
 mod vote_mark;
 

@@ -8,7 +8,11 @@ crate::define_methods! {
     151: BlockMessage => (),
     152: BackfillMessage => (),
     153: GetHighestCertificate => Option<Bytes>,
+    154: GetReceivedVotes => Vec<Bytes>; max_elements = MAX_RECEIVED_VOTES,
 }
+
+/// Votes in one answer to [`GetReceivedVotes`].
+pub const MAX_RECEIVED_VOTES: usize = 8;
 
 /// Notification: a small message of simplex, in the library's encoding.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -32,3 +36,7 @@ pub struct BackfillMessage(pub Bytes);
 /// The connection's session keys are fresh, so an old answer cannot be replayed.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetHighestCertificate;
+
+/// Call: the newest distinct votes that the validator has received from the caller, since it started.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetReceivedVotes;

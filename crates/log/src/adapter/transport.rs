@@ -8,7 +8,6 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
 use commonware_codec::DecodeExt;
-use commonware_consensus::Viewable;
 use commonware_consensus::simplex::types::Vote;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256::Digest;
@@ -27,7 +26,8 @@ use tokio::sync::mpsc;
 
 use crate::certificate::Scheme;
 use crate::entry::MAX_ENTRY_BYTES;
-use crate::vote_mark::{VoteId, VoteKind, VoteMark};
+use crate::received_votes::ReceivedVotes;
+use crate::vote_mark::{VoteId, VoteMark};
 
 /// Unread messages of one peer on one channel. Each peer has its own queue, so a flood displaces no other peer.
 const QUEUE_CAPACITY: usize = 128;
@@ -52,6 +52,7 @@ struct Shared {
     network: Network,
     validators: Set<PublicKey>,
     vote_mark: Arc<VoteMark>,
+    received_votes: Arc<ReceivedVotes>,
     queues: Mutex<BTreeMap<(Channel, NodeId), PeerQueue>>,
     blocked_until: Mutex<BTreeMap<NodeId, Instant>>,
     /// The library's actors stop when their subscription to the peer set closes.
@@ -68,6 +69,7 @@ impl Transport {
             network: network.clone(),
             validators,
             vote_mark,
+            received_votes: ReceivedVotes::serve_peers(network),
             queues: Mutex::default(),
             blocked_until: Mutex::default(),
             peer_set_senders: Mutex::default(),
@@ -96,7 +98,7 @@ impl Transport {
             self.0.queues.lock().insert((channel, key.into()), (key.clone(), sender));
             streams.push(stream::poll_fn(move |context| receiver.poll_recv(context)).boxed());
         }
-        (Outbound { transport: self.clone(), channel }, Inbound(streams))
+        (Outbound { transport: self.clone(), channel, min_vote_view: 0 }, Inbound(streams))
     }
 }
 
@@ -108,6 +110,9 @@ impl Shared {
     fn enqueue_message(&self, channel: Channel, peer: NodeId, bytes: Bytes) {
         let carries_blocks = matches!(channel, Channel::Block | Channel::Backfill);
         let max_length = MAX_CONTROL_MESSAGE_BYTES + if carries_blocks { MAX_ENTRY_BYTES } else { 0 };
+        if channel == Channel::Vote && bytes.len() <= max_length && self.queues.lock().contains_key(&(channel, peer)) {
+            self.received_votes.insert_vote(peer, &bytes);
+        }
         let enqueue =
             |(key, queue): &PeerQueue| bytes.len() <= max_length && queue.try_send((key.clone(), bytes.into())).is_ok();
         if self.is_blocked(peer) || !self.queues.lock().get(&(channel, peer)).is_some_and(enqueue) {
@@ -115,14 +120,10 @@ impl Shared {
         }
     }
 
-    fn record_vote(&self, bytes: Bytes) -> std::io::Result<()> {
-        let vote = Vote::<Scheme, Digest>::decode(bytes).map_err(std::io::Error::other)?;
-        let kind = match vote {
-            Vote::Notarize(_) => VoteKind::Notarize,
-            Vote::Nullify(_) => VoteKind::Nullify,
-            Vote::Finalize(_) => VoteKind::Finalize,
-        };
-        self.vote_mark.record_vote(VoteId { view: vote.view().get(), kind })
+    /// Returns `false` for a vote below `min_view`, which must not be sent.
+    fn record_vote(&self, bytes: Bytes, min_view: u64) -> std::io::Result<bool> {
+        let vote = VoteId::from(&Vote::<Scheme, Digest>::decode(bytes).map_err(std::io::Error::other)?);
+        if vote.view < min_view { Ok(false) } else { self.vote_mark.record_vote(vote).map(|()| true) }
     }
 }
 
@@ -168,6 +169,8 @@ impl p2p::Blocker for Transport {
 pub(crate) struct Outbound {
     transport: Transport,
     channel: Channel,
+    /// Votes in lower views are dropped.
+    pub min_vote_view: u64,
 }
 
 pub(crate) struct AddressedOutbound<'a> {
@@ -203,8 +206,9 @@ impl p2p::CheckedSender for AddressedOutbound<'_> {
         let peers: Vec<_> = self.recipients.iter().map(NodeId::from).collect();
         let bytes = Bytes::copy_from_slice(message.into().coalesce().as_ref());
         match self.outbound.channel {
-            Channel::Vote => match shared.record_vote(bytes.clone()) {
-                Ok(()) => shared.network.broadcast(&peers, &ConsensusMessage::Vote(bytes)),
+            Channel::Vote => match shared.record_vote(bytes.clone(), self.outbound.min_vote_view) {
+                Ok(false) => {}
+                Ok(true) => shared.network.broadcast(&peers, &ConsensusMessage::Vote(bytes)),
                 Err(error) => {
                     tracing::error!(%error, "cannot write the vote mark, so the vote is not sent");
                     return Unreliable::Rejected;

@@ -60,6 +60,77 @@ fn proposer_with_an_old_disk_does_not_vote_twice_in_its_view() {
 }
 
 #[test]
+fn proposer_restored_with_its_vote_mark_does_not_vote_twice_in_its_view() {
+    Simulation::run(6, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        let mut proposer = cluster.proposer.subscribe();
+        proposer.changed().await.unwrap();
+        let index = *proposer.borrow();
+        simulation.sleep(BLOCK_TIME / 2).await;
+        let image = simulation.copy_disk(HOSTS[index]);
+        // The others receive the proposal but not each other's votes, so the view stays open.
+        for source in HOSTS.iter().filter(|&&host| host != HOSTS[index]) {
+            HOSTS.iter().for_each(|destination| simulation.set_link_blocked(source, destination, true));
+        }
+        simulation.sleep(BLOCK_TIME).await;
+        simulation.restore_machine(HOSTS[index], &image);
+        cluster.start_replica(index).await;
+        HOSTS.iter().for_each(|source| simulation.set_link_blocked(source, HOSTS[index], false));
+        simulation.sleep(Duration::from_secs(1)).await;
+        assert!(!cluster.logs[&index].is_voting());
+
+        simulation.heal_partitions();
+        cluster.wait_for_agreement().await;
+    });
+}
+
+fn request_forced_rejoin(simulation: &Simulation, index: usize) {
+    simulation.start_process(HOSTS[index]).open_key_directory().unwrap().write_file("force-rejoin", b"").unwrap();
+}
+
+#[test]
+fn two_replicas_with_empty_disks_halt_until_forced_and_then_keep_every_committed_entry() {
+    Simulation::run(7, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        for step in 0..40 {
+            cluster.proposer.subscribe().changed().await.unwrap();
+            simulation.sleep(BLOCK_TIME + Duration::from_micros(200 * step as u64)).await;
+            let (&replica, log) = cluster.logs.iter().max_by_key(|(_, log)| log.get_tip_index()).unwrap();
+            let committed = cluster.read_header(replica, log.get_tip_index()).await;
+            let lost_replicas = [step % 4, (step + 1 + step / 4 % 2) % 4];
+            lost_replicas.iter().for_each(|&index| simulation.wipe_disk(HOSTS[index]));
+            for index in lost_replicas {
+                cluster.start_replica(index).await;
+            }
+            simulation.sleep(Duration::from_secs(1)).await;
+            assert!(lost_replicas.iter().all(|index| !cluster.logs[index].is_voting()));
+
+            HOSTS.iter().for_each(|host| simulation.kill_process(host));
+            lost_replicas.iter().for_each(|&index| request_forced_rejoin(&simulation, index));
+            for index in 0..4 {
+                cluster.start_replica(index).await;
+            }
+            cluster.wait_for_agreement().await;
+            cluster.assert_committed(&committed).await;
+        }
+    });
+}
+
+#[test]
+fn a_quorum_with_empty_disks_cannot_be_forced_to_rejoin() {
+    Simulation::run(8, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        HOSTS[..3].iter().for_each(|host| simulation.wipe_disk(host));
+        for index in 0..3 {
+            request_forced_rejoin(&simulation, index);
+            cluster.start_replica(index).await;
+        }
+        simulation.sleep(Duration::from_secs(10)).await;
+        assert!((0..3).all(|index| !cluster.logs[&index].is_voting()));
+    });
+}
+
+#[test]
 fn replica_with_an_empty_disk_waits_for_a_quorum_of_peers_and_then_replaces_a_dead_one() {
     Simulation::run(3, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone()).await;

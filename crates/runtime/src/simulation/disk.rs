@@ -67,8 +67,12 @@ impl Disk {
         }
     }
 
+    pub fn from_image(image: DiskImage) -> Self {
+        Self(Arc::new(Mutex::new(image)))
+    }
+
     pub fn fork(&self) -> Self {
-        Self(Arc::new(Mutex::new(self.create_image())))
+        Self::from_image(self.create_image())
     }
 
     pub fn create_image(&self) -> DiskImage {

@@ -158,6 +158,12 @@ impl Simulation {
         });
     }
 
+    /// Like [`Self::restore_disk`], for the key directory too, as with a snapshot of a whole machine.
+    pub fn restore_machine(&self, host: &str, image: &DiskImage) {
+        self.kill_process(host);
+        self.update_host(host, |state| state.disk = Disk::from_image(image.clone()));
+    }
+
     /// While `is_full` is set, writes to the data directory of `host` fail with `StorageFull`.
     pub fn set_disk_full(&self, host: &str, is_full: bool) {
         self.update_host(host, |state| state.disk.set_full(is_full));

@@ -1,0 +1,65 @@
+//! Reads the journal of simplex before simplex starts.
+
+use std::collections::BTreeSet;
+
+use commonware_consensus::Viewable;
+use commonware_consensus::simplex::types::Artifact;
+use commonware_cryptography::certificate::Scheme as _;
+use commonware_cryptography::sha256::Digest;
+use commonware_runtime::ReadOptions;
+use commonware_runtime::buffer::paged::CacheRef;
+use commonware_storage::journal::segmented::variable::{self, Journal};
+
+use super::RejoinGuard;
+use crate::LogError;
+use crate::adapter::JOURNAL_PARTITION;
+use crate::certificate::{Certificate, Scheme};
+use crate::engine::{REPLAY_BUFFER_BYTES, WRITE_BUFFER_BYTES};
+use crate::vote_mark::{VoteId, VoteKind};
+
+/// The votes that the journal keeps simplex from contradicting.
+pub(crate) struct JournalSummary {
+    votes: BTreeSet<VoteId>,
+    finalized_view: u64,
+}
+
+impl JournalSummary {
+    pub(super) fn covers_vote(&self, vote: &VoteId) -> bool {
+        vote.view <= self.finalized_view || self.votes.contains(vote)
+    }
+}
+
+impl RejoinGuard {
+    /// Returns the journaled votes, and observes the journaled certificates.
+    pub async fn read_journal(&self, page_cache: CacheRef) -> Result<JournalSummary, LogError> {
+        let config = variable::Config {
+            partition: JOURNAL_PARTITION.into(),
+            compression: None,
+            codec_config: self.scheme.participants().len(),
+            page_cache,
+            write_buffer: WRITE_BUFFER_BYTES,
+        };
+        let mut votes = BTreeSet::new();
+        let mut finalized_view = 0;
+        let journal = Journal::<_, Artifact<Scheme, Digest>>::init(self.context.clone(), config).await?;
+        let mut replay = journal.replay(0, 0, REPLAY_BUFFER_BYTES, ReadOptions::default()).await?;
+        while let Some(item) = replay.next().await {
+            let (_, _, _, artifact) = item?;
+            let view = artifact.view().get();
+            let mut add_vote = |kind| _ = votes.insert(VoteId { view, kind });
+            match artifact {
+                Artifact::Notarize(_) => add_vote(VoteKind::Notarize),
+                Artifact::Nullify(_) => add_vote(VoteKind::Nullify),
+                Artifact::Finalize(_) => add_vote(VoteKind::Finalize),
+                Artifact::Notarization(value) => self.progress.observe_certificate(Certificate::Notarization(value)),
+                Artifact::Nullification(value) => self.progress.observe_certificate(Certificate::Nullification(value)),
+                Artifact::Finalization(value) => {
+                    finalized_view = finalized_view.max(view);
+                    self.progress.observe_certificate(Certificate::Finalization(value));
+                }
+                Artifact::Certification(..) => {}
+            }
+        }
+        Ok(JournalSummary { votes, finalized_view })
+    }
+}

@@ -1,0 +1,177 @@
+//! Decides from which view a starting validator may vote.
+//!
+//! The library treats a lost or old journal as the truth, and would sign a second, different vote in an open view.
+//! `journal/validator-rejoin.md` derives the rules.
+
+mod journal;
+mod queries;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_codec::{Decode, Encode};
+use commonware_consensus::simplex::types::{Activity, Vote};
+use commonware_consensus::types::Epoch;
+use commonware_consensus::{Epochable, Reporter, Viewable};
+use commonware_cryptography::certificate::Scheme as _;
+use commonware_cryptography::sha256::Digest;
+use commonware_p2p::Receiver;
+use commonware_parallel::Sequential;
+use interlane_network::Network;
+use interlane_wire::Refusal;
+use interlane_wire::log::GetHighestCertificate;
+
+pub(crate) use self::journal::JournalSummary;
+use crate::adapter::{Context, Inbound};
+use crate::certificate::{Certificate, Finalization, Scheme};
+use crate::engine::Marshal;
+use crate::progress::Progress;
+use crate::vote_mark::{VoteId, VoteKind, VoteMark};
+
+/// How far a lost vote can be above the highest certificate of a quorum of peers. A proposer votes in view v while it
+/// holds a certificate for v-2. One of that certificate's honest signers is in the quorum, and holds one for v-4.
+const VIEW_MARGIN: u64 = 4;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// An operator creates this file beside the key after more than f validators have lost their journals.
+const FORCE_REJOIN_FILE: &str = "force-rejoin";
+
+/// Where simplex starts to vote.
+pub(crate) enum VotingStart {
+    FromJournal,
+    AfterFinalization(Finalization),
+    /// Simplex starts from its journal, and its votes up to this view are not sent.
+    AfterView(u64),
+}
+
+impl From<&Vote<Scheme, Digest>> for VoteId {
+    fn from(vote: &Vote<Scheme, Digest>) -> Self {
+        let kind = match vote {
+            Vote::Notarize(_) => VoteKind::Notarize,
+            Vote::Nullify(_) => VoteKind::Nullify,
+            Vote::Finalize(_) => VoteKind::Finalize,
+        };
+        Self { view: vote.view().get(), kind }
+    }
+}
+
+pub(crate) struct RejoinGuard {
+    pub context: Context,
+    pub network: Network,
+    pub scheme: Scheme,
+    pub vote_mark: Arc<VoteMark>,
+    pub progress: Arc<Progress>,
+}
+
+impl RejoinGuard {
+    /// Waits until the node can vote without contradicting any earlier vote of its key.
+    pub async fn wait_for_voting_start(
+        &self,
+        journal: &JournalSummary,
+        certificates: &mut Inbound,
+        marshal: &mut Marshal,
+    ) -> VotingStart {
+        let is_forced = self.take_force_request().unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot remove the request to force a rejoin, so it is ignored");
+            false
+        });
+        let marked_votes = self.vote_mark.get_votes();
+        let mut known_votes = Vec::from_iter(marked_votes.into_iter().flatten());
+        let is_current =
+            |votes: &[VoteId]| marked_votes.is_some() && votes.iter().all(|vote| journal.covers_vote(vote));
+        if is_current(&known_votes) {
+            // The mark may have been restored together with the journal.
+            known_votes.extend(self.fetch_sent_votes().await);
+        }
+        let last_voted_view = known_votes.iter().map(|vote| vote.view).max().unwrap_or(0);
+        if is_current(&known_votes) {
+            self.serve_peers(None);
+            VotingStart::FromJournal
+        } else if is_forced {
+            self.serve_peers(Some(Ok(None)));
+            VotingStart::AfterView(self.fetch_surviving_view().await)
+        } else {
+            let refusal = Refusal::Unavailable("the validator is rejoining".into());
+            self.serve_peers((last_voted_view > 0).then_some(Err(refusal)));
+            let floor = self.wait_for_safe_floor(last_voted_view, certificates, marshal).await;
+            floor.map_or(VotingStart::FromJournal, VotingStart::AfterFinalization)
+        }
+    }
+
+    /// Returns whether [`FORCE_REJOIN_FILE`] existed. It applies to one start only.
+    fn take_force_request(&self) -> std::io::Result<bool> {
+        let directory = self.context.runtime().open_key_directory()?;
+        let is_requested = directory.read_file(FORCE_REJOIN_FILE)?.is_some();
+        if is_requested {
+            directory.remove_file(FORCE_REJOIN_FILE)?;
+        }
+        Ok(is_requested)
+    }
+
+    /// Answers other validators' guards. A node that has lost votes knows too little, and gives `initial_answer` until
+    /// it has rejoined.
+    fn serve_peers(&self, initial_answer: Option<Result<Option<Bytes>, Refusal>>) {
+        let progress = self.progress.clone();
+        self.network.serve_calls(move |_, GetHighestCertificate| {
+            let answer = initial_answer.clone().filter(|_| !progress.is_voting.load(Ordering::Relaxed));
+            std::future::ready(
+                answer.unwrap_or_else(|| Ok(progress.highest_certificate.lock().as_ref().map(Encode::encode))),
+            )
+        });
+    }
+
+    /// Follows the log without voting until a finalization covers every view in which this key may have voted, and
+    /// returns that finalization. Returns `None` if the network is new.
+    async fn wait_for_safe_floor(
+        &self,
+        last_voted_view: u64,
+        certificates: &mut Inbound,
+        marshal: &mut Marshal,
+    ) -> Option<Finalization> {
+        let mut peer_query = pin!(self.fetch_certified_view());
+        let certified_view = loop {
+            tokio::select! {
+                biased;
+                view = &mut peer_query => break view,
+                _ = self.receive_finalization(certificates, marshal) => {}
+            }
+        };
+        let last_unsafe_view = certified_view.map_or(0, |view| view + VIEW_MARGIN).max(last_voted_view);
+        while let Err(error) = self.vote_mark.record_vote(VoteId { view: last_unsafe_view, kind: VoteKind::Unknown }) {
+            tracing::error!(%error, "cannot write the vote mark");
+            self.context.runtime().sleep(REQUEST_TIMEOUT).await;
+        }
+        if last_unsafe_view == 0 {
+            return None;
+        }
+        tracing::warn!(last_unsafe_view, "the consensus journal is missing or old; following the log without voting");
+        loop {
+            let finalization = self.receive_finalization(certificates, marshal).await;
+            if finalization.view().get() >= last_unsafe_view {
+                return Some(finalization);
+            }
+        }
+    }
+
+    /// Waits for a valid finalization, and passes it to marshal, which fetches the blocks below it.
+    async fn receive_finalization(&self, certificates: &mut Inbound, marshal: &mut Marshal) -> Finalization {
+        while let Ok((_, bytes)) = certificates.recv().await {
+            let bytes = Bytes::copy_from_slice(bytes.as_ref());
+            if let Some(Certificate::Finalization(finalization)) = self.accept_certificate(bytes) {
+                marshal.report(Activity::Finalization(finalization.clone()));
+                return finalization;
+            }
+        }
+        std::future::pending().await
+    }
+
+    fn accept_certificate(&self, bytes: Bytes) -> Option<Certificate> {
+        let certificate = Certificate::decode_cfg(bytes, &self.scheme.participants().len()).ok()?;
+        let is_valid = certificate.epoch() == Epoch::zero()
+            && certificate.verify(&mut self.context.clone(), &self.scheme, &Sequential);
+        is_valid.then(|| self.progress.observe_certificate(certificate.clone()))?;
+        Some(certificate)
+    }
+}
