@@ -6,9 +6,17 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use interlane_merkle::verify_inclusion;
 use interlane_network::Network;
-use interlane_primitives::{BlockRef, Hash, QueueId, Registry};
+use interlane_primitives::{BlockRef, ChainId, Hash, QueueId, Registry};
 use interlane_wire::rollup::{ChannelProofs, GetChannels};
 use rand::seq::IteratorRandom;
+
+/// Returns whether the records of `proofs` are those of `chain` under `chains_root`.
+pub fn verify_channel_proofs(proofs: &ChannelProofs, chain: ChainId, chains_root: Hash) -> bool {
+    let commitment = &proofs.chain.record.commitment;
+    commitment.chain == chain
+        && verify_inclusion(chains_root, &proofs.chain).is_ok()
+        && proofs.channels.iter().all(|channel| verify_inclusion(commitment.outbox_root, channel).is_ok())
+}
 
 /// Returns the finalized consumed count of each of `queues`, which share one consumer, from a node of it.
 ///
@@ -23,7 +31,7 @@ pub async fn fetch_consumed_counts(
     timeout: Duration,
     get_chains_root: impl Fn(BlockRef) -> Option<Hash>,
 ) -> Option<Vec<(QueueId, u64)>> {
-    let (index, spec) = registry.find_chain(queues.first()?.consumer)?;
+    let (_, spec) = registry.find_chain(queues.first()?.consumer)?;
     let nodes =
         spec.operators.iter().chain(&spec.verifiers).copied().choose_multiple(&mut network.runtime().create_rng(), 2);
     let mut request = GetChannels { chain: spec.id, peers: queues.iter().map(|queue| queue.producer).collect() };
@@ -31,10 +39,8 @@ pub async fn fetch_consumed_counts(
     let mut answers: FuturesUnordered<_> =
         nodes.into_iter().map(|node| network.call(node, &request, timeout)).collect();
 
-    let is_proved = |ChannelProofs { header, chain, channels }: &ChannelProofs| {
-        chain.proof.index == index
-            && get_chains_root(*header).is_some_and(|root| verify_inclusion(root, chain).is_ok())
-            && channels.iter().all(|channel| verify_inclusion(chain.record.commitment.outbox_root, channel).is_ok())
+    let is_proved = |proofs: &ChannelProofs| {
+        get_chains_root(proofs.header).is_some_and(|root| verify_channel_proofs(proofs, spec.id, root))
     };
     let proofs = loop {
         if let Some(proofs) = answers.next().await?.ok().filter(is_proved) {

@@ -33,6 +33,11 @@ struct Source {
 }
 
 impl Source {
+    /// Creates a source that subscribes after `timer`.
+    fn new(timer: Sleep) -> Self {
+        Self { subscription: None, timer, updates: VecDeque::new() }
+    }
+
     fn push_update(&mut self, update: BaseUpdate, light_client: &LightClient) -> Result<(), VerificationError> {
         let height = update.header.height;
         self.updates.retain(|earlier| earlier.header.height < height);
@@ -70,8 +75,7 @@ pub struct BaseFeed {
 impl BaseFeed {
     pub(crate) fn new(client: BaseClient, view: BaseView) -> Self {
         let idle_validators = VecDeque::from(client.shuffle_validators());
-        let create_source =
-            |_| Source { subscription: None, timer: client.runtime().sleep(Duration::ZERO), updates: VecDeque::new() };
+        let create_source = |_| Source::new(client.runtime().sleep(Duration::ZERO));
         Self {
             sources: (0..=get_fault_tolerance(idle_validators.len())).map(create_source).collect(),
             client,
@@ -114,6 +118,7 @@ impl BaseFeed {
 
     fn poll_source(&mut self, index: usize, context: &mut Context<'_>) -> Poll<Result<BaseEvent, FetchError>> {
         let silence_timeout = Duration::from_secs(1) + 4 * self.client.light_client().parameters().block_time();
+        let source_count = self.sources.len();
         let source = &mut self.sources[index];
         // The bound keeps a validator that floods the feed with old blocks from starving the other sources.
         for _ in 0..MAX_UNCERTIFIED_UPDATES {
@@ -142,11 +147,17 @@ impl BaseFeed {
                 continue;
             }
             source.timer = self.client.runtime().sleep(silence_timeout);
-            if update.is_head {
-                self.reached_validators.insert(validator);
+            let is_head = update.is_head;
+            let event = is_new.then(|| self.view.apply(update)).transpose()?;
+            if is_head
+                && !self.reached_validators.insert(validator)
+                && self.reached_validators.len() < source_count
+            {
+                // The other sources may never report their heads, so this one moves on to a further validator.
+                *source = Source::new(self.client.runtime().sleep(Duration::ZERO));
+                self.idle_validators.push_back(validator);
             }
-            if is_new {
-                let event = self.view.apply(update)?;
+            if let Some(event) = event {
                 self.client.learn_addresses(&self.view.finalized().registry);
                 self.failed_validators.clear();
                 self.pruned_validators.clear();

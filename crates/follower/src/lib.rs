@@ -12,7 +12,7 @@ mod view;
 mod watch;
 
 pub use client::BaseClient;
-pub use consumed_counts::fetch_consumed_counts;
+pub use consumed_counts::{fetch_consumed_counts, verify_channel_proofs};
 pub use error::{FetchError, Pruned, VerificationError};
 pub use feed::BaseFeed;
 pub use light_client::{FinalizedHeader, FinalizedState, LightClient};

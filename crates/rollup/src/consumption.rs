@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use interlane_merkle::verify_inclusion;
+use interlane_follower::verify_channel_proofs;
 use interlane_primitives::{ChainId, ChannelRecord, Inclusion, NodeId, QueueHead, QueueId, QueueKind};
 use interlane_runtime::Instant;
 use interlane_wire::rollup::{ChannelProofs, GetChannels};
@@ -83,18 +83,10 @@ impl Node {
         }
     }
 
-    async fn verify_channel_proofs(
-        &self,
-        consumer: ChainId,
-        ChannelProofs { header, chain, channels }: &ChannelProofs,
-    ) -> bool {
+    async fn verify_channel_proofs(&self, consumer: ChainId, proofs: &ChannelProofs) -> bool {
         // If this fails, the header is missing below.
-        drop(self.runtime.timeout(CALL_TIMEOUT, self.headers.load_header(header.height)).await);
-        let commitment = &chain.record.commitment;
-        self.headers
-            .get_header(header.height)
-            .is_some_and(|(_, header)| verify_inclusion(header.chains_root, chain).is_ok())
-            && commitment.chain == consumer
-            && channels.iter().all(|channel| verify_inclusion(commitment.outbox_root, channel).is_ok())
+        drop(self.runtime.timeout(CALL_TIMEOUT, self.headers.load_header(proofs.header.height)).await);
+        let header = self.headers.get_header(proofs.header.height);
+        header.is_some_and(|(_, header)| verify_channel_proofs(proofs, consumer, header.chains_root))
     }
 }
