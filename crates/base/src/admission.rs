@@ -36,8 +36,8 @@ impl Validator {
         let mut slots = self.pools.slots.lock();
         let (conflict, is_new) = (slots.find_conflict(&slot.header), slots.insert_slot(slot.clone()));
         drop(slots);
-        if let Some(rival) = conflict.filter(|_| is_new) {
-            self.admit_equivocation(Box::new([rival, slot.header.clone()]))?;
+        if let Some(conflicting) = conflict.filter(|_| is_new) {
+            self.admit_equivocation(Box::new([conflicting, slot.header.clone()]))?;
         }
         Ok(is_new)
     }

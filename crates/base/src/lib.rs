@@ -12,6 +12,7 @@ mod chain;
 mod commit;
 mod config;
 mod consumed_counts;
+mod paid_items;
 mod pools;
 mod proposals;
 mod queries;

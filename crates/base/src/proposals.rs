@@ -9,6 +9,7 @@ use interlane_log::{Ancestry, Application};
 use interlane_primitives::{Block, Hashable};
 
 use crate::branch::Branch;
+use crate::paid_items::find_unserved_chain;
 use crate::validator::Validator;
 
 /// The validator as the log's application. The log starts first, and its requests are declined until this is set.
@@ -23,7 +24,7 @@ impl Application for ProposalHandler {
     fn verify(&self, ancestry: Ancestry) -> BoxFuture<'_, bool> {
         Box::pin(async {
             let Some(validator) = self.0.get() else { return false };
-            validator.apply_ancestry(ancestry).await.is_some_and(|branch| validator.check_timestamp(&branch))
+            validator.verify_block(ancestry).await.unwrap_or(false)
         })
     }
 }
@@ -46,6 +47,13 @@ impl Validator {
         self.insert_proposal(branch);
         metrics::histogram!("interlane_base_build_seconds").record(runtime.now() - started_at);
         Some(Arc::new(block))
+    }
+
+    async fn verify_block(&self, mut ancestry: Ancestry) -> Option<bool> {
+        let (block, parent) = (ancestry.next().await?, ancestry.next().await?);
+        let ancestry = futures::stream::iter([block.clone(), parent.clone()]).chain(ancestry);
+        let branch = self.apply_ancestry(ancestry.boxed()).await?;
+        Some(self.check_timestamp(&branch) && check_paid_items(&branch, &block, &parent))
     }
 
     /// Returns the state after the first block of `ancestry`, or `None` if that block is invalid, the log has
@@ -97,4 +105,15 @@ impl Validator {
         }
         is_acceptable
     }
+}
+
+/// `branch` ends in `block`. A chain that `block` itself adds takes no forced items yet.
+fn check_paid_items(branch: &Branch, block: &Block, parent: &Block) -> bool {
+    let chain_count = block.header.chain_count.min(parent.header.chain_count).into();
+    let unserved_chain = find_unserved_chain(&block.body.forced, &branch.settlement.registry().chains[..chain_count]);
+    if let Some(chain) = unserved_chain {
+        metrics::counter!("interlane_base_invalid_proposals_total").increment(1);
+        tracing::warn!(log_index = block.header.log_index, %chain, "a proposal omits a paid forced item");
+    }
+    unserved_chain.is_none()
 }

@@ -27,7 +27,7 @@ pub(crate) struct LedgerTransaction {
     origin: NodeId,
     raw: Bytes,
     gas_limit: u64,
-    forced: Option<ForcedItem>,
+    pub forced: Option<ForcedItem>,
 }
 
 impl LedgerTransaction {

@@ -28,9 +28,11 @@ struct SignerSlots {
 impl SlotPool {
     /// Returns a pooled header that, together with `header`, is evidence of equivocation.
     pub fn find_conflict(&self, header: &Signed<SlotHeader>) -> Option<Signed<SlotHeader>> {
-        let rivals = self.0.get(&header.signature.signer)?.slots.get(&header.value.number)?;
-        let mut headers = rivals.iter().map(|(slot, _)| &slot.header);
-        headers.find(|rival| rival.value.epoch_id == header.value.epoch_id && rival.value != header.value).cloned()
+        let candidates = self.0.get(&header.signature.signer)?.slots.get(&header.value.number)?;
+        let mut headers = candidates.iter().map(|(slot, _)| &slot.header);
+        headers
+            .find(|candidate| candidate.value.epoch_id == header.value.epoch_id && candidate.value != header.value)
+            .cloned()
     }
 
     /// Adds a slot that comes from its signer. Returns `false` for a duplicate, or if the signer's quota is full.
@@ -40,14 +42,14 @@ impl SlotPool {
         if signer.byte_count + byte_count > MAX_SIGNER_BYTES {
             return false;
         }
-        let rivals = signer.slots.entry(slot.header.value.number).or_default();
-        if rivals.iter().any(|(rival, _)| rival.header.value == slot.header.value) {
+        let candidates = signer.slots.entry(slot.header.value.number).or_default();
+        if candidates.iter().any(|(candidate, _)| candidate.header.value == slot.header.value) {
             return false;
         }
-        if rivals.len() >= MAX_SLOTS_PER_NUMBER {
-            signer.byte_count -= rivals.remove(0).1;
+        if candidates.len() >= MAX_SLOTS_PER_NUMBER {
+            signer.byte_count -= candidates.remove(0).1;
         }
-        rivals.push((slot, byte_count));
+        candidates.push((slot, byte_count));
         signer.byte_count += byte_count;
         true
     }
@@ -74,10 +76,10 @@ impl SlotPool {
             number <= finalized.slot_tip.number || anchor.height < lowest_anchor_height
         };
         for SignerSlots { slots, byte_count } in self.0.values_mut() {
-            slots.retain(|_, rivals| {
-                let removed = rivals.extract_if(.., |(slot, _)| is_obsolete(slot.header.value));
+            slots.retain(|_, candidates| {
+                let removed = candidates.extract_if(.., |(slot, _)| is_obsolete(slot.header.value));
                 *byte_count -= removed.map(|(_, size)| size).sum::<usize>();
-                !rivals.is_empty()
+                !candidates.is_empty()
             });
         }
     }

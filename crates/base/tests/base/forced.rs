@@ -17,11 +17,11 @@ use interlane_wire::rollup::{ChannelProofs, GetChannels};
 
 use crate::cluster::{Cluster, ROLLUP, ROLLUP_INDEX, assert_refused};
 
-const LEDGER: ChainId = TestNetwork::LEDGER;
+pub const LEDGER: ChainId = TestNetwork::LEDGER;
 /// After this long every validator has the feed's head, and none has proposed the next block.
 const PROPAGATION_DELAY: Duration = Duration::from_millis(10);
 
-fn sign_transaction(chain: ChainId, nonce: u64, to: Address, input: Vec<u8>) -> Bytes {
+pub fn sign_transaction(chain: ChainId, nonce: u64, to: Address, input: Vec<u8>) -> Bytes {
     let gas_limit = if chain == LEDGER { 8_000_000 } else { 21_000 };
     let fields =
         UnsignedTransaction { chain, nonce, gas_limit, to: Some(to), input: input.into(), ..Default::default() };
@@ -39,7 +39,7 @@ pub fn flood_ledger(cluster: &Cluster) {
     cluster.validators[&0].1.broadcast(cluster.client.validators(), &PostLedgerTransactions(transactions.collect()));
 }
 
-async fn list_forced_items(cluster: &Cluster, chain: ChainId) -> Vec<Item> {
+pub async fn list_forced_items(cluster: &Cluster, chain: ChainId) -> Vec<Item> {
     let batches = cluster.replay_blocks(0).await.into_iter().flat_map(|block| block.body.forced);
     batches.filter(|batch| batch.chain == chain).flat_map(|batch| batch.items).collect()
 }

@@ -1,16 +1,22 @@
-//! Validators that propose, and vote for, a fork below the finalized height.
+//! Validators that lie in their proposals, votes and feeds.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use alloy_sol_types::SolCall;
 use futures::StreamExt;
 use futures::future::BoxFuture;
+use interlane_execution::abi::{GATEWAY_ADDRESS, IGateway};
 use interlane_log::{Ancestry, Application, Config, Log};
-use interlane_primitives::{Block, Body, Hashable, Header};
+use interlane_network::Direction;
+use interlane_primitives::{Address, Block, Body, ForcedBatch, Hashable, Header, Item};
 use interlane_runtime::simulation::Simulation;
+use interlane_settlement::Settlement;
+use interlane_wire::base::{BaseUpdate, ChainFilter, SubscribeBase};
 
-use crate::cluster::{Cluster, HOSTS, TIMEOUT};
+use crate::cluster::{Cluster, HOSTS, ROLLUP, TIMEOUT};
+use crate::forced::{LEDGER, list_forced_items, sign_transaction};
 
 /// Proposes a new child of the genesis block in each of its views.
 struct ForkProposer {
@@ -40,7 +46,37 @@ impl Application for ForkProposer {
     }
 }
 
+/// Proposes blocks that hold `batches`, and that follow the settlement rules.
+struct ForcedProposer {
+    genesis: Settlement,
+    batches: Vec<ForcedBatch>,
+}
+
+impl Application for ForcedProposer {
+    fn propose(&self, ancestry: Ancestry) -> BoxFuture<'_, Option<Arc<Block>>> {
+        Box::pin(async move {
+            let (blocks, verifier) = (ancestry.collect::<Vec<_>>().await, self.genesis.network_id());
+            let parent = (blocks.iter().rev().filter(|block| block.header.log_index > 0))
+                .fold(self.genesis.clone(), |parent, block| parent.apply(block, &verifier).unwrap().settlement);
+            let mut builder = parent.begin_block(parent.get_next_interval_ms(), None, &verifier).unwrap();
+            self.batches.iter().for_each(|batch| builder.add_forced(batch.clone()).unwrap());
+            Some(Arc::new(builder.finish().block))
+        })
+    }
+
+    fn verify(&self, _ancestry: Ancestry) -> BoxFuture<'_, bool> {
+        Box::pin(async { true })
+    }
+}
+
 async fn start_liar(cluster: &mut Cluster, index: usize) -> Arc<ForkProposer> {
+    let genesis = cluster.client.light_client().genesis_header().clone();
+    let proposer = Arc::new(ForkProposer { genesis, proposal_count: AtomicU64::new(0) });
+    start_replica(cluster, index, proposer.clone()).await;
+    proposer
+}
+
+async fn start_replica(cluster: &mut Cluster, index: usize, application: Arc<dyn Application>) {
     cluster.validators.remove(&index);
     let genesis = cluster.client.light_client().genesis_header().clone();
     let config = Config {
@@ -49,10 +85,8 @@ async fn start_liar(cluster: &mut Cluster, index: usize) -> Arc<ForkProposer> {
         block_time: cluster.keys.genesis.parameters.block_time(),
         timeout_margin: Duration::from_millis(150),
     };
-    let proposer = Arc::new(ForkProposer { genesis, proposal_count: AtomicU64::new(0) });
     let network = cluster.start_endpoint(HOSTS[index], &cluster.keys.validators[index]);
-    Log::start(&network, config, proposer.clone()).await.unwrap();
-    proposer
+    Log::start(&network, config, application).await.unwrap();
 }
 
 #[test]
@@ -83,6 +117,44 @@ fn f20_fork_below_finality_from_a_quorum_halts_a_validator_also_after_a_restart(
                 .await;
             assert!(handle.get_head().height >= cluster.feed.view().head().header.height);
             cluster.start_validator(0).await;
+        }
+    });
+}
+
+#[test]
+fn a_fee_for_forced_inclusion_is_taken_only_with_its_item_and_the_gas_to_run_it() {
+    let [paid, other] = [0, 1].map(|nonce| sign_transaction(ROLLUP, nonce, Address::ZERO, Vec::new()));
+    let call = IGateway::forceTransactionCall { chainId: ROLLUP.0, transaction: paid.clone().into() };
+    let payment = Item::Transaction(sign_transaction(LEDGER, 0, GATEWAY_ADDRESS, call.abi_encode()));
+    for (transactions, gas, is_accepted) in [
+        (vec![&paid], 21_000, true),
+        (vec![], 0, false),
+        (vec![&other], 21_000, false),
+        (vec![&paid], 20_999, false),
+        (vec![&other, &paid], 21_000, false),
+    ] {
+        let items = Vec::from_iter(transactions.into_iter().cloned().map(Item::Transaction));
+        let mut batches = vec![ForcedBatch { chain: LEDGER, gas: 8_000_000, items: vec![payment.clone()] }];
+        batches.extend((!items.is_empty()).then_some(ForcedBatch { chain: ROLLUP, gas, items }));
+        Simulation::run(3, |simulation| async move {
+            let mut cluster = Cluster::start(simulation).await;
+            let genesis = Settlement::from_genesis(&cluster.keys.genesis).unwrap();
+            start_replica(&mut cluster, 3, Arc::new(ForcedProposer { genesis, batches: batches.clone() })).await;
+            cluster.finalize_blocks(20).await;
+            assert_eq!(!list_forced_items(&cluster, LEDGER).await.is_empty(), is_accepted, "{batches:?}");
+        });
+    }
+}
+
+#[test]
+fn a_validator_that_never_reports_its_head_keeps_no_follower_from_catching_up() {
+    Simulation::run(4, |simulation| async move {
+        let cluster = Cluster::start(simulation.clone()).await;
+        let hide_head = |_, update| Some(BaseUpdate { is_head: false, ..update });
+        cluster.validators[&0].1.intercept_responses::<SubscribeBase>(Direction::Outgoing, hide_head);
+        // Each feed selects two of the four validators at random.
+        for _ in 0..10 {
+            simulation.runtime().timeout(TIMEOUT, cluster.client.watch_latest(ChainFilter::All)).await.unwrap();
         }
     });
 }
