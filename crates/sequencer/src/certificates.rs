@@ -20,7 +20,10 @@ pub(crate) struct PooledCertificate {
     pub certificate: Arc<AvailabilityCertificate>,
     pub sequence: u64,
     pub arrived_at: Instant,
-    source: NodeId,
+    /// The sequencer that was the first to send it.
+    pub source: NodeId,
+    /// Whether this sequencer uploaded the batches.
+    pub is_own: bool,
     /// Checked on first use, so only the leader checks most certificates.
     is_valid: OnceLock<bool>,
 }
@@ -28,11 +31,6 @@ pub(crate) struct PooledCertificate {
 impl PooledCertificate {
     pub fn get_batch(&self, index: u16) -> &BatchInfo {
         &self.certificate.manifest.batches[usize::from(index)]
-    }
-
-    /// Returns whether [`Self::is_valid`] is already known to hold, as it is for the sequencer's own certificates.
-    pub fn is_verified(&self) -> bool {
-        self.is_valid.get() == Some(&true)
     }
 
     /// Returns whether the base layer accepts the signatures and the sizes of the batches.
@@ -65,7 +63,7 @@ impl CertificatePool {
         &mut self,
         certificate: Arc<AvailabilityCertificate>,
         source: NodeId,
-        is_verified: bool,
+        is_own: bool,
         now: Instant,
     ) -> Option<Arc<PooledCertificate>> {
         let key = (certificate.manifest.expiry_height, hash_value("pooled-certificate", &certificate));
@@ -79,12 +77,13 @@ impl CertificatePool {
         }
         *source_bytes += codec::get_encoded_length(&certificate);
         self.last_sequence += 1;
-        let is_valid = if is_verified { OnceLock::from(true) } else { OnceLock::new() };
+        let is_valid = if is_own { OnceLock::from(true) } else { OnceLock::new() };
         let pooled = Arc::new(PooledCertificate {
             certificate,
             sequence: self.last_sequence,
             arrived_at: now,
             source,
+            is_own,
             is_valid,
         });
         self.certificates.insert(key, pooled.clone());

@@ -73,7 +73,9 @@ fn resend_slots(sequencer: &Sequencer, peer: NodeId, RequestSlots { start, end }
 
 /// Validators check the signatures of the evidence.
 fn report_conflict(sequencer: &Sequencer, header: &Signed<SlotHeader>) {
-    let Some(rival) = sequencer.order_book.lock().find_conflict(header) else { return };
+    let Some(conflicting) = sequencer.order_book.lock().find_conflict(header) else { return };
     metrics::counter!("interlane_sequencer_equivocations_total").increment(1);
-    sequencer.network.broadcast(&sequencer.genesis.validators, &PostEquivocation(Box::new([rival, header.clone()])));
+    sequencer
+        .network
+        .broadcast(&sequencer.genesis.validators, &PostEquivocation(Box::new([conflicting, header.clone()])));
 }

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use interlane_primitives::{EpochVote, Hash, Header, Height};
+use interlane_runtime::Instant;
 use interlane_wire::base::PostEpochVote;
 use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareLosingSlot};
 use tracing::debug;
@@ -33,6 +34,8 @@ pub(crate) struct Watchdog {
     empty_epoch_count: u64,
     /// For each batch that the leader could order: the base blocks of this epoch for which that has been so.
     waiting_blocks: BTreeMap<BatchKey, u64>,
+    /// The earliest time of the next request for slots and of the next count of waiting blocks.
+    next_count_at: Instant,
     /// The epoch id and slot hash at the last check of the heartbeat.
     last_heartbeat: (Hash, Option<Hash>),
     missed_heartbeat_count: u64,
@@ -51,8 +54,13 @@ impl Watchdog {
             self.waiting_blocks.clear();
         }
         self.previous_head = head.clone();
+        // After a partition, hundreds of blocks arrive before the leader can answer one request.
+        let is_due = sequencer.runtime().now() >= self.next_count_at;
+        if is_due {
+            self.next_count_at = sequencer.runtime().now() + sequencer.parameters().block_time() / 2;
+        }
         // The batches of a missing slot would look unordered.
-        if let Some(gap) = order_book.find_last_gap() {
+        if let Some(gap) = order_book.find_last_gap().filter(|_| is_due) {
             peers::notify_others(sequencer, registry.leaders(), &RequestSlots { start: gap.start, end: gap.end });
         }
         if head.epoch.leader == network.node_id() {
@@ -64,7 +72,7 @@ impl Watchdog {
 
         let silence_limit =
             count_blocks(sequencer, sequencer.config.silence_timeout_ms).max(2) + self.empty_epoch_count;
-        let is_censoring = self.check_censorship(sequencer, &order_book);
+        let is_censoring = is_due && self.check_censorship(sequencer, &order_book);
         let active_height = head.epoch.last_active_height.max(*self.start_height.get_or_insert(head.height));
         let is_silent = head.height >= active_height + silence_limit;
         if is_silent || is_censoring {

@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use interlane_network::Direction;
-use interlane_primitives::{BatchInfo, Fault, Hash, Parameters, Slot, Usage};
+use interlane_primitives::{Batch, BatchInfo, Fault, Hash, Hashable, Manifest, Parameters, Slot, Usage};
 use interlane_wire::base::{PostEpochVote, PostSlots};
-use interlane_wire::sequencer::{ShareCertificates, ShareSlot, SubmitTransactions};
+use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareSlot, SubmitTransactions};
+use interlane_wire::storage::UploadBatches;
 
 use crate::harness::*;
 use crate::traffic::count_requests;
@@ -143,6 +144,54 @@ fn a_lying_batcher_cannot_end_an_epoch() {
         submit_once(&mut cluster, SEQUENCERS[2], 30).await;
         cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 30).await;
         assert_eq!(cluster.get_base_head().epoch.number, 0);
+    });
+}
+
+#[test]
+fn empty_batches_that_declare_much_gas_delay_no_other_batcher() {
+    run_cluster(async |mut cluster| {
+        cluster.sleep_ms(200).await;
+        let (liar, batch) = (&cluster.networks[SEQUENCERS[2]], Batch::from_items(&[]));
+        let usage = Usage { bytes: batch.0.len() as u64, gas: 1_000_000_000 };
+        let info = BatchInfo { chain: SOURCE, digest: batch.compute_hash(), usage, min_anchor: 0 };
+        let manifest = Manifest {
+            storage_group: 0,
+            expiry_height: cluster.get_base_head().height + 110,
+            batches: vec![info; 1000],
+        };
+        let upload = UploadBatches { manifest, batches: vec![batch; 1000] };
+        let certificate = interlane_storage::certify_batches(liar, &cluster.keys.genesis.validators, &upload).await;
+        liar.broadcast(
+            &cluster.keys.genesis.registry.sequencers,
+            &ShareCertificates(vec![certificate.unwrap().into()]),
+        );
+        cluster.sleep_ms(100).await;
+
+        submit_once(&mut cluster, SEQUENCERS[1], 10).await;
+        cluster.sleep_ms(500).await;
+        assert_eq!(cluster.get_balance(OPERATOR, SOURCE), Some(10));
+        assert_eq!(cluster.get_base_head().epoch.number, 0);
+    });
+}
+
+#[test]
+fn the_return_of_a_leaders_host_after_a_long_partition_ends_no_epoch() {
+    let use_default_windows =
+        |config: &mut interlane_rollup::Config| Arc::make_mut(&mut config.genesis).parameters = Parameters::default();
+    run_configured_cluster(use_default_windows, async |mut cluster| {
+        cluster.sleep_ms(1000).await;
+        submit_once(&mut cluster, SEQUENCERS[0], 10).await;
+        cluster.sleep_ms(100).await;
+        [SEQUENCERS[0], VALIDATORS[0]].iter().for_each(|host| cluster.simulation.set_isolated(host, true));
+        submit_once(&mut cluster, SEQUENCERS[2], 500).await;
+        let vote_counts = SEQUENCERS.map(|host| count_requests::<PostEpochVote>(&cluster.networks[host]));
+        let request_count = count_requests::<RequestSlots>(&cluster.networks[SEQUENCERS[0]]);
+        cluster.simulation.heal_partitions();
+        submit_once(&mut cluster, SEQUENCERS[2], 200).await;
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 710).await;
+        assert!(request_count.load(Relaxed) < 20, "{request_count:?} requests for slots");
+        assert_eq!(vote_counts.map(|count| count.load(Relaxed)), [0; 3]);
+        assert_eq!(cluster.get_base_head().epoch.number, 1);
     });
 }
 

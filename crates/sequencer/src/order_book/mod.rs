@@ -5,6 +5,8 @@
 //! reached this sequencer may be ordered twice, which account and channel nonces make harmless.
 //! Nothing here performs I/O.
 
+mod selection;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,20 +14,18 @@ use std::sync::Arc;
 use interlane_follower::BaseView;
 use interlane_primitives::limits::MAX_SLOT_BYTES;
 use interlane_primitives::{
-    AvailabilityCertificate, BatchInfo, ChainId, ChainIndex, Hash, Header, Height, NetworkId, NodeId, Parameters,
-    Signed, Slot, SlotHeader, SlotTip, Usage, codec,
+    AvailabilityCertificate, ChainId, ChainIndex, Hash, Header, Height, NetworkId, NodeId, Parameters, Signed, Slot,
+    SlotHeader, SlotTip, codec,
 };
 use interlane_runtime::Instant;
 
-use crate::certificates::{BatchKey, CertificatePool, PooledCertificate};
+pub(crate) use self::selection::Selection;
+use crate::certificates::{CertificatePool, PooledCertificate};
 
 /// Encoded size of one sequencer's known slots.
 const MAX_SIGNER_BYTES: usize = 256 << 20;
 /// One sequencer's slots with one number, which it can sign in different epochs.
 const MAX_SLOTS_PER_NUMBER: usize = 8;
-
-/// Batches with their certificates, in order of arrival.
-pub(crate) type Selection = BTreeMap<BatchKey, Arc<PooledCertificate>>;
 
 struct KnownSlot {
     slot: Arc<Slot>,
@@ -120,14 +120,14 @@ impl OrderBook {
         &mut self,
         certificate: Arc<AvailabilityCertificate>,
         source: NodeId,
-        is_verified: bool,
+        is_own: bool,
         now: Instant,
     ) -> Option<Arc<PooledCertificate>> {
         let expiry_heights = self.min_expiry_height..=self.parameters.get_max_expiry_height(self.head().height);
         if !expiry_heights.contains(&certificate.manifest.expiry_height) {
             return None;
         }
-        self.certificates.insert_certificate(certificate, source, is_verified, now)
+        self.certificates.insert_certificate(certificate, source, is_own, now)
     }
 
     /// Adds a slot that comes from its signer. Returns `false` if it is known, obsolete or beyond a limit.
@@ -149,14 +149,14 @@ impl OrderBook {
                 batches.extend(indexes.map(|&index| (pooled.clone(), index)));
             }
         }
-        let (rivals, signer_bytes) =
+        let (candidates, signer_bytes) =
             (self.known_slots.entry(tip.number).or_default(), self.signer_bytes.entry(signer).or_default());
-        if rivals.iter().filter(|rival| rival.signer() == signer).count() >= MAX_SLOTS_PER_NUMBER {
-            let oldest = rivals.extract_if(.., |rival| rival.signer() == signer).next();
+        if candidates.iter().filter(|candidate| candidate.signer() == signer).count() >= MAX_SLOTS_PER_NUMBER {
+            let oldest = candidates.extract_if(.., |candidate| candidate.signer() == signer).next();
             *signer_bytes -= oldest.map_or(0, |known| known.byte_count);
         }
         *signer_bytes += byte_count;
-        rivals.push(Arc::new(KnownSlot { slot, tip, byte_count, batches }));
+        candidates.push(Arc::new(KnownSlot { slot, tip, byte_count, batches }));
 
         if self.gaps.get(&tip.number) == Some(&tip.hash) {
             self.apply_ancestry(tip);
@@ -217,7 +217,7 @@ impl OrderBook {
         let first_number = self.finalized_tips[0].1 + 1;
         self.chain = self.chain.split_off(&first_number);
         self.gaps = self.gaps.split_off(&first_number);
-        for known in self.known_slots.extract_if(..first_number, |_, _| true).flat_map(|(_, rivals)| rivals) {
+        for known in self.known_slots.extract_if(..first_number, |_, _| true).flat_map(|(_, candidates)| candidates) {
             *self.signer_bytes.entry(known.signer()).or_default() -= known.byte_count;
         }
         self.certificates.remove_expired(self.head().height);
@@ -264,104 +264,10 @@ impl OrderBook {
             known
         });
     }
-
-    /// Ordering stops well before the base layer's limit, past which a slot with a batch would block its successors.
-    fn is_finality_stalled(&self) -> bool {
-        self.parameters.is_finality_stalled(self.head())
-    }
-
-    /// Returns the unordered batches that the base layer would accept in the next slots.
-    pub fn select_batches(&self) -> Selection {
-        let mut selection = Selection::new();
-        if self.is_finality_stalled() {
-            return selection;
-        }
-        let mut pending = BTreeMap::<ChainId, Usage>::new();
-        for batch in self.iter_pending_slots().flat_map(|slot| &slot.entries).flat_map(|entry| entry.batches()) {
-            let usage = pending.entry(batch.chain).or_default();
-            *usage = usage.saturating_add(batch.usage.to_charge());
-        }
-        for (chain, batches) in self.certificates.unordered().iter().filter(|(_, batches)| !batches.is_empty()) {
-            let Some(&index) = self.chain_indexes.get(chain) else { continue };
-            let mut usage = self.get_uncommitted(index).saturating_add(pending.get(chain).copied().unwrap_or_default());
-            // Deliveries go first, and may also fill the last quarter of the cap.
-            for (is_delivery, cap) in [(true, self.get_cap_quarters(4)), (false, self.get_cap_quarters(3))] {
-                for (&key, pooled) in batches {
-                    let batch = pooled.get_batch(key.1);
-                    if holds_deliveries(batch) != is_delivery || !self.is_orderable(pooled, batch, index) {
-                        continue;
-                    }
-                    if usage != Usage::default() && !usage.saturating_add(batch.usage.to_charge()).fits_within(cap) {
-                        break;
-                    }
-                    usage = usage.saturating_add(batch.usage.to_charge());
-                    selection.insert(key, pooled.clone());
-                }
-            }
-        }
-        selection
-    }
-
-    fn is_orderable(&self, pooled: &PooledCertificate, batch: &BatchInfo, index: ChainIndex) -> bool {
-        let (manifest, registry) = (&pooled.certificate.manifest, self.view.registry());
-        !self.is_expiring(pooled)
-            && batch.min_anchor <= self.head().finalized.height
-            && manifest.storage_group == registry.chains[usize::from(index.0)].storage_group
-            && pooled.is_valid(self.network_id, registry)
-    }
-
-    /// A certificate that expired on its way to the base layer would invalidate its slot and every later one.
-    fn is_expiring(&self, pooled: &PooledCertificate) -> bool {
-        pooled.certificate.manifest.expiry_height <= self.head().height + self.parameters.certificate_lifetime / 4
-    }
-
-    /// Succeeds if new transactions of `chain` would be ordered soon. The error names the backlog.
-    pub fn check_backlog(&self, chain: ChainId) -> Result<(), String> {
-        if self.is_finality_stalled() {
-            return Err(format!("finality has stalled at height {}", self.head().finalized.height));
-        }
-        let uncommitted = self.chain_indexes.get(&chain).map(|&index| self.get_uncommitted(index)).unwrap_or_default();
-        let backlog = uncommitted.saturating_add(self.sum_unordered(chain, false));
-        if !backlog.fits_within(self.get_cap_quarters(3)) {
-            return Err(format!("the commitments of chain {chain} are {backlog:?} behind its input"));
-        }
-        Ok(())
-    }
-
-    /// Returns whether another batch of deliveries for `chain` may be cut. Until then the pool shares among channels.
-    pub fn has_delivery_capacity(&self, chain: ChainId) -> bool {
-        !self.is_finality_stalled() && self.sum_unordered(chain, true).fits_within(self.get_cap_quarters(2))
-    }
-
-    fn sum_unordered(&self, chain: ChainId, is_delivery: bool) -> Usage {
-        let batches = self.certificates.unordered().get(&chain).into_iter().flatten();
-        (batches
-            .filter(|(_, pooled)| pooled.is_verified() && !self.is_expiring(pooled))
-            .map(|(key, pooled)| pooled.get_batch(key.1)))
-        .filter(|batch| holds_deliveries(batch) == is_delivery && batch.min_anchor <= self.head().height)
-        .fold(Usage::default(), |total, batch| total.saturating_add(batch.usage.to_charge()))
-    }
-
-    pub fn count_unordered_batches(&self) -> usize {
-        self.certificates.unordered().values().map(BTreeMap::len).sum()
-    }
-
-    fn get_uncommitted(&self, index: ChainIndex) -> Usage {
-        self.view.get_record(index).map(|record| record.uncommitted).unwrap_or_default()
-    }
-
-    fn get_cap_quarters(&self, quarter_count: u64) -> Usage {
-        let Usage { bytes, gas } = self.parameters.max_uncommitted;
-        Usage { bytes: bytes / 4 * quarter_count, gas: gas / 4 * quarter_count }
-    }
 }
 
 fn get_finalized_tip(view: &BaseView) -> (Height, u64) {
     (view.finalized().header.height, view.finalized().header.slot_tip.number)
-}
-
-fn holds_deliveries(batch: &BatchInfo) -> bool {
-    batch.min_anchor > 0
 }
 
 fn index_rollups(view: &BaseView) -> BTreeMap<ChainId, ChainIndex> {
