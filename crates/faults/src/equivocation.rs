@@ -1,4 +1,4 @@
-//! A leader that shows half of its peers a rival of each slot.
+//! A leader that shows half of its peers a conflicting version of each slot.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,9 +15,9 @@ const RETAINED_SLOT_COUNT: usize = 1024;
 
 struct Equivocator {
     liar: Arc<Liar>,
-    /// Each rollup's most recently ordered batch. A rival orders these instead of its original's batches.
+    /// Each rollup's most recently ordered batch. A conflicting slot orders these instead of its original's batches.
     previous_batches: BTreeMap<ChainId, SlotEntry>,
-    /// By number: the original's header, and its rival if it has one.
+    /// By number: the original's header, and the conflicting slot if it has one.
     slots: BTreeMap<u64, (SlotHeader, Option<Arc<Slot>>)>,
 }
 
@@ -26,8 +26,8 @@ impl Equivocator {
     fn select_slot(&mut self, peer: NodeId, slot: Arc<Slot>) -> Arc<Slot> {
         let header = slot.header.value;
         if self.slots.get(&header.number).is_none_or(|(known, _)| *known != header) {
-            let rival = self.liar.is_active(Lie::Equivocate).then(|| self.sign_rival(header));
-            self.slots.insert(header.number, (header, rival));
+            let conflicting = self.liar.is_active(Lie::Equivocate).then(|| self.sign_conflicting_slot(header));
+            self.slots.insert(header.number, (header, conflicting));
             if self.slots.len() > RETAINED_SLOT_COUNT {
                 self.slots.pop_first();
             }
@@ -38,10 +38,10 @@ impl Equivocator {
                 }
             }
         }
-        self.find_rival(peer, header.number).unwrap_or(slot)
+        self.find_conflicting_slot(peer, header.number).unwrap_or(slot)
     }
 
-    fn sign_rival(&self, original: SlotHeader) -> Arc<Slot> {
+    fn sign_conflicting_slot(&self, original: SlotHeader) -> Arc<Slot> {
         let network = &self.liar.network;
         let lowest_expiry = original.anchor.height + 2 * (self.liar.genesis.parameters.finality_depth + 1);
         let entries: Vec<_> = (self.previous_batches.values())
@@ -49,12 +49,12 @@ impl Equivocator {
             .cloned()
             .collect();
         let header = SlotHeader { entries_hash: Slot::hash_entries(&entries), ..original };
-        self.liar.record_effect("rival_slots_signed", usize::from(header != original));
+        self.liar.record_effect("conflicting_slots_signed", usize::from(header != original));
         Arc::new(Slot { header: network.key().sign(network.network_id(), header), entries })
     }
 
     /// Every second validator, sequencer and rollup node is deceived.
-    fn find_rival(&self, peer: NodeId, slot_number: u64) -> Option<Arc<Slot>> {
+    fn find_conflicting_slot(&self, peer: NodeId, slot_number: u64) -> Option<Arc<Slot>> {
         let (genesis, own_id) = (&self.liar.genesis, self.liar.network.node_id());
         let verifier_groups = genesis.registry.chains.iter().map(|chain| &chain.verifiers);
         let position = (verifier_groups.chain([&genesis.registry.sequencers]))
@@ -77,9 +77,10 @@ pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
     });
     network.intercept_responses::<SubscribeSequencer>(Direction::Outgoing, move |peer, update| {
         if let SequencerUpdate::Slot(parts) = &update
-            && let Some(rival) = parts.first().and_then(|(_, part)| shared.lock().find_rival(peer, part.slot_number))
+            && let Some(conflicting) =
+                parts.first().and_then(|(_, part)| shared.lock().find_conflicting_slot(peer, part.slot_number))
         {
-            return Some(SequencerUpdate::Slot(rival.split_by_chain().into_iter().collect()));
+            return Some(SequencerUpdate::Slot(conflicting.split_by_chain().into_iter().collect()));
         }
         Some(update)
     });

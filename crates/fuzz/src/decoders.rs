@@ -18,7 +18,8 @@ pub const WIRE_MESSAGES: Target = Target {
         check_canonical::<Vec<Item>>(bytes)
             | check_canonical::<Block>(bytes)
             | check_canonical::<Genesis>(bytes)
-            | check_canonical::<base::BaseUpdate>(bytes)
+            // A compressed field has many encodings.
+            | codec::decode::<base::BaseUpdate>(bytes).is_ok()
             | check_canonical::<base::Checkpoint>(bytes)
             | check_canonical::<rollup::ChannelsUpdate>(bytes)
             | check_canonical::<sequencer::SequencerUpdate>(bytes)

@@ -102,9 +102,9 @@ impl OpenQueue {
         let &(end, header) = self.commitments.iter().find(|&&(leaf_count, _)| leaf_count > start)?;
         let header = header.max(finalized);
         let get_wait = |header: BlockRef| header.height.saturating_sub(finalized.height);
-        let rivals =
+        let window =
             self.submitted.iter().filter(|submitted| [0, get_wait(header)].contains(&get_wait(submitted.header)));
-        (!self.is_paused && rivals.count() < WINDOW_DELIVERIES).then_some((start..end, header))
+        (!self.is_paused && window.count() < WINDOW_DELIVERIES).then_some((start..end, header))
     }
 
     fn get_next_index(&self) -> u64 {

@@ -110,9 +110,13 @@ mod tests {
         let run = |seed| run_seed(seed, &[]).unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}"));
         let summaries: Vec<_> = (0..12).map(run).collect();
         let coverage = sum_coverage(summaries.iter());
-        for name in
-            ["base_blocks_dropped", "epochs_ended", "forged_deliveries_sent", "messages_refunded", "rival_slots_signed"]
-        {
+        for name in [
+            "base_blocks_dropped",
+            "epochs_ended",
+            "forged_deliveries_sent",
+            "messages_refunded",
+            "conflicting_slots_signed",
+        ] {
             assert!(coverage.get(name).is_some_and(|count| *count > 0), "{name} is 0 in {coverage:?}");
         }
     }
