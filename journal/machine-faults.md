@@ -56,7 +56,8 @@ This change alone, with a whole network at 4,500 tx/s on each of four VMs, 10 to
 | One | 1,069 / 3,104 | 1,179 / 1,972 | 1,399 / 2,488 | 1,278 / 2,514 |
 | Two | 607 / 1,255 | 916 / 1,625 | 651 / 1,338 | 628 / 1,080 |
 
-**Not fixed: a healed partition costs one more epoch.** Both times that the old leader's host came back in run 1, the new,
-healthy leader lost its epoch too. The p99 of those intervals stayed below 1.1 s. We did not find the cause.
+**A healed partition cost one more epoch.** Both times that the old leader's host came back in run 1, the new,
+healthy leader lost its epoch too. The p99 of those intervals stayed below 1.1 s. [hardening.md](hardening.md) has the
+probable cause and its fix.
 
 While it replays the log, a replaced validator votes only to skip views; it proposes and approves no block.

@@ -30,15 +30,42 @@ cannot push the threshold out of reach; the transport's fresh session keys stand
 the log without a voter, and starts simplex from the first finalization at least 4 views higher. A leader can vote two
 views above its own highest certificate, and an honest signer of that certificate can be two further behind.
 
+The margin was derived again from simplex's source. A node votes in its current view, or as the next leader in one view
+more, so a vote in view v implies a certificate for v-2. That certificate has 2f other signers, of which f+1 are among
+the 2f+1 that answer, and one of those is correct. It voted in v-2, so it holds a certificate for v-4.
+
+## A mark that is restored too
+
+A snapshot of a virtual machine holds both directories, so the most usual kind of backup defeated the mark.
+
+| Option | Verdict |
+|---|---|
+| Always rejoin if the peers are ahead | A node that was merely down looks the same. If another one dies before it returns, the log halts with one fault |
+| Compare the inode or change time of the mark | A block-level snapshot keeps both |
+| **Peers keep each validator's last 8 votes, and it asks 2f of them at its start** | Built. A vote is signed, so a liar cannot hold the node back, and the log needs 2f peers anyway. It costs one round trip per start |
+
+Each returned vote must be in the journal, like those of the mark. A peer of the previous release refuses the method,
+which counts as no votes.
+
+## More than f lost journals
+
+Two of four with empty disks wait for a finalization that needs one of them. Resuming by itself would be unsafe: a
+lying survivor can hide the newest finalization. So it takes an operator's file, which applies to one start.
+
+If all survivors are correct and there are f+1, every quorum has one. A finalize vote needs the view's notarization,
+so no view above the survivors' highest certificate H is final. The node votes freely above H. Simplex can start only at
+a finalization, and H can be a notarization, so it starts from the genesis and its votes up to H are dropped on their
+way out. They still count in its own certificates, but only together with those of all survivors. The test wipes two
+replicas 40 times, at points 200 µs apart in a view, and loses no committed entry.
+
 ## What remains unsafe
 
 In each case the validator counts as the one Byzantine node for a few views.
 
-- Restoring the key's directory together with the data directory.
+- Restoring both directories while the peers that received the later votes restart too, or do not answer.
 - Losing both directories before the network's first certificate.
 
-And two costs: a new network of four starts only when all four are up, and if two of four lose their disks together the
-log halts for good. That is beyond f, and either of them may have held the only other copy of a committed block.
+And one cost: a new network of four starts only when all four are up.
 
 ## Joining after pruning
 
