@@ -158,9 +158,14 @@ impl OpenQueue {
         committed_block: u64,
     ) -> bool {
         let head = &view.head().header;
+        // While a queue flows, a backup awaits its oldest entries. The newest would show a failure a finality wait later.
+        let oldest = self.commitments.iter().find(|&&(leaf_count, _)| leaf_count > self.consumed_count);
+        let (leaf_count, start_height) = oldest
+            .filter(|(_, header)| self.route.is_none() && header.height >= head.finalized.height)
+            .map_or((self.leaf_count, head.height), |&(leaf_count, header)| (leaf_count, header.height));
         let deadline = self.deadline.get_or_insert(Deadline {
-            consumed_count: self.leaf_count.min(self.consumed_count.saturating_add(MAX_DELIVERY_ENTRIES as u64)),
-            start_height: head.height,
+            consumed_count: leaf_count.min(self.consumed_count.saturating_add(MAX_DELIVERY_ENTRIES as u64)),
+            start_height,
             epoch_number: head.epoch.number,
             awaited_block: None,
         });
