@@ -14,14 +14,14 @@ const BURST_DELAY: Duration = Duration::from_millis(1800);
 /// While an overload lasts, the tolerated delay falls to this, so that clients do not repeat what was admitted. It
 /// falls by half of the elapsed time, so the chain keeps admitting half of its capacity meanwhile.
 const SUSTAINED_DELAY: Duration = Duration::from_millis(200);
-/// The admitted share falls from 1 to 0 over this much delay above the tolerated one.
-const SHEDDING_RANGE: Duration = Duration::from_millis(800);
+/// The admitted share halves with each such delay above the tolerated one. Under a linear law, the gain of the control
+/// loop would grow with the offered load.
+const HALVING_DELAY: Duration = Duration::from_millis(300);
 /// An overload ends once nothing had to be refused for this long.
 const OVERLOAD_HOLD_DURATION: Duration = Duration::from_secs(2);
 /// Shortest time over which throughput is measured.
 const MIN_WINDOW: Duration = Duration::from_millis(500);
-/// The throughput is the highest of those that were measured during this many windows, so that a stall does not
-/// lower it at once.
+/// Throughput is estimated from the samples of this many windows.
 const RETAINED_WINDOW_COUNT: u32 = 6;
 /// The throughput that every chain is assumed to reach.
 const MIN_BYTES_PER_SECOND: f64 = 100_000.0;
@@ -83,20 +83,26 @@ impl BacklogMonitor {
             }
         }
         let excess = delay.saturating_sub(self.tolerated_delay);
-        self.admitted_share = SHEDDING_RANGE.saturating_sub(excess).div_duration_f64(SHEDDING_RANGE);
+        self.admitted_share = 0.5_f64.powf(excess.div_duration_f64(HALVING_DELAY));
         if !excess.is_zero() {
             self.overload_end = now + OVERLOAD_HOLD_DURATION + self.commit_wait;
             self.tolerated_delay = self.tolerated_delay.saturating_sub(elapsed / 2).max(SUSTAINED_DELAY);
         }
     }
 
+    /// Returns the mean throughput during an overload. Before one, the mean is below the capacity, so it returns that
+    /// of the best window.
     fn update_throughput(&mut self, completed_bytes: u64, window: Duration, now: Instant) -> f64 {
         while self.samples.pop_front_if(|sample| now - sample.time > RETAINED_WINDOW_COUNT * window).is_some() {}
-        let bytes_per_second = self.samples.iter().rfind(|sample| now - sample.time >= window).map_or(0.0, |start| {
+        let starts = self.samples.iter().filter(|sample| now - sample.time >= window);
+        let mut rates = starts.map(|start| {
             completed_bytes.saturating_sub(start.completed_bytes) as f64 / (now - start.time).as_secs_f64()
         });
+        let mean = rates.next().unwrap_or(0.0);
+        let bytes_per_second = rates.next_back().unwrap_or(mean);
         self.samples.push_back(Sample { time: now, completed_bytes, bytes_per_second });
-        self.samples.iter().map(|sample| sample.bytes_per_second).fold(MIN_BYTES_PER_SECOND, f64::max)
+        let best = self.samples.iter().map(|sample| sample.bytes_per_second).fold(0.0, f64::max);
+        MIN_BYTES_PER_SECOND.max(if now < self.overload_end { mean } else { best })
     }
 }
 
