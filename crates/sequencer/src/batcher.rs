@@ -12,6 +12,7 @@ use interlane_wire::Refusal;
 use interlane_wire::sequencer::{AdmittedTransaction, SignerHint};
 
 use crate::Config;
+use crate::duplicates::DuplicateFilter;
 
 /// What the items of one batch may use. The rest is left to the batch's own framing and to item tags.
 const BATCH_BUDGET: Usage = Usage { bytes: MAX_BATCH_BYTES as u64 - 4096, gas: MAX_BATCH_GAS };
@@ -42,6 +43,7 @@ pub(crate) struct Batcher {
     parameters: Parameters,
     upload_before_finality: bool,
     transactions: BTreeMap<ChainId, TransactionQueue>,
+    duplicates: DuplicateFilter,
     /// When the first transaction since the last cut arrived.
     pub first_arrival: Option<Instant>,
     pub deliveries: DeliveryPool,
@@ -60,6 +62,7 @@ impl Batcher {
             parameters,
             upload_before_finality: config.upload_before_finality,
             transactions: BTreeMap::new(),
+            duplicates: DuplicateFilter::default(),
             first_arrival: None,
             deliveries: DeliveryPool::new(config.delivery_pool_bytes, retry_timeout_ms),
             awaited_headers: BTreeMap::new(),
@@ -67,7 +70,7 @@ impl Batcher {
         }
     }
 
-    /// Queues all of `transactions` or none. Those that no batch could execute are left out.
+    /// Queues all of `transactions` or none. Duplicates and those that no batch could execute are left out.
     pub fn queue_transactions(
         &mut self,
         chain: ChainId,
@@ -79,7 +82,9 @@ impl Batcher {
             return Err(Refusal::Unavailable(format!("{:?} of chain {chain} waits for a batch", queue.usage)));
         }
         for AdmittedTransaction { raw, signer_hint } in transactions {
-            if let Some(gas) =
+            if !self.duplicates.insert_transaction(chain, &raw, now) {
+                metrics::counter!("interlane_sequencer_duplicate_transactions_total").increment(1);
+            } else if let Some(gas) =
                 read_gas_limit(&raw).filter(|&gas| gas <= BATCH_BUDGET.gas && raw.len() <= MAX_TRANSACTION_BYTES)
             {
                 let item = Item::Transaction(raw);

@@ -9,6 +9,7 @@ mod batcher;
 mod certificates;
 mod config;
 mod consumed_counts;
+mod duplicates;
 mod leader;
 mod order_book;
 mod peers;

@@ -236,16 +236,20 @@ fn a_rollup_at_its_cap_refuses_transactions_and_delays_no_other() {
     run_cluster(async |mut cluster| {
         cluster.sleep_ms(200).await;
         VERIFIERS[..2].iter().for_each(|host| cluster.simulation.kill_process(host));
-        let unsigned = interlane_execution::UnsignedTransaction {
-            chain: DESTINATION,
-            gas_limit: 1_000_000_000,
-            ..Default::default()
+        let wallet = cluster.wallet.clone();
+        let create_request = |nonce| {
+            let unsigned = interlane_execution::UnsignedTransaction {
+                chain: DESTINATION,
+                nonce,
+                gas_limit: 1_000_000_000,
+                ..Default::default()
+            };
+            SubmitTransactions(vec![(DESTINATION, vec![wallet.sign_transaction(unsigned).into()])])
         };
         let (operator, batcher) = (cluster.networks[OPERATOR].clone(), cluster.get_node_id(SEQUENCERS[0]));
-        let request = SubmitTransactions(vec![(DESTINATION, vec![cluster.wallet.sign_transaction(unsigned).into()])]);
         let mut refusals = Vec::new();
-        for _ in 0..30 {
-            refusals = operator.call(batcher, &request, TIMEOUT).await.unwrap();
+        for nonce in 0..30 {
+            refusals = operator.call(batcher, &create_request(nonce), TIMEOUT).await.unwrap();
             cluster.sleep_ms(20).await;
         }
         assert!(refusals[0].1.to_string().contains("behind its input"), "{refusals:?}");
@@ -255,6 +259,7 @@ fn a_rollup_at_its_cap_refuses_transactions_and_delays_no_other() {
         cluster.start_host(VERIFIERS[0]).await;
         cluster.wait_for_balance(&[OPERATOR], SOURCE, 3).await;
         cluster.sleep_ms(500).await;
+        let request = create_request(30);
         assert_eq!(operator.call(batcher, &request, TIMEOUT).await, Ok(Vec::new()));
         assert_eq!(cluster.get_base_head().epoch.number, 0);
 
