@@ -6,8 +6,13 @@ use blake3::IncrementCounter;
 use blake3::platform::Platform;
 use interlane_primitives::Hash;
 
+use super::arena::Line;
+
 const LEAF_KEY: [u8; 32] = [0x83; 32];
 const BRANCH_KEY: [u8; 32] = [0x84; 32];
+
+/// Hashes in one pass of the widest instruction set.
+const MAX_LANES: usize = 16;
 
 // Flags of the BLAKE3 specification.
 const CHUNK_START: u8 = 1;
@@ -25,96 +30,99 @@ pub fn hash_branch(left: &Hash, right: &Hash) -> Hash {
     Hash::new(blake3::keyed_hash(&BRANCH_KEY, [left.0, right.0].as_flattened()).into())
 }
 
-/// Names a value of a [`HashGraph`].
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// The level of a value that needs no hashing. It is the first half of its line.
+const KNOWN_LEVEL: u32 = 0;
+/// The level of a leaf's hash. A branch's hash is above this level, and above those of its inputs.
+const LEAF_LEVEL: u32 = 1;
+
+/// Names a hash of a [`HashGraph`] by the line that is its input.
+#[derive(Clone, Copy)]
 pub struct HashId {
     level: u32,
-    index: u32,
+    line: u32,
 }
 
 impl HashId {
-    /// The hash of an empty subtree.
-    pub const ZERO: Self = Self { level: 0, index: 0 };
+    /// Names [`hash_leaf`] of the entry in `line`.
+    pub fn for_leaf(line: usize) -> Self {
+        Self { level: LEAF_LEVEL, line: line as u32 }
+    }
 }
 
-/// Deferred hashes. Level 0 holds known values, level 1 leaves, and each branch is above both of its inputs.
+/// Lines with deferred hashes, each of which reads one line and fills half of another.
+#[derive(Default)]
 pub struct HashGraph {
-    /// By level. Only level 0 exists until [`Self::evaluate`].
-    values: Vec<Vec<[u8; 32]>>,
-    leaf_inputs: Vec<[[u8; 32]; 2]>,
-    /// By level, from level 2.
-    branch_inputs: Vec<Vec<[HashId; 2]>>,
-    level_capacity: usize,
+    pub lines: Vec<Line>,
+    /// By level.
+    tasks: Vec<Vec<HashTask>>,
+}
+
+struct HashTask {
+    input_line: u32,
+    output_half_line: u32,
 }
 
 impl HashGraph {
-    /// Creates a graph that is sized for `change_count` changed keys.
-    pub fn new(change_count: usize) -> Self {
-        let mut known_values = Vec::with_capacity(16 * change_count);
-        known_values.push([0; 32]);
-        let leaf_inputs = Vec::with_capacity(6 * change_count);
-        Self { values: vec![known_values], leaf_inputs, branch_inputs: Vec::new(), level_capacity: 2 * change_count }
+    pub fn add_known(&mut self, hash: Hash) -> HashId {
+        self.lines.push([hash.0; 2]);
+        HashId { level: KNOWN_LEVEL, line: self.lines.len() as u32 - 1 }
     }
 
-    pub fn add_known(&mut self, hash: &Hash) -> HashId {
-        self.values[0].push(hash.0);
-        HashId { level: 0, index: self.values[0].len() as u32 - 1 }
-    }
-
-    /// Defers [`hash_leaf`].
-    pub fn add_leaf(&mut self, key: &Hash, value: &Hash) -> HashId {
-        self.leaf_inputs.push([key.0, value.0]);
-        HashId { level: 1, index: self.leaf_inputs.len() as u32 - 1 }
-    }
-
-    /// Defers [`hash_branch`].
-    pub fn add_branch(&mut self, left: HashId, right: HashId) -> HashId {
-        let level = left.level.max(right.level).max(1) + 1;
-        if self.branch_inputs.len() == level as usize - 2 {
-            self.branch_inputs.push(Vec::with_capacity(self.level_capacity));
+    /// Replaces the halves of `line` for which `inputs` has a hash, and names [`hash_branch`] of the result.
+    pub fn add_branch(&mut self, line: usize, inputs: [Option<HashId>; 2]) -> HashId {
+        let mut input_level = LEAF_LEVEL;
+        for (half, input) in inputs.into_iter().enumerate() {
+            let Some(HashId { level, line: input_line }) = input else { continue };
+            if level == KNOWN_LEVEL {
+                self.lines[line][half] = self.lines[input_line as usize][0];
+                continue;
+            }
+            if self.tasks.len() <= level as usize {
+                self.tasks.resize_with(level as usize + 1, Vec::new);
+            }
+            self.tasks[level as usize].push(HashTask { input_line, output_half_line: (2 * line + half) as u32 });
+            input_level = input_level.max(level);
         }
-        let inputs = &mut self.branch_inputs[level as usize - 2];
-        inputs.push([left, right]);
-        HashId { level, index: inputs.len() as u32 - 1 }
+        HashId { level: input_level + 1, line: line as u32 }
     }
 
-    /// Computes every deferred hash.
-    pub fn evaluate(self) -> EvaluatedGraph {
-        let (mut graph, mut blocks) = (EvaluatedGraph(self.values), self.leaf_inputs);
-        graph.0.push(hash_blocks(&LEAF_KEY, &blocks));
-        for inputs in self.branch_inputs {
-            blocks.clear();
-            blocks.extend(inputs.iter().map(|&[left, right]| [graph.get(left).0, graph.get(right).0]));
-            graph.0.push(hash_blocks(&BRANCH_KEY, &blocks));
+    /// Computes every deferred hash, and returns the value of `root`.
+    pub fn evaluate(&mut self, root: HashId) -> Hash {
+        let root_line = self.lines.len();
+        self.lines.push(Line::default());
+        let end_level = self.add_branch(root_line, [Some(root), None]).level;
+        let platform = Platform::detect();
+        for (level, tasks) in (0..end_level).zip(&mut self.tasks) {
+            let key = if level == LEAF_LEVEL { &LEAF_KEY } else { &BRANCH_KEY };
+            tasks.chunks(MAX_LANES).for_each(|tasks| run_tasks(platform, key, tasks, &mut self.lines));
+            tasks.clear();
         }
-        graph
+        Hash::new(self.lines[root_line][0])
     }
 }
 
-/// The values of a [`HashGraph`].
-pub struct EvaluatedGraph(Vec<Vec<[u8; 32]>>);
-
-impl EvaluatedGraph {
-    pub fn get(&self, id: HashId) -> Hash {
-        Hash::new(self.0[id.level as usize][id.index as usize])
+/// Computes `blake3::keyed_hash(key, input)` for each of `tasks`, which are at most [`MAX_LANES`].
+fn run_tasks(platform: Platform, key: &[u8; 32], tasks: &[HashTask], lines: &mut [Line]) {
+    let mut inputs = [&[0; 64]; MAX_LANES];
+    for (input, task) in inputs.iter_mut().zip(tasks) {
+        *input = &lines[task.input_line as usize].as_flattened().as_chunks().0[0];
     }
-}
-
-/// Returns `blake3::keyed_hash(key, block)` for each of `blocks`.
-fn hash_blocks(key: &[u8; 32], blocks: &[[[u8; 32]; 2]]) -> Vec<[u8; 32]> {
-    let inputs: Vec<&[u8; 64]> = blocks.as_flattened().as_flattened().as_chunks().0.iter().collect();
+    // The library hashes 16, 8 or 4 inputs at once, and the rest one by one. Padding makes that a single pass.
+    let padded_count = tasks.len().next_power_of_two().max(4);
+    let input_count = if tasks.len() > 1 && padded_count <= platform.simd_degree() { padded_count } else { tasks.len() };
     let key_words = std::array::from_fn(|index| u32::from_le_bytes(key.as_chunks().0[index]));
-    let mut hashes = vec![[0; 32]; blocks.len()];
-    let output = hashes.as_flattened_mut();
-    Platform::detect().hash_many(
-        &inputs,
+    let mut hashes = [[0; 32]; MAX_LANES];
+    platform.hash_many(
+        &inputs[..input_count],
         &key_words,
         0,
         IncrementCounter::No,
         KEYED_HASH,
         CHUNK_START,
         CHUNK_END | ROOT,
-        output,
+        hashes.as_flattened_mut(),
     );
-    hashes
+    for (task, hash) in tasks.iter().zip(&hashes) {
+        lines.as_flattened_mut()[task.output_half_line as usize] = *hash;
+    }
 }

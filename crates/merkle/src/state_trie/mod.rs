@@ -4,9 +4,10 @@
 //! to the leaf hash if it has one, and otherwise to the branch hash of its two halves.
 //!
 //! The memory layout does not affect the root. `node` packs three levels into a branch and small subtrees into sorted
-//! buckets, `update` copies the changed paths, and `versions` frees the nodes that no handle can reach.
+//! buckets, `arena` holds them, `update` copies the changed paths, and `versions` frees the nodes that no handle reaches.
 //! `journal/state-trie.md` has the alternatives and measurements.
 
+mod arena;
 mod hashing;
 mod node;
 mod proof;
@@ -18,7 +19,8 @@ use std::sync::Arc;
 use interlane_primitives::Hash;
 use parking_lot::Mutex;
 
-use self::node::{BRANCH_BITS, NodeRef, Nodes, Subtree, get_child_index};
+use self::arena::Arena;
+use self::node::{BRANCH_BITS, NodeRef, Subtree};
 pub use self::proof::{StateProof, verify_state_proof};
 use self::versions::{VersionId, VersionTree};
 
@@ -32,15 +34,15 @@ use self::versions::{VersionId, VersionTree};
 pub struct StateTrie(Arc<Version>);
 
 struct Version {
-    arena: Arc<Arena>,
+    storage: Arc<Storage>,
     id: VersionId,
     root: Subtree,
 }
 
 /// What all versions derived from one empty trie share.
 #[derive(Default)]
-struct Arena {
-    nodes: Nodes,
+struct Storage {
+    arena: Arena,
     versions: Mutex<VersionTree>,
 }
 
@@ -57,24 +59,18 @@ impl StateTrie {
 
     /// Returns the value of `key`, or zero.
     pub fn get(&self, key: &Hash) -> Hash {
-        let nodes = &self.0.arena.nodes;
-        let (mut node, mut depth) = (self.0.root.node, 0);
-        loop {
-            match node {
-                NodeRef::Empty => return Hash::ZERO,
-                NodeRef::Bucket { index, .. } => {
-                    let bucket = nodes.buckets.read(index);
-                    return bucket.entries.iter().find(|entry| entry.0 == *key).map_or(Hash::ZERO, |entry| entry.1);
-                }
-                NodeRef::Branch { index } => node = nodes.branches.read(index).children[get_child_index(key, depth)],
-            }
+        let arena = &self.0.storage.arena;
+        let (mut node, mut depth) = (self.0.root.node.extent, 0);
+        while node.is_branch() {
+            node = arena.find_child(node, key, depth);
             depth += BRANCH_BITS;
         }
+        arena.iter_entries(node).find(|entry| entry.0 == *key).map_or(Hash::ZERO, |entry| entry.1)
     }
 
     /// Loads the paths of `keys` into the CPU's cache together, which is faster than a miss in each later read.
     pub fn prefetch(&self, keys: &[Hash]) {
-        self.0.arena.nodes.prefetch_paths(self.0.root.node, 0, keys.iter());
+        self.0.storage.arena.prefetch_paths(self.0.root.node.extent, 0, keys.iter(), 1);
     }
 
     /// Returns the version after `changes`, which may be in any order. The last change of a key wins.
@@ -86,36 +82,34 @@ impl StateTrie {
             return self.clone();
         }
         update::normalize_changes(&mut changes);
-        let arena = self.0.arena.clone();
-        let id = arena.versions.lock().reserve_id();
-        let (root, superseded) = update::apply_changes(&arena.nodes, id, self.0.root.node, 0, &changes);
-        arena.versions.lock().insert(id, Some(self.0.id), root.node, superseded);
-        Self(Arc::new(Version { arena, id, root }))
+        let storage = self.0.storage.clone();
+        let id = storage.versions.lock().reserve_id();
+        let (root, superseded) = update::apply_changes(&storage.arena, id, self.0.root.node, 0, &changes);
+        storage.versions.lock().insert(id, Some(self.0.id), root.node, superseded);
+        Self(Arc::new(Version { storage, id, root }))
     }
 
     /// Proves the value or the absence of `key`.
     pub fn prove(&self, key: &Hash) -> StateProof {
-        proof::build_proof(&self.0.arena.nodes, self.0.root.node, key)
+        proof::build_proof(&self.0.storage.arena, self.0.root.node.extent, key)
     }
 
     /// Calls `visit` with every key and value, in key order.
     pub fn for_each(&self, mut visit: impl FnMut(&Hash, &Hash)) {
-        let nodes = &self.0.arena.nodes;
+        let arena = &self.0.storage.arena;
         let mut stack = vec![self.0.root.node];
-        while let Some(node) = stack.pop() {
-            match node {
-                NodeRef::Empty => {}
-                NodeRef::Bucket { index, .. } => {
-                    nodes.buckets.read(index).entries.iter().for_each(|(key, value)| visit(key, value));
-                }
-                NodeRef::Branch { index } => stack.extend(nodes.branches.read(index).children.iter().rev()),
+        while let Some(NodeRef { extent, .. }) = stack.pop() {
+            if extent.is_branch() {
+                stack.extend(arena.read_children(extent).0.iter().rev());
+            } else {
+                arena.iter_entries(extent).for_each(|(key, value)| visit(&key, &value));
             }
         }
     }
 
     /// Returns the number of nodes held by this version and all related versions together.
     pub fn count_allocated_nodes(&self) -> usize {
-        self.0.arena.nodes.branches.count_allocated() + self.0.arena.nodes.buckets.count_allocated()
+        self.0.storage.arena.count_allocated()
     }
 }
 
@@ -124,8 +118,8 @@ impl Default for StateTrie {
         let mut versions = VersionTree::default();
         let id = versions.reserve_id();
         versions.insert(id, None, NodeRef::Empty, Vec::new());
-        let arena = Arc::new(Arena { nodes: Nodes::default(), versions: Mutex::new(versions) });
-        Self(Arc::new(Version { arena, id, root: Subtree::default() }))
+        let storage = Arc::new(Storage { arena: Arena::default(), versions: Mutex::new(versions) });
+        Self(Arc::new(Version { storage, id, root: Subtree::default() }))
     }
 }
 
@@ -137,6 +131,6 @@ impl std::fmt::Debug for StateTrie {
 
 impl Drop for Version {
     fn drop(&mut self) {
-        self.arena.versions.lock().release(self.id, &self.arena.nodes);
+        self.storage.versions.lock().release(self.id, &self.storage.arena);
     }
 }

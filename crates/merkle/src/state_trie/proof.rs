@@ -3,8 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::Hash;
 
+use super::arena::{Arena, Extent};
 use super::hashing::{hash_branch, hash_leaf};
-use super::node::{BRANCH_BITS, Entry, NodeRef, Nodes, get_bit, get_child_index, get_hash_index, split_entries};
+use super::node::{BRANCH_BITS, Entry, get_bit, get_child_index, get_hash_index, split_entries};
 use crate::error::{ProofError, check_root};
 
 const KEY_BITS: usize = 256;
@@ -32,22 +33,20 @@ pub fn verify_state_proof(root: Hash, key: &Hash, proof: &StateProof) -> Result<
     Ok(proof.leaf.filter(|(leaf_key, _)| leaf_key == key).map_or(Hash::ZERO, |(_, value)| value))
 }
 
-pub(super) fn build_proof(nodes: &Nodes, mut node: NodeRef, key: &Hash) -> StateProof {
+pub(super) fn build_proof(arena: &Arena, mut node: Extent, key: &Hash) -> StateProof {
     let mut siblings = Vec::new();
-    while let NodeRef::Branch { index } = node {
-        let branch = nodes.branches.read(index);
+    while node.is_branch() {
+        let children = arena.read_children(node);
         let child_index = get_child_index(key, siblings.len());
         let (mut first_child, mut width) = (0, 1 << BRANCH_BITS);
-        while width > 1 && branch.has_multiple_entries(first_child, width) {
+        while width > 1 && children.has_multiple_entries(first_child, width) {
             width /= 2;
             first_child += child_index & width;
-            siblings.push(branch.hashes[get_hash_index(first_child ^ width, width)]);
+            siblings.push(arena.read_hash(node, get_hash_index(first_child ^ width, width)));
         }
-        node = branch.find_occupied_child(first_child, width).map_or(NodeRef::Empty, |index| branch.children[index]);
+        node = children.0[children.find_occupied_child(first_child, width).unwrap_or(first_child)].extent;
     }
-    let NodeRef::Bucket { index, .. } = node else { return StateProof { leaf: None, siblings } };
-    let bucket = nodes.buckets.read(index);
-    let mut entries = &bucket.entries[..];
+    let mut entries = &Vec::from_iter(arena.iter_entries(node))[..];
     while entries.len() > 1 {
         let depth = siblings.len();
         let (left, right) = split_entries(entries, depth);

@@ -11,22 +11,18 @@
 
 use std::collections::BTreeMap;
 
-use super::node::{NodeRef, Nodes};
+use super::arena::{Arena, Extent};
+use super::node::NodeRef;
 
 /// Identifies a version among those that share an arena.
 pub type VersionId = u64;
-
-/// A node that a version's parent reaches and the version does not.
-pub struct SupersededNode {
-    pub node: NodeRef,
-    pub created_in: VersionId,
-}
 
 struct VersionRecord {
     parent: Option<VersionId>,
     children: Vec<VersionId>,
     root: NodeRef,
-    superseded: Vec<SupersededNode>,
+    /// The nodes that the parent reaches and this version does not.
+    superseded: Vec<NodeRef>,
     has_handle: bool,
 }
 
@@ -45,7 +41,7 @@ impl VersionTree {
     }
 
     /// Records a new version with a handle. The caller holds a handle of `parent`.
-    pub fn insert(&mut self, id: VersionId, parent: Option<VersionId>, root: NodeRef, superseded: Vec<SupersededNode>) {
+    pub fn insert(&mut self, id: VersionId, parent: Option<VersionId>, root: NodeRef, superseded: Vec<NodeRef>) {
         if let Some(parent) = parent {
             self.get_record(parent).children.push(id);
         }
@@ -53,17 +49,17 @@ impl VersionTree {
     }
 
     /// Records that the last handle of `id` is gone, and frees the nodes that became unreachable.
-    pub fn release(&mut self, id: VersionId, nodes: &Nodes) {
+    pub fn release(&mut self, id: VersionId, arena: &Arena) {
         self.get_record(id).has_handle = false;
         let mut candidate = Some(id);
         while let Some(id) = candidate.filter(|id| !self.records[id].has_handle && self.records[id].children.len() < 2)
         {
             candidate = self.records[&id].parent;
-            self.remove(id, nodes);
+            self.remove(id, arena);
         }
     }
 
-    fn remove(&mut self, id: VersionId, nodes: &Nodes) {
+    fn remove(&mut self, id: VersionId, arena: &Arena) {
         let VersionRecord { parent, children, root, mut superseded, .. } =
             self.records.remove(&id).expect("the caller found the record");
         if let Some(parent) = parent {
@@ -73,11 +69,11 @@ impl VersionTree {
         }
         let Some(&child) = children.first() else {
             // Without a parent this was the last version, and the whole arena is dropped.
-            return nodes.free(parent.map_or(Vec::new(), |parent| list_nodes_created_after(nodes, root, parent)));
+            return arena.free_extents(parent.map_or(Vec::new(), |parent| list_nodes_created_after(arena, root, parent)));
         };
         let child = self.get_record(child);
-        let is_unreachable = |entry: &mut SupersededNode| parent.is_none_or(|parent| entry.created_in > parent);
-        nodes.free(child.superseded.extract_if(.., is_unreachable).map(|entry| entry.node));
+        let is_unreachable = |entry: &mut NodeRef| parent.is_none_or(|parent| entry.created_in > parent);
+        arena.free_extents(child.superseded.extract_if(.., is_unreachable).map(|entry| entry.extent));
         superseded.append(&mut child.superseded);
         child.superseded = superseded;
         child.parent = parent;
@@ -88,16 +84,14 @@ impl VersionTree {
     }
 }
 
-fn list_nodes_created_after(nodes: &Nodes, root: NodeRef, version: VersionId) -> Vec<NodeRef> {
+fn list_nodes_created_after(arena: &Arena, root: NodeRef, version: VersionId) -> Vec<Extent> {
     let (mut stack, mut created) = (vec![root], Vec::new());
-    while let Some(node) = stack.pop() {
-        match node {
-            NodeRef::Bucket { index, .. } if nodes.buckets.read(index).created_in > version => created.push(node),
-            NodeRef::Branch { index } if nodes.branches.read(index).created_in > version => {
-                stack.extend(nodes.branches.read(index).children);
-                created.push(node);
+    while let Some(NodeRef { extent, created_in }) = stack.pop() {
+        if created_in > version {
+            created.push(extent);
+            if extent.is_branch() {
+                stack.extend(arena.read_children(extent).0);
             }
-            _ => {}
         }
     }
     created
