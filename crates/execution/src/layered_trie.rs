@@ -38,9 +38,13 @@ impl LayeredTrie {
         self.split_unhashed().0.prefetch(keys);
     }
 
+    pub fn count_unhashed_layers(&self) -> usize {
+        self.split_unhashed().1.len()
+    }
+
     /// Returns the version after `changes`.
     pub fn with_changes(&self, changes: Arc<StateChanges>) -> Self {
-        if self.split_unhashed().1.len() >= MAX_UNHASHED_LAYERS {
+        if self.count_unhashed_layers() >= MAX_UNHASHED_LAYERS {
             self.compute_trie();
         }
         let (base, layers) = self.split_unhashed();

@@ -1,9 +1,10 @@
 //! Guesses the trie keys that items will read, so that their cache misses can overlap. A wrong guess only costs time.
 
 use alloy_sol_types::SolCall;
-use interlane_primitives::{Address, GATEWAY_ADDRESS, Hash};
+use interlane_primitives::{Address, GATEWAY_ADDRESS, Hash, QueueEntries};
 
 use crate::abi::IERC20::transferCall;
+use crate::layout::derive_code_hash_key;
 use crate::registry_view::RegistryView;
 use crate::{PreparedItem, Transaction, derive_account_key, derive_balance_key};
 
@@ -15,8 +16,15 @@ pub(crate) fn predict_keys(items: &[PreparedItem], registry: &RegistryView) -> V
     let items = &items[..items.len().min(PREFETCH_ITEM_COUNT)];
     let mut keys = Vec::with_capacity(3 * items.len());
     for item in items {
-        if let PreparedItem::Transaction(transaction) = item {
-            predict_transaction_keys(transaction, registry, &mut keys);
+        match item {
+            PreparedItem::Transaction(transaction) => predict_transaction_keys(transaction, registry, &mut keys),
+            PreparedItem::Delivery(proven) => {
+                if let QueueEntries::Messages(messages) = &proven.delivery().entries {
+                    let messages = messages.iter().take(PREFETCH_ITEM_COUNT);
+                    keys.extend(messages.map(|message| derive_balance_key(message.asset, message.recipient)));
+                }
+            }
+            PreparedItem::Invalid => {}
         }
     }
     keys
@@ -35,5 +43,6 @@ fn predict_transaction_keys(transaction: &Transaction, registry: &RegistryView, 
         keys.extend(get_address_argument(0).map(|recipient| derive_balance_key(asset, recipient)));
     } else {
         keys.push(derive_account_key(to));
+        keys.extend((!input.is_empty()).then(|| derive_code_hash_key(to)));
     }
 }

@@ -149,6 +149,11 @@ impl ChainState {
         self.0.trie.compute_trie().root()
     }
 
+    /// Returns the number of blocks whose changes [`Self::compute_state_root`] has yet to hash.
+    pub fn count_unhashed_blocks(&self) -> usize {
+        self.0.trie.count_unhashed_layers()
+    }
+
     /// Returns the commitment to this state. It costs as much as [`Self::compute_state_root`].
     pub fn compute_report(&self) -> CommitmentReport {
         let commitment = Commitment {

@@ -109,7 +109,8 @@ fn run_tasks(platform: Platform, key: &[u8; 32], tasks: &[HashTask], lines: &mut
     }
     // The library hashes 16, 8 or 4 inputs at once, and the rest one by one. Padding makes that a single pass.
     let padded_count = tasks.len().next_power_of_two().max(4);
-    let input_count = if tasks.len() > 1 && padded_count <= platform.simd_degree() { padded_count } else { tasks.len() };
+    let input_count =
+        if tasks.len() > 1 && padded_count <= platform.simd_degree() { padded_count } else { tasks.len() };
     let key_words = std::array::from_fn(|index| u32::from_le_bytes(key.as_chunks().0[index]));
     let mut hashes = [[0; 32]; MAX_LANES];
     platform.hash_many(

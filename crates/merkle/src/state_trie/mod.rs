@@ -117,7 +117,7 @@ impl Default for StateTrie {
     fn default() -> Self {
         let mut versions = VersionTree::default();
         let id = versions.reserve_id();
-        versions.insert(id, None, NodeRef::Empty, Vec::new());
+        versions.insert(id, None, NodeRef::default(), Vec::new());
         let storage = Arc::new(Storage { arena: Arena::default(), versions: Mutex::new(versions) });
         Self(Arc::new(Version { storage, id, root: Subtree::default() }))
     }

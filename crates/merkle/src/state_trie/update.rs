@@ -116,7 +116,11 @@ impl Updater<'_> {
             if let Some((parent_line, child_index)) = parent {
                 graph.lines[parent_line].as_flattened_mut().as_chunks_mut().0[child_index] = extent.0.to_ne_bytes();
             }
-            arena.get_lines(extent).iter().zip(&graph.lines[first_line..]).for_each(|(stored, line)| stored.store(line));
+            arena
+                .get_lines(extent)
+                .iter()
+                .zip(&graph.lines[first_line..])
+                .for_each(|(stored, line)| stored.store(line));
         }
         graph.lines.clear();
         Subtree { node: NodeRef { extent, ..root.node }, hash }

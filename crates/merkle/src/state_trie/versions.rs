@@ -69,7 +69,8 @@ impl VersionTree {
         }
         let Some(&child) = children.first() else {
             // Without a parent this was the last version, and the whole arena is dropped.
-            return arena.free_extents(parent.map_or(Vec::new(), |parent| list_nodes_created_after(arena, root, parent)));
+            return arena
+                .free_extents(parent.map_or(Vec::new(), |parent| list_nodes_created_after(arena, root, parent)));
         };
         let child = self.get_record(child);
         let is_unreachable = |entry: &mut NodeRef| parent.is_none_or(|parent| entry.created_in > parent);

@@ -87,7 +87,10 @@ impl ChainHandle {
 
     async fn compute_report<'a>(&self, block: &'a PendingBlock) -> &'a CommitmentReport {
         let state = block.executed.state.clone();
-        let report = self.node.runtime.compute(move || state.compute_report()).await;
+        let report = match state.count_unhashed_blocks() {
+            0 => state.compute_report(),
+            _ => self.node.runtime.compute(move || state.compute_report()).await,
+        };
         block.report.get_or_init(|| report)
     }
 }

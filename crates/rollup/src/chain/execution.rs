@@ -2,7 +2,8 @@
 
 use std::sync::{Arc, OnceLock};
 
-use interlane_execution::{ChainBlock, ChainState, ExecutionError, Origin};
+use futures::FutureExt;
+use interlane_execution::{ChainBlock, ChainState, ExecutedBlock, ExecutionError, Origin};
 use interlane_primitives::{Address, Height};
 use tracing::{debug, warn};
 
@@ -15,6 +16,11 @@ use crate::node::record_stage;
 
 /// Blocks whose batches are fetched and recovered ahead of execution.
 pub(super) const PREFETCHED_BLOCKS: u64 = 32;
+/// A job takes no further block once its blocks have used this much gas, which is about 10 ms of transfers.
+const MAX_JOB_GAS: u64 = 50_000_000;
+/// A block that used at most this much gas is hashed by the job that executed it, while its trie paths are in the CPU's
+/// cache. A larger one is hashed beside the execution of its successor.
+const MAX_EAGERLY_HASHED_GAS: u64 = 8_000_000;
 
 enum Step {
     Execute { parent: ChainState, input: Arc<ChainInput> },
@@ -40,15 +46,22 @@ impl ChainHandle {
             // The anchor of a preview may never be finalized, so waiting for it ends when the input is replaced.
             let is_replaced =
                 |progress: &Progress| progress.inputs.get_input(number).is_none_or(|now| now.cursor != input.cursor);
+            let execution = self.run_execution_job(parent, input.clone(), &self.node.headers, Self::execute_successors);
             let result = tokio::select! {
                 biased;
                 () = self.chain.wait_until(|progress| is_replaced(progress).then_some(())) => continue,
-                result = self.execute_block(parent, input.clone(), &self.node.headers) => result,
+                result = execution => result,
             };
             match result {
-                Ok(block) => {
-                    record_stage("execution", block.executed_at - input.received_at);
-                    self.push_block(block);
+                Ok(blocks) => {
+                    let is_current = |block: &Arc<PendingBlock>| {
+                        self.chain.progress.read().inputs.get_input_hash(block.number())
+                            == Some(block.input.cursor.hash)
+                    };
+                    for block in blocks.into_iter().take_while(is_current) {
+                        record_stage("execution", block.executed_at - block.input.received_at);
+                        self.push_block(block);
+                    }
                 }
                 // Only a failure on finalized input halts the chain. A preview can name any anchor.
                 Err(error) => {
@@ -90,27 +103,63 @@ impl ChainHandle {
         input: Arc<ChainInput>,
         headers: &Arc<FinalizedHeaders>,
     ) -> Result<Arc<PendingBlock>, ExecutionError> {
+        self.run_execution_job(parent, input, headers, |_, block, _| block).await
+    }
+
+    /// Like [`Self::execute_block`], and calls `finish_job` with the block on the same thread.
+    async fn run_execution_job<T: Send + 'static>(
+        &self,
+        parent: ChainState,
+        input: Arc<ChainInput>,
+        headers: &Arc<FinalizedHeaders>,
+        finish_job: fn(&Self, Arc<PendingBlock>, &ExecutionView) -> T,
+    ) -> Result<T, ExecutionError> {
         self.wait_for_disk().await;
         let batches = futures::future::join_all(self.request_batches(&input.input)).await;
         let mut required_height = input.input.anchor.height;
         loop {
             self.wait_for_header(headers, required_height).await;
             let view = ExecutionView { headers: headers.clone(), registry: self.node.get_registry() };
-            let (parent, job_input, batches) = (parent.clone(), input.clone(), batches.clone());
-            match self.node.runtime.compute(move || parent.execute_block(&job_input.input, &batches, &view)).await {
+            let (handle, parent, input, batches) = (self.clone(), parent.clone(), input.clone(), batches.clone());
+            let job = move || {
+                let executed = parent.execute_block(&input.input, &batches, &view)?;
+                Ok(finish_job(&handle, handle.create_pending_block(input, executed), &view))
+            };
+            match self.node.runtime.compute(job).await {
                 Err(ExecutionError::MissingHeader(height)) => required_height = height,
                 Err(ExecutionError::StaleRegistry { .. }) => self.node.runtime.sleep(RETRY_DELAY).await,
-                result => {
-                    let executed_at = self.node.runtime.now();
-                    return Ok(Arc::new(PendingBlock {
-                        input,
-                        executed: result?,
-                        executed_at,
-                        report: OnceLock::new(),
-                    }));
-                }
+                result => return result,
             }
         }
+    }
+
+    /// Returns `first` and the blocks after it that need no waiting, so that a chain that is behind does not queue for
+    /// a thread once for each block.
+    fn execute_successors(&self, first: Arc<PendingBlock>, view: &ExecutionView) -> Vec<Arc<PendingBlock>> {
+        let (last_number, mut gas_used) = (first.number() + PREFETCHED_BLOCKS - 1, 0);
+        let execute_next = |parent: &Arc<PendingBlock>| {
+            gas_used += parent.executed.block.header.gas_used;
+            let input = self.chain.progress.read().inputs.get_input(parent.number() + 1)?.clone();
+            if gas_used >= MAX_JOB_GAS || parent.number() >= last_number || !self.node.batches.is_obtainable(&input) {
+                return None;
+            }
+            let batches: Option<Vec<_>> =
+                self.request_batches(&input.input).into_iter().map(FutureExt::now_or_never).collect();
+            // A block that fails is the first of the next job, which handles the error.
+            let executed = parent.executed.state.execute_block(&input.input, &batches?, view).ok()?;
+            Some(self.create_pending_block(input, executed))
+        };
+        let blocks = Vec::from_iter(std::iter::successors(Some(first), execute_next));
+        let state = &blocks[0].executed.state;
+        let has_backlog = self.chain.progress.read().inputs.get_tip().number > blocks[0].number();
+        if gas_used <= MAX_EAGERLY_HASHED_GAS && !has_backlog && state.count_unhashed_blocks() == 1 {
+            state.compute_state_root();
+        }
+        blocks
+    }
+
+    fn create_pending_block(&self, input: Arc<ChainInput>, executed: ExecutedBlock) -> Arc<PendingBlock> {
+        Arc::new(PendingBlock { input, executed, executed_at: self.node.runtime.now(), report: OnceLock::new() })
     }
 
     /// Bounds the memory of finalized blocks while the disk is full or slow.
