@@ -43,6 +43,7 @@ pub fn run_node_with(
         rustix::process::nice(config.settings.process.execution_niceness.into()).ok();
     }
 
+    delay_memory_purges();
     let (io_threads, compute_threads) = count_threads(&config);
     let compute_pool = rayon::ThreadPoolBuilder::new().num_threads(compute_threads).thread_name(|_| "compute".into());
     compute_pool.build_global().map_err(NodeError::for_component("the compute threads"))?;
@@ -62,6 +63,16 @@ pub fn run_node_with(
             () = termination => Ok(()),
         }
     })
+}
+
+/// Makes mimalloc keep freed memory for two minutes, unless `MIMALLOC_PURGE_DELAY` is set. With its default of one
+/// second, the buffers of every checkpoint are faulted in again, and huge pages are split (`journal/rollup-node-cpu.md`).
+#[allow(unsafe_code, reason = "mimalloc's options have no safe binding")]
+fn delay_memory_purges() {
+    /// `mi_option_purge_delay` of `mimalloc.h`, which the binding does not name.
+    const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
+    // SAFETY: the call stores one integer, and precedes the start of the node's threads.
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, 120_000) };
 }
 
 /// Returns the numbers of I/O threads and of compute threads. Idle threads cost CPU, because each wake-up spins.
