@@ -8,13 +8,16 @@ use interlane_primitives::{BlockInput, Hash, Hashable, Header, Height, InputCont
 use revm::context::result::EVMError;
 
 use crate::evm::Machine;
-use crate::prefetch::{PREFETCH_ITEM_COUNT, predict_keys};
+use crate::prefetch::PREFETCH_ITEM_COUNT;
 use crate::state::StateVersion;
 use crate::supply::SupplyChanges;
 use crate::{
     BlockHeader, ChainBlock, ChainState, ExecutionError, Origin, PreparedBatch, PreparedItem, Receipt,
     SkippedTransaction, StateChanges, Transaction, TransactionError, prepare_items,
 };
+
+/// Bounds the memory that a block reserves for items that may all be invalid.
+const MAX_RESERVED_ITEMS: usize = 4096;
 
 /// The finalized base-layer data that a block's anchor refers to.
 pub trait BaseView {
@@ -53,6 +56,9 @@ impl ChainState {
                 return Err(ExecutionError::BatchCount { expected: infos.len(), actual: batches.len() });
             }
             InputContent::Batches(infos) => {
+                let item_count = MAX_RESERVED_ITEMS.min(batches.iter().map(|batch| batch.items.len()).sum());
+                executor.receipts.reserve(item_count + item_count / 8);
+                executor.machine.reserve_items(item_count);
                 for (info, batch) in infos.iter().zip(batches) {
                     executor.execute_batch(batch, info.usage.gas)?;
                 }
@@ -99,10 +105,9 @@ impl<'a> BlockExecutor<'a> {
     }
 
     fn execute_batch(&mut self, batch: &PreparedBatch, mut remaining_gas: u64) -> Result<(), ExecutionError> {
-        self.receipts.reserve(batch.items.len());
         for (index, item) in batch.items.iter().enumerate() {
             if index % PREFETCH_ITEM_COUNT == 0 {
-                self.parent.0.trie.prefetch(&predict_keys(&batch.items[index..], &self.machine.gateway().registry));
+                self.machine.prefetch_entries(&batch.items[index..batch.items.len().min(index + PREFETCH_ITEM_COUNT)]);
             }
             let available_gas = remaining_gas;
             remaining_gas = remaining_gas.saturating_sub(item.compute_declared_gas());

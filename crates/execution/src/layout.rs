@@ -86,13 +86,14 @@ pub(crate) fn derive_allowance_slot(owner: Address, spender: Address) -> U256 {
     slot.into()
 }
 
-/// Returns the key of a balance slot or an allowance slot of `asset`.
-pub(crate) fn derive_token_slot_key(asset: AssetIndex, slot: U256) -> Hash {
-    if slot.bit(255) {
-        KeyKind::TokenAllowance.derive_key(&asset.0.to_be_bytes(), &slot.to_be_bytes::<32>())
-    } else {
-        derive_balance_key(asset, Address::from_word(slot.into()))
-    }
+/// Returns the holder whose balance is in `slot` of an asset's account, unless that is the slot of an allowance.
+pub(crate) fn find_slot_holder(slot: U256) -> Option<Address> {
+    (!slot.bit(255)).then(|| Address::from_word(slot.into()))
+}
+
+/// Returns the key of the allowance in `slot` of `asset`.
+pub(crate) fn derive_allowance_key(asset: AssetIndex, slot: U256) -> Hash {
+    KeyKind::TokenAllowance.derive_key(&asset.0.to_be_bytes(), &slot.to_be_bytes::<32>())
 }
 
 /// An account's nonce and native balance.

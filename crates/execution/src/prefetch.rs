@@ -1,48 +1,76 @@
 //! Guesses the trie keys that items will read, so that their cache misses can overlap. A wrong guess only costs time.
 
+use std::collections::hash_map::Entry;
+
 use alloy_sol_types::SolCall;
-use interlane_primitives::{Address, GATEWAY_ADDRESS, Hash, QueueEntries};
+use foldhash::HashMap;
+use interlane_primitives::{Address, AssetIndex, GATEWAY_ADDRESS, Hash, QueueEntries};
 
 use crate::abi::IERC20::transferCall;
 use crate::layout::derive_code_hash_key;
 use crate::registry_view::RegistryView;
-use crate::{PreparedItem, Transaction, derive_account_key, derive_balance_key};
+use crate::{PreparedItem, Transaction, derive_balance_key};
 
 /// Items whose trie paths are loaded together. Their paths fit the second-level cache.
 pub(crate) const PREFETCH_ITEM_COUNT: usize = 64;
 
-/// Returns the likely keys of the first [`PREFETCH_ITEM_COUNT`] of `items`.
-pub(crate) fn predict_keys(items: &[PreparedItem], registry: &RegistryView) -> Vec<Hash> {
-    let items = &items[..items.len().min(PREFETCH_ITEM_COUNT)];
-    let mut keys = Vec::with_capacity(3 * items.len());
-    for item in items {
-        match item {
-            PreparedItem::Transaction(transaction) => predict_transaction_keys(transaction, registry, &mut keys),
-            PreparedItem::Delivery(proven) => {
-                if let QueueEntries::Messages(messages) = &proven.delivery().entries {
-                    let messages = messages.iter().take(PREFETCH_ITEM_COUNT);
-                    keys.extend(messages.map(|message| derive_balance_key(message.asset, message.recipient)));
-                }
-            }
-            PreparedItem::Invalid => {}
-        }
-    }
-    keys
+/// The balance keys that were predicted in one block. Keeping them saves hashing and loading a key again.
+#[derive(Default)]
+pub(crate) struct KeyPredictor {
+    balance_keys: HashMap<(AssetIndex, Address), Hash>,
+    new_keys: Vec<Hash>,
 }
 
-fn predict_transaction_keys(transaction: &Transaction, registry: &RegistryView, keys: &mut Vec<Hash>) {
-    let &Transaction { sender, to, ref input, .. } = transaction;
-    let get_address_argument = |index: usize| input.get(4 + 32 * index + 12..)?.first_chunk().map(Address::from);
-    keys.push(derive_account_key(sender));
-    let Some(to) = to else { return };
-    if to == GATEWAY_ADDRESS {
-        let sent_token = get_address_argument(2).and_then(|address| registry.find_token(address));
-        keys.extend(sent_token.map(|asset| derive_balance_key(asset, sender)));
-    } else if let Some(asset) = registry.find_token(to).filter(|_| input.starts_with(&transferCall::SELECTOR)) {
-        keys.push(derive_balance_key(asset, sender));
-        keys.extend(get_address_argument(0).map(|recipient| derive_balance_key(asset, recipient)));
-    } else {
-        keys.push(derive_account_key(to));
-        keys.extend((!input.is_empty()).then(|| derive_code_hash_key(to)));
+impl KeyPredictor {
+    pub fn reserve(&mut self, key_count: usize) {
+        self.balance_keys.reserve(key_count);
+    }
+
+    /// Returns [`derive_balance_key`] of `asset` and `holder`.
+    pub fn get_balance_key(&self, asset: AssetIndex, holder: Address) -> Hash {
+        self.balance_keys.get(&(asset, holder)).copied().unwrap_or_else(|| derive_balance_key(asset, holder))
+    }
+
+    /// Returns the likely keys of `items` that no earlier call has returned.
+    pub fn predict_keys(&mut self, items: &[PreparedItem], registry: &RegistryView) -> &[Hash] {
+        self.new_keys.clear();
+        self.new_keys.reserve(3 * items.len());
+        for item in items {
+            match item {
+                PreparedItem::Transaction(transaction) => self.add_transaction(transaction, registry),
+                PreparedItem::Delivery(proven) => {
+                    let QueueEntries::Messages(messages) = &proven.delivery().entries else { continue };
+                    for message in messages.iter().take(PREFETCH_ITEM_COUNT) {
+                        self.add_balance(message.asset, message.recipient);
+                    }
+                }
+                PreparedItem::Invalid => {}
+            }
+        }
+        &self.new_keys
+    }
+
+    fn add_transaction(&mut self, transaction: &Transaction, registry: &RegistryView) {
+        let &Transaction { sender, to, ref input, .. } = transaction;
+        let get_address_argument = |index: usize| input.get(4 + 32 * index + 12..)?.first_chunk().map(Address::from);
+        self.add_balance(AssetIndex::NATIVE, sender);
+        let Some(to) = to else { return };
+        if to == GATEWAY_ADDRESS {
+            if let Some(asset) = get_address_argument(2).and_then(|address| registry.find_token(address)) {
+                self.add_balance(asset, sender);
+            }
+        } else if let Some(asset) = registry.find_token(to).filter(|_| input.starts_with(&transferCall::SELECTOR)) {
+            self.add_balance(asset, sender);
+            self.add_balance(asset, get_address_argument(0).unwrap_or(sender));
+        } else if self.add_balance(AssetIndex::NATIVE, to) && !input.is_empty() {
+            self.new_keys.push(derive_code_hash_key(to));
+        }
+    }
+
+    /// Returns whether the balance's key is new.
+    fn add_balance(&mut self, asset: AssetIndex, holder: Address) -> bool {
+        let Entry::Vacant(entry) = self.balance_keys.entry((asset, holder)) else { return false };
+        self.new_keys.push(*entry.insert(derive_balance_key(asset, holder)));
+        true
     }
 }

@@ -124,6 +124,13 @@ impl ChainState {
         Account::decode(&self.0.trie.get(&layout::derive_account_key(address)))
     }
 
+    /// Returns the account of each of `addresses`, faster than separate reads because their cache misses overlap.
+    pub fn get_accounts(&self, addresses: impl Iterator<Item = Address>) -> Vec<Account> {
+        let keys = Vec::from_iter(addresses.map(layout::derive_account_key));
+        self.0.trie.prefetch(&keys);
+        keys.iter().map(|key| Account::decode(&self.0.trie.get(key))).collect()
+    }
+
     /// Returns the balance of `holder` in `asset`.
     pub fn get_balance(&self, asset: AssetIndex, holder: Address) -> Amount {
         layout::decode_balance(&self.0.trie.get(&layout::derive_balance_key(asset, holder)))

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use alloy_consensus::transaction::to_eip155_value;
 use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::eip2718::Decodable2718;
 use alloy_eips::eip2930::AccessList;
 use alloy_primitives::{U256, keccak256};
+use alloy_rlp::Encodable;
 use interlane_primitives::limits::MAX_TRANSACTION_BYTES;
 use interlane_primitives::{Address, Bytes, ChainId, Hash};
 use interlane_recovery::{SignerHint, recover_and_create_hints, recover_signer, recover_with_hints};
@@ -208,6 +210,7 @@ impl UnrecoveredTransaction {
         let Self { raw, chain, envelope } = self;
         Transaction {
             hash: keccak256(&raw),
+            input: slice_input(&raw, &envelope).into(),
             raw,
             sender,
             chain,
@@ -218,11 +221,23 @@ impl UnrecoveredTransaction {
             max_priority_fee_per_gas: envelope.max_priority_fee_per_gas(),
             to: envelope.to(),
             value: envelope.value(),
-            input: envelope.input().clone(),
             access_list: envelope.access_list().cloned().unwrap_or_default(),
             signer_hint: None,
         }
     }
+}
+
+/// Returns the input of `envelope` as a part of its encoding `raw`, which saves a long-lived allocation.
+fn slice_input(raw: &Bytes, envelope: &TxEnvelope) -> Bytes {
+    // The input is followed by the access list, if the type has one, and by the signature's `v`, `r` and `s`.
+    let signature = envelope.signature();
+    let length_before_r = match envelope.access_list() {
+        Some(access_list) => access_list.length() + signature.v().length(),
+        None => to_eip155_value(signature.v(), envelope.chain_id()).length(),
+    };
+    let end = raw.len().saturating_sub(length_before_r + signature.rlp_rs_len());
+    let input = raw.slice(end.saturating_sub(envelope.input().len())..end);
+    if input == envelope.input().0 { input } else { envelope.input().0.clone() }
 }
 
 fn validate_envelope(envelope: &TxEnvelope, chain: ChainId) -> Result<(), TransactionError> {

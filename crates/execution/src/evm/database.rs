@@ -4,14 +4,15 @@ use std::convert::Infallible;
 use std::sync::{Arc, LazyLock};
 
 use alloy_primitives::U256;
-use interlane_primitives::{Address, Hash};
+use interlane_primitives::{Address, AssetIndex, Hash};
 use revm::Database;
 use revm::state::{AccountInfo, Bytecode, EvmState};
 
 use crate::layout::{self, Account, decode_balance};
+use crate::prefetch::KeyPredictor;
 use crate::registry_view::RegistryView;
 use crate::supply::SupplyChanges;
-use crate::{ChainState, ExecutionError, StateChanges};
+use crate::{ChainState, ExecutionError, PreparedItem, StateChanges};
 
 /// The code that the gateway and the tokens appear to have, because Solidity refuses to call an empty account.
 pub static PRECOMPILE_CODE: LazyLock<Bytecode> =
@@ -30,11 +31,21 @@ pub struct StateDatabase {
     parent: ChainState,
     registry: Arc<RegistryView>,
     loaded: Vec<LoadedEntry>,
+    predictor: KeyPredictor,
 }
 
 impl StateDatabase {
     pub fn new(parent: ChainState, registry: Arc<RegistryView>) -> Self {
-        Self { parent, registry, loaded: Vec::new() }
+        Self { parent, registry, loaded: Vec::new(), predictor: KeyPredictor::default() }
+    }
+
+    pub fn reserve_entries(&mut self, entry_count: usize) {
+        self.loaded.reserve(entry_count);
+        self.predictor.reserve(entry_count);
+    }
+
+    pub fn prefetch_entries(&mut self, items: &[PreparedItem]) {
+        self.parent.0.trie.prefetch(self.predictor.predict_keys(items, &self.registry));
     }
 
     /// Compares `accounts`, the journal's state after a block, with what was loaded.
@@ -92,7 +103,8 @@ impl Database for StateDatabase {
     type Error = Infallible;
 
     fn basic(&mut self, address: Address) -> Result<Option<AccountInfo>, Infallible> {
-        let account = Account::decode(&self.load_entry(address, None, layout::derive_account_key(address)));
+        let key = self.predictor.get_balance_key(AssetIndex::NATIVE, address);
+        let account = Account::decode(&self.load_entry(address, None, key));
         let mut info = AccountInfo { balance: U256::from(account.balance), nonce: account.nonce, ..Default::default() };
         if self.registry.is_precompile(address) {
             (info.code_hash, info.code) = (PRECOMPILE_CODE.hash_slow(), Some(PRECOMPILE_CODE.clone()));
@@ -109,7 +121,10 @@ impl Database for StateDatabase {
 
     fn storage(&mut self, address: Address, slot: U256) -> Result<U256, Infallible> {
         let key = match self.registry.find_token(address) {
-            Some(asset) => layout::derive_token_slot_key(asset, slot),
+            Some(asset) => match layout::find_slot_holder(slot) {
+                Some(holder) => self.predictor.get_balance_key(asset, holder),
+                None => layout::derive_allowance_key(asset, slot),
+            },
             None => layout::derive_storage_key(address, slot),
         };
         Ok(self.load_entry(address, Some(slot), key).into())

@@ -28,7 +28,9 @@ use self::precompile::Precompiles;
 use crate::gas::{BASE_FEE, BLOCK_GAS_LIMIT, SPEC};
 use crate::registry_view::RegistryView;
 use crate::supply::SupplyChanges;
-use crate::{ChainState, ExecutionError, IdentifiedMessage, MAX_REVERT_DATA_BYTES, Origin, Receipt, StateChanges};
+use crate::{
+    ChainState, ExecutionError, IdentifiedMessage, MAX_REVERT_DATA_BYTES, Origin, PreparedItem, Receipt, StateChanges,
+};
 
 type StateJournal = Journal<StateDatabase>;
 type EvmContext = Context<BlockEnv, TxEnv, CfgEnv, StateDatabase, StateJournal, GatewayState>;
@@ -89,6 +91,18 @@ impl Machine {
         // `Evm::new` allocates eight call frames, and most small blocks use none or one.
         let (instruction, precompiles, frame_stack) = (build_instructions(), Precompiles::default(), FrameStack::new());
         Self(Evm { ctx: context, inspector: (), instruction, precompiles, frame_stack })
+    }
+
+    /// Sizes the block's tables for `item_count` transfers, which saves moving their large elements as they grow.
+    pub fn reserve_items(&mut self, item_count: usize) {
+        let journal = &mut self.0.ctx.journaled_state;
+        journal.inner.state.reserve(item_count + 2);
+        journal.database.reserve_entries(2 * item_count);
+    }
+
+    /// Loads the trie paths that `items` are likely to read into the CPU's cache.
+    pub fn prefetch_entries(&mut self, items: &[PreparedItem]) {
+        self.0.ctx.journaled_state.database.prefetch_entries(items);
     }
 
     pub fn gateway(&mut self) -> &mut GatewayState {

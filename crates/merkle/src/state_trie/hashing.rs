@@ -69,6 +69,7 @@ impl HashGraph {
     }
 
     /// Replaces the halves of `line` for which `inputs` has a hash, and names [`hash_branch`] of the result.
+    #[inline]
     pub fn add_branch(&mut self, line: usize, inputs: [Option<HashId>; 2]) -> HashId {
         let mut input_level = LEAF_LEVEL;
         for (half, input) in inputs.into_iter().enumerate() {
