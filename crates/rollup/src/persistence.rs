@@ -4,10 +4,8 @@
 //! atomic batch moves all chains forward, after their history has been synced. A crash therefore leaves each state at
 //! a finalized block that the history reaches.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use alloy_primitives::map::DefaultHashBuilder;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_execution::{ChainState, StateChanges, decode_channel_entry};
 use interlane_primitives::{Bytes, ChainIndex, ChannelRecord, Height, codec};
@@ -141,11 +139,7 @@ impl StateStore {
     ) -> Result<(), StorageError> {
         let (mut batch, mut written) = (WriteBatch::new(), Vec::new());
         for (index, block, changes) in updates {
-            let merged: HashMap<_, _, DefaultHashBuilder> =
-                changes.iter().flat_map(|changes| changes.iter_entries()).collect();
-            // Sorted keys are inserted faster, and in an order that does not depend on the hasher's seed.
-            let mut entries = Vec::from_iter(merged);
-            entries.sort_unstable_by_key(|&(key, _)| key);
+            let entries = merge_changes(changes);
             self.add_writes(&mut batch, *index, block, entries.iter().copied());
             written.push((*index, entries));
         }
@@ -167,6 +161,17 @@ impl StateStore {
             batch.insert(&self.keyspace, [&prefix, key].concat(), value);
         }
     }
+}
+
+/// Returns the last value of each key in `changes`. The result is sorted, because the store inserts that faster.
+fn merge_changes(changes: &[Arc<StateChanges>]) -> Vec<(&[u8], &[u8])> {
+    // A copy of the first 8 bytes decides nearly every comparison without reading the keys, which are not in the cache.
+    let get_prefix = |key: &[u8]| u64::from_be_bytes(std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)));
+    let newest_first = changes.iter().rev().flat_map(|changes| changes.iter_entries());
+    let mut entries = Vec::from_iter(newest_first.map(|(key, value)| ((get_prefix(key), key), value)));
+    entries.sort_by_key(|&(key, _)| key);
+    entries.dedup_by_key(|&mut (key, _)| key);
+    entries.into_iter().map(|((_, key), value)| (key, value)).collect()
 }
 
 /// Writes the finalized blocks of all chains at a fixed interval. After a failure, the next checkpoint covers them.

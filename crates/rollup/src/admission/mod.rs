@@ -238,12 +238,15 @@ fn recover_chunk(
         UnrecoveredTransaction::decode(raw.clone(), handle.id()).map(|transaction| decoded.push(transaction))
     };
     let outcomes: Vec<_> = items.iter().map(decode).collect();
-    let mut recovered = UnrecoveredTransaction::recover_all(decoded);
-    let results = outcomes.into_iter().zip(items).map(|(outcome, (request, _))| {
+    let recovered = Vec::from_iter(UnrecoveredTransaction::recover_all(decoded));
+    let Some((newest_request, _)) = items.last() else { return Vec::new() };
+    let accounts = newest_request.state.get_accounts(recovered.iter().flatten().map(|transaction| transaction.sender));
+    let (mut recovered, mut accounts) = (recovered.into_iter(), accounts.into_iter());
+    let results = outcomes.into_iter().map(|outcome| {
         outcome?;
         let transaction = recovered.next().expect("recover_all returns one result for each transaction")?;
+        let account = accounts.next().expect("get_accounts returns one account for each sender");
         handle.check_ledger_rules(&transaction)?;
-        let account = request.state.get_account(transaction.sender);
         Ok((Arc::new(transaction), account))
     });
     results.collect()

@@ -43,9 +43,12 @@ fn find_uncommitted_block(progress: &Progress) -> Option<Arc<PendingBlock>> {
     progress.get_pending_block(number).filter(|_| number > progress.get_committed_number()).cloned()
 }
 
-/// Returns the block of the newest commitment if it is not hashed, as on an operator.
+/// Returns the block of the oldest unfinalized commitment that is not hashed, as on an operator. Every commitment is
+/// checked, so hashing a newer one first would hash the older one's changes twice.
 fn find_unhashed_commitment(progress: &Progress) -> Option<Arc<PendingBlock>> {
-    progress.get_pending_block(progress.get_committed_number()).filter(|block| block.report.get().is_none()).cloned()
+    let numbers = progress.records.iter().skip(1).rev().map(|record| record.chain.record.commitment.block_number);
+    let blocks = numbers.filter_map(|number| progress.get_pending_block(number));
+    blocks.take_while(|block| block.report.get().is_none()).last().cloned()
 }
 
 impl ChainHandle {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use alloy_primitives::U256;
 use alloy_primitives::map::{AddressHashMap, B256HashMap};
 use interlane_execution::{Account, Transaction};
-use interlane_primitives::{Address, Amount, Hash};
+use interlane_primitives::{Address, Hash};
 use interlane_runtime::Instant;
 use interlane_wire::sequencer::AdmittedTransaction;
 
@@ -38,8 +38,8 @@ pub(crate) struct PoolLimits {
 }
 
 struct SenderQueue {
-    /// Hash and maximum cost by nonce.
-    transactions: BTreeMap<u64, Box<(Hash, Amount)>>,
+    /// By nonce.
+    transactions: BTreeMap<u64, Arc<Transaction>>,
     /// The nonce after the last released transaction.
     next_nonce: u64,
     /// The nonce in the pending state when it was last read.
@@ -70,7 +70,7 @@ impl SenderQueue {
 
     fn set_state_nonce(&mut self, nonce: u64) {
         let crossed = self.transactions.range(nonce.min(self.state_nonce)..nonce.max(self.state_nonce));
-        let cost: U256 = crossed.map(|(_, entry)| U256::from(entry.1)).sum();
+        let cost: U256 = crossed.map(|(_, transaction)| transaction.compute_max_cost()).sum();
         self.reserved_cost =
             if nonce > self.state_nonce { self.reserved_cost - cost } else { self.reserved_cost + cost };
         self.state_nonce = nonce;
@@ -130,11 +130,10 @@ impl Mempool {
         }
         self.check_insertion(&transaction, state)?;
         self.remove_transaction(sender, nonce);
-        let max_cost: Amount = transaction.compute_max_cost().saturating_to();
         let is_new_sender = !self.senders.contains_key(&sender);
         let queue = self.senders.entry(sender).or_insert_with(|| SenderQueue::new(state.nonce, now));
-        queue.transactions.insert(nonce, Box::new((hash, max_cost)));
-        queue.reserved_cost += U256::from(max_cost);
+        queue.transactions.insert(nonce, transaction.clone());
+        queue.reserved_cost += transaction.compute_max_cost();
         let footprint = get_footprint(&transaction);
         self.used_bytes += footprint;
         let next_nonce = queue.next_nonce;
@@ -205,14 +204,14 @@ impl Mempool {
     fn release_from(&mut self, sender: Address, first_nonce: u64, now: Instant) {
         let Some(queue) = self.senders.get_mut(&sender) else { return };
         let mut next_nonce = first_nonce;
-        while let Some(entry) = queue.transactions.get(&next_nonce) {
-            let Transaction { raw, signer_hint, .. } = &*self.by_hash[&entry.0];
+        while let Some(transaction) = queue.transactions.get(&next_nonce) {
+            let Transaction { raw, signer_hint, .. } = &**transaction;
             self.outgoing.push_back((now, AdmittedTransaction { raw: raw.clone(), signer_hint: signer_hint.clone() }));
             queue.released_at = now;
             next_nonce += 1;
         }
         let crossed = queue.transactions.range(next_nonce.min(queue.next_nonce)..next_nonce.max(queue.next_nonce));
-        let crossed_bytes: usize = crossed.map(|(_, entry)| get_footprint(&self.by_hash[&entry.0])).sum();
+        let crossed_bytes: usize = crossed.map(|(_, transaction)| get_footprint(transaction)).sum();
         let has_advanced = next_nonce > std::mem::replace(&mut queue.next_nonce, next_nonce);
         self.set_gapped_bytes(if has_advanced {
             self.gapped_bytes - crossed_bytes
@@ -223,12 +222,13 @@ impl Mempool {
 
     fn remove_transaction(&mut self, sender: Address, nonce: u64) -> Option<()> {
         let queue = self.senders.get_mut(&sender)?;
-        let (hash, max_cost) = *queue.transactions.remove(&nonce)?;
-        let footprint = get_footprint(&*self.by_hash.remove(&hash)?);
+        let transaction = queue.transactions.remove(&nonce)?;
+        self.by_hash.remove(&transaction.hash);
+        let footprint = get_footprint(&transaction);
         self.used_bytes -= footprint;
         let is_gapped = nonce >= queue.next_nonce;
         if nonce >= queue.state_nonce {
-            queue.reserved_cost -= U256::from(max_cost);
+            queue.reserved_cost -= transaction.compute_max_cost();
         }
         if queue.transactions.is_empty() {
             self.senders.remove(&sender);
@@ -257,6 +257,9 @@ impl Mempool {
     /// Releases the transactions whose gap was closed by the executed `(sender, nonce)` pairs, which may have come
     /// through other nodes.
     pub fn apply_executed(&mut self, executed: impl DoubleEndedIterator<Item = (Address, u64)>, now: Instant) {
+        if self.senders.is_empty() {
+            return;
+        }
         // In reverse, so that a sender's highest nonce comes first.
         for (sender, nonce) in executed.rev() {
             let Some(queue) = self.senders.get_mut(&sender) else { continue };
@@ -270,6 +273,9 @@ impl Mempool {
     /// Removes the transactions up to each finalized `(sender, nonce)` pair.
     pub fn apply_finalized(&mut self, finalized: impl Iterator<Item = (Address, u64)>) {
         for (sender, nonce) in finalized {
+            if self.senders.is_empty() {
+                return;
+            }
             self.remove_range(sender, 0..=nonce);
         }
     }
@@ -328,7 +334,7 @@ impl Mempool {
     /// Releases the unexecuted transactions of `sender` again, and returns whether there were any.
     fn resubmit_sender(&mut self, sender: Address, state: Account, now: Instant) -> bool {
         let first = self.senders.get(&sender).and_then(|queue| queue.transactions.get(&state.nonce));
-        if first.is_some_and(|entry| entry.1 > state.balance) {
+        if first.is_some_and(|transaction| transaction.compute_max_cost() > U256::from(state.balance)) {
             self.remove_transaction(sender, state.nonce);
         }
         let queued_count = self.outgoing.len();

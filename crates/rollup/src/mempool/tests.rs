@@ -1,6 +1,7 @@
 //! Tests of nonce order, limits and resubmission.
 
 use interlane_execution::{UnsignedTransaction, Wallet};
+use interlane_primitives::Amount;
 
 use super::*;
 
