@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use alloy_primitives::keccak256;
+use futures::FutureExt;
 use futures::future::join_all;
 use interlane_execution::{HINTED_ITEMS_PER_TASK, PreparedBatch, UnpreparedBatch, prepare_batches};
 use interlane_primitives::{Bytes, ChainId, Item, NetworkId};
@@ -79,6 +80,9 @@ fn prepare_small_batches(network_id: NetworkId, preparations: Vec<Preparation>) 
 async fn prepare_large_batch(network_id: NetworkId, preparation: Preparation, permits: Arc<Semaphore>) {
     let item_count = preparation.items.len();
     let job_count = item_count.div_ceil(HINTED_ITEMS_PER_TASK);
+    let runtime = preparation.handle.node.runtime.clone();
+    // Such a batch needs lookups instead of signature checks, and a low-priority thread would hold the pool's lock for long.
+    let is_admitted_here = preparation.handle.chain.mempool.read().get_transaction_count() >= item_count;
     let preparation = Arc::new(preparation);
     let mut jobs = Vec::with_capacity(job_count);
     for index in 0..job_count {
@@ -86,10 +90,14 @@ async fn prepare_large_batch(network_id: NetworkId, preparation: Preparation, pe
         if preparation.output.is_closed() {
             return;
         }
-        jobs.push(preparation.handle.node.runtime.compute(move || {
+        let job = move || {
             let (_permit, range) = (permit, item_count * index / job_count..item_count * (index + 1) / job_count);
             prepare_ranges(network_id, &[(&shared, range)])
-        }));
+        };
+        jobs.push(match is_admitted_here {
+            true => runtime.compute(job).left_future(),
+            false => runtime.compute_at_low_priority(job).right_future(),
+        });
     }
     let items = join_all(jobs).await.into_iter().flatten().flat_map(|batch| batch.items).collect();
     let preparation = Arc::into_inner(preparation).expect("a job drops its clone before it returns");

@@ -149,14 +149,17 @@ impl Runtime {
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
-        // Most jobs are short and sequential, and an idle rayon thread spins for longer than such a job takes. So jobs
-        // start on threads that park at once, and only parallel iterators wake rayon. See `journal/rollup-node-cpu.md`.
-        static JOB_POOL: std::sync::LazyLock<tokio::runtime::Runtime> = std::sync::LazyLock::new(|| {
-            let mut builder = tokio::runtime::Builder::new_multi_thread();
-            builder.worker_threads(rayon::current_num_threads()).thread_name("job").global_queue_interval(1);
-            builder.build().expect("a runtime without I/O and timers opens no resources")
-        });
-        self.start_job(job, |_, job| drop(JOB_POOL.spawn(async { job() })))
+        self.start_job(job, |_, job| drop(crate::job_pool::JOB_POOL.spawn(async { job() })))
+    }
+
+    /// Like [`Self::compute`], for work that can use any number of threads, such as checking signatures. On a busy
+    /// machine it leaves the cores to serial work, such as a chain's execution, which cannot make up for lost time.
+    pub fn compute_at_low_priority<T, F>(&self, job: F) -> impl Future<Output = T> + Send + Unpin + 'static + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        self.start_job(job, |_, job| drop(crate::job_pool::LOW_PRIORITY_JOB_POOL.spawn(async { job() })))
     }
 
     /// Starts `job`, which may block on the disk or run for long, on a thread of its own, and returns its result.

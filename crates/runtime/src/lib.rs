@@ -5,6 +5,7 @@
 
 mod directory;
 mod handle;
+mod job_pool;
 mod segment_log;
 mod segment_scan;
 #[cfg(feature = "simulation")]

@@ -19,9 +19,9 @@ use super::versions::VersionId;
 
 /// Changes that are staged together. Their old and new nodes fit the second-level cache.
 const MAX_STAGED_CHANGES: usize = 128;
-/// Changes below one branch from which its children are updated in parallel. Fewer take under 10 ms on one thread, and
+/// Changes below one branch from which its children are updated in parallel. Fewer take under 40 ms on one thread, and
 /// waking the rayon pool would add much to their CPU time.
-const MIN_PARALLEL_CHANGES: usize = 4096;
+const MIN_PARALLEL_CHANGES: usize = 16_384;
 
 thread_local! {
     /// Reused, so that it stays in the CPU's cache from one update to the next.

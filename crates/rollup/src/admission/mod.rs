@@ -10,8 +10,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use interlane_execution::{Account, ChainState, Transaction, UnrecoveredTransaction};
 use interlane_primitives::{Bytes, ChainIndex, Hash};
 use interlane_runtime::Instant;
@@ -36,6 +36,8 @@ const MAX_JOB_SIZE: usize = 256;
 const MAX_PIPELINE_LAG: Duration = Duration::from_millis(2500);
 
 type AdmissionResult = Result<Hash, AdmissionError>;
+/// A transaction with its sender's account.
+type RecoveryResult = Result<(Arc<Transaction>, Account), AdmissionError>;
 
 struct Request {
     state: ChainState,
@@ -182,12 +184,12 @@ impl ChainHandle {
         let mut jobs = FuturesUnordered::new();
         loop {
             while let Some(requests) = queue.take_job(jobs.len()) {
-                let (handle, received_at) = (self.clone(), requests[0].received_at);
-                jobs.push(runtime.compute(move || handle.admit_requests(requests)).map(move |()| received_at));
+                let handle = self.clone();
+                jobs.push(runtime.compute_at_low_priority(move || (handle.recover_requests(&requests), requests)));
             }
             tokio::select! {
                 biased;
-                Some(received_at) = jobs.next() => record_stage("admission", runtime.now() - received_at),
+                Some((recovered, requests)) = jobs.next() => self.insert_recovered(requests, recovered),
                 () = queue.pushed.notified() => {}
             }
         }
@@ -198,15 +200,20 @@ impl ChainHandle {
         *self.chain.admissions.requests.lock() = QueuedRequests::default();
     }
 
-    fn admit_requests(&self, requests: Vec<Request>) {
+    fn recover_requests(&self, requests: &[Request]) -> Vec<RecoveryResult> {
         let items: Vec<_> =
             requests.iter().flat_map(|request| request.transactions.iter().map(move |raw| (request, raw))).collect();
         let recovered: Vec<_> = items.par_chunks(2 * MAX_JOB_SIZE).map(|items| recover_chunk(self, items)).collect();
-        let mut recovered = recovered.into_iter().flatten();
-        let now = self.node.runtime.now();
+        recovered.into_iter().flatten().collect()
+    }
+
+    /// Adds `recovered` to the pool and answers `requests`. A low-priority thread would hold the pool's lock for long.
+    fn insert_recovered(&self, requests: Vec<Request>, recovered: Vec<RecoveryResult>) {
+        let (mut recovered, now) = (recovered.into_iter(), self.node.runtime.now());
+        record_stage("admission", now - requests[0].received_at);
         for Request { transactions, reply, .. } in requests {
             let results = self.update_mempool(|mempool| {
-                let insert = |result: Result<(Arc<Transaction>, Account), AdmissionError>| {
+                let insert = |result: RecoveryResult| {
                     let (transaction, account) = result?;
                     let hash = transaction.hash;
                     mempool.insert(transaction, account, now).map(|()| hash)
@@ -228,11 +235,7 @@ fn record_refusals(error: &AdmissionError, transaction_count: usize) {
         .increment(transaction_count as u64);
 }
 
-/// Returns each transaction with its sender's account.
-fn recover_chunk(
-    handle: &ChainHandle,
-    items: &[(&Request, &Bytes)],
-) -> Vec<Result<(Arc<Transaction>, Account), AdmissionError>> {
+fn recover_chunk(handle: &ChainHandle, items: &[(&Request, &Bytes)]) -> Vec<RecoveryResult> {
     let mut decoded = Vec::with_capacity(items.len());
     let decode = |&(_, raw): &(&Request, &Bytes)| {
         UnrecoveredTransaction::decode(raw.clone(), handle.id()).map(|transaction| decoded.push(transaction))
