@@ -127,6 +127,8 @@ pub struct Host {
     pub member: Option<String>,
     /// Hosts that can fail together share a zone. The default is the host's name.
     pub zone: Option<String>,
+    /// The CPU that its operators and verifiers can use, relative to other hosts. The default is 1.
+    pub capacity: Option<f64>,
     /// The first port of each node, by the node's name. A name is a role, a hyphen and a suffix: `verifier-2`.
     pub nodes: BTreeMap<String, u16>,
 }
@@ -135,6 +137,11 @@ impl Host {
     /// Returns who holds the host's keys.
     pub fn member(&self) -> &str {
         self.member.as_ref().unwrap_or(&self.name)
+    }
+
+    /// Returns the host's relative capacity for rollups.
+    pub fn capacity(&self) -> f64 {
+        self.capacity.unwrap_or(1.0)
     }
 
     /// Returns the host's failure domain.

@@ -62,9 +62,11 @@ impl<'a> Loads<'a> {
                 let member_count =
                     replicas.iter().filter(|replica| replica.host.member() == node.host.member()).count();
                 let zone_count = replicas.iter().filter(|replica| replica.host.zone() == node.host.zone()).count();
+                let host_load = self.by_host.get(node.host.name.as_str()).unwrap_or(&0.0);
+                let utilization = (host_load + load) / node.host.capacity();
+                let node_load = self.by_node.get(node.name).unwrap_or(&0.0);
                 // The bit patterns of non-negative floats sort like their values.
-                let loads = [self.by_host.get(node.host.name.as_str()), self.by_node.get(node.name)];
-                (member_count, zone_count, loads.map(|load| load.map_or(0, |load| load.to_bits())))
+                (member_count, zone_count, [utilization, *host_load, *node_load].map(f64::to_bits))
             }) else {
                 return;
             };

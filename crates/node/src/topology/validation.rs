@@ -57,6 +57,11 @@ impl Topology {
                 is_host_address(address),
                 "address {address:?} of host {name} is not a reachable IP address or a DNS name without a port"
             );
+            let capacity = host.capacity();
+            require!(
+                capacity.is_finite() && capacity > 0.0,
+                "capacity of host {name} is {capacity}, expected a positive number"
+            );
             let first = &self.hosts[0];
             require!(
                 is_loopback(host) == is_loopback(first),

@@ -66,6 +66,7 @@ fn wrong_or_unsafe_topology_is_refused_with_its_cause() {
         (|topology| topology.hosts[1].nodes.extend([("base-../x".into(), 9000)]), "only letters"),
         (|topology| topology.rollups[1].chain_id = topology.rollups[0].chain_id, "52001 appears twice"),
         (|topology| topology.rollups[1].load = Some(f64::NAN), "expected a positive number"),
+        (|topology| topology.hosts[1].capacity = Some(0.0), "capacity of host beta is 0"),
         (|topology| topology.rollups[1].operators = vec!["relayer-0".into()], "which no host has"),
         (|topology| topology.rollups[1].fee_account = list_devnet_accounts()[3].address, "private key is public"),
     ];
@@ -120,6 +121,24 @@ fn placement_balances_skewed_load_and_spreads_replicas_over_zones() {
         assert!(loads.values().all(|load| *load < 1.05 * mean), "{role} loads {loads:?} exceed their mean {mean}");
     }
     assert!(topology.describe_zone_risks(&placement)[0].starts_with("without zone region-0, the base validators"));
+}
+
+#[test]
+fn hosts_get_rollups_in_proportion_to_their_capacity() {
+    let mut topology = Topology { rollups: (1..=100).map(create_chain).collect(), ..read_example() };
+    for (index, capacity) in [(10, 1.0), (11, 3.0)] {
+        topology.hosts.push(Host {
+            name: format!("host-{index}"),
+            address: format!("host-{index}.example.org"),
+            capacity: Some(capacity),
+            nodes: [(format!("operator-{index}"), 8500)].into(),
+            ..Host::default()
+        });
+    }
+    let placement = topology.compute_placement().unwrap();
+    let [small_count, large_count] = ["operator-10", "operator-11"]
+        .map(|name| placement.rollups.iter().filter(|chain| chain.operators[0].name == name).count());
+    assert!(small_count > 10 && large_count.abs_diff(3 * small_count) <= 3, "{small_count} and {large_count}");
 }
 
 #[test]
