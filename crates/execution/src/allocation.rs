@@ -42,6 +42,11 @@ impl AccountGroup {
         Self { addresses, balances, ..Self::default() }
     }
 
+    fn count_entries(&self) -> usize {
+        let token_count = self.balances.iter().filter(|(asset, _)| *asset != AssetIndex::NATIVE).count();
+        self.addresses.len() * (1 + token_count + usize::from(!self.code.is_empty()) + self.storage.len())
+    }
+
     fn append_entries(&self, entries: &mut Vec<(Hash, Hash)>) {
         let mut append = |derive_key: &(dyn Fn(Address) -> Hash + Sync), value: Hash| {
             entries
@@ -95,7 +100,7 @@ impl Allocation {
     pub(crate) fn build_trie(&self) -> Result<(ChainGenesis, StateTrie), AllocationError> {
         self.validate_groups()?;
         let supplies = self.sum_supplies()?;
-        let mut entries = Vec::new();
+        let mut entries = Vec::with_capacity(self.groups.iter().map(AccountGroup::count_entries).sum());
         for group in &self.groups {
             group.append_entries(&mut entries);
         }
@@ -112,8 +117,8 @@ impl Allocation {
                 return Err(AllocationError::StorageWithoutCode(group_index));
             }
         }
-        let addresses = self.groups.iter().flat_map(|group| &group.addresses);
-        find_duplicate(addresses).map_or(Ok(()), |&address| Err(AllocationError::DuplicateAddress(address)))
+        let addresses = Vec::from_iter(self.groups.iter().flat_map(|group| &group.addresses));
+        find_duplicate(addresses.into_iter()).map_or(Ok(()), |&address| Err(AllocationError::DuplicateAddress(address)))
     }
 
     fn sum_supplies(&self) -> Result<Vec<Amount>, AllocationError> {
@@ -132,7 +137,7 @@ impl Allocation {
     }
 }
 
-fn find_duplicate<T: Copy + Eq + std::hash::Hash>(mut values: impl Iterator<Item = T>) -> Option<T> {
-    let mut seen = foldhash::HashSet::default();
+fn find_duplicate<T: Copy + Eq + std::hash::Hash>(mut values: impl ExactSizeIterator<Item = T>) -> Option<T> {
+    let mut seen = foldhash::HashSet::with_capacity_and_hasher(values.len(), Default::default());
     values.find(|&value| !seen.insert(value))
 }

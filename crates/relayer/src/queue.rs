@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use interlane_follower::BaseView;
 use interlane_primitives::limits::MAX_DELIVERY_ENTRIES;
-use interlane_primitives::{BlockRef, Delivery, Height, NodeId};
+use interlane_primitives::{BlockRef, Delivery, Header, Height, NodeId};
 
 /// Unconsumed deliveries of one queue under finalized headers and any one unfinalized header.
 const WINDOW_DELIVERIES: usize = 24;
@@ -27,8 +27,9 @@ struct SubmittedRange {
 #[derive(Clone, Copy)]
 struct Deadline {
     consumed_count: u64,
-    /// The head height and epoch at which the deadline was set.
+    /// The height whose finality starts the timeout.
     start_height: Height,
+    /// The epoch in which the deadline was set.
     epoch_number: u64,
     /// The consumer's newest block at the timeout. A consumer that is slow to execute it is waited for, because a
     /// repeated submission would only add to its backlog.
@@ -59,14 +60,16 @@ impl OpenQueue {
     }
 
     /// Records the committed counts, which a reorg can lower. If they meet the deadline, returns the blocks that took.
-    pub fn set_counts(&mut self, leaf_count: u64, consumed_count: u64, head_height: Height) -> Option<u64> {
+    ///
+    /// A delay that includes a change of leader is not returned: [`Self::check_deadline`] already allows for that.
+    pub fn set_counts(&mut self, leaf_count: u64, consumed_count: u64, head: &Header) -> Option<u64> {
         if self.leaf_count == 0 || consumed_count != self.consumed_count {
-            self.progress_height = head_height;
+            self.progress_height = head.height;
         }
         (self.leaf_count, self.consumed_count) = (leaf_count, consumed_count);
         while self.submitted.pop_front_if(|submitted| submitted.range.end <= consumed_count).is_some() {}
         let met = self.deadline.take_if(|deadline| deadline.consumed_count <= consumed_count)?;
-        Some(head_height.saturating_sub(met.start_height))
+        (head.epoch.number == met.epoch_number).then(|| head.height.saturating_sub(met.start_height))
     }
 
     /// Records that `header` commits the current leaf count.
@@ -161,8 +164,8 @@ impl OpenQueue {
         // While a queue flows, a backup awaits its oldest entries. The newest would show a failure a finality wait later.
         let oldest = self.commitments.iter().find(|&&(leaf_count, _)| leaf_count > self.consumed_count);
         let (leaf_count, start_height) = oldest
-            .filter(|(_, header)| self.route.is_none() && header.height >= head.finalized.height)
-            .map_or((self.leaf_count, head.height), |&(leaf_count, header)| (leaf_count, header.height));
+            .filter(|_| self.route.is_none())
+            .map_or((self.leaf_count, head.height), |&(leaf_count, header)| (leaf_count, header.height.max(head.finalized.height)));
         let deadline = self.deadline.get_or_insert(Deadline {
             consumed_count: leaf_count.min(self.consumed_count.saturating_add(MAX_DELIVERY_ENTRIES as u64)),
             start_height,

@@ -307,10 +307,10 @@ impl Relayer {
             queues.remove(&id);
             return;
         };
-        let head_height = self.view.head().header.height;
-        if let Some(block_count) = queues.entry(id).or_default().set_counts(backlog.end, backlog.start, head_height) {
+        let head = &self.view.head().header;
+        if let Some(block_count) = queues.entry(id).or_default().set_counts(backlog.end, backlog.start, head) {
             self.timeouts.record_delay(block_count.saturating_sub(self.parameters.finality_depth));
-            duty.progress_height = head_height;
+            duty.progress_height = head.height;
         }
         if backlog.is_empty() {
             queues.remove(&id);

@@ -69,7 +69,7 @@ impl Default for BatchCache {
     }
 }
 
-fn list_batches(input: &BlockInput) -> &[BatchInfo] {
+pub(crate) fn list_batches(input: &BlockInput) -> &[BatchInfo] {
     match &input.content {
         InputContent::Batches(batches) => batches,
         InputContent::Forced(_) => &[],

@@ -40,7 +40,7 @@ impl Config {
             pool_capacity_bytes: buffered_seconds * 64 * 1024 * 1024,
             checkpoint_interval: Duration::from_secs(2),
             snapshot_interval: Duration::from_secs(600),
-            max_replay_duration: Duration::from_secs(6),
+            max_replay_duration: Duration::from_secs(15),
         }
     }
 }

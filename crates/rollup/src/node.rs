@@ -24,7 +24,9 @@ use crate::persistence::StateStore;
 use crate::submission::SubmissionQueue;
 use crate::{ChainHandle, Config, RollupHandle, StorageError};
 
-/// Chains that load their state or replay old blocks at one time.
+/// Chains that load their stored state at one time. Each load is parallel, so more would only delay the first.
+const MAX_LOADING_CHAINS: usize = 4;
+/// Chains that replay old blocks or fetch a snapshot at one time.
 const MAX_RECOVERING_CHAINS: usize = 16;
 /// Snapshots that are made at one time.
 /// Each export takes a core, at a time when the node that asks for it does not verify (`journal/retention.md`).
@@ -46,6 +48,7 @@ pub(crate) struct Node {
     pub history: History,
     pub store: StateStore,
     pub consumed: ConsumedCounts,
+    pub load_permits: Semaphore,
     pub recovery_permits: Semaphore,
     pub backfill_lock: tokio::sync::Mutex<()>,
     pub export_permits: Semaphore,
@@ -73,6 +76,7 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
         reports: ReportQueue::default(),
         history: History::open(runtime, network.network_id())?,
         store: StateStore::open(runtime)?,
+        load_permits: Semaphore::new(MAX_LOADING_CHAINS),
         recovery_permits: Semaphore::new(MAX_RECOVERING_CHAINS),
         backfill_lock: Default::default(),
         export_permits: Semaphore::new(MAX_CONCURRENT_EXPORTS),

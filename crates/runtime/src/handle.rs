@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 
 #[cfg(feature = "simulation")]
 use crate::simulation::Process;
-use crate::{Directory, Instant, Listener, Sleep, Socket, Store, Task, TimedOut};
+use crate::{Directory, Instant, Listener, Priority, Sleep, Socket, Store, Task, TimedOut, priority::BACKGROUND_POOL};
 
 /// Where a node keeps its files.
 #[derive(Clone, Debug)]
@@ -178,6 +178,18 @@ impl Runtime {
                 tokio::task::block_in_place(job)
             }
             _ => job(),
+        }
+    }
+
+    /// Starts `job`, which may read the disk, use parallel iterators and run for long, and returns its result.
+    pub fn run_bulk_job<T, F>(&self, priority: Priority, job: F) -> impl Future<Output = T> + Send + 'static + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        match priority {
+            Priority::Normal => self.run_blocking(job).boxed(),
+            Priority::Background => self.start_job(job, |_, job| BACKGROUND_POOL.spawn(job)),
         }
     }
 

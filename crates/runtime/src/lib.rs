@@ -6,6 +6,7 @@
 mod directory;
 mod handle;
 mod job_pool;
+mod priority;
 mod segment_log;
 mod segment_scan;
 #[cfg(feature = "simulation")]
@@ -17,6 +18,7 @@ mod time;
 
 pub use directory::{Directory, File};
 pub use handle::{Runtime, RuntimeConfig};
+pub use priority::Priority;
 pub use segment_log::{RecordLocation, SegmentLog};
 pub use segment_scan::{SCAN_INTERVAL, SegmentScan};
 pub use socket::{Listener, Socket, SocketReader, SocketWriter, get_host_prefix};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use interlane_history::BlockCommitment;
 use tracing::{info, warn};
 
-use super::replay::{ReplayError, ReplayStep};
+use super::replay::{FeedPosition, Replay, ReplayError};
 use super::{FinalizedBlock, Halt};
 use crate::ChainHandle;
 
@@ -41,41 +41,35 @@ impl ChainHandle {
         let known_start = self.chain.progress.write().backfill_start.take();
         let start = match known_start {
             Some(start) => start,
-            None => FinalizedBlock::from_genesis(self.load_genesis_state().await?),
+            None => FinalizedBlock::from_genesis(self.load_genesis_state(self.get_bulk_priority()).await?),
         };
-        let mut replay = self.start_replay(start, history.get_earliest_number() - 1).await?;
-        let mut blocks = Vec::new();
+        let mut replay = Replay::start(self, start).await?;
+        let is_end = |position: FeedPosition| position.committed_number + 1 >= history.get_earliest_number();
+        let (mut blocks, mut checked_count) = (Vec::new(), 0);
         while history.get_earliest_number() > 1 {
             let missing = ReplayError::MissingInput { number: replay.state.header().number + 1 };
-            let checked_count = match self.take_replay_step(&mut replay).await?.ok_or(missing)? {
-                ReplayStep::Execute(input) => {
-                    let pending = self.replay_block(&mut replay, input).await?;
-                    self.node.batches.remove_batches(&pending.input.input);
-                    let block = &pending.executed.block;
-                    self.node.runtime.sleep(PAUSE_PER_RECEIPT * block.header.receipt_count).await;
-                    blocks.push((block.clone(), None));
-                    continue;
+            let span = replay.execute_next_span(self.get_bulk_priority(), is_end).await?.ok_or(missing)?;
+            let receipt_count: u32 = span.blocks.iter().map(|block| block.executed.block.header.receipt_count).sum();
+            blocks.extend(span.blocks.iter().map(|block| (block.executed.block.clone(), None)));
+            // Freeing the states of a span takes too long for an I/O thread.
+            self.node.runtime.compute(move || drop(span.blocks)).await;
+            self.node.runtime.sleep(PAUSE_PER_RECEIPT * receipt_count).await;
+            for (commitment, base_height) in span.commitments {
+                let position = blocks.iter().rposition(|(block, _)| block.header.number == commitment.block_number);
+                let Some(index) = position else { continue };
+                let (expected, actual) = (commitment.block_hash, blocks[index].0.hash);
+                if expected != actual {
+                    return Err(ReplayError::WrongBlock { expected, actual });
                 }
-                ReplayStep::Finalize(commitment, base_height) => {
-                    let position = blocks.iter().rposition(|(block, _)| block.header.number == commitment.block_number);
-                    let Some(index) = position else { continue };
-                    let (expected, actual) = (commitment.block_hash, blocks[index].0.hash);
-                    if expected != actual {
-                        return Err(ReplayError::WrongBlock { expected, actual });
-                    }
-                    blocks[index].1 = Some(BlockCommitment { state_root: commitment.state_root, base_height });
-                    if index < BLOCKS_PER_WRITE && commitment.block_number + 1 < history.get_earliest_number() {
-                        continue;
-                    }
-                    index + 1
-                }
-            };
-            let (history, checked) = (history.clone(), Vec::from_iter(blocks.drain(..checked_count)));
-            self.node
-                .runtime
-                .run_blocking(move || history.insert_skipped_blocks(&checked))
-                .await
-                .map_err(Halt::from)?;
+                blocks[index].1 = Some(BlockCommitment { state_root: commitment.state_root, base_height });
+                checked_count = index + 1;
+            }
+            let Some((last, _)) = blocks[..checked_count].last() else { continue };
+            if checked_count >= BLOCKS_PER_WRITE || last.header.number + 1 >= history.get_earliest_number() {
+                let (history, checked) = (history.clone(), Vec::from_iter(blocks.drain(..std::mem::take(&mut checked_count))));
+                let write_blocks = move || history.insert_skipped_blocks(&checked);
+                self.node.runtime.run_blocking(write_blocks).await.map_err(Halt::from)?;
+            }
         }
         info!(chain = %self.id(), "backfilled the history");
         Ok(())

@@ -15,7 +15,7 @@ use crate::inputs::ChainInput;
 use crate::node::record_stage;
 
 /// Blocks whose batches are fetched and recovered ahead of execution.
-pub(super) const PREFETCHED_BLOCKS: u64 = 32;
+const PREFETCHED_BLOCKS: u64 = 32;
 /// A job takes no further block once its blocks have used this much gas, which is about 10 ms of transfers.
 const MAX_JOB_GAS: u64 = 50_000_000;
 /// A block that used at most this much gas is hashed by the job that executed it, while its trie paths are in the CPU's
@@ -46,7 +46,7 @@ impl ChainHandle {
             // The anchor of a preview may never be finalized, so waiting for it ends when the input is replaced.
             let is_replaced =
                 |progress: &Progress| progress.inputs.get_input(number).is_none_or(|now| now.cursor != input.cursor);
-            let execution = self.run_execution_job(parent, input.clone(), &self.node.headers, Self::execute_successors);
+            let execution = self.run_execution_job(parent, input.clone());
             let result = tokio::select! {
                 biased;
                 () = self.chain.wait_until(|progress| is_replaced(progress).then_some(())) => continue,
@@ -96,24 +96,13 @@ impl ChainHandle {
         metrics::counter!("interlane_rollup_rolled_back_blocks_total").increment(dropped.len() as u64);
     }
 
-    /// Waits for the batches and headers that `input` refers to, and executes it.
-    pub(super) async fn execute_block(
+    /// Waits for the batches and headers that `input` refers to, and executes it with its ready successors.
+    async fn run_execution_job(
         &self,
         parent: ChainState,
         input: Arc<ChainInput>,
-        headers: &Arc<FinalizedHeaders>,
-    ) -> Result<Arc<PendingBlock>, ExecutionError> {
-        self.run_execution_job(parent, input, headers, |_, block, _| block).await
-    }
-
-    /// Like [`Self::execute_block`], and calls `finish_job` with the block on the same thread.
-    async fn run_execution_job<T: Send + 'static>(
-        &self,
-        parent: ChainState,
-        input: Arc<ChainInput>,
-        headers: &Arc<FinalizedHeaders>,
-        finish_job: fn(&Self, Arc<PendingBlock>, &ExecutionView) -> T,
-    ) -> Result<T, ExecutionError> {
+    ) -> Result<Vec<Arc<PendingBlock>>, ExecutionError> {
+        let headers = &self.node.headers;
         self.wait_for_disk().await;
         let batches = futures::future::join_all(self.request_batches(&input.input)).await;
         let mut required_height = input.input.anchor.height;
@@ -123,7 +112,7 @@ impl ChainHandle {
             let (handle, parent, input, batches) = (self.clone(), parent.clone(), input.clone(), batches.clone());
             let job = move || {
                 let executed = parent.execute_block(&input.input, &batches, &view)?;
-                Ok(finish_job(&handle, handle.create_pending_block(input, executed), &view))
+                Ok(handle.execute_successors(handle.create_pending_block(input, executed), &view))
             };
             match self.node.runtime.compute(job).await {
                 Err(ExecutionError::MissingHeader(height)) => required_height = height,
@@ -163,13 +152,13 @@ impl ChainHandle {
     }
 
     /// Bounds the memory of finalized blocks while the disk is full or slow.
-    async fn wait_for_disk(&self) {
+    pub(super) async fn wait_for_disk(&self) {
         while self.node.history.is_backlogged() {
             self.node.runtime.sleep(RETRY_DELAY).await;
         }
     }
 
-    async fn wait_for_header(&self, headers: &FinalizedHeaders, height: Height) {
+    pub(super) async fn wait_for_header(&self, headers: &FinalizedHeaders, height: Height) {
         while let Err(error) = headers.load_header(height).await {
             debug!(chain = %self.id(), height, %error, "failed to fetch a base header");
             self.node.runtime.sleep(RETRY_DELAY).await;

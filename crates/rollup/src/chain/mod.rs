@@ -23,6 +23,7 @@ use tokio::sync::{Notify, watch};
 use tracing::error;
 
 pub(crate) use self::progress::{BaseRecord, FinalizedBlock, PendingBlock, Progress};
+use self::recovery::Recovery;
 use crate::admission::AdmissionQueue;
 use crate::mempool::{Mempool, PoolLimits};
 use crate::node::{Node, wait_until};
@@ -151,15 +152,17 @@ impl ChainHandle {
     }
 
     async fn drive_chain(&self) -> Result<std::convert::Infallible, Halt> {
-        self.load_stored_state().await?;
+        let mut recovery = Recovery::new(self.node.runtime.now());
+        self.load_stored_state(&mut recovery).await?;
         loop {
-            self.catch_up().await?;
+            self.catch_up(recovery).await?;
             tokio::select! {
                 biased;
                 Err(halt) = self.finalize_blocks() => return Err(halt),
                 result = self.execute_inputs() => result?,
                 never = self.report_commitments() => match never {},
             }
+            recovery = Recovery::new(self.node.runtime.now());
         }
     }
 }

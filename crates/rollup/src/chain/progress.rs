@@ -175,9 +175,11 @@ impl Progress {
             self.records.pop_front();
         }
         self.inputs.prune(u64::MAX, self.finalized_height.saturating_sub(get_window_length(&self.parameters)));
-        if update.is_some()
-            || self.get_completed_number() < self.inputs.get_tip().number
-            || self.backlog.get_admitted_share(now).is_some()
+        // The backlog of a catch-up is not an overload, and must not cause refusals once the chain is ready.
+        if self.has_caught_up
+            && (update.is_some()
+                || self.get_completed_number() < self.inputs.get_tip().number
+                || self.backlog.get_admitted_share(now).is_some())
         {
             self.backlog.record_backlog(self.measure_backlog(now), now);
         }

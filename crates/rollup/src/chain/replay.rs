@@ -1,35 +1,41 @@
-//! Replays the finalized inputs between a stored state and the live feed, from a feed of the chain's own.
+//! Replays finalized inputs, from a base feed of the chain's own.
 //!
-//! That feed is read only as fast as blocks execute, so a long replay takes bounded memory and delays no other chain.
+//! The unit of work is a span of consecutive blocks: one request fetches its batches, one job recovers their senders
+//! and one job executes them. The feed is read only a few spans ahead, so a long replay takes bounded memory.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use interlane_execution::ChainState;
+use interlane_execution::{ChainState, ExecutionError, PreparedBatch, UnpreparedBatch, prepare_batches};
 use interlane_follower::{BaseFeed, FetchError, Pruned};
-use interlane_primitives::{Commitment, Hash, Height, InputCursor};
-use interlane_runtime::TimedOut;
+use interlane_primitives::{Batch, Commitment, Hash, Height, InputCursor};
+use interlane_runtime::{Priority, Task};
 use interlane_wire::base::ChainFilter;
 
-use super::execution::PREFETCHED_BLOCKS;
-use super::{FinalizedBlock, Halt, PendingBlock};
+use super::{FinalizedBlock, Halt, PendingBlock, RETRY_DELAY};
 use crate::ChainHandle;
-use crate::headers::FinalizedHeaders;
+use crate::batches::list_batches;
+use crate::headers::{ExecutionView, FinalizedHeaders};
 use crate::inputs::ChainInput;
 
-/// A block whose data does not arrive within this time is assumed to be pruned.
-const BLOCK_TIMEOUT: Duration = Duration::from_secs(30);
+/// A span ends with the base block that brings it to this size, which is about 3,000 transfers, or to this many blocks.
+const SPAN_BYTES: u64 = 512 * 1024;
+const SPAN_BLOCKS: usize = 64;
+/// Spans whose batches are fetched and recovered ahead of execution.
+const PREFETCHED_SPANS: usize = 3;
+/// A batch that no storage node returns within this time is assumed to be pruned.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Why a replay ended before the live feed.
+/// Why a replay ended early.
 #[derive(Debug, thiserror::Error)]
 pub(super) enum ReplayError {
     #[error(transparent)]
     Fetch(#[from] FetchError),
     #[error(transparent)]
     Pruned(#[from] Pruned),
-    #[error("the data of a block is unavailable: {0}")]
-    Unavailable(#[from] TimedOut),
+    #[error(transparent)]
+    MissingBatch(#[from] interlane_storage::FetchError),
     #[error("the input of block {number} is below the state's resume height")]
     MissingInput { number: u64 },
     #[error("wrong hash of a replayed block: expected {expected}, actual {actual}")]
@@ -38,112 +44,187 @@ pub(super) enum ReplayError {
     Halt(#[from] Halt),
 }
 
-pub(super) enum ReplayStep {
-    Execute(Arc<ChainInput>),
-    Finalize(Commitment, Height),
+/// The blocks that consecutive base blocks ordered, and the commitments that they accepted.
+pub(super) struct Span<Block> {
+    pub blocks: Vec<Arc<Block>>,
+    /// Each with the height of its base block. It is to a block of this span or of an earlier one.
+    pub commitments: Vec<(Commitment, Height)>,
+}
+
+type PreparedBatches = Vec<Arc<PreparedBatch>>;
+
+struct PrefetchedSpan {
+    span: Span<ChainInput>,
+    batches: Task<Result<PreparedBatches, ReplayError>>,
+}
+
+/// How far a replay has read its feed.
+#[derive(Clone, Copy)]
+pub(super) struct FeedPosition {
+    pub input: InputCursor,
+    pub committed_number: u64,
 }
 
 pub(super) struct Replay {
-    /// The state after the steps that have been taken.
+    handle: ChainHandle,
+    /// The state after the spans that have been returned.
     pub state: ChainState,
     feed: BaseFeed,
     headers: Arc<FinalizedHeaders>,
-    /// The cursor after the inputs that have been read.
-    cursor: InputCursor,
-    committed_number: u64,
-    /// The replay reads on until this block's commitment, so that each earlier block gets its own.
-    required_number: u64,
-    steps: VecDeque<ReplayStep>,
+    position: FeedPosition,
+    /// Stays set, because an end that follows the head can move faster than a span's round trip.
+    has_reached_end: bool,
+    prefetched: VecDeque<PrefetchedSpan>,
 }
 
-impl ChainHandle {
-    /// Executes the blocks after `start` until the next input is in the live feed's window.
-    pub(super) async fn replay_blocks(&self, start: FinalizedBlock) -> Result<(), ReplayError> {
-        let required_number =
-            self.chain.progress.read().unchecked.front().map_or(0, |oldest| oldest.commitment.block_number);
-        let mut replay = self.start_replay(start, required_number).await?;
-        while let Some(step) = self.take_replay_step(&mut replay).await? {
-            match step {
-                ReplayStep::Execute(input) => self.push_block(self.replay_block(&mut replay, input).await?),
-                ReplayStep::Finalize(commitment, height) => {
-                    let committed = self.chain.progress.read().find_committed_state(&commitment).cloned();
-                    if let Some(committed) = committed {
-                        self.finalize_state(committed, commitment, height).await?;
-                    }
-                }
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) async fn start_replay(
-        &self,
-        start: FinalizedBlock,
-        required_number: u64,
-    ) -> Result<Replay, ReplayError> {
-        let client = &self.node.base_client;
-        let filter = ChainFilter::Only([self.index()].into_iter().collect());
+impl Replay {
+    pub async fn start(handle: &ChainHandle, start: FinalizedBlock) -> Result<Self, ReplayError> {
+        let client = &handle.node.base_client;
+        let filter = ChainFilter::Only([handle.index()].into_iter().collect());
         let base = client.fetch_state_at(start.resume_height.saturating_sub(1), &filter).await?;
         let headers = Arc::new(FinalizedHeaders::new(client.clone()));
         headers.insert(base.header.block().hash, base.header.header());
-        let state = start.state;
-        let cursor = state.header().input_cursor();
-        let feed = client.follow(base, filter, true);
-        Ok(Replay {
-            state,
-            feed,
+        let input = start.state.header().input_cursor();
+        Ok(Self {
+            handle: handle.clone(),
+            state: start.state,
+            feed: client.follow(base, filter, true),
             headers,
-            cursor,
-            committed_number: cursor.number,
-            required_number,
-            steps: VecDeque::new(),
+            position: FeedPosition { input, committed_number: input.number },
+            has_reached_end: false,
+            prefetched: VecDeque::new(),
         })
     }
 
-    pub(super) async fn replay_block(
-        &self,
-        replay: &mut Replay,
-        input: Arc<ChainInput>,
-    ) -> Result<Arc<PendingBlock>, ReplayError> {
-        let execution = self.execute_block(replay.state.clone(), input, &replay.headers);
-        let block = self.node.runtime.timeout(BLOCK_TIMEOUT, execution).await?.map_err(Halt::from)?;
-        replay.state = block.executed.state.clone();
-        Ok(block)
+    /// Executes the next span. There is none once everything has been returned up to a position that `is_end` accepts.
+    ///
+    /// Only the recovery of senders has `priority`. It is most of the work, and paces the sequential execution.
+    pub async fn execute_next_span(
+        &mut self,
+        priority: Priority,
+        is_end: impl Fn(FeedPosition) -> bool,
+    ) -> Result<Option<Span<PendingBlock>>, ReplayError> {
+        while self.prefetched.len() < PREFETCHED_SPANS && !self.has_reached_end {
+            let span = self.read_span(&is_end).await?;
+            let batches = span.blocks.iter().flat_map(|input| list_batches(&input.input));
+            let preparation = self.handle.clone().prepare_span(batches.map(|info| info.digest).collect(), priority);
+            let batches = self.handle.node.runtime.spawn(preparation).abort_on_drop();
+            self.prefetched.push_back(PrefetchedSpan { span, batches });
+        }
+        let Some(PrefetchedSpan { span, batches }) = self.prefetched.pop_front() else { return Ok(None) };
+        // The task is aborted only when the process stops.
+        let Ok(batches) = batches.await else { return std::future::pending().await };
+        Ok(Some(self.execute_span(span, batches?).await?))
     }
 
-    /// Reads base blocks until enough steps are queued, and returns the first. There is none at the live window.
-    pub(super) async fn take_replay_step(&self, replay: &mut Replay) -> Result<Option<ReplayStep>, ReplayError> {
-        while (replay.steps.len() as u64) < PREFETCHED_BLOCKS {
-            let (live_start, live_height) = {
-                let progress = self.chain.progress.read();
-                (progress.inputs.start(), progress.finalized_height)
-            };
-            if replay.cursor.number >= live_start.number && replay.committed_number >= replay.required_number {
+    async fn read_span(&mut self, is_end: impl Fn(FeedPosition) -> bool) -> Result<Span<ChainInput>, ReplayError> {
+        let (mut span, mut byte_count) = (Span { blocks: Vec::new(), commitments: Vec::new() }, 0);
+        while byte_count < SPAN_BYTES && span.blocks.len() < SPAN_BLOCKS {
+            if is_end(self.position) {
+                self.has_reached_end = true;
                 break;
             }
-            if replay.headers.get_newest_height() >= live_height {
-                return Err(ReplayError::MissingInput { number: replay.cursor.number + 1 });
+            // Every end is at or below the live feed's height, which can only have grown since `is_end` was called.
+            if self.headers.get_newest_height() >= self.handle.chain.progress.read().finalized_height {
+                return Err(ReplayError::MissingInput { number: self.position.input.number + 1 });
             }
-            for block in replay.feed.next().await?.finalized {
-                replay.headers.insert(block.hash, &block.header);
-                let Some(update) = block.find_chain(self.index()) else { continue };
-                let known_number = replay.cursor.number;
+            for block in self.feed.next().await?.finalized {
+                self.headers.insert(block.hash, &block.header);
+                let Some(update) = block.find_chain(self.handle.index()) else { continue };
+                let known_number = self.position.input.number;
                 for input in update.inputs.iter().filter(|input| input.number > known_number) {
-                    if input.parent_hash != replay.cursor.hash {
-                        return Err(ReplayError::MissingInput { number: replay.cursor.number + 1 });
+                    if input.parent_hash != self.position.input.hash {
+                        return Err(ReplayError::MissingInput { number: self.position.input.number + 1 });
                     }
-                    self.request_batches(input);
-                    let input = ChainInput::new(input.clone(), Some(block.header.height), self.node.runtime.now());
-                    replay.cursor = input.cursor;
-                    replay.steps.push_back(ReplayStep::Execute(input));
+                    byte_count += input.content.compute_charge().bytes;
+                    let input = ChainInput::new(input.clone(), Some(block.header.height), self.handle.node.runtime.now());
+                    self.position.input = input.cursor;
+                    span.blocks.push(input);
                 }
                 let commitment = update.chain.record.commitment;
-                if commitment.block_number > replay.committed_number {
-                    replay.committed_number = commitment.block_number;
-                    replay.steps.push_back(ReplayStep::Finalize(commitment, block.header.height));
+                if commitment.block_number > self.position.committed_number {
+                    self.position.committed_number = commitment.block_number;
+                    span.commitments.push((commitment, block.header.height));
                 }
             }
         }
-        Ok(replay.steps.pop_front())
+        Ok(span)
+    }
+
+    async fn execute_span(
+        &mut self,
+        Span { blocks: inputs, commitments }: Span<ChainInput>,
+        batches: PreparedBatches,
+    ) -> Result<Span<PendingBlock>, Halt> {
+        let node = &self.handle.node;
+        let output = Span { blocks: Vec::new(), commitments };
+        let mut job = SpanJob { state: self.state.clone(), inputs, batches, output };
+        loop {
+            let view = ExecutionView { headers: self.headers.clone(), registry: node.get_registry() };
+            let result;
+            (result, job) = node.runtime.run_blocking(move || (job.execute_blocks(&view), job)).await;
+            match result {
+                Ok(()) => break,
+                Err(ExecutionError::MissingHeader(height)) => self.handle.wait_for_header(&self.headers, height).await,
+                Err(ExecutionError::StaleRegistry { .. }) => node.runtime.sleep(RETRY_DELAY).await,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.state = job.state;
+        Ok(job.output)
+    }
+}
+
+struct SpanJob {
+    /// The state after the blocks of `output`.
+    state: ChainState,
+    inputs: Vec<Arc<ChainInput>>,
+    /// Those of the inputs that are not executed yet.
+    batches: PreparedBatches,
+    output: Span<PendingBlock>,
+}
+
+impl SpanJob {
+    /// Executes the remaining inputs, and hashes the committed blocks. After an error, a further call continues.
+    fn execute_blocks(&mut self, view: &ExecutionView) -> Result<(), ExecutionError> {
+        for input in &self.inputs[self.output.blocks.len()..] {
+            let batch_count = list_batches(&input.input).len();
+            let executed = self.state.execute_block(&input.input, &self.batches[..batch_count], view)?;
+            self.batches.drain(..batch_count);
+            self.state = executed.state.clone();
+            let report = OnceLock::new();
+            if self.output.commitments.iter().any(|(commitment, _)| commitment.block_number == input.cursor.number) {
+                report.get_or_init(|| self.state.compute_report());
+            }
+            let block = PendingBlock { input: input.clone(), executed, executed_at: input.received_at, report };
+            self.output.blocks.push(Arc::new(block));
+        }
+        Ok(())
+    }
+}
+
+impl ChainHandle {
+    /// Fetches the batches with `digests`, and recovers their senders.
+    async fn prepare_span(self, digests: Vec<Hash>, priority: Priority) -> Result<PreparedBatches, ReplayError> {
+        let batches = self.fetch_old_batches(&digests).await?;
+        let (network_id, chain) = (self.node.network.network_id(), self.id());
+        let prepare = move || {
+            let items = Vec::from_iter(batches.iter().map(|batch| batch.decode_items().unwrap_or_default()));
+            let batches = Vec::from_iter(items.iter().map(|items| UnpreparedBatch { chain, items, signer_hints: &[] }));
+            prepare_batches(network_id, &batches, |_, _| None).into_iter().map(Arc::new).collect()
+        };
+        Ok(self.node.runtime.run_bulk_job(priority, prepare).await)
+    }
+
+    async fn fetch_old_batches(&self, digests: &[Hash]) -> Result<Vec<Batch>, ReplayError> {
+        let runtime = &self.node.runtime;
+        let deadline = runtime.now() + FETCH_TIMEOUT;
+        metrics::counter!("interlane_rollup_fetched_batches_total").increment(digests.len() as u64);
+        loop {
+            match interlane_storage::fetch_batches(&self.node.network, &self.get_storage_group(), digests).await {
+                Err(_) if runtime.now() < deadline => runtime.sleep(4 * RETRY_DELAY).await,
+                result => return Ok(result?),
+            }
+        }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use interlane_execution::ChainState;
 use interlane_network::NetworkError;
 use interlane_primitives::{ChainIndex, Hash, NodeId};
+use interlane_runtime::Priority;
 use interlane_wire::rollup::SubscribeSnapshot;
 use tracing::{info, warn};
 
@@ -45,9 +46,10 @@ impl ChainHandle {
     /// snapshot is taken only if `is_last_resort` is set and no source has a complete one.
     pub(crate) async fn load_snapshot(
         &self,
-        genesis: ChainState,
+        genesis: &ChainState,
         current: &FinalizedBlock,
         is_last_resort: bool,
+        priority: Priority,
     ) -> bool {
         let peers = self.node.shuffle_chain_nodes(self.id()).into_iter();
         let mut sources: Vec<_> = peers.filter(|&peer| peer != self.node.network.node_id()).map(Source::Peer).collect();
@@ -63,7 +65,7 @@ impl ChainHandle {
             let Some(source) = sources.pop() else {
                 break unproved.filter(|_| is_last_resort).map(|(_, verified)| verified);
             };
-            match self.fetch_snapshot(source, &genesis, current).await {
+            match self.fetch_snapshot(source, genesis, current, priority).await {
                 Ok(verified) => match self.count_unproved_entries(&verified.snapshot).await {
                     0 => break Some(verified),
                     entry_count => {
@@ -118,10 +120,11 @@ impl ChainHandle {
         source: Source,
         genesis: &ChainState,
         current: &FinalizedBlock,
+        priority: Priority,
     ) -> Result<VerifiedSnapshot, SnapshotError> {
         let bytes = self.download_snapshot(source).await?;
         let (handle, genesis) = (self.clone(), genesis.clone());
-        let verified = self.node.runtime.run_blocking(move || handle.verify_snapshot(&bytes, &genesis)).await?;
+        let verified = self.node.runtime.run_bulk_job(priority, move || handle.verify_snapshot(&bytes, &genesis)).await?;
         let (number, current_number) = (verified.block.state.header().number, current.state.header().number);
         // The resume height is not proved. A wrong one fails the replay, and another snapshot then corrects it.
         if number < current_number || (number, verified.block.resume_height) == (current_number, current.resume_height)

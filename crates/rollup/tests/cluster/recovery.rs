@@ -7,8 +7,10 @@ use interlane_execution::derive_account_key;
 use interlane_history::ChainHistory;
 use interlane_network::Direction;
 use interlane_wire::rollup::SubscribeSnapshot;
+use interlane_wire::storage::GetBatches;
 
 use crate::harness::*;
+use crate::traffic::count_requests;
 
 fn get_earliest_number(cluster: &Cluster, host: &str) -> u64 {
     cluster.get_chain(host, SOURCE).get_history().unwrap().get_earliest_number()
@@ -170,4 +172,76 @@ fn blocks_that_a_snapshot_skipped_are_backfilled() {
             },
         );
     }
+}
+
+/// Finalizes 400 payments, and starts the first verifier again with an empty disk.
+async fn restart_without_history(cluster: &mut Cluster) {
+    cluster.send_payments(OPERATOR, SOURCE, SOURCE, 400).await;
+    cluster.sleep_ms(1_000).await;
+    cluster.simulation.wipe_disk(VERIFIERS[0]);
+    cluster.start_host(VERIFIERS[0]).await;
+}
+
+#[test]
+fn replay_fetches_the_batches_of_many_blocks_together() {
+    run_cluster(async |mut cluster| {
+        restart_without_history(&mut cluster).await;
+        let request_count = count_requests::<GetBatches>(&cluster.networks[VERIFIERS[0]]);
+        cluster.assert_first_balance(VERIFIERS[0], 400).await;
+        assert_eq!(get_earliest_number(&cluster, VERIFIERS[0]), 1);
+        assert!(request_count.load(Ordering::Relaxed) < 10, "{request_count:?} requests");
+    });
+}
+
+#[test]
+fn empty_disk_skips_a_long_history_without_trying_to_replay_it() {
+    run_configured_cluster(
+        |config| config.max_replay_duration = std::time::Duration::from_secs(2),
+        async |mut cluster| {
+            restart_without_history(&mut cluster).await;
+            let snapshot_count = count_requests::<SubscribeSnapshot>(&cluster.networks[VERIFIERS[0]]);
+            cluster.networks[VERIFIERS[0]].intercept_requests::<GetBatches>(Direction::Outgoing, move |_, request| {
+                assert_eq!(snapshot_count.load(Ordering::Relaxed), 1, "batches were requested before a snapshot");
+                Some(request)
+            });
+            cluster.assert_first_balance(VERIFIERS[0], 400).await;
+            assert!(get_earliest_number(&cluster, VERIFIERS[0]) > 1);
+        },
+    );
+}
+
+#[test]
+fn pruned_batch_leads_to_a_snapshot_after_a_few_attempts() {
+    run_configured_cluster(
+        |config| config.max_replay_duration = 10 * TIMEOUT,
+        async |mut cluster| {
+            restart_without_history(&mut cluster).await;
+            let network = &cluster.networks[VERIFIERS[0]];
+            let request_count = count_requests::<GetBatches>(network);
+            network.intercept_responses::<GetBatches>(Direction::Incoming, |_, batches| Some(vec![None; batches.len()]));
+            cluster.assert_first_balance(VERIFIERS[0], 400).await;
+            assert!((1..100).contains(&request_count.load(Ordering::Relaxed)), "{request_count:?} requests");
+        },
+    );
+}
+
+#[test]
+fn payments_continue_through_the_loss_of_a_zone() {
+    run_cluster(async |mut cluster| {
+        // The relayer in the lost zone is the one that `SOURCE` prefers.
+        for (host_index, index) in [(0, 1), (1, 0)] {
+            let config = interlane_relayer::Config { index, count: 2, ..Default::default() };
+            cluster.start_relayer(&cluster.connect_relayer(host_index), config);
+        }
+        cluster.sleep_ms(1_500).await;
+        let lose_zone = async |cluster: &mut Cluster| {
+            // The surviving relayer sees this payment delayed by the change of leader.
+            cluster.send_payments(VERIFIERS[2], DESTINATION, SOURCE, 5).await;
+            for host in [VALIDATORS[0], SEQUENCERS[0], OPERATOR, VERIFIERS[0], "relayer-0"] {
+                cluster.simulation.kill_process(host);
+            }
+        };
+        let report = cluster.run_traffic(lose_zone).await;
+        assert!(report.max_latency < std::time::Duration::from_millis(1_500), "{report:?}");
+    });
 }

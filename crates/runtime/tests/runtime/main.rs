@@ -225,3 +225,19 @@ fn f25_store_opens_after_a_kill_during_its_creation() {
         write_and_read(directory.path());
     }
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn only_background_jobs_and_their_parallel_tasks_have_the_idle_policy() {
+    use interlane_runtime::Priority;
+
+    let read_policy = || {
+        let status = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        status.rsplit_once(") ").unwrap().1.split(' ').nth(38).unwrap().parse::<i32>().unwrap()
+    };
+    let runtime = interlane_runtime::Runtime::without_storage();
+    for (priority, expected) in [(Priority::Background, libc::SCHED_IDLE), (Priority::Normal, read_policy())] {
+        let policies = runtime.run_bulk_job(priority, move || (read_policy(), rayon::join(read_policy, read_policy)));
+        assert_eq!(policies.await, (expected, (expected, expected)), "{priority:?}");
+    }
+}
