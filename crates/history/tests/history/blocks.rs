@@ -167,12 +167,13 @@ fn large_logs_count_towards_the_backlog() {
 
 #[test]
 fn damage_to_the_last_segment_never_yields_the_receipts_of_another_block() {
-    for is_truncated in [false, true] {
+    // A record passes for another only if their lengths are equal, which holds for some of these block counts.
+    for (block_count, is_truncated) in (1..=6).flat_map(|count| [(count, true), (count, false)]) {
         Simulation::run(1, |simulation| async move {
             let (runtime, mut source) = (simulation.start_process("node"), TestChain::new());
             let add_blocks = |runtime: &Runtime, source: &mut TestChain| {
                 let (history, chain) = open_history(runtime);
-                (0..3).for_each(|_| source.add_block(0, 0));
+                (0..block_count).for_each(|_| source.add_block(0, 0));
                 source.append_all(&chain);
                 history.sync().unwrap();
                 chain
@@ -185,7 +186,7 @@ fn damage_to_the_last_segment_never_yields_the_receipts_of_another_block() {
             let chain = add_blocks(&simulation.start_process("node"), &mut source);
             let result = chain.get_block(1);
             assert!(matches!(result, Err(HistoryError::Io(_))), "{result:?}");
-            source.assert_blocks(&chain, if is_truncated { 4 } else { 2 });
+            source.assert_blocks(&chain, if is_truncated { block_count + 1 } else { 2 });
         });
     }
 }
