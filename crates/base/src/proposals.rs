@@ -7,12 +7,13 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use interlane_log::{Ancestry, Application};
 use interlane_primitives::{Block, Hashable};
+use interlane_settlement::SettlementError;
 
 use crate::branch::Branch;
 use crate::paid_items::find_unserved_chain;
 use crate::validator::Validator;
 
-/// The validator as the log's application. The log starts first, and its requests are declined until this is set.
+/// The validator as the log's application. The log starts first, and the validator abstains until this is set.
 #[derive(Default)]
 pub(crate) struct ProposalHandler(pub OnceLock<Arc<Validator>>);
 
@@ -23,8 +24,13 @@ impl Application for ProposalHandler {
 
     fn verify(&self, ancestry: Ancestry) -> BoxFuture<'_, bool> {
         Box::pin(async {
-            let Some(validator) = self.0.get() else { return false };
-            validator.verify_block(ancestry).await.unwrap_or(false)
+            if let Some(validator) = self.0.get()
+                && let Some(is_valid) = validator.verify_block(ancestry).await
+            {
+                return is_valid;
+            }
+            // `false` would vote to skip the view of a proposal that may be valid. The log drops this when the view ends.
+            std::future::pending().await
         })
     }
 }
@@ -32,7 +38,7 @@ impl Application for ProposalHandler {
 impl Validator {
     async fn propose_block(&self, ancestry: Ancestry) -> Option<Arc<Block>> {
         let runtime = self.runtime();
-        let parent = self.apply_ancestry(ancestry).await?;
+        let parent = self.apply_ancestry(ancestry).await?.ok()?;
         let earliest_ms = parent.settlement.get_next_interval_ms();
         // The second bound keeps the block rate when this clock is behind the previous proposer's.
         let delay = Duration::from_millis(earliest_ms.saturating_sub(runtime.get_unix_time_ms()))
@@ -49,18 +55,30 @@ impl Validator {
         Some(Arc::new(block))
     }
 
+    /// Returns `None` if the validator cannot tell.
     async fn verify_block(&self, mut ancestry: Ancestry) -> Option<bool> {
+        self.wait_until_caught_up().await;
         let (block, parent) = (ancestry.next().await?, ancestry.next().await?);
         let ancestry = futures::stream::iter([block.clone(), parent.clone()]).chain(ancestry);
-        let branch = self.apply_ancestry(ancestry.boxed()).await?;
+        let Ok(branch) = self.apply_ancestry(ancestry.boxed()).await? else { return Some(false) };
         Some(self.check_timestamp(&branch) && check_paid_items(&branch, &block, &parent))
     }
 
-    /// Returns the state after the first block of `ancestry`, or `None` if that block is invalid, the log has
-    /// committed another branch, or the validator is too far behind to tell.
-    async fn apply_ancestry(&self, mut ancestry: Ancestry) -> Option<Arc<Branch>> {
+    async fn wait_until_caught_up(&self) {
+        loop {
+            let head_changed = self.head_signal.notified();
+            if !self.is_catching_up() {
+                return;
+            }
+            head_changed.await;
+        }
+    }
+
+    /// Returns the state after the first block of `ancestry`. Returns `None` if the log has already committed a later
+    /// block or another branch, or if the validator is too far behind to tell.
+    async fn apply_ancestry(&self, mut ancestry: Ancestry) -> Option<Result<Arc<Branch>, SettlementError>> {
         let mut unapplied = Vec::new();
-        let mut branch = loop {
+        let branch = loop {
             let block = ancestry.next().await.filter(|_| !self.is_catching_up())?;
             let (log_index, hash) = (block.header.log_index, block.header.compute_hash());
             if let Some(branch) = self.proposals.lock().get(&(log_index, hash)) {
@@ -76,17 +94,17 @@ impl Validator {
             }
             unapplied.push(block);
         };
-        for block in unapplied.iter().rev() {
+        Some(unapplied.iter().rev().try_fold(branch, |parent, block| {
             let started_at = self.runtime().now();
-            let transition = branch.settlement.apply(block, &self.signatures).inspect_err(|error| {
+            let transition = parent.settlement.apply(block, &self.signatures).inspect_err(|error| {
                 metrics::counter!("interlane_base_invalid_proposals_total").increment(1);
                 tracing::warn!(log_index = block.header.log_index, %error, "invalid proposal");
             });
-            branch = self.extend_branch(&branch, transition.ok()?).0;
+            let (branch, _) = self.extend_branch(&parent, transition?);
             self.insert_proposal(branch.clone());
             metrics::histogram!("interlane_base_verify_seconds").record(self.runtime().now() - started_at);
-        }
-        Some(branch)
+            Ok(branch)
+        }))
     }
 
     fn insert_proposal(&self, branch: Arc<Branch>) {
