@@ -5,23 +5,26 @@ use std::time::Duration;
 
 use interlane_follower::BaseView;
 use interlane_primitives::limits::MAX_SLOT_BYTES;
-use interlane_primitives::{Slot, SlotEntry, codec};
+use interlane_primitives::{Header, Slot, SlotEntry, codec};
 use interlane_wire::base::PostSlots;
 use interlane_wire::sequencer::ShareSlot;
 use tracing::info;
 
 use crate::batcher::has_usable_header;
 use crate::order_book::{OrderBook, Selection};
-use crate::watchdog::{HEARTBEAT_INTERVAL, Watchdog};
+use crate::watchdog::{HEARTBEAT_INTERVAL, Watchdog, count_silence_blocks};
 use crate::{Sequencer, peers};
 
 /// What the entries of a slot may use. The rest is left to its header.
 const MAX_ENTRY_BYTES: usize = MAX_SLOT_BYTES - 1024;
 /// Base blocks without a slot after which the leader posts its pending slots again.
 const REPOST_BLOCKS: u64 = 2;
+/// Base blocks from the end of the silence timeout until the votes have ended the epoch, with a margin.
+const VOTING_BLOCKS: u64 = 3;
 
 pub(crate) async fn run_ordering(sequencer: Arc<Sequencer>) {
     let (runtime, mut base) = (sequencer.runtime(), sequencer.base.clone());
+    let first_head = sequencer.order_book.lock().head().clone();
     let mut watchdog = Watchdog::default();
     // Set while certificates wait for a slot.
     let mut slot_deadline = None;
@@ -52,6 +55,9 @@ pub(crate) async fn run_ordering(sequencer: Arc<Sequencer>) {
             () = wait_for_certificate => false,
         };
         slot_deadline = None;
+        if is_awaiting_replacement(&sequencer, &first_head) {
+            continue;
+        }
         // Each base block gets a slot at once: it carries the deliveries that the block has made final, and it shows
         // that an idle leader is running.
         if let Some(slot) = sign_slot(&sequencer, allow_empty) {
@@ -80,6 +86,18 @@ fn apply_view(sequencer: &Sequencer, view: Arc<BaseView>) {
     metrics::gauge!("interlane_sequencer_is_leader").set(u8::from(is_leader));
     metrics::gauge!("interlane_sequencer_unordered_batches").set(order_book.count_unordered_batches() as f64);
     metrics::gauge!("interlane_sequencer_waiting_delivery_bytes").set(batcher.deliveries.waiting_bytes() as f64);
+}
+
+/// Returns whether the sequencer, which started at `first_head`, stays silent so that the others end its epoch.
+///
+/// A leader that has restarted lacks the unordered certificates, and would order later nonces before them.
+fn is_awaiting_replacement(sequencer: &Sequencer, first_head: &Header) -> bool {
+    let order_book = sequencer.order_book.lock();
+    let (head, can_be_outvoted) = (order_book.head(), order_book.view().registry().leaders().len() > 2);
+    can_be_outvoted
+        && first_head.slot_tip.number > 0
+        && head.epoch.id == first_head.epoch.id
+        && head.height < first_head.height + count_silence_blocks(sequencer) + VOTING_BLOCKS
 }
 
 fn sign_slot(sequencer: &Sequencer, allow_empty: bool) -> Option<Arc<Slot>> {

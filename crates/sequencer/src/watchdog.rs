@@ -70,8 +70,7 @@ impl Watchdog {
             peers::notify_others(sequencer, &registry.sequencers, &ShareLosingSlot(header));
         }
 
-        let silence_limit =
-            count_blocks(sequencer, sequencer.config.silence_timeout_ms).max(2) + self.empty_epoch_count;
+        let silence_limit = count_silence_blocks(sequencer) + self.empty_epoch_count;
         let is_censoring = is_due && self.check_censorship(sequencer, &order_book);
         let active_height = head.epoch.last_active_height.max(*self.start_height.get_or_insert(head.height));
         let is_silent = head.height >= active_height + silence_limit;
@@ -123,6 +122,11 @@ fn post_vote(sequencer: &Sequencer, order_book: &OrderBook, reason: &'static str
         let vote = network.key().sign(network.network_id(), EpochVote { epoch_id: head.epoch.id });
         network.broadcast(&sequencer.genesis.validators, &PostEpochVote(vote));
     }
+}
+
+/// Returns the base blocks without a slot after which a leader counts as silent.
+pub(crate) fn count_silence_blocks(sequencer: &Sequencer) -> u64 {
+    count_blocks(sequencer, sequencer.config.silence_timeout_ms).max(2)
 }
 
 fn count_blocks(sequencer: &Sequencer, duration_ms: u64) -> u64 {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use interlane_network::Direction;
+use interlane_network::{Direction, Network};
 use interlane_primitives::{Batch, BatchInfo, Fault, Hash, Hashable, Manifest, Parameters, Slot, Usage};
 use interlane_wire::base::{PostEpochVote, PostSlots};
 use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareSlot, SubmitTransactions};
@@ -21,6 +21,19 @@ async fn submit_once(cluster: &mut Cluster, batcher: &str, count: usize) {
         assert_eq!(refusals, Ok(Vec::new()));
         cluster.sleep_ms(20).await;
     }
+}
+
+/// Kills the first leader, and starts it again in the background after `outage_ms`.
+fn restart_leader(cluster: &Cluster, outage_ms: u64) {
+    let (simulation, genesis) = (cluster.simulation.clone(), cluster.config.genesis.clone());
+    let key = cluster.keys.sequencers[0].clone();
+    simulation.kill_process(SEQUENCERS[0]);
+    cluster.simulation.runtime().spawn(async move {
+        simulation.sleep(Duration::from_millis(outage_ms)).await;
+        let network = Network::from_genesis(&simulation.start_process(SEQUENCERS[0]), &genesis, Some(key));
+        interlane_sequencer::start(&network, genesis, Default::default()).unwrap();
+        network.listen(&format!("{}:1", SEQUENCERS[0])).unwrap();
+    });
 }
 
 #[test]
@@ -51,6 +64,26 @@ fn f22_a_killed_leader_is_replaced_and_rejoins() {
         assert_eq!(vote_count.load(Relaxed), 0);
         assert_eq!(cluster.get_base_head().epoch.number, 1);
     });
+}
+
+#[test]
+fn a_leader_that_restarts_at_once_delays_payments_no_more_than_a_dead_one() {
+    for batchers in [[0, 1, 2], [2, 0, 1]] {
+        for outage_ms in [90, 180] {
+            let configure = |config: &mut interlane_rollup::Config| {
+                let rollups = &mut Arc::make_mut(&mut config.genesis).registry.chains[1..];
+                rollups.iter_mut().for_each(|spec| spec.batchers = batchers.into());
+            };
+            run_configured_cluster(configure, async |mut cluster| {
+                cluster.start_default_relayer();
+                let report = cluster.run_traffic(async |cluster| restart_leader(cluster, outage_ms)).await;
+                assert!(
+                    report.max_latency < Duration::from_millis(850),
+                    "batchers {batchers:?}, outage of {outage_ms} ms: {report:?}"
+                );
+            });
+        }
+    }
 }
 
 #[test]
