@@ -19,7 +19,8 @@ use crate::directory::sync_parent;
 #[cfg(feature = "simulation")]
 use crate::simulation::Disk;
 
-const MIN_CACHE_SIZE_BYTES: u64 = 64 << 20;
+/// Mostly scans fill the cache, and the operating system caches the files as well.
+const MIN_CACHE_SIZE_BYTES: u64 = 16 << 20;
 /// fjall's cache has four shards per core, and a shard below 1 MB cannot hold a filter block.
 const CACHE_BYTES_PER_CORE: u64 = 4 << 20;
 const MEMTABLE_SIZE_BYTES: u64 = 16 << 20;
