@@ -103,6 +103,15 @@ impl Registry {
         spec.batchers.iter().filter_map(|&index| self.sequencers.get(usize::from(index)).copied())
     }
 
+    /// Returns whether `node` runs the chain `spec`. A scheduled verifier does, so that it can attest from its first block.
+    pub fn is_chain_node(&self, spec: &ChainSpec, node: NodeId) -> bool {
+        let is_scheduled = |(_, operation): &(_, _)| match operation {
+            RegistryOperation::SetVerifiers { chain, verifiers, .. } => *chain == spec.id && verifiers.contains(&node),
+            _ => false,
+        };
+        spec.operators.contains(&node) || spec.verifiers.contains(&node) || self.scheduled.iter().any(is_scheduled)
+    }
+
     /// Returns the sequencers that lead and vote.
     pub fn leaders(&self) -> &[NodeId] {
         &self.sequencers[..self.sequencers.len().min(self.leader_count.into())]

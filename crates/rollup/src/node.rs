@@ -122,7 +122,7 @@ impl Node {
     pub fn apply_registry(self: &Arc<Self>, registry: &Arc<Registry>) {
         let node_id = self.network.node_id();
         for (index, spec) in registry.iter_chains() {
-            let is_assigned = spec.operators.contains(&node_id) || spec.verifiers.contains(&node_id);
+            let is_assigned = registry.is_chain_node(spec, node_id);
             let mut chains = self.chains.write();
             if is_assigned && !chains.contains_key(&spec.id) {
                 let chain = Arc::new(Chain::new(spec.id, index, self));

@@ -37,7 +37,7 @@ fn admit_transactions(
     let view = sequencer.base.get_view();
     let admit_chain = |chain, transactions| {
         let spec = find_batched_chain(sequencer, &view, chain)?;
-        if !spec.operators.contains(&peer) && !spec.verifiers.contains(&peer) {
+        if !view.registry().is_chain_node(spec, peer) {
             return Err(Refusal::Invalid(format!("node {peer} is not an operator or verifier of chain {chain}")));
         }
         sequencer.order_book.lock().check_backlog(chain).map_err(Refusal::Unavailable)?;

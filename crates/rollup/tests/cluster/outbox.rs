@@ -118,6 +118,18 @@ fn hosted_chains_follow_the_registry() {
 }
 
 #[test]
+fn scheduled_verifier_runs_the_chain_during_the_delay() {
+    run_cluster(async |mut cluster| {
+        let (operators, verifiers) = (Vec::new(), vec![cluster.get_node_id(OPERATOR)]);
+        let set_verifiers = RegistryOperation::SetVerifiers { chain: SOURCE, verifiers, threshold: 1 };
+        add_rollup(&cluster, vec![RegistryOperation::SetOperators { chain: SOURCE, operators }, set_verifiers]);
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 100).await;
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 100).await;
+        assert_eq!(cluster.nodes[OPERATOR].get_registry().scheduled.len(), 1);
+    });
+}
+
+#[test]
 fn node_releases_an_old_proved_state() {
     run_cluster(async |cluster| {
         let proved = cluster
