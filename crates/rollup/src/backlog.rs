@@ -19,6 +19,9 @@ const SUSTAINED_DELAY: Duration = Duration::from_millis(200);
 const HALVING_DELAY: Duration = Duration::from_millis(300);
 /// An overload ends once nothing had to be refused for this long.
 const OVERLOAD_HOLD_DURATION: Duration = Duration::from_secs(2);
+/// After an input has been pending for `RETRY_AGE`, clients' retries are expected for `RETRY_DURATION`.
+const RETRY_AGE: Duration = Duration::from_secs(1);
+const RETRY_DURATION: Duration = Duration::from_secs(120);
 /// Shortest time over which throughput is measured.
 const MIN_WINDOW: Duration = Duration::from_millis(500);
 /// Throughput is estimated from the samples of this many windows.
@@ -50,6 +53,7 @@ pub(crate) struct BacklogMonitor {
     tolerated_delay: Duration,
     overload_end: Instant,
     admitted_share: f64,
+    retries_end: Instant,
 }
 
 impl BacklogMonitor {
@@ -60,12 +64,18 @@ impl BacklogMonitor {
             tolerated_delay: BURST_DELAY,
             overload_end: Instant::default(),
             admitted_share: 1.0,
+            retries_end: Instant::default(),
         }
     }
 
     /// Returns the share of new transactions that the chain can take, or `None` if it can take all.
     pub fn get_admitted_share(&self, now: Instant) -> Option<f64> {
         (self.admitted_share < 1.0 && now < self.overload_end).then_some(self.admitted_share)
+    }
+
+    /// Returns whether the chain has recently been slow enough for clients to repeat admitted transactions.
+    pub fn expects_retries(&self, now: Instant) -> bool {
+        now < self.retries_end
     }
 
     /// Records the backlog after a base block.
@@ -75,6 +85,9 @@ impl BacklogMonitor {
         let bytes_per_second = self.update_throughput(backlog.completed_bytes, window, now);
         let delay =
             Duration::from_secs_f64(backlog.pending_bytes as f64 / bytes_per_second).saturating_sub(self.commit_wait);
+        if backlog.age > RETRY_AGE + self.commit_wait {
+            self.retries_end = now + RETRY_DURATION;
+        }
         if now >= self.overload_end {
             self.tolerated_delay = BURST_DELAY;
             // The throughput is the chain's capacity only once the chain has had a backlog for a whole window.

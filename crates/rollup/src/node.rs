@@ -14,6 +14,7 @@ use parking_lot::RwLock;
 use tokio::sync::{Notify, Semaphore, watch};
 use tracing::info;
 
+use crate::admission::SenderCache;
 use crate::attestation::ReportQueue;
 use crate::base::BaseStatus;
 use crate::batches::BatchCache;
@@ -41,6 +42,7 @@ pub(crate) struct Node {
     pub base: RwLock<BaseStatus>,
     pub headers: Arc<FinalizedHeaders>,
     pub batches: BatchCache,
+    pub senders: SenderCache,
     pub submissions: SubmissionQueue,
     /// The size of the transactions of all chains that wait for a lower nonce.
     pub total_gapped_bytes: Arc<AtomicUsize>,
@@ -71,6 +73,7 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
         headers: Arc::new(FinalizedHeaders::new(base_client.clone())),
         base_client,
         batches: BatchCache::default(),
+        senders: SenderCache::default(),
         submissions: SubmissionQueue::default(),
         total_gapped_bytes: Arc::default(),
         reports: ReportQueue::default(),

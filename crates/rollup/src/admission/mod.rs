@@ -3,6 +3,7 @@
 //! Overload is refused first, before any signature is recovered. Each chain has its own queue and a bounded number
 //! of jobs, so a flooded chain does not delay the others. The jobs can finish in any order; the pool sorts by nonce.
 
+mod sender_cache;
 mod shedding;
 
 use std::collections::VecDeque;
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::{Notify, oneshot};
 
+pub(crate) use self::sender_cache::SenderCache;
 use self::shedding::{LoadShedder, Priority};
 use crate::node::record_stage;
 use crate::{AdmissionError, ChainHandle, NotReady, Overload};
@@ -43,6 +45,7 @@ struct Request {
     state: ChainState,
     transactions: Vec<Bytes>,
     received_at: Instant,
+    expects_retries: bool,
     reply: oneshot::Sender<Vec<AdmissionResult>>,
 }
 
@@ -139,8 +142,9 @@ impl ChainHandle {
         let state = self.get_pending_state()?;
         let received_at = self.node.runtime.now();
         self.check_load(received_at)?;
+        let expects_retries = self.chain.progress.read().backlog.expects_retries(received_at);
         let (reply, receiver) = oneshot::channel();
-        self.chain.admissions.push_request(Request { state, transactions, received_at, reply })?;
+        self.chain.admissions.push_request(Request { state, transactions, received_at, expects_retries, reply })?;
         Ok(receiver)
     }
 
@@ -237,8 +241,14 @@ fn record_refusals(error: &AdmissionError, transaction_count: usize) {
 
 fn recover_chunk(handle: &ChainHandle, items: &[(&Request, &Bytes)]) -> Vec<RecoveryResult> {
     let mut decoded = Vec::with_capacity(items.len());
-    let decode = |&(_, raw): &(&Request, &Bytes)| {
-        UnrecoveredTransaction::decode(raw.clone(), handle.id()).map(|transaction| decoded.push(transaction))
+    let expects_retries = items.last().is_some_and(|(request, _)| request.expects_retries);
+    let decode = |&(_, raw): &(&Request, &Bytes)| -> Result<_, AdmissionError> {
+        let transaction = UnrecoveredTransaction::decode(raw.clone(), handle.id())?;
+        if expects_retries && let Some(sender) = handle.node.senders.find_sender(raw) {
+            return Ok(Some(Arc::new(transaction.with_sender(sender))));
+        }
+        decoded.push(transaction);
+        Ok(None)
     };
     let outcomes: Vec<_> = items.iter().map(decode).collect();
     let recovered = Vec::from_iter(UnrecoveredTransaction::recover_all(decoded));
@@ -246,7 +256,11 @@ fn recover_chunk(handle: &ChainHandle, items: &[(&Request, &Bytes)]) -> Vec<Reco
     let accounts = newest_request.state.get_accounts(recovered.iter().flatten().map(|transaction| transaction.sender));
     let (mut recovered, mut accounts) = (recovered.into_iter(), accounts.into_iter());
     let results = outcomes.into_iter().map(|outcome| {
-        outcome?;
+        if let Some(transaction) = outcome? {
+            handle.check_ledger_rules(&transaction)?;
+            let account = newest_request.state.get_account(transaction.sender);
+            return Ok((transaction, account));
+        }
         let transaction = recovered.next().expect("recover_all returns one result for each transaction")?;
         let account = accounts.next().expect("get_accounts returns one account for each sender");
         handle.check_ledger_rules(&transaction)?;

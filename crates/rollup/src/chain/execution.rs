@@ -170,6 +170,10 @@ impl ChainHandle {
             progress.pending.push_back(block.clone());
             block.number() <= progress.get_committed_number()
         });
+        let expects_retries = self.chain.progress.read().backlog.expects_retries(block.executed_at);
+        if expects_retries {
+            self.node.senders.insert_block(&block.executed.block);
+        }
         if is_committed {
             self.chain.commitment_changed.notify_waiters();
         }

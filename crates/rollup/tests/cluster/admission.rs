@@ -94,6 +94,23 @@ fn f27_missing_verifiers_are_a_retryable_refusal() {
 }
 
 #[test]
+fn retries_after_a_stall_are_refused_as_executed() {
+    run_cluster(async |mut cluster| {
+        VERIFIERS[1..].iter().for_each(|host| cluster.simulation.kill_process(host));
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 1).await;
+        cluster.sleep_ms(1_500).await;
+        let [executed, new] = [(); 2].map(|()| cluster.sign_payment(SOURCE, SOURCE));
+        cluster.get_chain(OPERATOR, SOURCE).submit_transactions(vec![executed.clone()]).await.remove(0).unwrap();
+        cluster.start_host(VERIFIERS[1]).await;
+        cluster.wait_for_balance(&VERIFIERS[..1], SOURCE, 2).await;
+        assert_eq!(
+            cluster.get_chain(VERIFIERS[0], SOURCE).submit_transactions(vec![executed, new.clone()]).await,
+            [Err(AdmissionError::NonceTooLow { expected: 2, actual: 1 }), Ok(alloy_primitives::keccak256(&new))]
+        );
+    });
+}
+
+#[test]
 fn f32_node_with_a_frozen_feed_reports_itself_unready() {
     run_cluster(async |mut cluster| {
         cluster.simulation.set_isolated(OPERATOR, true);
