@@ -9,6 +9,12 @@ tools=sdk/typescript
 
 cargo fmt --all --check
 cargo clippy --release --workspace --all-targets --locked -- --deny warnings
+# scripts/check-packaging.sh also builds the archives, which fails if a crate includes a file from outside itself.
+cargo package --workspace --locked --no-verify --allow-dirty --quiet
+if git grep --extended-regexp '(include_str|include_bytes|sol)!\(.*"\.\./\.\./' -- '*/src/*.rs'; then exit 1; fi
+npm --prefix contracts install --ignore-scripts --no-audit
+npm --prefix contracts run build
+git diff --exit-code --stat -- contracts/artifacts
 npm --prefix "$tools" run check
 "$tools/node_modules/.bin/oxlint" --deny-warnings
 "$tools/node_modules/.bin/solhint" --disc --noPoster --max-warnings 0 --config contracts/.solhint.json \

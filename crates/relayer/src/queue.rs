@@ -163,9 +163,10 @@ impl OpenQueue {
         let head = &view.head().header;
         // While a queue flows, a backup awaits its oldest entries. The newest would show a failure a finality wait later.
         let oldest = self.commitments.iter().find(|&&(leaf_count, _)| leaf_count > self.consumed_count);
-        let (leaf_count, start_height) = oldest
-            .filter(|_| self.route.is_none())
-            .map_or((self.leaf_count, head.height), |&(leaf_count, header)| (leaf_count, header.height.max(head.finalized.height)));
+        let (leaf_count, start_height) =
+            oldest.filter(|_| self.route.is_none()).map_or((self.leaf_count, head.height), |&(leaf_count, header)| {
+                (leaf_count, header.height.max(head.finalized.height))
+            });
         let deadline = self.deadline.get_or_insert(Deadline {
             consumed_count: leaf_count.min(self.consumed_count.saturating_add(MAX_DELIVERY_ENTRIES as u64)),
             start_height,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use alloy_rpc_types_eth::Header;
 use interlane_api::{BaseProgress, ErrorCode};
 use interlane_execution::ChainState;
 use interlane_primitives::{Address, Bytes, ChainId, Hash, Registry};
@@ -108,6 +109,8 @@ struct ChainData {
     subscriptions: Arc<Semaphore>,
     outcome_streams: Semaphore,
     filters: Filters,
+    /// The newest items of `newHeads`, by block number.
+    recent_headers: Mutex<BTreeMap<u64, Header>>,
     /// States that were served as `latest`, oldest first, each with the time at which it last was.
     retained_states: Mutex<VecDeque<(Instant, ChainState)>>,
 }
@@ -125,6 +128,7 @@ impl Chain {
             subscriptions: Arc::new(Semaphore::new(node.config.max_subscriptions_per_chain as usize)),
             outcome_streams: Semaphore::new(node.config.max_outcome_streams_per_chain as usize),
             filters: Filters::default(),
+            recent_headers: Mutex::default(),
             retained_states: Mutex::default(),
             node,
         }))
@@ -144,6 +148,10 @@ impl Chain {
 
     pub fn filters(&self) -> &Filters {
         &self.0.filters
+    }
+
+    pub fn recent_headers(&self) -> &Mutex<BTreeMap<u64, Header>> {
+        &self.0.recent_headers
     }
 
     pub fn get_handle(&self) -> Result<ChainHandle> {

@@ -130,11 +130,9 @@ impl Reservation {
         Ok(())
     }
 
-    /// Keeps `byte_count` of the reserved bytes until the connection has written as many.
-    pub fn hold_until_sent(&mut self, byte_count: usize) {
-        let byte_count = byte_count.min(self.byte_count);
-        self.byte_count -= byte_count;
-        self.memory.usage.lock().unsent_bytes += byte_count;
+    /// Keeps the reserved bytes until the connection has written as many.
+    pub fn hold_until_sent(&mut self) {
+        self.memory.usage.lock().unsent_bytes += std::mem::take(&mut self.byte_count);
     }
 
     /// Keeps the reserved bytes, those of one WebSocket message, until a call of the connection ends.
@@ -164,7 +162,7 @@ mod tests {
         first.add_bytes(LIMIT_BYTES).unwrap();
         second.add_bytes(GUARANTEED_BYTES).unwrap();
         assert_eq!(second.add_bytes(1).unwrap_err().0.code(), ErrorCode::Overloaded as i32);
-        first.hold_until_sent(LIMIT_BYTES);
+        first.hold_until_sent();
         drop(first);
         second.add_bytes(LIMIT_BYTES - GUARANTEED_BYTES).unwrap();
     }
@@ -175,7 +173,7 @@ mod tests {
         let memory = budget.add_connection();
         let mut answer = memory.create_reservation();
         answer.add_bytes(LIMIT_BYTES).unwrap();
-        answer.hold_until_sent(LIMIT_BYTES);
+        answer.hold_until_sent();
         drop(answer);
         let mut wait = Box::pin(memory.wait_for_capacity(1));
         assert!(wait.as_mut().now_or_never().is_none());

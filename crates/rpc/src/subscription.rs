@@ -68,10 +68,12 @@ impl Step {
         memory: &ConnectionMemory,
         reservation: &mut Reservation,
     ) -> SubscriptionResult {
+        let mut remaining_bytes = self.count_bytes();
+        reservation.hold_until_sent();
         for item in self.items {
             let byte_count = item.get().len();
-            reservation.hold_until_sent(byte_count);
-            sink.send(item).await.inspect_err(|_| memory.release_sent_bytes(byte_count))?;
+            sink.send(item).await.inspect_err(|_| memory.release_sent_bytes(remaining_bytes))?;
+            remaining_bytes -= byte_count;
         }
         Ok(())
     }

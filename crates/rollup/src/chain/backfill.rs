@@ -66,7 +66,8 @@ impl ChainHandle {
             }
             let Some((last, _)) = blocks[..checked_count].last() else { continue };
             if checked_count >= BLOCKS_PER_WRITE || last.header.number + 1 >= history.get_earliest_number() {
-                let (history, checked) = (history.clone(), Vec::from_iter(blocks.drain(..std::mem::take(&mut checked_count))));
+                let (history, checked) =
+                    (history.clone(), Vec::from_iter(blocks.drain(..std::mem::take(&mut checked_count))));
                 let write_blocks = move || history.insert_skipped_blocks(&checked);
                 self.node.runtime.run_blocking(write_blocks).await.map_err(Halt::from)?;
             }

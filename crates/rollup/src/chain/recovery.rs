@@ -72,7 +72,9 @@ impl ChainHandle {
         let now = self.node.runtime.now();
         let is_stalled = {
             let progress = self.chain.progress.read();
-            progress.get_arrival_after(progress.get_committed_number()).is_some_and(|arrival| now > arrival + MAX_CHAIN_LAG)
+            progress
+                .get_arrival_after(progress.get_committed_number())
+                .is_some_and(|arrival| now > arrival + MAX_CHAIN_LAG)
         };
         if is_stalled || now > recovery.started_at + MAX_BACKGROUND_DURATION {
             return Priority::Normal;
@@ -242,7 +244,8 @@ impl ChainHandle {
         }
         for remaining_checks in (0..REPLAY_CHECK_COUNT).rev() {
             self.node.runtime.sleep(limit / REPLAY_CHECK_COUNT).await;
-            if self.count_missing_blocks() > initial_count * u64::from(remaining_checks) / u64::from(REPLAY_CHECK_COUNT) {
+            if self.count_missing_blocks() > initial_count * u64::from(remaining_checks) / u64::from(REPLAY_CHECK_COUNT)
+            {
                 return;
             }
         }

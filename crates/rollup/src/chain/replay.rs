@@ -137,7 +137,8 @@ impl Replay {
                         return Err(ReplayError::MissingInput { number: self.position.input.number + 1 });
                     }
                     byte_count += input.content.compute_charge().bytes;
-                    let input = ChainInput::new(input.clone(), Some(block.header.height), self.handle.node.runtime.now());
+                    let input =
+                        ChainInput::new(input.clone(), Some(block.header.height), self.handle.node.runtime.now());
                     self.position.input = input.cursor;
                     span.blocks.push(input);
                 }

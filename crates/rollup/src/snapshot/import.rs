@@ -124,7 +124,8 @@ impl ChainHandle {
     ) -> Result<VerifiedSnapshot, SnapshotError> {
         let bytes = self.download_snapshot(source).await?;
         let (handle, genesis) = (self.clone(), genesis.clone());
-        let verified = self.node.runtime.run_bulk_job(priority, move || handle.verify_snapshot(&bytes, &genesis)).await?;
+        let verified =
+            self.node.runtime.run_bulk_job(priority, move || handle.verify_snapshot(&bytes, &genesis)).await?;
         let (number, current_number) = (verified.block.state.header().number, current.state.header().number);
         // The resume height is not proved. A wrong one fails the replay, and another snapshot then corrects it.
         if number < current_number || (number, verified.block.resume_height) == (current_number, current.resume_height)

@@ -218,7 +218,8 @@ fn pruned_batch_leads_to_a_snapshot_after_a_few_attempts() {
             restart_without_history(&mut cluster).await;
             let network = &cluster.networks[VERIFIERS[0]];
             let request_count = count_requests::<GetBatches>(network);
-            network.intercept_responses::<GetBatches>(Direction::Incoming, |_, batches| Some(vec![None; batches.len()]));
+            network
+                .intercept_responses::<GetBatches>(Direction::Incoming, |_, batches| Some(vec![None; batches.len()]));
             cluster.assert_first_balance(VERIFIERS[0], 400).await;
             assert!((1..100).contains(&request_count.load(Ordering::Relaxed)), "{request_count:?} requests");
         },

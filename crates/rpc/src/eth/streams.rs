@@ -23,6 +23,8 @@ use crate::error::Result;
 use crate::subscription::{Blocks, Start, stream_blocks};
 use crate::view::View;
 
+const MAX_SHARED_HEADERS: usize = 64;
+
 #[derive(Default, Deserialize)]
 #[serde(rename_all = "camelCase", default, deny_unknown_fields)]
 struct ReceiptFilter {
@@ -39,9 +41,9 @@ pub(super) async fn run_subscription(
 ) -> SubscriptionResult {
     let error = match kind {
         SubscriptionKind::NewHeads => {
-            let fee_account = chain.node().get_fee_account(chain.id());
+            let owned_chain = chain.clone();
             let list_headers = move |stored: &FinalizedHeader, block: &ChainBlock| {
-                vec![Header { size: None, ..format_header(block, stored.commitment, fee_account) }]
+                vec![get_shared_header(&owned_chain, stored, block)]
             };
             return stream_new_blocks(chain, pending, extensions, Ok(()), list_headers).await;
         }
@@ -76,6 +78,18 @@ pub(super) async fn run_subscription(
     };
     pending.reject(ErrorCode::InvalidParameters.with_message(error)).await;
     Ok(())
+}
+
+/// Formats a header once for all subscribers, because its bloom filter hashes every log of the block.
+fn get_shared_header(chain: &Chain, stored: &FinalizedHeader, block: &ChainBlock) -> Header {
+    let mut headers = chain.recent_headers().lock();
+    let create_header =
+        || Header { size: None, ..format_header(block, stored.commitment, chain.node().get_fee_account(chain.id())) };
+    let header = headers.entry(block.header.number).or_insert_with(create_header).clone();
+    if headers.len() > MAX_SHARED_HEADERS {
+        headers.pop_first();
+    }
+    header
 }
 
 /// Sends the items of each new block, unless `validity`, that of the subscription's filter, is an error.

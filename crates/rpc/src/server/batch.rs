@@ -142,9 +142,8 @@ impl Middleware {
                 }
             }
         }
-        let response = MethodResponse::from_batch(builder.finish());
-        reservation.hold_until_sent(response.as_ref().len());
-        Ok(response)
+        reservation.hold_until_sent();
+        Ok(MethodResponse::from_batch(builder.finish()))
     }
 
     async fn answer_status_queries(&self, queries: Vec<StatusQuery>) -> Vec<MethodResponse> {

@@ -128,7 +128,7 @@ impl Middleware {
             self.uninstall_filters(filter_id);
             return MethodResponse::error(id, error.0);
         }
-        reservation.hold_until_sent(byte_count);
+        reservation.hold_until_sent();
         response
     }
 }
