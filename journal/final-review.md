@@ -77,8 +77,14 @@ and no panic on peer input or loss of a synced write. Each fix has a test that f
 | Key files | Created with mode 600, synced with their directory, and never replaced |
 | jsonrpsee | The batch limit precedes the middleware, and all requests share one connection limit. A WebSocket runs at most 64 calls; a comment that called them unbounded was corrected |
 
-Still not read are simplex's voting logic and marshal's repair logic, of which only the assertions were searched, and the
-handshake's cryptography. The rejoin guard's margin of four views was not derived again.
+A third reader read the rest, and found no mismatch.
+
+| Checked | Result |
+|---|---|
+| Simplex's voter | A vote is journaled before it is sent. The node's own batcher gets it before the network does, so the vote mark's sync must block the voter, and not only delay the message |
+| Marshal's repair, floor, acknowledgements and pruning | As assumed. A corrupt block in its archive stops the validator |
+| The handshake | It binds both identities, and has a deadline. The constant clock that we pass is safe, since the last message proves freshness |
+| The rejoin guard's margin | Four views suffice; [validator-rejoin.md](validator-rejoin.md) has the derivation |
 
 ## Duplicates and dead code
 
@@ -88,14 +94,16 @@ exists once. Four unused functions and three unused dependencies are gone.
 
 ## Known weaknesses
 
-- Any one lying sequencer can certify batches that declare much gas and hold nothing. The leader orders by arrival, so
-  they delay other batches. They also stay on storage nodes that have no retention. Forced items are not affected.
-- A lying validator can propose a paid `forceInclude` without its item. The user must then pay again.
-- Nested lists have no length limit. A lying sequencer's 64 MiB of `signer_hints` can briefly take about 1 GiB.
-- Any peer can request all 65,536 method ids. Each refused id gets a series of `interlane_network_sent_bytes_total`, and
-  while its refusal is unread, a send queue that is searched linearly.
-- RPC bounds each request and answer, but not their sum: by default, 4,096 connections can each send 16 MiB.
-- Nothing scans disks for corruption. The history does not notice a corrupt record that truncates its last segment.
+[hardening.md](hardening.md) has those that were fixed later. These still hold:
+
 - If k verifiers of one rollup forge a message beyond the escrow, the base layer refuses the commitments of the honest
   destination that executes it. Supply holds, but that rollup stops.
-- A message whose block every source node has pruned is found by channel and nonce, but not by id.
+- A lying sequencer can fill its share of a rollup's capacity with empty batches, which storage nodes keep.
+- A peer's message can briefly take about 8 times its size while it is decoded.
+- Whoever has 256 addresses can exclude other unregistered peers from a node.
+- The key-value stores and the log's journals are not scanned. A corrupt history or base archive raises an alert, but
+  the operator has to rebuild the node.
+- More than f lost validator disks halt the log until its operators force a rejoin.
+- A validator that is restored with its key directory can vote twice if the peers that saw its later votes restart too.
+- A validator that returns just before its own view can split the votes, which costs one timeout of 500 ms. That
+  happened in 1 of 16 simulated starts.

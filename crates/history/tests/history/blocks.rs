@@ -167,28 +167,49 @@ fn large_logs_count_towards_the_backlog() {
 
 #[test]
 fn damage_to_the_last_segment_never_yields_the_receipts_of_another_block() {
-    // A record passes for another only if their lengths are equal, which holds for some of these block counts.
-    for (block_count, is_truncated) in (1..=6).flat_map(|count| [(count, true), (count, false)]) {
+    // A record passes for another only if their compressed lengths are equal, so several blocks are tried.
+    for (damaged_number, is_truncated) in (2..=6).flat_map(|number| [(number, true), (number, false)]) {
         Simulation::run(1, |simulation| async move {
             let (runtime, mut source) = (simulation.start_process("node"), TestChain::new());
-            let add_blocks = |runtime: &Runtime, source: &mut TestChain| {
-                let (history, chain) = open_history(runtime);
-                (0..block_count).for_each(|_| source.add_block(0, 0));
-                source.append_all(&chain);
-                history.sync().unwrap();
-                chain
-            };
-            add_blocks(&runtime, &mut source);
+            let (history, chain) = open_history(&runtime);
             let directory = runtime.open_directory("history").unwrap().open_subdirectory("blocks").unwrap();
             let segment = directory.open_file(&directory.list_files().unwrap()[0]).unwrap();
-            if is_truncated { segment.set_length(20) } else { segment.write_at(20, b"corrupt") }.unwrap();
+            let mut offset = 0;
+            for _ in 0..damaged_number {
+                offset = segment.get_length().unwrap() + 20;
+                source.add_block(0, 0);
+                source.append_all(&chain);
+                history.sync().unwrap();
+            }
+            if is_truncated { segment.set_length(offset) } else { segment.write_at(offset, b"corrupt") }.unwrap();
 
-            let chain = add_blocks(&simulation.start_process("node"), &mut source);
-            let result = chain.get_block(1);
+            let (history, chain) = open_history(&simulation.start_process("node"));
+            source.add_block(0, 0);
+            source.append_all(&chain);
+            history.sync().unwrap();
+            let result = chain.get_block(damaged_number);
             assert!(matches!(result, Err(HistoryError::Io(_))), "{result:?}");
-            source.assert_blocks(&chain, if is_truncated { block_count + 1 } else { 2 });
+            source.assert_blocks(&chain, damaged_number + 1);
         });
     }
+}
+
+#[test]
+fn a_corrupt_record_does_not_truncate_the_last_segment() {
+    Simulation::run(1, |simulation| async move {
+        let (runtime, mut source) = (simulation.start_process("node"), TestChain::new());
+        let (history, chain) = open_history(&runtime);
+        (0..6).for_each(|_| source.add_block(0, 0));
+        source.append_all(&chain);
+        history.sync().unwrap();
+        let directory = runtime.open_directory("history").unwrap().open_subdirectory("blocks").unwrap();
+        directory.open_file(&directory.list_files().unwrap()[0]).unwrap().write_at(20, b"corrupt").unwrap();
+
+        let (_history, chain) = open_history(&simulation.start_process("node"));
+        let result = chain.get_block(1);
+        assert!(matches!(result, Err(HistoryError::Io(_))), "{result:?}");
+        source.assert_blocks(&chain, 2);
+    });
 }
 
 #[test]

@@ -87,8 +87,17 @@ fn includes_value(actual: &Value, expected: &Value) -> bool {
     }
 }
 
+/// Returns the recorded `result` with the changes to the API that `CHANGELOG.md` lists.
+fn apply_api_changes(mut result: Value) -> Value {
+    if result.get("mixHash").is_some() {
+        result["mixHash"] = result["parentHash"].clone();
+    }
+    result
+}
+
 async fn check_answers(answers: &[Answer]) {
-    for Answer { url, method, parameters, result: expected } in answers {
+    for Answer { url, method, parameters, result } in answers {
+        let expected = &apply_api_changes(result.clone());
         let actual = call_method(url, method, parameters).await;
         assert!(
             includes_value(&actual, expected),
