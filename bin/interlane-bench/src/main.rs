@@ -77,6 +77,7 @@ fn run_until_interrupted(command: impl Future<Output = Result<bool>>) -> Result<
         log_filter: "error,interlane_bench=warn".into(),
         ..ProcessSettings::default()
     })?;
+    interlane_node::delay_memory_purges();
     // A client holds three connections per rollup.
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();

@@ -67,11 +67,13 @@ pub fn run_node_with(
 
 /// Makes mimalloc keep freed memory for two minutes, unless `MIMALLOC_PURGE_DELAY` is set. With its default of one
 /// second, the buffers of every checkpoint are faulted in again, and huge pages are split (`journal/rollup-node-cpu.md`).
+///
+/// Call it before any thread is started.
 #[allow(unsafe_code, reason = "mimalloc's options have no safe binding")]
-fn delay_memory_purges() {
+pub fn delay_memory_purges() {
     /// `mi_option_purge_delay` of `mimalloc.h`, which the binding does not name.
     const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
-    // SAFETY: the call stores one integer, and precedes the start of the node's threads.
+    // SAFETY: the call stores one integer, and the programs make it before they start threads.
     unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, 120_000) };
 }
 

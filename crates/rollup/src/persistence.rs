@@ -76,7 +76,7 @@ pub(crate) struct StateStore {
 impl StateStore {
     pub fn open(runtime: &Runtime) -> Result<Self, StorageError> {
         let store = runtime.open_store()?;
-        let keyspace = store.open_keyspace("rollup-state")?;
+        let keyspace = store.open_write_heavy_keyspace("rollup-state")?;
         Ok(Self { keyspace, store, write_lock: Default::default(), change_log: ChangeLog::default() })
     }
 
@@ -157,8 +157,11 @@ impl StateStore {
     ) {
         let prefix = index.0.to_be_bytes();
         batch.insert(&self.keyspace, prefix, StoredHead::encode(block));
+        let mut stored_key = prefix.to_vec();
         for (key, value) in entries {
-            batch.insert(&self.keyspace, [&prefix, key].concat(), value);
+            stored_key.truncate(prefix.len());
+            stored_key.extend_from_slice(key);
+            batch.insert(&self.keyspace, &stored_key, value);
         }
     }
 }

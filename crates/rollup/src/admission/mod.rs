@@ -27,8 +27,8 @@ use crate::{AdmissionError, ChainHandle, NotReady, Overload};
 
 /// One chain's transactions that wait for recovery.
 const MAX_QUEUED_TRANSACTIONS: usize = 16_384;
-/// One chain's concurrent jobs.
-const MAX_JOBS: usize = 8;
+/// One chain's concurrent jobs. 50,000 tx/s need over three cores, and a thread gets a third of one on a busy machine.
+const MAX_JOBS: usize = 12;
 /// A job takes no further request once it has this many transactions. It takes more the longer the queue is.
 const MIN_JOB_SIZE: usize = 32;
 const MAX_JOB_SIZE: usize = 256;
