@@ -39,6 +39,19 @@ fn create_dynamic_fee() -> TxEip1559 {
 }
 
 #[test]
+fn input_shares_the_memory_of_the_encoding() {
+    let input = alloy_primitives::Bytes::from_iter(0..100u8);
+    for raw in [
+        sign_raw(TxLegacy { input: input.clone(), ..create_legacy() }, |signature| signature),
+        sign_raw(TxEip1559 { input: input.clone(), ..create_dynamic_fee() }, |signature| signature),
+    ] {
+        let transaction = Transaction::recover(raw.into(), A).unwrap();
+        assert_eq!(transaction.input, input);
+        assert!(transaction.raw.as_ptr_range().contains(&transaction.input.as_ptr()));
+    }
+}
+
+#[test]
 fn fee_account_receives_the_whole_fee() {
     let mut network = Network::new();
     let raw = [sign_raw(create_legacy(), |signature| signature), sign_raw(create_dynamic_fee(), |signature| signature)];

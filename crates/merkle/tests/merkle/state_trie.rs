@@ -138,8 +138,8 @@ proptest! {
 
 #[test]
 fn parallel_update_matches_jmt() {
-    let trie = StateTrie::from_entries(build_entries(9_000, 1)).update(build_entries(5_000, 2));
-    let model = build_entries(9_000, 1).into_iter().chain(build_entries(5_000, 2)).collect();
+    let trie = StateTrie::from_entries(build_entries(30_000, 1)).update(build_entries(20_000, 2));
+    let model = build_entries(30_000, 1).into_iter().chain(build_entries(20_000, 2)).collect();
     assert_eq!(trie.root(), compute_jmt_root(&model));
 }
 
