@@ -238,11 +238,16 @@ impl Chain {
         result.map_err(|_| RpcError::new(ErrorCode::NotReady, format!("this node no longer hosts chain {}", self.id())))
     }
 
-    /// Returns one result for each of `transactions`.
-    pub async fn submit_transactions(&self, transactions: Vec<Bytes>) -> Vec<Result<Hash>> {
+    /// Returns one result for each of `transactions`, once they are executed speculatively.
+    ///
+    /// A sender of batches has many nonces in flight. If an answered one were lost with this node, all later ones would
+    /// wait for the sender's timeout (`journal/catching-up-under-load.md`).
+    pub async fn submit_batch(&self, transactions: Vec<Bytes>) -> Vec<Result<Hash>> {
         match self.get_handle() {
             Ok(handle) => {
-                handle.submit_transactions(transactions).await.into_iter().map(|result| Ok(result?)).collect()
+                let results = handle.submit_transactions(transactions).await;
+                handle.wait_for_execution(&results).await;
+                results.into_iter().map(|result| Ok(result?)).collect()
             }
             Err(error) => transactions.iter().map(|_| Err(error.0.clone().into())).collect(),
         }

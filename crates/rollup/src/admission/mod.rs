@@ -22,7 +22,7 @@ use tokio::sync::{Notify, oneshot};
 
 pub(crate) use self::sender_cache::SenderCache;
 use self::shedding::{LoadShedder, Priority};
-use crate::node::record_stage;
+use crate::node::{record_stage, wait_until};
 use crate::{AdmissionError, ChainHandle, NotReady, Overload};
 
 /// One chain's transactions that wait for recovery.
@@ -36,6 +36,8 @@ const MAX_JOB_SIZE: usize = 256;
 ///
 /// A refusal holds all later nonces of its sender until the client retries, so a brief lag is cheaper to wait out.
 const MAX_PIPELINE_LAG: Duration = Duration::from_millis(2500);
+/// The limit of [`ChainHandle::wait_for_execution`], which a nonce gap or a change of leader reaches.
+const EXECUTION_TIMEOUT: Duration = Duration::from_millis(250);
 
 type AdmissionResult = Result<Hash, AdmissionError>;
 /// A transaction with its sender's account.
@@ -108,6 +110,22 @@ impl ChainHandle {
         let get_result =
             |is_admitted: bool| is_admitted.then(|| results.next()).flatten().unwrap_or(Err(refusal.clone()));
         is_admitted.into_iter().map(get_result).collect()
+    }
+
+    /// Waits briefly until the admitted transactions among `results` are executed, and so are on the storage group and
+    /// outlive this node and its batcher. A retryable refusal is not delayed.
+    pub async fn wait_for_execution(&self, results: &[Result<Hash, AdmissionError>]) {
+        if results.iter().any(|result| result.as_ref().is_err_and(AdmissionError::is_retryable)) {
+            return;
+        }
+        let Ok(_permit) = self.chain.execution_waiters.try_acquire() else { return };
+        let mut hashes = results.iter().flatten().peekable();
+        let execution = wait_until(&self.chain.block_executed, || {
+            let mempool = self.chain.mempool.read();
+            while hashes.next_if(|hash| !mempool.is_unexecuted(hash)).is_some() {}
+            hashes.peek().is_none().then_some(())
+        });
+        self.node.runtime.timeout(EXECUTION_TIMEOUT, execution).await.ok();
     }
 
     /// Returns which of `transactions` an overloaded chain takes. Invalid ones pass, to be refused with their cause.

@@ -178,6 +178,7 @@ impl ChainHandle {
             self.chain.commitment_changed.notify_waiters();
         }
         self.update_mempool(|mempool| mempool.apply_executed(iter_nonces(&block.executed.block), block.executed_at));
+        self.chain.block_executed.notify_waiters();
     }
 }
 

@@ -19,7 +19,7 @@ use interlane_follower::BaseEvent;
 use interlane_history::{ChainHistory, HistoryError};
 use interlane_primitives::{BlockRef, ChainId, ChainIndex, ChainRecord, Commitment, Inclusion};
 use parking_lot::RwLock;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tracing::error;
 
 pub(crate) use self::progress::{BaseRecord, FinalizedBlock, PendingBlock, Progress};
@@ -33,6 +33,9 @@ use crate::{ChainHandle, ProvedState};
 pub(crate) const MAX_CHAIN_LAG: Duration = Duration::from_secs(1);
 /// Pause before a failed request to other nodes is repeated.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Further calls of [`ChainHandle::wait_for_execution`] return at once. A WebSocket runs 64 calls at a time, so waiting
+/// never limits a client's rate.
+const MAX_EXECUTION_WAITERS: usize = 48;
 
 /// Why a chain has stopped on this node. It needs an administrator, and the process's other chains continue.
 #[derive(Debug, thiserror::Error)]
@@ -63,6 +66,9 @@ pub(crate) struct Chain {
     pub removal: Notify,
     /// Signals that the newest commitment whose block is executed may have changed.
     pub commitment_changed: Notify,
+    /// Signals that the pool has seen another executed block.
+    pub block_executed: Notify,
+    pub execution_waiters: Semaphore,
     progress_changed: Notify,
 }
 
@@ -85,6 +91,8 @@ impl Chain {
             admissions: AdmissionQueue::default(),
             removal: Notify::new(),
             commitment_changed: Notify::new(),
+            block_executed: Notify::new(),
+            execution_waiters: Semaphore::new(MAX_EXECUTION_WAITERS),
             progress_changed: Notify::new(),
         }
     }

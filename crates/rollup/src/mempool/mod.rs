@@ -112,6 +112,12 @@ impl Mempool {
         self.by_hash.get(hash)
     }
 
+    /// Returns whether the pool holds the transaction with `hash`, and no executed block has used its nonce.
+    pub fn is_unexecuted(&self, hash: &Hash) -> bool {
+        let Some(transaction) = self.by_hash.get(hash) else { return false };
+        self.senders.get(&transaction.sender).is_some_and(|queue| transaction.nonce >= queue.state_nonce)
+    }
+
     /// Returns the nonce after the released transactions of `sender`.
     pub fn get_next_nonce(&self, sender: &Address) -> Option<u64> {
         self.senders.get(sender).map(|queue| queue.next_nonce)

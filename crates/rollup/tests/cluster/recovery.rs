@@ -246,3 +246,20 @@ fn payments_continue_through_the_loss_of_a_zone() {
         assert!(report.max_latency < std::time::Duration::from_millis(1_500), "{report:?}");
     });
 }
+
+#[test]
+fn awaited_transactions_outlive_their_node_and_its_batcher() {
+    for (is_awaited, expected) in [(false, 0), (true, 3)] {
+        run_cluster(async |mut cluster| {
+            cluster.sleep_ms(500).await;
+            let handle = cluster.get_chain(OPERATOR, SOURCE);
+            let results = handle.submit_transactions([(); 3].map(|()| cluster.sign_payment(SOURCE, SOURCE)).into()).await;
+            if is_awaited {
+                handle.wait_for_execution(&results).await;
+            }
+            [OPERATOR, SEQUENCERS[0]].iter().for_each(|host| cluster.simulation.kill_process(host));
+            cluster.sleep_ms(3_000).await;
+            assert_eq!(cluster.get_balance(VERIFIERS[0], SOURCE), Some(expected));
+        });
+    }
+}

@@ -222,7 +222,8 @@ impl EthApiServer for Chain {
     }
 
     async fn send_transaction(&self, transaction: Bytes) -> RpcResult<B256> {
-        Ok(self.submit_transactions(vec![transaction.0]).await.pop().expect("each transaction has a result")?)
+        let mut results = self.get_handle()?.submit_transactions(vec![transaction.0]).await;
+        Ok(results.pop().expect("each transaction has a result").map_err(RpcError::from)?)
     }
 
     async fn send_transaction_and_wait(

@@ -91,7 +91,7 @@ impl Middleware {
         let mut results = Vec::new();
         if !transactions.is_empty() {
             self.client.record_transaction();
-            results = self.chain.submit_transactions(transactions).await;
+            results = self.chain.submit_batch(transactions).await;
         }
         let mut admissions = indexes.into_iter().zip(results).peekable();
         let entries = batch.into_iter().enumerate().filter_map(|(index, entry)| match entry {
