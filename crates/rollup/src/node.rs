@@ -113,6 +113,12 @@ impl Node {
         self.chains.read().values().map(|chain| ChainHandle { node: self.clone(), chain: chain.clone() }).collect()
     }
 
+    /// Returns whether any chain is loading its state or catching up.
+    pub fn is_recovering(&self) -> bool {
+        self.load_permits.available_permits() < MAX_LOADING_CHAINS
+            || self.recovery_permits.available_permits() < MAX_RECOVERING_CHAINS
+    }
+
     pub fn get_hosted_set(&self) -> ChainSet {
         self.chains.read().values().map(|chain| chain.index).collect()
     }

@@ -8,7 +8,7 @@ use interlane_history::BlockCommitment;
 use tracing::{info, warn};
 
 use super::replay::{FeedPosition, Replay, ReplayError};
-use super::{FinalizedBlock, Halt};
+use super::{FinalizedBlock, Halt, RETRY_DELAY};
 use crate::ChainHandle;
 
 /// Pause for each replayed receipt, which holds a backfill to about half a core.
@@ -47,6 +47,9 @@ impl ChainHandle {
         let is_end = |position: FeedPosition| position.committed_number + 1 >= history.get_earliest_number();
         let (mut blocks, mut checked_count) = (Vec::new(), 0);
         while history.get_earliest_number() > 1 {
+            while self.node.is_recovering() {
+                self.node.runtime.sleep(RETRY_DELAY).await;
+            }
             let missing = ReplayError::MissingInput { number: replay.state.header().number + 1 };
             let span = replay.execute_next_span(self.get_bulk_priority(), is_end).await?.ok_or(missing)?;
             let receipt_count: u32 = span.blocks.iter().map(|block| block.executed.block.header.receipt_count).sum();

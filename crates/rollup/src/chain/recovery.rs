@@ -15,7 +15,7 @@ use crate::{ChainHandle, StorageError};
 const RECOVERY_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// See [`crate::Config::max_replay_duration`].
 const OPERATOR_REPLAY_FACTOR: u32 = 8;
-/// How often a replay's speed is checked within its time limit.
+/// How often a replay's speed is checked.
 const REPLAY_CHECK_COUNT: u32 = 4;
 /// The time to replay a block of a busy chain, which holds a few hundred transactions.
 const BUSY_BLOCK_REPLAY_DURATION: Duration = Duration::from_millis(20);
@@ -232,19 +232,20 @@ impl ChainHandle {
         progress.inputs.get_confirmed_tip().number.saturating_sub(progress.get_tip_number())
     }
 
-    /// Returns once the replay is expected to need more than `limit` to reach the base layer's head.
-    ///
-    /// A block can hold one transaction or thousands, so the replay's own speed decides. That is not awaited if most of
-    /// a long history is missing: a snapshot holds only what the history has written, and is then always faster.
+    /// Returns once a snapshot is expected to be faster than the rest of the replay.
     async fn wait_for_slow_replay(&self, limit: Duration) {
-        let initial_count = self.count_missing_blocks();
-        let is_long = BUSY_BLOCK_REPLAY_DURATION.mul_f64(initial_count as f64) > limit;
-        if is_long && initial_count > self.chain.progress.read().get_tip_number() {
+        let missing_count = self.count_missing_blocks();
+        let is_long = BUSY_BLOCK_REPLAY_DURATION.mul_f64(missing_count as f64) > limit;
+        // A snapshot holds only what the history has written, so it costs less than a replay of most of that history.
+        if is_long && missing_count > self.chain.progress.read().get_tip_number() {
             return;
         }
+        // A block can hold one transaction or thousands, so the replay's own speed decides. A short replay gets the
+        // whole limit, because its start competes with the loading of the other chains.
+        let interval = if is_long { limit / REPLAY_CHECK_COUNT } else { limit };
         for remaining_checks in (0..REPLAY_CHECK_COUNT).rev() {
-            self.node.runtime.sleep(limit / REPLAY_CHECK_COUNT).await;
-            if self.count_missing_blocks() > initial_count * u64::from(remaining_checks) / u64::from(REPLAY_CHECK_COUNT)
+            self.node.runtime.sleep(interval).await;
+            if self.count_missing_blocks() > missing_count * u64::from(remaining_checks) / u64::from(REPLAY_CHECK_COUNT)
             {
                 return;
             }
