@@ -74,7 +74,7 @@ impl ChainHandle {
             let progress = self.chain.progress.read();
             progress
                 .get_arrival_after(progress.get_committed_number())
-                .is_some_and(|arrival| now > arrival + MAX_CHAIN_LAG)
+                .is_some_and(|arrival| now > arrival.max(recovery.started_at) + MAX_CHAIN_LAG)
         };
         if is_stalled || now > recovery.started_at + MAX_BACKGROUND_DURATION {
             return Priority::Normal;
