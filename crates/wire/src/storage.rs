@@ -17,8 +17,8 @@ crate::define_methods! {
 
 /// Digests in one [`GetBatches`].
 pub const MAX_REQUESTED_BATCHES: usize = 4096;
-/// Size of one chunk of a snapshot.
-pub const MAX_SNAPSHOT_CHUNK_BYTES: usize = 8 << 20;
+/// Size of one chunk of a snapshot: 2 MiB, one further state entry, and the overhead of compression.
+pub const MAX_SNAPSHOT_CHUNK_BYTES: usize = (2 << 20) + (128 << 10);
 /// Chunks of one snapshot.
 pub const MAX_SNAPSHOT_CHUNKS: usize = 16_384;
 
