@@ -143,6 +143,8 @@ impl BaseFeed {
             };
             let is_new = update.header.log_index > self.view.head().header.log_index;
             if is_new && !is_authentic {
+                // Another source may have passed the queued updates, and their successors were then dropped as old.
+                source.updates.retain(|queued| queued.header.log_index > self.view.head().header.log_index);
                 source.push_update(update, self.client.light_client())?;
                 continue;
             }

@@ -23,7 +23,7 @@ pub struct Config {
     pub checkpoint_interval: Duration,
     /// Time between a verifier's snapshots for the storage group. It is cut to half of `retention`.
     pub snapshot_interval: Duration,
-    /// A node whose replay would take longer than this loads a snapshot, and recomputes the skipped receipts later.
+    /// A node whose replay is estimated to take longer loads a snapshot, and recomputes the skipped receipts later.
     /// Clients rely on an operator's receipts, so one that still has its disk replays eight times as long.
     pub max_replay_duration: Duration,
 }

@@ -1,6 +1,7 @@
 //! The light client and the feed, against a recorded log with a reorg and validators that lie about it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use interlane_follower::{BaseClient, BaseFeed, LightClient, Pruned};
@@ -134,4 +135,41 @@ fn a_feed_reports_pruning_only_when_no_validator_has_the_blocks() {
             assert_eq!(feed.next().await.map(|event| event.block.header.height), expected);
         });
     }
+}
+
+#[test]
+fn a_validator_that_is_overtaken_after_an_uncertified_block_keeps_its_subscription() {
+    Simulation::run(1, |simulation| async move {
+        let network = TestNetwork::new(1);
+        let (log, subscription_count) = (Arc::new(record_log(&network)), Arc::new(AtomicUsize::new(0)));
+        for (index, key) in network.validators.iter().enumerate() {
+            let runtime = simulation.start_process(&format!("base-{index}"));
+            let server = Network::from_genesis(&runtime, &network.genesis, Some(key.clone()));
+            let (log, subscription_count) = (log.clone(), subscription_count.clone());
+            server.serve_subscriptions(move |_, _: SubscribeBase, mut publisher| {
+                let is_first = subscription_count.fetch_add(1, Ordering::Relaxed) == 0;
+                let parts = if is_first { vec![(0, 0..3), (200, 3..8)] } else { vec![(100, 0..5)] };
+                let (runtime, log) = (runtime.clone(), log.clone());
+                async move {
+                    for (delay_ms, range) in parts {
+                        runtime.sleep(Duration::from_millis(delay_ms)).await;
+                        for update in &log[range] {
+                            publisher.send(update).await;
+                        }
+                    }
+                    std::future::pending().await
+                }
+            });
+            server.listen(&format!("base-{index}:1")).unwrap();
+        }
+        let endpoint = Network::from_genesis(simulation.runtime(), &network.genesis, None);
+        let client = BaseClient::new(&endpoint, &network.genesis).unwrap();
+        let mut feed =
+            client.follow(client.light_client().get_genesis_state(&ChainFilter::All), ChainFilter::All, true);
+        for height in 1..=8 {
+            let event = simulation.runtime().timeout(Duration::from_secs(60), feed.next()).await;
+            assert!(subscription_count.load(Ordering::Relaxed) <= 2, "a source was replaced at height {height}");
+            assert_eq!(event.unwrap().unwrap().block.header.height, height);
+        }
+    });
 }
