@@ -14,7 +14,11 @@ Every format had a version, but no test opened files that an older binary had wr
 | Build the old commit in the test | Minutes of compilation, and it needs the git history and the old dependencies |
 | **An archive of a whole network that the released binary ran, with its recorded RPC answers** | Chosen. The test starts the current binary on it, and takes 10 s |
 
-The archive has 5 MB with gzip and 779 KB with xz, whose window spans the replicas' nearly equal files.
+The archive has 5 MB with gzip and 779 KB with xz, whose window spans the replicas' nearly equal files. The test's
+first alarm was a deliberate change of `mixHash`, so it now applies such changes to the recorded answers.
+
+The test does not mix versions. That was checked once by hand: the 14 nodes of a 0.1.0 devnet were replaced one by one,
+while old and new clients sent 91 payments, some of them forced. None failed, and the audits of both versions passed.
 
 ## Corruption
 
