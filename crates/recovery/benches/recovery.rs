@@ -24,7 +24,7 @@ fn main() {
     println!("admission: {:.1?} per signature", started_at.elapsed() / SIGNATURE_COUNT as u32);
     let hints: Vec<_> = admitted.iter().map(|result| result.as_ref()?.1.as_ref()).collect();
     // A batch of 1 is plain libsecp256k1.
-    for batch_size in [1, 8, 32, 128, 256, 340, 680, 1360, 1] {
+    for batch_size in [1, 16, 32, 128, 256, 340, 680, 1360, 1] {
         let started_at = Instant::now();
         let batches = requests.chunks(batch_size).zip(hints.chunks(batch_size));
         let signers: Vec<_> =

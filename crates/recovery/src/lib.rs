@@ -19,7 +19,7 @@ pub use crate::hints::SignerHint;
 /// Signatures per call of [`recover_signers`] from which the cost of each no longer falls noticeably.
 pub const EFFICIENT_BATCH_SIZE: usize = 32;
 /// Below this many hints, plain recovery is as fast as checking them.
-pub const MIN_HINTED_BATCH_SIZE: usize = 8;
+pub const MIN_HINTED_BATCH_SIZE: usize = 16;
 
 /// Returns the signer of `signing_hash`. A high `s` is refused (EIP-2).
 pub fn recover_signer(signature: &Signature, signing_hash: B256) -> Option<Address> {
