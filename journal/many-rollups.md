@@ -59,4 +59,28 @@ gave 978 and 876 ms.
   times the block rate, not by transactions.
 - In these runs every relayer received every changed channel record. [relayer-sharding.md](relayer-sharding.md) ended that.
 - Rollup nodes use 0.02 cores more in the second idle phase than in the first, and latency rises with the number of
-  lightly active rollups although half of the cores are free. Neither has been explained.
+  lightly active rollups although half of the cores are free. The first has not been explained; the second is below.
+
+## Why 1,000 rollups were slow
+
+The claim that half of the cores were free was wrong. The processes of the "All active" row add up to 6 of that machine's 8
+cores before the load generator, and their work comes in bursts after each slot. On a quiet 32-core machine the same code
+has p50 518 ms and p99 555 ms with 1,000 rollups (`--time-scale 0.3`, one run).
+
+One cost did grow with the number of rollups. A batcher asks for a channel's consumed count when the channel opens and
+after each use. A rollup that has been idle for 1.25 s has no recent proof of its record, and asks a validator for a
+checkpoint. For each such request the validator hashed the tree of all chains again: 12,000 hashes with 1,000 rollups,
+hundreds of times a second. It now keeps the finalized tree.
+
+Four seconds of the third phase and six of the fourth, confined to 8 cores (first and third seed) or 6 (second), one
+program with the change switched:
+
+| | Validators, cores | All nodes | p50 | p99 |
+|---|---|---|---|---|
+| 22c56b5 (two seeds) | 2.07, 1.90 | 4.7, 4.2 | 530, 540 | 573, 605 |
+| Tree hashed for each request | 1.90, 1.74, 1.87 | 4.5, 4.0, 4.4 | 540, 546, 540 | 570, 607, 572 |
+| Tree kept | 1.27, 1.22, 1.24 | 3.9, 3.6, 3.8 | 539, 546, 539 | 567, 615, 568 |
+
+That is a third of the validators' CPU, and no latency on these faster cores. The original figures appeared only in the
+two seconds of warm-up, which the table excludes, when every rollup executes its first block: p99 was 804 to 1,132 ms on
+6 cores and 577 to 807 ms on 8, with either variant. The run on the slower machine was not repeated.

@@ -72,3 +72,66 @@ does not cover a mistake in the scalars, which only the differential tests do.
 - One false hint sends its whole task back to plain recovery, so a lying batcher can about double the cost.
 - Splitting each key's scalar with the curve's endomorphism, to make all scalars 128 bits, should have helped. At 256
   signatures it gave 36 µs against 37 (one run, busy machine), and was dropped.
+
+## A cheaper check, still on libraries
+
+At 30,000 tx/s the check took 2.9 of the verifiers' 9.5 cores, 32 µs a transaction. The aim was 10 to 15 µs.
+
+µs per signature for the multi-scalar multiplication alone, with distinct keys: the lowest thread CPU time of nine
+alternating runs, on a busy 32-core machine. "Split" halves each key's scalar with the curve's endomorphism.
+
+| Library | 32 | 80 | 330 | 1,000 | 330, split | 330, split, 64-bit coefficients |
+|---|---|---|---|---|---|---|
+| `ark-ec` 0.6 | 59 | 35 | 25 | 20 | 21 | 18 |
+| `halo2curves` 0.10, `msm_serial` | 68 | 44 | 32 | 29 | 30 | 27 |
+| `multiexp` 0.5 on `k256` | 53 | 33 | 26 | 20 | 22 | 21 |
+| `ark-ec` on the field of `crypto-bigint` | 69 | 44 | 30 | 24 | 24 | 22 |
+| `ark-ec` on the field of `fiat-crypto` | | 42 | 29 | | 20 | 20 |
+| `ark-ec` on the field of `crrl` | 41 | 25 | 18 | 14 | 14 | 13 |
+| libsecp256k1's private function, which splits by itself | 35 | 21 | 17 | 14 | | 13 |
+
+Only the last two reach the aim, and each would save about 0.5 more cores. `crrl` calls itself a research library, to be
+used at one's own risk. libsecp256k1's function is `static`, so it needs a copy of the C source and a C file of our own.
+Neither was taken. Constantine's Rust bindings are not on crates.io. Batched affine additions would be curve
+arithmetic of our own.
+
+What was changed:
+
+- **Split scalars**, with `ark-ec`'s own decomposition. The earlier trial above, one run on a busy machine, was misleading:
+  half of the library's time went into summing buckets, and short scalars halve their number.
+- **64-bit coefficients from the operating system**, instead of 128 bits from a hash of the inputs. Hashed coefficients
+  must be long because a liar can search offline. With fresh ones, a false hint passes on one node with probability 2^-64
+  for each batch that the liar sends, and a commitment needs k nodes.
+  At first this gained nothing, because the library sums scalars below 2^64 in a separate pass. They are now shifted left.
+- **Hints from 16 signatures**, not 48. At 8 the check took 46 to 61 µs, and plain recovery 41 to 52.
+- **Jobs of up to 400 signatures** on the job threads instead of rayon, at most eight for each chain at a time. Jobs of 680
+  cost hardly less. One sender's signatures already share a term within a job.
+
+The whole check, old and new alternately, three runs on a busy machine:
+
+| Batch | 22c56b5 | Now |
+|---|---|---|
+| 32 | 51, 42, 55 (plain) | 34, 37, 38 |
+| 128 | 33, 34, 39 | 25, 26, 25 |
+| 340 | 23, 23, 28 | 19, 21, 19 |
+| 680 | 22, 25, 25 | 19, 19, 18 |
+
+Together with the larger batches of [batch-schedule.md](batch-schedule.md), a profile at 30,000 tx/s shows 2.1 cores, or 23 µs.
+
+**Admission did not get cheaper.** Recovery took 48 to 55 µs with `secp256k1` 0.31 and 49 to 53 with 0.33, although the
+newer C library announces up to 11% less, and 51 to 52 on `crrl`. The hint's second square root is 5 µs. Leaving it out
+would move it to each of three verifiers, and so would any smaller hint.
+
+## Whole network at 30,000 tx/s
+
+`lanvale.toml` with 1.2 million wallets for 6 s on 32 cores, not audited. One program (50827cb) with the method switched,
+three seeds in rotation.
+
+| Method | Verifiers, cores | Operators, cores | All nodes | Cross-rollup p99, ms |
+|---|---|---|---|---|
+| Plain | 10.3, 10.2, 10.1 | 5.7, 5.8, 5.5 | 19.1, 18.5, 18.1 | 693, 587, 588 |
+| Hints | 6.2, 6.0, 6.6 | 5.8, 6.2, 6.0 | 14.6, 14.8, 15.3 | 588, 606, 579 |
+| SIMD | 5.5, 4.8, 5.4 | 4.6, 4.5, 4.6 | 12.7, 11.6, 12.4 | 572, 586, 574 |
+
+The second plain run met 15 cores of other work and served only 78% of the load. A fourth seed replaced it.
+Hints save 3.7 cores, and SIMD would save 2.6 more.

@@ -65,9 +65,27 @@ The guess was that a 2 ms slot interval would save 4 ms. It lost 50 to 140 ms: o
 wake-ups cost more than the wait. Longer intervals were no slower within the noise, so batches are cut every 20 ms. An
 idle machine pays for that: the slowest simulated payment went from 513 to 530 ms.
 
+[batch-schedule.md](batch-schedule.md) later replaced both intervals.
+
+## A leader that comes back too soon
+
+In a rolling restart at 30,000 tx/s, restarting the leader gave a p99 of about 2 s, where killing it for good gave 0.8 s.
+It was back before the votes had ended its epoch, so it went on leading, without the certificates that had been shared
+meanwhile. It ordered newer batches first. Their nonces were skipped, and came again only after the timeouts of rollup nodes
+and relayers. The first guess had been its lost queues as a batcher, but the delay is the same when it batches nothing.
+
+A sequencer that starts as the leader of a running slot chain now stays silent for the silence timeout and three more
+blocks. The others replace it, and if they cannot, it leads after all. Slowest payment in simulated time, in ms:
+
+| Outage (ms) | Leader only: before | Now | Leader and batcher: before | Now |
+|---|---|---|---|---|
+| 30, 60 | 1,090, 2,147 | 750 | 2,268, 2,248 | 1,186, 1,190 |
+| 90 to 180 | 2,043 to 2,148 | 750 | 2,188 to 2,314 | 751 |
+| 240 and more | 750 | 750 | 750 | 750 |
+
 ## Limits
 
-- A leader that restarts within its epoch signs a slot number again. That counts as equivocation and ends the epoch,
-  which is harmless only because nothing is slashed.
+- A batcher's outage of 60 ms or less still delays payments to 1.2 s, probably because no request fails in it, so that
+  only a timeout shows what it lost.
 - With one of three sequencers left there is no majority, and recovery takes up to two `leader_timeout`s.
 - Every sequencer receives every slot, so the leader's traffic grows with the square of the number of batchers.

@@ -25,7 +25,7 @@ use crate::ChainHandle;
 use crate::mempool::Mempool;
 use crate::node::Node;
 
-/// Least time between two calls to one batcher, which cuts a batch only every 10 ms or more.
+/// Least time between two calls to one batcher, which cuts a batch far less often.
 const SEND_INTERVAL: Duration = Duration::from_millis(4);
 /// Time between checks of the resubmission timers. Refused transactions are sent again at the next check.
 const TIMER_INTERVAL: Duration = Duration::from_millis(25);
