@@ -35,3 +35,6 @@ resolver or the broadcast engine aborts a task, and a node stops only by exiting
 - **A timestamp too far ahead is a "no", not a wait.** The library advises staying pending. That would cost the
   certification timeout (500 ms) in every view of a validator with a fast clock. With inline verification a "no" only
   becomes a vote to skip the view, and a block that a quorum accepts is still followed.
+- **A proposal that the validator cannot judge gets no answer.** Tests logged an occasional "proposal failed verification"
+  although no proposal was invalid. A validator also answered "no" while it was catching up, or when it had already committed
+  a later block, and so voted to skip a valid view. The simulation's tests logged the warning 4 times before, and not since.

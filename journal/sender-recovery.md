@@ -78,7 +78,8 @@ does not cover a mistake in the scalars, which only the differential tests do.
 At 30,000 tx/s the check took 2.9 of the verifiers' 9.5 cores, 32 µs a transaction. The aim was 10 to 15 µs.
 
 µs per signature for the multi-scalar multiplication alone, with distinct keys: the lowest thread CPU time of nine
-alternating runs, on a busy 32-core machine. "Split" halves each key's scalar with the curve's endomorphism.
+alternating runs, on a busy 32-core machine. "Split" halves each key's scalar with the curve's endomorphism. The last
+column and the `fiat-crypto` row come from a second series.
 
 | Library | 32 | 80 | 330 | 1,000 | 330, split | 330, split, 64-bit coefficients |
 |---|---|---|---|---|---|---|

@@ -45,7 +45,7 @@ encoding a feed's block once for all subscribers; and one feed for each process 
 
 ## Traffic
 
-MB/s that one validator receives, with 40 rollups (one run each):
+MB/s that one validator receives, with 40 rollups (one run each; the last column includes the idle setup):
 
 | Load | Batches, as a storage node | Attestations | Everything else |
 |---|---|---|---|
