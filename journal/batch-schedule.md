@@ -46,6 +46,9 @@ The same with 1.2 million wallets for 6 s, one program, three seeds in rotation:
 | 25, 5 | 16.5, 16.8, 16.5 | 529, 535, 529 | 589, 579, 569 |
 | 50, 12, and operators submit every 10 ms instead of 4 | 15.0, 15.3, 14.8 | 547, 548, 546 | 583, 607, 580 |
 
+At 60,000 tx/s, on later code and beside 2 to 3 cores of other work, one run each: one cut took 19.4 cores with p99 677 ms,
+and two cuts 20.3 cores with 663 ms.
+
 ## Decision
 
 One cut for each block. It saves 1.7 cores against two cuts, for 12 ms at the median and about as much at p99. A network

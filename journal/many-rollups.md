@@ -84,3 +84,9 @@ program with the change switched:
 That is a third of the validators' CPU, and no latency on these faster cores. The original figures appeared only in the
 two seconds of warm-up, which the table excludes, when every rollup executes its first block: p99 was 804 to 1,132 ms on
 6 cores and 577 to 807 ms on 8, with either variant. The run on the slower machine was not repeated.
+
+Two later runs on 6 cores had other work beside them, and their first seconds were worse: p99 1.3 s and 4.1 s. In a profile
+of the second, page faults took half of the verifiers' CPU and over 40% of the operators' and validators'. So the slow start
+seems to be the first use of memory, which is costly on a virtual machine. It was not fixed.
+
+On all 32 cores, the later code has p50 535 ms and p99 563 ms on 3.2 cores, against 4.2 cores before (one run).
