@@ -14,7 +14,7 @@ use crate::NodeError;
 pub(super) const MIN_GROUP_SIZE: usize = 4;
 const BATCHERS_PER_ROLLUP: usize = 3;
 /// An operator's CPU per transaction, relative to a verifier's: it also serves RPC and recovers senders without hints.
-const OPERATOR_COST: f64 = 1.7;
+const OPERATOR_COST: f64 = 2.2;
 
 /// The nodes that serve one rollup.
 #[derive(Clone, Debug, Default)]

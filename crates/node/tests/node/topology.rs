@@ -106,7 +106,7 @@ fn placement_balances_skewed_load_and_spreads_replicas_over_zones() {
         for replicas in [&chain.verifiers, &chain.batchers, storage_group] {
             assert_eq!(BTreeSet::from_iter(replicas.iter().map(|node| node.host.zone())).len(), 3);
         }
-        for (nodes, cost) in [(&chain.operators, 1.7), (&chain.verifiers, 1.0)] {
+        for (nodes, cost) in [(&chain.operators, 2.2), (&chain.verifiers, 1.0)] {
             for node in nodes {
                 *loads.entry(Role::Verifier).or_default().entry(&node.host.name).or_default() +=
                     cost * rollup.load.unwrap();
