@@ -70,6 +70,8 @@ struct Route {
     /// Modulo the number of batchers, the index of the current one. It only grows, so it also marks obsolete answers.
     generation: usize,
     changed_at: Instant,
+    /// The key that the first call of this generation went to.
+    batcher: Option<NodeId>,
     outstanding_count: usize,
     /// Refused transactions by the time of their call. Nothing is sent until they are back in the pool.
     refused: BTreeMap<Instant, Part>,
@@ -139,6 +141,7 @@ impl Submitter {
             let batchers = handle.list_batchers();
             if let Some(index) = route.generation.checked_rem(batchers.len()) {
                 route.outstanding_count += 1;
+                route.batcher.get_or_insert(batchers[index]);
                 let part = Part { handle, generation: route.generation, released_at, transactions };
                 calls.entry(batchers[index]).or_default().push(part);
             }
@@ -188,12 +191,16 @@ impl Submitter {
                 }
             }
             let has_timed_out = route.refused.is_empty() && fire_timers(&handle, now);
-            let batcher_count = handle.list_batchers().len();
+            let batchers = handle.list_batchers();
+            let batcher_count = batchers.len();
             if batcher_count < 2 {
                 continue;
             }
             if has_timed_out || route.refused_since.is_some_and(|since| now > since + REFUSAL_TIMEOUT) {
                 route.change_batcher(&handle, route.generation + 1);
+            } else if route.batcher.is_some_and(|key| key != batchers[route.generation % batcher_count]) {
+                // The registry has replaced the batcher's key, and the former holder drops what it had accepted.
+                route.change_batcher(&handle, route.generation + batcher_count);
             } else if route.generation % batcher_count != 0 && now > route.changed_at + FALLBACK_DURATION {
                 route.change_batcher(&handle, route.generation.next_multiple_of(batcher_count));
             }
