@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_follower::{BaseBlock, BaseView, FinalizedState, LightClient};
+use interlane_follower::{BaseBlock, BaseFeed, BaseView, FinalizedState, LightClient};
+use interlane_primitives::ChainSet;
 use interlane_runtime::Instant;
 use interlane_wire::base::ChainFilter;
 use tracing::{debug, warn};
 
+use crate::ChainHandle;
 use crate::NotReady;
 use crate::chain::RETRY_DELAY;
 use crate::node::Node;
@@ -75,23 +77,19 @@ impl Node {
     }
 }
 
-/// Runs the feed. It starts again from a checkpoint when the hosted set changes or the validators have pruned.
+/// Runs the feed. It starts again from a checkpoint if the validators have pruned, or [`replace_feed`] fails.
 pub(crate) async fn follow_base(node: Arc<Node>) {
     loop {
-        let hosted = node.get_hosted_set();
+        let mut hosted = node.get_hosted_set();
         let filter = ChainFilter::Only(hosted.clone());
         let start = fetch_start(&node, &filter).await;
         node.apply_registry(&start.registry);
         if node.get_hosted_set() != hosted {
             continue;
         }
-        let chains = node.list_chains();
+        let mut chains = node.list_chains();
         node.headers.insert(start.header.block().hash, start.header.header());
-        for handle in &chains {
-            if let Some(record) = start.chains.iter().find(|record| record.proof.index == handle.index()) {
-                handle.apply_base_checkpoint(start.header.block(), record.clone());
-            }
-        }
+        apply_checkpoint(&chains, &start);
         let mut feed = node.base_client.follow(start, filter, true);
         loop {
             let event = match feed.next().await {
@@ -114,11 +112,37 @@ pub(crate) async fn follow_base(node: Arc<Node>) {
             if !Arc::ptr_eq(registry, &node.get_registry()) {
                 node.apply_registry(registry);
                 if node.get_hosted_set() != hosted {
-                    break;
+                    let Some(replacement) = replace_feed(&node, feed.view(), &hosted).await else { break };
+                    (feed, hosted, chains) = (replacement, node.get_hosted_set(), node.list_chains());
                 }
             }
         }
     }
+}
+
+fn apply_checkpoint(chains: &[ChainHandle], start: &FinalizedState) {
+    for handle in chains {
+        if let Some(record) = start.chains.iter().find(|record| record.proof.index == handle.index()) {
+            handle.apply_base_checkpoint(start.header.block(), record.clone());
+        }
+    }
+}
+
+/// Returns a feed of the hosted chains that has reached the blocks of `view`, which follows `previous_chains`.
+///
+/// Only added chains get its checkpoint and its events so far, so the others keep their unfinalized blocks.
+async fn replace_feed(node: &Arc<Node>, view: &BaseView, previous_chains: &ChainSet) -> Option<BaseFeed> {
+    let filter = ChainFilter::Only(node.get_hosted_set());
+    let start = node.base_client.fetch_state_at(view.finalized().header.height, &filter).await.ok()?;
+    let mut added_chains = node.list_chains();
+    added_chains.retain(|handle| !previous_chains.contains(handle.index()));
+    apply_checkpoint(&added_chains, &start);
+    let mut feed = node.base_client.follow(start, filter, true);
+    while feed.view().head().header.height < view.head().header.height {
+        let event = feed.next().await.ok().filter(|event| event.finalized.is_empty())?;
+        added_chains.iter().for_each(|handle| handle.apply_base_event(&event));
+    }
+    (feed.view().head().hash == view.head().hash).then_some(feed)
 }
 
 /// Fetches a finalized state that is not older than the one that the node has already seen.

@@ -105,8 +105,15 @@ fn hosted_chains_follow_the_registry() {
         let operators = vec![cluster.get_node_id(VERIFIERS[0])];
         let added = add_rollup(&cluster, vec![RegistryOperation::SetOperators { chain: DESTINATION, operators }]);
 
-        // The other rollups admit every transaction during the change.
-        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 50).await;
+        // The other rollups admit every transaction during the change, and execute no block twice.
+        let mut executed_blocks = std::collections::BTreeMap::new();
+        for _ in 0..50 {
+            cluster.send_payments(OPERATOR, SOURCE, SOURCE, 1).await;
+            for block in cluster.get_chain(OPERATOR, SOURCE).list_pending_blocks() {
+                let first = executed_blocks.entry(block.header.number).or_insert(block.clone());
+                assert!(std::sync::Arc::ptr_eq(first, &block), "block {} was rolled back", block.header.number);
+            }
+        }
         assert!(cluster.nodes[OPERATOR].get_chain(DESTINATION).is_none());
         cluster.send_payments(OPERATOR, SOURCE, added, 1).await;
         cluster.sleep_ms(500).await;
