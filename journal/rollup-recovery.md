@@ -48,7 +48,7 @@ A snapshot has no old receipts, so replay is preferred. The first rule was to re
 wrong thing: on the busiest rollup, 3,500 blocks held about 700,000 transactions, and a wiped verifier took 48 to 51 s
 against a limit of 30. The work is not known in advance, so the node now starts to replay, checks its speed four times
 within 6 s, and switches to a snapshot as soon as it is behind schedule. On a machine that other programs kept half
-busy, two runs then took 26 s and 56 s; `docs/performance.md` has the figure for a quiet one.
+busy, two runs then took 26 s and 56 s; [catching-up-under-load.md](catching-up-under-load.md) has what replaced that rule.
 
 ## Two wrong answers found by the fault checks
 
