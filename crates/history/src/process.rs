@@ -8,7 +8,7 @@ use interlane_execution::{BlockHeader, ChainBlock};
 use interlane_primitives::{ChainId, Hash, NetworkId};
 use interlane_runtime::{RecordLocation, Runtime, SCAN_INTERVAL, SegmentLog, SegmentScan, WriteBatch};
 use parking_lot::Mutex;
-use quick_cache::{Weighter, sync::Cache};
+use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 use rand::Rng;
 use tokio::sync::mpsc;
 
@@ -56,6 +56,14 @@ pub struct History {
     compaction_requests: mpsc::Sender<()>,
 }
 
+/// The cache has one shard, because it silently refuses a block that exceeds its shard's capacity.
+fn create_block_cache() -> Cache<(ChainId, u64), Arc<ChainBlock>, BlockWeighter> {
+    let mut options = OptionsBuilder::new();
+    options.shards(1).estimated_items_capacity(BLOCK_CACHE_ITEMS).weight_capacity(BLOCK_CACHE_BYTES);
+    let options = options.build().expect("both capacities are set");
+    Cache::with_options(options, BlockWeighter, Default::default(), Default::default())
+}
+
 impl History {
     /// Opens or creates the history in the data directory of `runtime`.
     pub fn open(runtime: &Runtime, network_id: NetworkId) -> Result<Self> {
@@ -74,7 +82,7 @@ impl History {
             log: SegmentLog::open(directory.open_subdirectory("blocks")?, segment_size_bytes, last_record)?,
             index: Index::open(directory.open_subdirectory("index")?, tables.clone())?,
             tables,
-            block_cache: Cache::with_weighter(BLOCK_CACHE_ITEMS, BLOCK_CACHE_BYTES, BlockWeighter),
+            block_cache: create_block_cache(),
             unsynced_item_count: AtomicUsize::new(0),
             write_lock: Mutex::new(()),
         });
