@@ -88,7 +88,8 @@ run was shorter (330 s, not 420 s) and had another fault order. Then five new se
 | 105 | default, `--mutate` | 15 | 46,593 | 570 | 3 | Passed, 20 of 20 detected |
 
 After the fix of 11, seeds 103 (70 s), 106 and 107 (60 s each) passed with `snapshots.toml`. That is weak evidence: the
-race is rare, and the shorter run of 103 ends before the point of its failure. The fix rests on reading the code.
+race is rare, and the shorter run of 103 ends before the point of its failure. `a_query_that_spans_the_end_of_a_backfill_reports_the_blocks_that_it_missed`
+in `crates/rpc` now reproduces that order of events directly.
 
 Judging scans all events for each log or status query, so it is quadratic: a 330 s record took about 5 minutes.
 

@@ -87,6 +87,76 @@ into its flood gets its refusals at once.
 **The explorer**, at 3,000 tx/s in alternating 10 s phases of one run: the median p99 was 678, 583 and 572 ms without it, and
 627, 571 and 572 ms with its overview polled each second.
 
+## Disturbances at the reference load
+
+`lanvale.toml` at 30,000 tx/s on an idle 32-core machine, without the audit. Each disturbance is 100 connections to the
+busiest rollup's operator, with 20 requests each, for 4 or 5 s. Figures are the cross-rollup p99 in ms of all rollups in
+that window, and the growth of the operator's memory, which also grows by up to 90 MiB in a window without any.
+
+| Disturbance | 0.1.0 | Formatting on threads, memory budget | Final, two runs |
+|---|---|---|---|
+| None | 577 to 611 | 569 to 604 | 569 to 592, and once 653 in the 2 s after a status flood |
+| Status flood | 584 | 568 | 585, 579 |
+| Unread `interlane_subscribeOutcomes` | 595 | 581 | 572, 598 |
+| Unread subscriptions to all logs | 881; 614 MiB | 594; 1,517 MiB | 581, 619; 117 and 161 MiB |
+| Unread `newHeads` | 2,522 | 646 | 608, 589 |
+| The explorer in Chromium | | 586 | 577, 571, 571, alternating with 592, 570, 570 without it |
+
+- **`eth_subscribe` did slow everyone.** Its items were built on the executor that admits transactions. `newHeads` looked
+  harmless because its items are small, but each subscriber hashed every log of the block for the bloom filter, and small
+  items take long to fill a socket. They are now built on low-priority threads of their own, and a header once for all.
+- **The first memory budget made log subscribers worse.** A subscription paused once its connection had 256 KiB unsent, but
+  only the 64 items in jsonrpsee's queue counted, so every subscription serialized a whole step. Now the step counts.
+- The explorer's page had no task over 50 ms in any phase.
+
+## Polling clients
+
+With `client.poll_interval_ms = 100`, the reference load sends about 106,000 status queries/s, half of them to one node.
+0.1.0 passed that run, but only because the runner rounded its subscription's times up to the next poll: 31% of the queries
+were refused or unanswered. The runner now counts a result when a query that was sent after it is answered, and lifts the
+rate limit, since all its wallets share one address.
+
+| Node, with that runner | Cross-rollup p99 | Unanswered |
+|---|---|---|
+| 64 queries of a batch share a job; a transaction with an unused nonce skips the history | 5,530 ms | 119,100 |
+| Also an index of recent receipts, in place of a scan of the speculative blocks | 630 ms, and 627 over 22 s | 0 |
+
+The second build also had cheaper signature checks. The first two changes were not measured separately. Not built:
+answering on the executor, which saves a thread switch but lets queries delay admission; and spreading the polls over
+the verifiers, which hides the cost instead of removing it.
+
+## One budget for all buffers
+
+Each request and answer had a limit, but 4,096 connections with 64 calls of 16 MiB had none together.
+
+- Smaller limits do not suffice: 4,096 messages of 2 MiB are 8 GiB.
+- Counting bytes at the socket does not either. soketto allocates and fills a frame's declared length as soon as it has
+  the 14-byte header. So the connection follows frame headers, with soketto's own decoder. It closes after a fragmented
+  oversized message, for which soketto skips too many bytes.
+- Pausing reads instead of refusing can deadlock, with every connection holding half a request.
+
+So a large request or answer is refused past the budget, and each connection keeps 256 KiB. A refused
+`eth_getFilterChanges` would have skipped its logs silently, as one over `max_response_bytes` already did; such a filter is
+now uninstalled. One client can still take the whole budget and so deny large requests to the others. The parsed forms of
+a request, and an answer while it is being built, are not counted.
+
+## Against the specifications
+
+| Source | Result |
+|---|---|
+| execution-apis at `074c220c`: its method list, error groups, and its test requests against a devnet, compared by error code and field names | Six methods or subscriptions were added. `newHeads` must not have `size`. Seven unsupported methods, absent header fields and the error codes were missing from our list of differences. A storage key with excess leading zeros is accepted |
+| Its codes for refused transactions (1, 2, 800 to 809, 1001) | Not adopted. The client of 0.1.0 takes -32021 to mean that its own transaction may have run, and would report a completed payment as failed |
+| Our own header | `mixHash` was zero, although `block.prevrandao` is the parent's hash |
+| ERC-7786 (final), ERC-7930 and the attributes of ERC-7985, at `560d14551` | Interfaces, encodings, the refusal of non-canonical addresses and the check of the returned selector agree. A failed call consumes its message; `resend` provides the liveness |
+| jsonrpsee 0.26.2 | Its HTTP client refuses answers over 10 MiB, less than a wallet's largest page. `accept` can panic on an oversized answer, but the server's sink has no size limit |
+| humantime 2.4 | It joins digits around a space, so `1 30m` is now refused |
+
+## Messages without their source block
+
+The history's index covers retained blocks, but the outbox keeps an unresolved message for longer. A stored row for each
+id would cost every message a random write, and change the format. The entries without a block are a prefix of their queue,
+so the server hashes that prefix on the first lookup after a pruning and keeps 4 bytes for each, up to a million.
+
 ## Outcome proofs
 
 A receipt proves an outcome only while its block is retained, and needs the base header that committed it. The

@@ -7,13 +7,13 @@ cd "$(dirname "$0")/.."
 repository=$PWD
 output_directory=$(mktemp -d)
 trap 'jobs -p | xargs -r kill; wait; rm -rf "$output_directory"' EXIT
-export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$output_directory/target}
 base_port=${INTERLANE_BASE_PORT:-8500}
 
 # Usage: check_installation NAME ARGUMENT... The arguments go to `cargo install`.
 check_installation() {
   local root=$output_directory/$1
-  cargo install --locked --root "$root" "${@:2}"
+  # With a shared target directory, cargo would install the previous build again.
+  cargo install --locked --root "$root" --target-dir "$root/target" "${@:2}"
   cd "$root"
   PATH='' bin/interlane demo
   PATH='' bin/interlane devnet --data-dir devnet --base-port "$base_port" &
@@ -26,6 +26,6 @@ check_installation() {
   wait
 }
 
-cargo package --workspace --locked
+cargo package --workspace --locked --target-dir "$output_directory/target"
 check_installation path --path "$repository/bin/interlane"
 check_installation git --git "file://$repository" interlane
