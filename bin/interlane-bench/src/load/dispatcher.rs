@@ -16,6 +16,9 @@ use crate::schedule::{ExtraSubmission, InvalidKind};
 use crate::signing::{SignedSchedule, Signer};
 use crate::workload::Client;
 
+/// Retries wait for a multiple of this time, so that they share batches although they are spread over all endpoints.
+const RETRY_GRANULARITY_US: i64 = 20_000;
+
 /// The open-loop sender. It never waits for an answer.
 pub struct Dispatcher<'a> {
     pub tracker: Tracker,
@@ -68,8 +71,11 @@ impl<'a> Dispatcher<'a> {
 
     /// Sends everything that is due at `now_us`.
     pub fn send_due_requests(&mut self, now_us: i64) {
+        let retry_time_us = now_us - now_us.rem_euclid(RETRY_GRANULARITY_US);
         for retry_count in (0..self.retry_queues.len()).rev() {
-            while let Some((_, index)) = self.retry_queues[retry_count].pop_front_if(|(due_us, _)| *due_us <= now_us) {
+            while let Some((_, index)) =
+                self.retry_queues[retry_count].pop_front_if(|(due_us, _)| *due_us <= retry_time_us)
+            {
                 self.retry_operation(index, retry_count + 1, now_us);
             }
         }

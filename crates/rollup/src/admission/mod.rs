@@ -3,6 +3,7 @@
 //! Overload is refused first, before any signature is recovered. Each chain has its own queue and a bounded number
 //! of jobs, so a flooded chain does not delay the others. The jobs can finish in any order; the pool sorts by nonce.
 
+mod congestion;
 mod sender_cache;
 mod shedding;
 
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::{Notify, oneshot};
 
+use self::congestion::CongestionMonitor;
 pub(crate) use self::sender_cache::SenderCache;
 use self::shedding::{LoadShedder, Priority};
 use crate::node::{record_stage, wait_until};
@@ -62,6 +64,7 @@ pub(crate) struct AdmissionQueue {
 struct QueuedRequests {
     requests: VecDeque<Request>,
     transaction_count: usize,
+    congestion: CongestionMonitor,
 }
 
 impl AdmissionQueue {
@@ -71,6 +74,7 @@ impl AdmissionQueue {
             return Err(Overload::AdmissionQueueFull { limit: MAX_QUEUED_TRANSACTIONS });
         }
         queue.transaction_count += request.transactions.len();
+        queue.congestion.record_request(request.transactions.len());
         queue.requests.push_back(request);
         self.pushed.notify_one();
         Ok(())
@@ -98,10 +102,12 @@ impl ChainHandle {
     ///
     /// The node resubmits an admitted transaction until its nonce is finalized, but does not store it on disk.
     pub async fn submit_transactions(&self, transactions: Vec<Bytes>) -> Vec<Result<Hash, AdmissionError>> {
-        let admitted_share = self.chain.progress.read().backlog.get_admitted_share(self.node.runtime.now());
-        let Some(admitted_share) = admitted_share.filter(|_| self.check_ready().is_ok()) else {
+        let now = self.node.runtime.now();
+        let backlog_share = self.chain.progress.read().backlog.get_admitted_share(now).unwrap_or(1.0);
+        let admitted_share = self.chain.admissions.requests.lock().congestion.limit_share(backlog_share, now);
+        if admitted_share >= 1.0 || self.check_ready().is_err() {
             return self.admit_transactions(transactions).await;
-        };
+        }
         let is_admitted = self.select_admitted(&transactions, admitted_share);
         let admitted = transactions.into_iter().zip(&is_admitted).filter(|(_, is_admitted)| **is_admitted);
         let mut results = self.admit_transactions(admitted.map(|(raw, _)| raw).collect()).await.into_iter();
@@ -232,7 +238,9 @@ impl ChainHandle {
     /// Adds `recovered` to the pool and answers `requests`. A low-priority thread would hold the pool's lock for long.
     fn insert_recovered(&self, requests: Vec<Request>, recovered: Vec<RecoveryResult>) {
         let (mut recovered, now) = (recovered.into_iter(), self.node.runtime.now());
-        record_stage("admission", now - requests[0].received_at);
+        let wait = now - requests[0].received_at;
+        record_stage("admission", wait);
+        self.chain.admissions.requests.lock().congestion.record_job(recovered.len(), wait, now);
         for Request { transactions, reply, .. } in requests {
             let results = self.update_mempool(|mempool| {
                 let insert = |result: RecoveryResult| {
