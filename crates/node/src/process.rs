@@ -16,6 +16,8 @@ use crate::{NodeConfig, NodeError, NodeSetup, Services, allocation, keys, monito
 
 /// Names the network that a data directory belongs to.
 const IDENTITY_FILE: &str = "identity";
+/// The threads of a validator's or verifier's RPC server.
+const RPC_THREADS: usize = 3;
 
 /// Runs the node that `config_path` describes until SIGINT or SIGTERM. Call it from a synchronous `main`: it configures
 /// the process's logs, metrics and thread pools, and makes any panic abort the process.
@@ -38,19 +40,8 @@ pub fn run_node_with(
     }));
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum }).ok();
-    if matches!(config.role, Role::Operator | Role::Verifier) {
-        // Threads inherit their creator's priority, so this precedes them.
-        rustix::process::nice(config.settings.process.execution_niceness.into()).ok();
-    }
-
     delay_memory_purges();
-    let (io_threads, compute_threads) = count_threads(&config);
-    let compute_pool = rayon::ThreadPoolBuilder::new().num_threads(compute_threads).thread_name(|_| "compute".into());
-    compute_pool.build_global().map_err(NodeError::for_component("the compute threads"))?;
-    let executor =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(io_threads).thread_name("io").enable_all().build();
-    // The tasks run until the process exits. Dropping some of them first would make the others fail.
-    let executor = Box::leak(Box::new(executor.map_err(NodeError::for_component("the I/O threads"))?));
+    let executor = start_threads(&config)?;
     executor.block_on(async {
         let termination = listen_for_termination()?;
         let node = async {
@@ -63,6 +54,30 @@ pub fn run_node_with(
             () = termination => Ok(()),
         }
     })
+}
+
+/// Starts the process's threads, which inherit the priority that their creator has at that time.
+fn start_threads(config: &NodeConfig) -> Result<&'static tokio::runtime::Runtime, NodeError> {
+    let (io_threads, compute_threads) = count_threads(config);
+    let is_rollup_node = matches!(config.role, Role::Operator | Role::Verifier);
+    let niceness = if is_rollup_node { i32::from(config.settings.process.execution_niceness) } else { 0 };
+    // Starved I/O threads miss announced batches and their signer hints, which adds to the load.
+    rustix::process::nice(niceness / 2).ok();
+    let executor = start_executor("io", io_threads)?;
+    rustix::process::nice(niceness - niceness / 2).ok();
+    let compute_pool = rayon::ThreadPoolBuilder::new().num_threads(compute_threads).thread_name(|_| "compute".into());
+    compute_pool.build_global().map_err(NodeError::for_component("the compute threads"))?;
+    if is_rollup_node {
+        interlane_runtime::start_job_threads();
+    }
+    Ok(executor)
+}
+
+/// Its tasks run until the process exits. Dropping some of them first would make the others fail.
+fn start_executor(name: &str, thread_count: usize) -> Result<&'static tokio::runtime::Runtime, NodeError> {
+    let executor =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).thread_name(name).enable_all().build();
+    Ok(Box::leak(Box::new(executor.map_err(NodeError::for_component("the I/O threads"))?)))
 }
 
 /// Makes mimalloc keep freed memory for two minutes, unless `MIMALLOC_PURGE_DELAY` is set. With its default of one
@@ -129,7 +144,15 @@ async fn start_node(
     let services = start_services(&setup).await?;
     if let (Some(listen_address), Some(rollup)) = (listen.rpc, services.rollup.clone()) {
         let rpc_config = interlane_rpc::Config { listen_address, ..setup.settings.rpc.clone() };
-        interlane_rpc::start(runtime, rollup, rpc_config).await.map_err(NodeError::for_component(&name))?;
+        // Clients' retries must not occupy the threads that a vote or an attestation needs. An operator has neither,
+        // and sharing its threads saves two wake-ups for each request.
+        let executor = match role {
+            Role::Operator => tokio::runtime::Handle::current(),
+            _ => start_executor("rpc", RPC_THREADS)?.handle().clone(),
+        };
+        let server =
+            executor.spawn(async { interlane_rpc::start(Runtime::without_storage(), rollup, rpc_config).await });
+        server.await.expect("a panic aborts the process").map_err(NodeError::for_component(&name))?;
     }
     started_services.get_or_init(|| services);
     Ok((pid_file, setup, started_services))

@@ -13,10 +13,10 @@ use interlane_runtime::Instant;
 const BURST_DELAY: Duration = Duration::from_millis(1800);
 /// While an overload lasts, the tolerated delay falls to this, so that clients do not repeat what was admitted. It
 /// falls by half of the elapsed time, so the chain keeps admitting half of its capacity meanwhile.
-const SUSTAINED_DELAY: Duration = Duration::from_millis(200);
+const SUSTAINED_DELAY: Duration = Duration::from_millis(100);
 /// The admitted share halves with each such delay above the tolerated one. Under a linear law, the gain of the control
 /// loop would grow with the offered load.
-const HALVING_DELAY: Duration = Duration::from_millis(300);
+const HALVING_DELAY: Duration = Duration::from_millis(200);
 /// An overload ends once nothing had to be refused for this long.
 const OVERLOAD_HOLD_DURATION: Duration = Duration::from_secs(2);
 /// After an input has been pending for `RETRY_AGE`, clients' retries are expected for `RETRY_DURATION`.

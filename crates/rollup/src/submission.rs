@@ -31,6 +31,9 @@ const SEND_INTERVAL: Duration = Duration::from_millis(4);
 const TIMER_INTERVAL: Duration = Duration::from_millis(25);
 /// A batcher that does not answer within this time plus one block time is replaced.
 const CALL_TIMEOUT: Duration = Duration::from_millis(250);
+/// The timeout doubles after every second failure in a row, at most this many times. Each change sends the whole pool
+/// again, so a fixed timeout could keep the links too full for any answer.
+const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
 /// A batcher that refuses every call for this long is replaced.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A chain returns to its preferred batcher after this time, which restores the planned placement of load.
@@ -72,6 +75,8 @@ struct Route {
     changed_at: Instant,
     /// The key that the first call of this generation went to.
     batcher: Option<NodeId>,
+    /// Changes of batcher since the last accepted call.
+    failure_count: u32,
     outstanding_count: usize,
     /// Refused transactions by the time of their call. Nothing is sent until they are back in the pool.
     refused: BTreeMap<Instant, Part>,
@@ -151,6 +156,8 @@ impl Submitter {
         for (batcher, parts) in calls {
             let request =
                 SubmitTransactions(parts.iter().map(|part| (part.handle.id(), part.transactions.clone())).collect());
+            let failure_count = parts.iter().map(|part| self.routes[&part.handle.id()].failure_count).fold(0, u32::max);
+            let timeout = timeout * (1 << MAX_TIMEOUT_DOUBLINGS.min(failure_count / 2));
             let call = self.node.network.call(batcher, &request, timeout);
             self.calls.push(call.map(move |result| Answer { sent_at, parts, result }).boxed());
         }
@@ -164,7 +171,7 @@ impl Submitter {
             };
             route.outstanding_count -= 1;
             match result.as_ref().map(|refusals| refusals.iter().find(|(refused, _)| *refused == chain)) {
-                Ok(None) => route.refused_since = None,
+                Ok(None) => (route.refused_since, route.failure_count) = (None, 0),
                 Ok(Some((_, refusal))) => {
                     debug!(%chain, %refusal, "the batcher refused transactions");
                     route.refused_since.get_or_insert(sent_at);
@@ -213,7 +220,12 @@ impl Route {
     fn change_batcher(&mut self, handle: &ChainHandle, generation: usize) {
         let now = handle.node.runtime.now();
         let is_repeated = self.generation > 0 && now < self.changed_at + TIMER_INTERVAL;
-        *self = Self { generation, changed_at: now, ..Self::default() };
+        *self = Self {
+            generation,
+            changed_at: now,
+            failure_count: self.failure_count.saturating_add(1),
+            ..Self::default()
+        };
         if is_repeated {
             // With every batcher down, each is tried once per timer check.
             self.refused

@@ -16,10 +16,13 @@ pub(crate) async fn run_with_low_priority<T: Send + 'static>(job: impl FnOnce() 
 
 /// Only Linux has a nice value for each thread.
 fn lower_thread_priority() {
-    /// A third of the normal share. Queries briefly hold locks that execution needs, so they must not be starved.
+    use rustix::process::{getpid, getpriority_process, setpriority_process};
+
+    /// A third of the main thread's share. Queries briefly hold locks that execution needs, so they must not starve.
     const NICE_INCREMENT: i32 = 5;
     if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::nice(NICE_INCREMENT)
+        && let Err(error) =
+            getpriority_process(Some(getpid())).and_then(|normal| setpriority_process(None, normal + NICE_INCREMENT))
     {
         tracing::debug!(%error, "cannot lower the priority of a query thread");
     }

@@ -20,3 +20,9 @@ fn build_pool(thread_name: &str, added_niceness: i32) -> Runtime {
     }
     builder.build().expect("a runtime without I/O and timers opens no resources")
 }
+
+/// Starts the job threads at the caller's priority. Otherwise the first job starts them.
+pub fn start_job_threads() {
+    LazyLock::force(&JOB_POOL);
+    LazyLock::force(&LOW_PRIORITY_JOB_POOL);
+}

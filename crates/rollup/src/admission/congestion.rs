@@ -16,6 +16,10 @@ const TOLERATED_WAIT: Duration = Duration::from_millis(40);
 const HOLD_DURATION: Duration = Duration::from_secs(1);
 /// The weight of the newest job in the moving averages.
 const SMOOTHING_FACTOR: f64 = 0.05;
+/// The weight of the newest transaction in the gapped share.
+const GAP_SMOOTHING_FACTOR: f64 = 0.0005;
+/// Keeps a node admitting the few transactions that can close its gaps.
+const MAX_GAPPED_SHARE: f64 = 0.75;
 
 #[derive(Default)]
 pub(super) struct CongestionMonitor {
@@ -23,6 +27,8 @@ pub(super) struct CongestionMonitor {
     outstanding_count: usize,
     mean_outstanding_count: f64,
     mean_wait_s: f64,
+    /// The share of recent transactions that were recovered only to wait for a lower nonce.
+    gapped_share: f64,
     congested_since: Option<Instant>,
     overload_end: Instant,
 }
@@ -44,6 +50,10 @@ impl CongestionMonitor {
         }
     }
 
+    pub fn record_admission(&mut self, is_gapped: bool) {
+        self.gapped_share += GAP_SMOOTHING_FACTOR * (f64::from(is_gapped) - self.gapped_share);
+    }
+
     /// Returns `backlog_share`, the share that the chain's backlog allows, reduced to what recovery can take.
     pub fn limit_share(&mut self, backlog_share: f64, now: Instant) -> f64 {
         if backlog_share >= 1.0 && now >= self.overload_end {
@@ -51,7 +61,9 @@ impl CongestionMonitor {
         }
         // Little's law predicts the wait of a request that arrives now.
         let wait_s = self.mean_wait_s * self.outstanding_count as f64 / self.mean_outstanding_count.max(1.0);
-        let share = backlog_share * 0.5_f64.powf(wait_s / TOLERATED_WAIT.as_secs_f64() - 1.0).min(1.0);
+        // A node that mostly receives blocked senders leaves the capacity to the others.
+        let useful_share = backlog_share.powf((1.0 - self.gapped_share.min(MAX_GAPPED_SHARE)).recip());
+        let share = useful_share * 0.5_f64.powf(wait_s / TOLERATED_WAIT.as_secs_f64() - 1.0).min(1.0);
         if self.mean_wait_s > TOLERATED_WAIT.as_secs_f64() {
             self.overload_end = now + HOLD_DURATION;
         }
@@ -71,6 +83,14 @@ mod tests {
             monitor.record_request(100);
             monitor.limit_share(1.0, now)
         })
+    }
+
+    #[test]
+    fn node_with_gapped_transactions_admits_less_of_an_overload() {
+        let mut monitor = CongestionMonitor::default();
+        (0..20_000).for_each(|index| monitor.record_admission(index % 2 == 0));
+        assert_eq!(monitor.limit_share(1.0, Instant::default()), 1.0);
+        assert!((monitor.limit_share(0.5, Instant::default()) - 0.25).abs() < 0.01);
     }
 
     #[test]

@@ -231,7 +231,7 @@ impl ChainHandle {
     fn recover_requests(&self, requests: &[Request]) -> Vec<RecoveryResult> {
         let items: Vec<_> =
             requests.iter().flat_map(|request| request.transactions.iter().map(move |raw| (request, raw))).collect();
-        let recovered: Vec<_> = items.par_chunks(2 * MAX_JOB_SIZE).map(|items| recover_chunk(self, items)).collect();
+        let recovered: Vec<_> = items.par_chunks(4 * MAX_JOB_SIZE).map(|items| recover_chunk(self, items)).collect();
         recovered.into_iter().flatten().collect()
     }
 
@@ -240,19 +240,24 @@ impl ChainHandle {
         let (mut recovered, now) = (recovered.into_iter(), self.node.runtime.now());
         let wait = now - requests[0].received_at;
         record_stage("admission", wait);
-        self.chain.admissions.requests.lock().congestion.record_job(recovered.len(), wait, now);
+        let (transaction_count, mut gap_flags) = (recovered.len(), Vec::new());
         for Request { transactions, reply, .. } in requests {
             let results = self.update_mempool(|mempool| {
                 let insert = |result: RecoveryResult| {
                     let (transaction, account) = result?;
-                    let hash = transaction.hash;
-                    mempool.insert(transaction, account, now).map(|()| hash)
+                    let Transaction { hash, sender, nonce, .. } = *transaction;
+                    mempool.insert(transaction, account, now)?;
+                    gap_flags.push(nonce > account.nonce && mempool.get_next_nonce(&sender) <= Some(nonce));
+                    Ok(hash)
                 };
                 recovered.by_ref().take(transactions.len()).map(insert).collect()
             });
             // The client may have disconnected.
             drop(reply.send(results));
         }
+        let congestion = &mut self.chain.admissions.requests.lock().congestion;
+        congestion.record_job(transaction_count, wait, now);
+        gap_flags.into_iter().for_each(|is_gapped| congestion.record_admission(is_gapped));
     }
 }
 
