@@ -33,4 +33,4 @@ built: each would duplicate consensus rules to save a few percent.
 
 Page faults were 6% of that profile, and the allocator returning memory too eagerly seemed the cause. At a tenth of the
 reference load, all nodes together used 6.35, 6.28 and 6.01 cores by default, and 6.26, 5.83 and 6.27 with mimalloc's purging
-off, for 1.7 GiB more memory. It stays on.
+off, for 1.7 GiB more memory. It stayed on, until a profile at the full load reversed that (`rollup-node-cpu.md`).

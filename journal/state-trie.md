@@ -47,3 +47,34 @@ pinned, and the tests compare every root with `jmt` driven by the ordinary `keye
 
 The trie is now 9% of a verifier's samples under the reference mix (with plain recovery), and hashing is a small part of that. The
 rest is copying 500-byte branches to cold memory. Storing buckets inline would save one more miss a key; it was not built.
+
+## An arena of cache lines (replaces the slabs above)
+
+In a running verifier the trie cost far more than in the benchmark: 1.4 of the three verifiers' 9.5 cores, without its share of
+`malloc` and `memmove`. The samples sat in `get` and in the allocation of a slot, not in hashing. Each slot had a read-write lock
+and each allocation took a mutex. Such an instruction waits for earlier memory accesses, so misses that were meant to overlap ran
+one after another. A changed bucket also touched five cold addresses: two slots, two boxes and the box that it freed.
+
+| Option | Verdict |
+|---|---|
+| Update in place, with undo logs for old versions | Not built. It halves the cold addresses, but old versions could no longer prove without a lock |
+| Hash once per commitment instead of per block | Not built. Two thirds of the blocks are committed, and a verifier cannot know which |
+| Keep 8 hashes in a branch instead of 14 | Not built. Three fewer cache lines for four more hashes looked even |
+| Nodes as runs of 64-byte lines of relaxed atomics | Built. No lock on a read, no allocation for a bucket, and no new `unsafe` |
+
+A line is exactly the input of one hash: a key with its value, or two child hashes. An update builds the nodes of up to 128 keys in
+a per-thread buffer, allocates them under one lock, prefetches their lines while it hashes, and copies them out. A level with
+2 to 15 hashes is padded to one SIMD pass. These parts were written together and have no separate figures.
+
+`cargo bench -p interlane-merkle -- 600000`, µs per key, three alternating runs on a busy machine:
+
+| | 20 keys a block | 200 | 2,000 | Read | Prefetched read | Bulk load |
+|---|---|---|---|---|---|---|
+| Slabs | 3.53, 3.75, 3.52 | 3.37, 3.76, 3.68 | 3.13, 3.21, 2.97 | 0.77, 0.79, 0.71 | 0.28, 0.38, 0.37 | 0.47, 0.48, 0.48 |
+| Arena | 1.97, 2.07, 1.75 | 1.55, 1.77, 1.54 | 1.40, 1.37, 1.19 | 0.65, 0.55, 0.44 | 0.22, 0.22, 0.25 | 0.42, 0.48, 0.78 |
+
+Updates take half the time. The bulk load was expected to gain too, and did not. Free runs are reused only by nodes of the same
+size, so a growing trie leaves some unused; that overhead was not measured.
+
+Updates used rayon from 512 keys, then from 4,096, and now from 16,384. At 4,096 and 75,000 tx/s, an average of 13 rayon threads
+were waiting for a core, to do 0.6 cores of work. At 16,384 they do not wake.
