@@ -78,3 +78,12 @@ The simulation charges no CPU time, and did not reproduce the lost epoch. So thi
 
 Removing the fix made its test fail for the history, the scan, the restored vote mark, the forced rejoin's lower bound, the
 paid item, the sharing of capacity and the follower.
+
+## The scripts
+
+Neither had run from start to end before. Both passed at 4b6a0c9.
+
+- `scripts/fuzz.sh` tried 2.8 million inputs in 3 minutes on two cores. One property had to be corrected first: it demanded
+  a canonical encoding of an LZ4-compressed message.
+- `scripts/planted-bugs.sh` found all five bugs. Of 100 seeds, 4 failed with the unfinalized root, 9 with the skipped nonce
+  check, 23 with the return paid twice, 16 with the verifier counted twice and 73 with the losing slot.
