@@ -60,7 +60,7 @@ Reading the code against the miss above gave three ways in which queries could d
 3. A batch ran in order, so its transactions waited for the queries before them.
 
 Now a client address has 5,000 queries/s and 500 immediate refusals/s, and further refusals take 1 s. jsonrpsee runs at most
-64 calls of a connection at once, so the delay is backpressure. A connection that also sends transactions is not delayed.
+64 calls of a connection at once (later 256, see [admission-and-overload.md](admission-and-overload.md)), so the delay is backpressure. A connection that also sends transactions is not delayed.
 Subscriptions have threads of their own, queries run 5 nice levels lower, and a batch's transactions go first. The changes
 were measured only together.
 

@@ -7,7 +7,9 @@ scripts/install-packages.sh 'build-essential:cc --version' 'perl:perl -MFindBin 
   'npm:npm --version' 'python3-venv:python3 -m ensurepip --version' 'chromium:chromium --version' \
   'curl:curl --version' 'jq:jq --version' 'xz-utils:xz --version'
 
-cargo test --release --workspace --locked --no-fail-fast
+# Link-time optimization would take minutes for each test program.
+CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 \
+  cargo test --release --workspace --locked --no-fail-fast
 
 # These suites drive the binary that the Rust tests have just built.
 cd sdk/typescript

@@ -28,7 +28,7 @@ use crate::node::{record_stage, wait_until};
 use crate::{AdmissionError, ChainHandle, NotReady, Overload};
 
 /// One chain's transactions that wait for recovery.
-const MAX_QUEUED_TRANSACTIONS: usize = 16_384;
+const MAX_QUEUED_TRANSACTIONS: usize = 32_768;
 /// One chain's concurrent jobs. 50,000 tx/s need over three cores, and a thread gets a third of one on a busy machine.
 const MAX_JOBS: usize = 12;
 /// A job takes no further request once it has this many transactions. It takes more the longer the queue is.
@@ -102,9 +102,7 @@ impl ChainHandle {
     ///
     /// The node resubmits an admitted transaction until its nonce is finalized, but does not store it on disk.
     pub async fn submit_transactions(&self, transactions: Vec<Bytes>) -> Vec<Result<Hash, AdmissionError>> {
-        let now = self.node.runtime.now();
-        let backlog_share = self.chain.progress.read().backlog.get_admitted_share(now).unwrap_or(1.0);
-        let admitted_share = self.chain.admissions.requests.lock().congestion.limit_share(backlog_share, now);
+        let admitted_share = self.compute_admitted_share();
         if admitted_share >= 1.0 || self.check_ready().is_err() {
             return self.admit_transactions(transactions).await;
         }
@@ -119,9 +117,10 @@ impl ChainHandle {
     }
 
     /// Waits briefly until the admitted transactions among `results` are executed, and so are on the storage group and
-    /// outlive this node and its batcher. A retryable refusal is not delayed.
+    /// outlive this node and its batcher. An overloaded chain does not wait, nor does a retryable refusal.
     pub async fn wait_for_execution(&self, results: &[Result<Hash, AdmissionError>]) {
-        if results.iter().any(|result| result.as_ref().is_err_and(AdmissionError::is_retryable)) {
+        let has_refusal = results.iter().any(|result| result.as_ref().is_err_and(AdmissionError::is_retryable));
+        if has_refusal || self.compute_admitted_share() < 1.0 {
             return;
         }
         let Ok(_permit) = self.chain.execution_waiters.try_acquire() else { return };
@@ -132,6 +131,12 @@ impl ChainHandle {
             hashes.peek().is_none().then_some(())
         });
         self.node.runtime.timeout(EXECUTION_TIMEOUT, execution).await.ok();
+    }
+
+    fn compute_admitted_share(&self) -> f64 {
+        let now = self.node.runtime.now();
+        let backlog_share = self.chain.progress.read().backlog.get_admitted_share(now).unwrap_or(1.0);
+        self.chain.admissions.requests.lock().congestion.limit_share(backlog_share, now)
     }
 
     /// Returns which of `transactions` an overloaded chain takes. Invalid ones pass, to be refused with their cause.

@@ -33,9 +33,9 @@ use crate::{ChainHandle, ProvedState};
 pub(crate) const MAX_CHAIN_LAG: Duration = Duration::from_secs(1);
 /// Pause before a failed request to other nodes is repeated.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// Further calls of [`ChainHandle::wait_for_execution`] return at once. A WebSocket runs 64 calls at a time, so waiting
+/// Further calls of [`ChainHandle::wait_for_execution`] return at once. A WebSocket runs 256 calls at a time, so waiting
 /// never limits a client's rate.
-const MAX_EXECUTION_WAITERS: usize = 48;
+const MAX_EXECUTION_WAITERS: usize = 96;
 
 /// Why a chain has stopped on this node. It needs an administrator, and the process's other chains continue.
 #[derive(Debug, thiserror::Error)]

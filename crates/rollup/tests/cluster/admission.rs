@@ -128,12 +128,12 @@ fn f27_flooded_chain_is_refused_and_does_not_delay_another() {
     run_cluster(async |mut cluster| {
         let (flooded, other) = (cluster.get_chain(OPERATOR, SOURCE), cluster.get_chain(OPERATOR, DESTINATION));
         let submit_flood = |_| flooded.submit_transactions(vec![Default::default(); 256]);
-        let mut flood: FuturesUnordered<_> = (0..65).map(submit_flood).collect();
+        let mut flood: FuturesUnordered<_> = (0..129).map(submit_flood).collect();
         let refused = flood.next().now_or_never().flatten().unwrap();
         assert!(matches!(refused[0], Err(AdmissionError::Overloaded(Overload::AdmissionQueueFull { .. }))));
         other.submit_transactions(vec![cluster.sign_payment(DESTINATION, DESTINATION)]).await.remove(0).unwrap();
         while flood.next().now_or_never().flatten().is_some() {}
-        assert!(flood.len() > 32, "only {} requests of the flood are still queued", flood.len());
+        assert!(flood.len() > 96, "only {} requests of the flood are still queued", flood.len());
     });
 }
 

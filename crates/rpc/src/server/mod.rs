@@ -45,8 +45,9 @@ use crate::error::{Result, RpcError};
 use crate::eth::EthApiServer;
 use crate::memory::{ConnectionMemory, MemoryBudget};
 
-/// Messages that wait for one WebSocket connection before its subscriptions pause.
-const MESSAGE_BUFFER_CAPACITY: u32 = 64;
+/// Messages that wait for one WebSocket connection before its subscriptions pause, and its concurrent calls. Further
+/// requests stay in the socket, where an overloaded chain cannot refuse them.
+const MESSAGE_BUFFER_CAPACITY: u32 = 256;
 const MAX_PING_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_MISSED_PINGS: usize = 4;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
