@@ -83,7 +83,7 @@ paid item, the sharing of capacity and the follower.
 
 Neither had run from start to end before. Both passed at 4b6a0c9.
 
-- `scripts/fuzz.sh` tried 2.8 million inputs in 3 minutes on two cores. One property had to be corrected first: it demanded
+- `scripts/fuzz.sh` tried 3.2 million inputs in 3 minutes on two cores. One property had to be corrected first: it demanded
   a canonical encoding of an LZ4-compressed message.
 - `scripts/planted-bugs.sh` found all five bugs. Of 100 seeds, 4 failed with the unfinalized root, 9 with the skipped nonce
   check, 23 with the return paid twice, 16 with the verifier counted twice and 73 with the losing slot.
