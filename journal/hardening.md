@@ -87,3 +87,10 @@ Neither had run from start to end before. Both passed at 4b6a0c9.
   a canonical encoding of an LZ4-compressed message.
 - `scripts/planted-bugs.sh` found all five bugs. Of 100 seeds, 4 failed with the unfinalized root, 9 with the skipped nonce
   check, 23 with the return paid twice, 16 with the verifier counted twice and 73 with the losing slot.
+
+## A regression that review missed
+
+To keep its other rollups' blocks when one is added, a node started a second feed from a checkpoint at its finalized height
+(9f3c713). Such a checkpoint has only the records that its block changed, unlike the latest one. A rollup that was idle at
+that height never left "loading". Review and the tests passed it, and one simulation seed in 400 found it (4300125 at
+0500196). In that case the node now restarts its feed from the latest checkpoint, as it did before.

@@ -8,6 +8,8 @@ if [[ ${1:-} == *rustc ]]; then
 fi
 
 cd "$(dirname "$0")/.."
+# Link-time optimization would take minutes for each build.
+export CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16
 corpus_directory=target/fuzz-corpus
 cargo run --release --package interlane-fuzz --example fuzz -- "$corpus_directory"
 RUSTC_WORKSPACE_WRAPPER=$PWD/scripts/fuzz.sh cargo run --release --package interlane-fuzz --example fuzz \

@@ -3,6 +3,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 seed_count=${1:-100}
+# Link-time optimization would take minutes for each build.
+export CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16
 
 # The same seeds must pass without a patch, or a failure would prove nothing.
 cargo run --quiet --release --example simulate -- search 0 "$seed_count"

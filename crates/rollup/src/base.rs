@@ -136,6 +136,10 @@ async fn replace_feed(node: &Arc<Node>, view: &BaseView, previous_chains: &Chain
     let start = node.base_client.fetch_state_at(view.finalized().header.height, &filter).await.ok()?;
     let mut added_chains = node.list_chains();
     added_chains.retain(|handle| !previous_chains.contains(handle.index()));
+    // The checkpoint of a given height has only the records that its block changed.
+    if !added_chains.iter().all(|handle| start.header.header().changed_chains.contains(handle.index())) {
+        return None;
+    }
     apply_checkpoint(&added_chains, &start);
     let mut feed = node.base_client.follow(start, filter, true);
     while feed.view().head().header.height < view.head().header.height {

@@ -60,11 +60,14 @@ fn add_rollup(cluster: &Cluster, mut operations: Vec<RegistryOperation>) -> Chai
     let (id, genesis) = (ChainId(DESTINATION.0 + 1), Allocation::default().compute_genesis().unwrap());
     let spec = ChainSpec { id, name: "added".into(), genesis, ..cluster.keys.genesis.registry.chains[1].clone() };
     operations.push(RegistryOperation::AddChain(spec));
-    let change = RegistryChange { sequence: 0, operations };
+    post_change(cluster, RegistryChange { sequence: 0, operations });
+    id
+}
+
+fn post_change(cluster: &Cluster, change: RegistryChange) {
     let signatures =
         cluster.keys.governors.iter().map(|key| key.sign_hash(cluster.keys.id(), change.compute_hash())).collect();
     cluster.client.broadcast(&cluster.keys.genesis.validators, &PostChange(ApprovedChange { change, signatures }));
-    id
 }
 
 #[test]
@@ -121,6 +124,19 @@ fn hosted_chains_follow_the_registry() {
         cluster.get_chain(OPERATOR, added).submit_delivery(delivery).await.unwrap();
         cluster.wait_for_balance(&ROLLUP_HOSTS, added, 1).await;
         cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 50).await;
+    });
+}
+
+#[test]
+fn node_starts_an_idle_rollup_that_is_assigned_to_it() {
+    run_cluster(async |cluster| {
+        for (sequence, host) in [(0, VERIFIERS[0]), (1, OPERATOR)] {
+            let operators = vec![cluster.get_node_id(host)];
+            let operations = vec![RegistryOperation::SetOperators { chain: DESTINATION, operators }];
+            post_change(&cluster, RegistryChange { sequence, operations });
+            cluster.sleep_ms(2_000).await;
+        }
+        cluster.get_chain(OPERATOR, DESTINATION).check_ready().unwrap();
     });
 }
 
