@@ -16,6 +16,8 @@ import {
 import { ERROR_CODES, GATEWAY, type Exchange } from "./record.js";
 
 const DELIVERY_METHODS = ["interlane_getDeliveryProof", "interlane_submitDelivery", "interlane_forceDelivery"];
+const SUBSCRIPTION_METHODS = ["interlane_subscribeOutcomes", "eth_subscribe"];
+const BODY_FIELDS = ["size", "transactions", "uncles"];
 
 export class AnswerCheck {
   private readonly chain: ChainModel;
@@ -48,6 +50,24 @@ export class AnswerCheck {
         if (!result) return this.checkAbsence("the block", isHex(params[0]) ? params[0] : 0);
         if (!isHex(params[0])) this.checkLatestNumber(Number(result.number));
         return this.checkEquality(result, chain.blocks[Number(isHex(params[0]) ? params[0] : result.number)]?.header);
+      case "eth_getHeaderByNumber":
+        if (!isHex(params[0])) this.checkLatestNumber(Number(result?.number ?? 0));
+        return this.checkHeader(result, Number(isHex(params[0]) ? params[0] : (result?.number ?? 0)));
+      case "eth_getHeaderByHash":
+        return this.checkHeader(
+          result,
+          chain.blocks.findIndex((block) => block?.header?.hash === params[0]),
+        );
+      case "eth_getStorageValues":
+        return Object.keys(params[0]).forEach((contract) =>
+          this.checkValue(`${contract}/calls`, params[1], BigInt(result[contract][0])),
+        );
+      case "eth_coinbase":
+        return this.checkEquality(result, chain.blocks[1].header.miner);
+      case "eth_baseFee":
+        return this.checkEquality(result, "0x1");
+      case "eth_subscribe":
+        return this.checkReceiptItem(result, params[0].fromBlock);
       case "eth_getBlockReceipts":
         if (!result) return this.checkAbsence("the receipt list", params[0]);
         return this.checkEquality(result, chain.blocks[Number(params[0])].receipts);
@@ -114,6 +134,19 @@ export class AnswerCheck {
   private checkLatestNumber(number: number) {
     if (number < this.minimumNumber)
       this.report("freshness", `the latest block is ${number}, expected at least ${this.minimumNumber}`);
+  }
+
+  private checkHeader(actual: any, number: number) {
+    if (!actual) return this.checkAbsence("the header", number);
+    const fields = Object.entries(this.chain.blocks[number]?.header ?? {});
+    this.checkEquality(actual, Object.fromEntries(fields.filter(([name]) => !BODY_FIELDS.includes(name))));
+  }
+
+  private checkReceiptItem(actual: any[], fromBlock = Number(actual[0]?.blockNumber)) {
+    const blocks = this.chain.blocks.slice(fromBlock, Number(actual.at(-1)?.blockNumber) + 1);
+    const expected = blocks.flatMap(({ receipts }) => receipts ?? []);
+    if (actual.length >= expected.length) return this.checkEquality(actual, expected);
+    this.report("omission", `${actual.length} receipts from block ${fromBlock}, expected ${expected.length}`);
   }
 
   private checkValue(key: string, block: string, actual: bigint) {
@@ -202,7 +235,7 @@ export class AnswerCheck {
     const { transport, notReady, overloaded, pruned, invalid, unknown, nonceTooLow } = ERROR_CODES;
     if ([transport, notReady, overloaded, pruned].includes(code)) return;
     // The notification that ends a subscription has a text and no code.
-    if (method === "interlane_subscribeOutcomes" && code === undefined) return;
+    if (SUBSCRIPTION_METHODS.includes(method) && code === undefined) return;
     // The load corrupts deliveries, and asks for ranges past the end of a queue.
     if (DELIVERY_METHODS.includes(method) && [invalid, unknown, -32602].includes(code)) return;
     const requestedNumber = Number(params[0]?.toBlock ?? params[0]?.fromBlock ?? parseStateRead(this.exchange)?.block);

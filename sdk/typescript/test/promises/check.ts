@@ -3,7 +3,7 @@
 import { AnswerCheck } from "./answers.js";
 import { Freshness } from "./freshness.js";
 import { Model, parseStateRead, type CHECKS, type Report } from "./model.js";
-import type { Entry, Exchange, Setup } from "./record.js";
+import { ERROR_CODES, type Action, type Entry, type Exchange, type Setup } from "./record.js";
 
 export type Violation = { check: keyof typeof CHECKS; detail: string; exchange?: Exchange };
 
@@ -106,5 +106,13 @@ export function checkRecord(entries: Entry[]) {
   for (const subject of new Set(exchanges.flatMap(listSubjects))) {
     if (!answered.has(subject)) report("coverage", `every request for ${subject} failed`);
   }
-  return { violations, counts: { ...counts, restarts: events.filter(({ action }) => action === "start").length } };
+  const countEvents = (expected: Action) => events.filter(({ action }) => action === expected).length;
+  const faultCounts = {
+    restarts: countEvents("start"),
+    orderedBatches: countEvents("ordered"),
+    overloadRefusals: exchanges.filter(
+      ({ method, error }) => method === "eth_sendRawTransaction" && error?.code === ERROR_CODES.overloaded,
+    ).length,
+  };
+  return { violations, counts: { ...counts, ...faultCounts } };
 }

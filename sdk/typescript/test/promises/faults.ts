@@ -2,13 +2,15 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Cluster, Disk, Node } from "./cluster.js";
+import type { Load } from "./load.js";
 import type { Random } from "./random.js";
 import { getTimeMs } from "./record.js";
 
 const ROLES = ["base", "sequencer", "operator", "verifier", "relayer"];
 
-function createScenarios(cluster: Cluster, random: Random): Record<string, () => Promise<unknown>> {
+function createScenarios(cluster: Cluster, load: Load, random: Random): Record<string, () => Promise<unknown>> {
   const pickOnePerRole = () => ROLES.map((role) => random.pickItem(cluster.getNodes(role)));
+  const pickRollup = () => random.pickItem(cluster.chainIds.slice(1));
   const restartNodes = async (nodes: Node[], disk: Disk = "current", downtimeMs = random.drawInteger(0, 3_000)) => {
     await Promise.all(nodes.map((node) => cluster.killNode(node)));
     await sleep(downtimeMs);
@@ -21,7 +23,22 @@ function createScenarios(cluster: Cluster, random: Random): Record<string, () =>
     await sleep(durationMs);
     nodes.forEach((node) => cluster.signalNode(node, "resume", "SIGCONT"));
   };
+  const killAfterBatchAnswer = (otherNodes: Node[]) => {
+    const endpoint = random.pickItem(cluster.getEndpoints(pickRollup()));
+    const node = cluster.network.nodes.find(({ name }) => name === endpoint.node)!;
+    return load.sendBatchBeforeFault(endpoint, random.forkStream(), () => restartNodes([...otherNodes, node]));
+  };
   return {
+    "kill-node-after-batch-answer": () => killAfterBatchAnswer([]),
+    "kill-node-and-sequencers-after-batch-answer": () => killAfterBatchAnswer(cluster.getNodes("sequencer")),
+    "wipe-one-per-role-during-overload": async () => {
+      await Promise.all([
+        load.overloadChain(pickRollup(), random.forkStream()),
+        sleep(4_000).then(() => restartNodes(pickOnePerRole(), "empty")),
+      ]);
+      // A chain counts as overloaded for about 2 s longer, and meanwhile answers batches at admission.
+      await sleep(3_000);
+    },
     "kill-one-per-role": () => restartNodes(pickOnePerRole()),
     "pause-one-per-role": () => pauseNodes(pickOnePerRole()),
     "wipe-one-per-role": () => restartNodes(pickOnePerRole(), "empty"),
@@ -83,9 +100,15 @@ function createScenarios(cluster: Cluster, random: Random): Record<string, () =>
 }
 
 /** Every node is ready before the next scenario starts, so at most one validator at a time lacks its data. */
-export async function injectFaults(cluster: Cluster, random: Random, durationMs: number, selectedNames?: string[]) {
+export async function injectFaults(
+  cluster: Cluster,
+  load: Load,
+  random: Random,
+  durationMs: number,
+  selectedNames?: string[],
+) {
   const deadlineMs = getTimeMs() + durationMs;
-  const scenarios = createScenarios(cluster, random);
+  const scenarios = createScenarios(cluster, load, random);
   const unknownName = selectedNames?.find((name) => !(name in scenarios));
   if (unknownName) throw new Error(`unknown scenario ${unknownName}; expected one of ${Object.keys(scenarios)}`);
   await sleep(4_000);

@@ -11,21 +11,29 @@ import {
   zeroAddress,
   type Hex,
 } from "viem";
-import { privateKeyToAccount } from "viem/accounts";
+import { privateKeyToAccount, type PrivateKeyAccount } from "viem/accounts";
 import type { Cluster } from "./cluster.js";
 import { Random } from "./random.js";
-import { GATEWAY, GATEWAY_ABI, type Endpoint } from "./record.js";
+import { ERROR_CODES, GATEWAY, GATEWAY_ABI, type Endpoint } from "./record.js";
 import type { Recorder } from "./recorder.js";
 
 const SENDERS_PER_CHAIN = 6;
+const SCENARIO_ACCOUNT_INDEX = SENDERS_PER_CHAIN + 1;
+/** A batch that is accepted within this time is ordered, unless the chain is overloaded (`docs/rpc.md`). */
+const BATCH_TIMEOUT_MS = 250;
+/** Creation code of 3 kB that hashes until it is out of gas, so a few hundred transactions overload a chain. */
+const EXPENSIVE_CALL: Call = { data: `0x5b60205f20505f56${"00".repeat(3_000)}`, gas: 5_000_000n };
 // Both recipients increment storage slot 0. The first then returns the call's selector, and the second reverts.
 const RECIPIENT_CODES = ["5f546001015f5560045f5f3760205ff3", "5f546001015f555f5ffd000000000000"];
 /** Returns the creation code for 16 bytes of runtime code. */
 const createInitCode = (code: string): Hex => `0x6f${code}5f5260106010f3`;
 
-type Call = { to?: Hex; value?: bigint; data?: Hex };
+type Call = { to?: Hex; value?: bigint; data?: Hex; gas?: bigint };
 /** The transactions that compete for one nonce, and the process that accepted the first of them. */
-type Submission = { variants: Hex[]; acceptor?: { node: string; pid: number } };
+type Submission = { variants: Hex[]; acceptor?: { node: string; pid: number }; isOrdered?: boolean };
+
+const signCall = (account: PrivateKeyAccount, chainId: number, nonce: number, call: Call) =>
+  account.signTransaction({ chainId, nonce, gas: 300_000n, maxFeePerGas: 1n, ...call });
 
 export class Load {
   isStopping = false;
@@ -34,6 +42,7 @@ export class Load {
   readonly wallets: Hex[];
   readonly contracts: Hex[];
   private readonly forcedCalls: Call[] = [];
+  private readonly scenarioNonces = new Map<number, number>();
 
   constructor(
     private readonly cluster: Cluster,
@@ -69,6 +78,48 @@ export class Load {
       Array.from({ length: SENDERS_PER_CHAIN }, (_, index) => this.runSender(chainId, index)),
     );
     await Promise.all([...senders, this.repeatDeliveries()]);
+  }
+
+  /** Calls `injectFault` as soon as a batch is answered. If the answer means that it is ordered, it is never resent. */
+  async sendBatchBeforeFault(endpoint: Endpoint, random: Random, injectFault: () => Promise<void>) {
+    const { node, chainId } = endpoint;
+    const calls = Array.from({ length: 5 }, () => this.createCall(chainId, random));
+    const submissions = await this.signScenarioCalls(chainId, calls);
+    const exchanges = await this.submitBatch(endpoint, submissions);
+    const isOrdered = exchanges.every(({ error, startMs, endMs }) => !error && endMs - startMs < BATCH_TIMEOUT_MS);
+    const subject = `the batch of ${keccak256(submissions[0].variants[0])} on ${node}/${chainId}`;
+    if (isOrdered) this.recorder.addEvent("ordered", subject);
+    for (const submission of submissions) submission.isOrdered = isOrdered;
+    await injectFault();
+    await this.recorder.waitForTask(subject, this.waitForReceipts(chainId, submissions, random));
+  }
+
+  /** Offers a rollup more than it can execute, and repeats refused transactions until each has a receipt. */
+  async overloadChain(chainId: number, random: Random) {
+    const submissions: Submission[] = [];
+    const submitMissing = async () => {
+      const missing = submissions.filter((submission) => this.needsSubmission(submission)).slice(0, 40);
+      if (missing.length > 0) await this.submitBatch(random.pickItem(this.cluster.getEndpoints(chainId)), missing);
+      return missing.length === 0;
+    };
+    for (; submissions.length < 500; await sleep(100)) {
+      submissions.push(...(await this.signScenarioCalls(chainId, Array(10).fill(EXPENSIVE_CALL))));
+      void submitMissing();
+    }
+    await this.recorder.waitUntil(`the end of the overload of chain ${chainId}`, submitMissing);
+    await this.recorder.waitForTask(
+      `the backlog of chain ${chainId}`,
+      this.waitForReceipts(chainId, submissions, random),
+    );
+  }
+
+  private signScenarioCalls(chainId: number, calls: Call[]): Promise<Submission[]> {
+    const account = privateKeyToAccount(this.cluster.network.accounts[SCENARIO_ACCOUNT_INDEX].privateKey);
+    const firstNonce = this.scenarioNonces.get(chainId) ?? 0;
+    this.scenarioNonces.set(chainId, firstNonce + calls.length);
+    return Promise.all(
+      calls.map(async (call, index) => ({ variants: [await signCall(account, chainId, firstNonce + index, call)] })),
+    );
   }
 
   private createCall(chainId: number, random: Random): Call {
@@ -109,25 +160,31 @@ export class Load {
     const account = privateKeyToAccount(this.cluster.network.accounts[accountIndex].privateKey);
     const pickEndpoint = () => random.pickItem(this.cluster.getEndpoints(chainId));
     const sendCopy = (raw: Hex) => void this.recorder.sendRequest(pickEndpoint(), "eth_sendRawTransaction", raw);
-    const signCall = (nonce: number) =>
-      account.signTransaction({ chainId, nonce, gas: 300_000n, maxFeePerGas: 1n, ...this.createCall(chainId, random) });
+    const signNonce = (nonce: number) => signCall(account, chainId, nonce, this.createCall(chainId, random));
     for (let nonce = 0; !this.isStopping; await sleep(random.drawInteger(0, 600))) {
       const submissions: Submission[] = [];
       const endpoint = pickEndpoint();
+      const mode = random.pickItem(["single", "single", "single", "batch", "gap"]);
       for (const endNonce = nonce + random.drawInteger(1, 5); nonce < endNonce;) {
-        const raw = await signCall(nonce);
-        const submission: Submission = { variants: random.drawBoolean(5) ? [raw, await signCall(nonce)] : [raw] };
+        const raw = await signNonce(nonce);
+        const submission: Submission = { variants: random.drawBoolean(5) ? [raw, await signNonce(nonce)] : [raw] };
         submissions.push(submission);
         nonce++;
         submission.variants.slice(1).forEach(sendCopy);
         if (random.drawBoolean(15)) sendCopy(raw);
-        if (!(await this.submitTransaction(endpoint, submission))) break;
+        if (mode === "single" && !(await this.submitTransaction(endpoint, submission))) break;
         if (chainId !== this.cluster.chainIds[0] && random.drawBoolean(4)) {
           const { result } = await this.recorder.sendRequest(endpoint, "interlane_encodeForcedTransaction", raw);
           if (result) this.forcedCalls.push({ to: GATEWAY, data: result });
         }
       }
-      for (const submission of submissions) await this.waitForReceipt(chainId, submission, random);
+      if (mode === "batch") await this.submitBatch(endpoint, submissions);
+      // Every pool holds the later nonces, and releases its copies when `waitForReceipts` submits the first one.
+      if (mode === "gap" && submissions.length > 1)
+        await Promise.all(
+          this.cluster.getEndpoints(chainId).map((target) => this.submitBatch(target, submissions.slice(1))),
+        );
+      await this.waitForReceipts(chainId, submissions, random);
       if (random.drawBoolean(15)) sendCopy(random.pickItem(this.confirmed.get(chainId)!).raw);
     }
   }
@@ -143,13 +200,32 @@ export class Load {
     return !error;
   }
 
-  /** Sends again only if the accepting process was restarted, so a transaction that a live node drops never resolves. */
+  private async submitBatch(endpoint: Endpoint, submissions: Submission[]) {
+    const acceptor = { node: endpoint.node, pid: this.getPid(endpoint.node) };
+    const exchanges = await this.recorder.sendBatch(
+      endpoint,
+      submissions.map(({ variants }) => ["eth_sendRawTransaction", variants[0]]),
+    );
+    for (const [index, { error }] of exchanges.entries()) {
+      if (!error || error.code === ERROR_CODES.nonceTooLow) submissions[index].acceptor = acceptor;
+    }
+    return exchanges;
+  }
+
+  /** Only a restart of the accepting process needs a resend, so a transaction that a live node drops never resolves. */
+  private needsSubmission({ acceptor, isOrdered }: Submission): boolean {
+    return !isOrdered && (!acceptor || acceptor.pid !== this.getPid(acceptor.node));
+  }
+
+  private async waitForReceipts(chainId: number, submissions: Submission[], random: Random) {
+    for (const submission of submissions) await this.waitForReceipt(chainId, submission, random);
+  }
+
   private async waitForReceipt(chainId: number, submission: Submission, random: Random) {
     for (; ; await sleep(200)) {
       const endpoint = random.pickItem(this.cluster.getEndpoints(chainId));
-      const { acceptor, variants } = submission;
-      if (!acceptor || acceptor.pid !== this.getPid(acceptor.node)) await this.submitTransaction(endpoint, submission);
-      for (const raw of variants) {
+      if (this.needsSubmission(submission)) await this.submitTransaction(endpoint, submission);
+      for (const raw of submission.variants) {
         const hash = keccak256(raw);
         const { result } = await this.recorder.sendRequest(endpoint, "eth_getTransactionReceipt", hash);
         if (result) return void this.confirmed.get(chainId)!.push({ raw, hash });

@@ -56,11 +56,6 @@ async function recordRun(seed: number, durationMs: number, outputDirectory: stri
   console.log(`seed ${seed}; the record and the nodes' logs are in ${outputDirectory}`);
   const recordPath = join(outputDirectory, "record.jsonl");
   const recorder = new Recorder(recordPath);
-  const waitForTask = (subject: string, task: Promise<void>) => {
-    let isDone = false;
-    void task.then(() => (isDone = true));
-    return recorder.waitUntil(subject, () => isDone);
-  };
   const basePort = process.env.INTERLANE_BASE_PORT ?? String(await findBasePort());
   const settings = options.settings ? ["--settings", resolve(options.settings)] : [];
   const cluster = await Cluster.startDevnet(
@@ -85,12 +80,12 @@ async function recordRun(seed: number, durationMs: number, outputDirectory: stri
   );
   await Promise.all(readers.map((reader) => reader.readBalances()));
   readers.forEach((reader) => reader.startReaders());
-  await waitForTask("the deployment of the recipients", load.deployRecipients());
+  await recorder.waitForTask("the deployment of the recipients", load.deployRecipients());
 
   const clients = load.runClients();
-  await injectFaults(cluster, new Random(`${seed}/faults`), durationMs, options.scenario);
+  await injectFaults(cluster, load, new Random(`${seed}/faults`), durationMs, options.scenario);
   load.isStopping = true;
-  await waitForTask("a receipt for every signed nonce", clients);
+  await recorder.waitForTask("a receipt for every signed nonce", clients);
   await waitForOutcomes(recorder, readers);
 
   readers.forEach((reader) => (reader.isStopping = true));

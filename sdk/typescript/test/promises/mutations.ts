@@ -90,6 +90,17 @@ const MUTATIONS: [Violation["check"], string, (record: RecordCopy) => unknown][]
       )[0].result.status = "expired"),
   ],
   ["omission", "a receipt becomes null", (record) => (record.selectLast("eth_getTransactionReceipt").result = null)],
+  ["finality", "a header changes", (record) => (record.selectLast("eth_getHeaderByHash").result.parentHash = zeroHash)],
+  [
+    "balance",
+    "a storage value changes",
+    (record) => Object.values<string[]>(record.selectLast("eth_getStorageValues").result)[0].fill("0xffffff"),
+  ],
+  [
+    "omission",
+    "a subscription skips a receipt",
+    (record) => record.selectExchanges("eth_subscribe", ({ result }) => result.length > 1, 1)[0].result.shift(),
+  ],
   ["omission", "a log is left out", (record) => record.selectLast("eth_getLogs").result.pop()],
   [
     "omission",

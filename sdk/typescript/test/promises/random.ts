@@ -12,6 +12,10 @@ export class Random {
     return minimum + (digest.readUIntBE(0, 6) % (limit - minimum));
   }
 
+  forkStream(): Random {
+    return new Random(`${this.seed}/fork/${this.drawCount++}`);
+  }
+
   drawBoolean(percent: number): boolean {
     return this.drawInteger(0, 100) < percent;
   }

@@ -1,7 +1,7 @@
 /** Clients that read new and old blocks, receipts, logs, statuses and balances from every endpoint. They judge nothing. */
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { encodeFunctionData, erc20Abi, toHex, zeroAddress, type Hex } from "viem";
+import { encodeFunctionData, erc20Abi, toHex, zeroAddress, zeroHash, type Hex } from "viem";
 import WebSocket from "ws";
 import type { Load } from "./load.js";
 import { Random } from "./random.js";
@@ -41,6 +41,7 @@ export class ChainReader {
   /** The messages with an event on this chain. */
   readonly messageIds: Hex[] = [];
   readonly gatewayLogs: any[] = [];
+  private readonly blockHashes: Hex[] = [];
 
   constructor(
     readonly chainId: number,
@@ -54,6 +55,7 @@ export class ChainReader {
     for (const endpoint of this.endpoints) {
       void this.followBlocks(endpoint);
       void this.followOutcomes(endpoint);
+      void this.followReceipts(endpoint);
       void this.sampleAnswers(endpoint);
     }
   }
@@ -112,6 +114,7 @@ export class ChainReader {
         const receipts = exchanges[2 * index + 1].result;
         if (number !== this.recordedNumber + 1 || !exchanges[2 * index].result || !receipts) continue;
         this.recordedNumber = number;
+        this.blockHashes.push(exchanges[2 * index].result.hash);
         const logs = receipts.flatMap((receipt: any) => receipt.logs).filter((log: any) => log.address === GATEWAY);
         this.gatewayLogs.push(...logs);
         this.messageIds.push(...logs.map((log: any) => log.topics[1]));
@@ -119,33 +122,55 @@ export class ChainReader {
     }
   }
 
+  /** Records each item and error under `cursor` and then passes it to `updateCursor`, until the connection closes. */
+  private async recordSubscription(
+    { node, chainId, url }: Endpoint,
+    [method, ...params]: Request,
+    cursor: object,
+    updateCursor: (item: Exchange) => void,
+  ) {
+    const socket = new WebSocket(url.replace("http", "ws"));
+    socket.on("open", () => socket.send(JSON.stringify({ jsonrpc: "2.0", id: 1, method, params })));
+    socket.on("error", () => socket.terminate());
+    socket.on("message", (data) => {
+      const reply = JSON.parse(String(data));
+      const [result, error, timeMs] = [reply.params?.result, reply.error ?? reply.params?.error, getTimeMs()];
+      if (!result && !error) return;
+      const item: Exchange = {
+        type: "exchange",
+        node,
+        chainId,
+        method,
+        params: [cursor],
+        startMs: timeMs,
+        endMs: timeMs,
+        result,
+        error,
+      };
+      this.recorder.addEntry(item);
+      updateCursor(item);
+      if (error) socket.terminate();
+    });
+    await new Promise((resolve) => socket.on("close", resolve));
+  }
+
   /** Records each item with the block number that it must start at. Runs until the process exits. */
-  private async followOutcomes({ node, chainId, url }: Endpoint) {
-    const method = "interlane_subscribeOutcomes";
+  private async followOutcomes(endpoint: Endpoint) {
     for (const cursor = { fromBlock: 1 }; ; await sleep(300)) {
-      const socket = new WebSocket(url.replace("http", "ws"));
-      socket.on("open", () => socket.send(JSON.stringify({ jsonrpc: "2.0", id: 1, method, params: [cursor] })));
-      socket.on("error", () => socket.terminate());
-      socket.on("message", (data) => {
-        const reply = JSON.parse(String(data));
-        const [result, error, timeMs] = [reply.params?.result, reply.error ?? reply.params?.error, getTimeMs()];
-        if (!result && !error) return;
-        this.recorder.addEntry({
-          type: "exchange",
-          node,
-          chainId,
-          method,
-          params: [cursor],
-          startMs: timeMs,
-          endMs: timeMs,
-          result,
-          error,
-        });
+      await this.recordSubscription(endpoint, ["interlane_subscribeOutcomes", cursor], cursor, ({ result, error }) => {
         if (result?.length) cursor.fromBlock = result.at(-1).number + 1;
         if (error?.code === ERROR_CODES.pruned) cursor.fromBlock = Math.max(cursor.fromBlock, this.recordedNumber);
-        if (error) socket.terminate();
       });
-      await new Promise((resolve) => socket.on("close", resolve));
+    }
+  }
+
+  /** Records each item with the block number that follows the previous item of its connection. */
+  private async followReceipts(endpoint: Endpoint) {
+    for (; ; await sleep(300)) {
+      const cursor: { fromBlock?: number } = {};
+      await this.recordSubscription(endpoint, ["eth_subscribe", "transactionReceipts"], cursor, ({ result }) => {
+        if (result?.length) cursor.fromBlock = Number(result.at(-1).blockNumber) + 1;
+      });
     }
   }
 
@@ -180,6 +205,14 @@ export class ChainReader {
         ],
         ["interlane_getMessagesByWallet", wallet, { limit: 3 }],
         ["interlane_getSupply"],
+        ["eth_getHeaderByNumber", random.pickItem(["latest", toHex(number)])],
+        ["eth_getHeaderByHash", pickOldOrRecent(this.blockHashes)],
+        [
+          "eth_getStorageValues",
+          Object.fromEntries(this.load.contracts.map((contract) => [contract, [zeroHash]])),
+          "latest",
+        ],
+        [random.pickItem(["eth_coinbase", "eth_baseFee"])],
       ]);
       if (latestBlock && random.drawBoolean(10))
         await this.recorder.sendBatch(endpoint, this.createStateRequests(latestBlock.number));

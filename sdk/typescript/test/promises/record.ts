@@ -40,8 +40,12 @@ export type Exchange = {
 
 export type Setup = { type: "setup"; seed: number; chainIds: number[]; assets: Hex[]; holders: Hex[] };
 
-/** `exit` is a stop that the run did not cause. `final-read` follows the last fault and the last transaction. */
-export type Action = "kill" | "start" | "pause" | "resume" | "wipe" | "restore" | "exit" | "timeout" | "final-read";
+/**
+ * `exit` is a stop that the run did not cause. `ordered` marks a batch that is never resent. `final-read` follows the
+ * last fault and the last transaction.
+ */
+export type Action =
+  "kill" | "start" | "pause" | "resume" | "wipe" | "restore" | "exit" | "timeout" | "ordered" | "final-read";
 export type RunEvent = { type: "event"; action: Action; subject: string; timeMs: number };
 export type Entry = Setup | Exchange | RunEvent;
 

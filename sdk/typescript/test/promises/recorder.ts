@@ -30,11 +30,11 @@ export class Recorder {
     await once(this.file.end(), "close");
   }
 
-  async sendBatch({ node, chainId, url }: Endpoint, requests: Request[]): Promise<Exchange[]> {
+  private async postRequests({ node, chainId, url }: Endpoint, requests: Request[], isBatch: boolean) {
     const body = requests.map(([method, ...params], id) => ({ id, method, params }));
     const startMs = getTimeMs();
     const replies: any = await getHttpRpcClient(url)
-      .request({ body, timeout: REQUEST_TIMEOUT_MS })
+      .request({ body: isBatch ? body : body[0], timeout: REQUEST_TIMEOUT_MS })
       .catch(({ details }) => ({ error: { code: ERROR_CODES.transport, message: details } }));
     const endMs = getTimeMs();
     return body.map(({ id, method, params }) => {
@@ -45,8 +45,18 @@ export class Recorder {
     });
   }
 
+  sendBatch(endpoint: Endpoint, requests: Request[]): Promise<Exchange[]> {
+    return this.postRequests(endpoint, requests, true);
+  }
+
   async sendRequest(endpoint: Endpoint, ...request: Request): Promise<Exchange> {
-    return (await this.sendBatch(endpoint, [request]))[0];
+    return (await this.postRequests(endpoint, [request], false))[0];
+  }
+
+  waitForTask(subject: string, task: Promise<void>): Promise<boolean> {
+    let isDone = false;
+    void task.then(() => (isDone = true));
+    return this.waitUntil(subject, () => isDone);
   }
 
   /** Polls `isDone`. After `PROGRESS_TIMEOUT_MS` it records a timeout, which is a violation, and returns false. */
