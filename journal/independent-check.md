@@ -93,6 +93,44 @@ in `crates/rpc` now reproduces that order of events directly.
 
 Judging scans all events for each log or status query, so it is quadratic: a 330 s record took about 5 minutes.
 
+## The check of the changes after 0.1.0
+
+Another model instance, which wrote none of the product either, extended the check and ran it on `10919ed`. No rule was
+removed or relaxed.
+
+| Source | New promise or mechanism | How it is exercised | Check |
+|---|---|---|---|
+| `rpc.md` | A batch that is accepted within 250 ms is ordered, and outlives the node | Two scenarios kill the node at the answer, one with every sequencer. Such a batch is never resent | `resolution` |
+| `rpc.md` | An overloaded chain refuses with -32005, and still resolves messages and what it admitted | 500 transactions of 3 kB and 5,000,000 gas, while one node of each role is wiped | `refusal`, `resolution` |
+| Design | The batcher's duplicate filter drops only copies | Wallets put their later nonces into every pool, and then close the gap | `resolution`, `once` |
+| P6 | Incremental snapshots, span replay, snapshot-first catch-up and the new trie give the same state | The existing wipes and restores, with both settings | `balance`, `finality`, `durability` |
+| P6 | The index of recent receipts shows nothing speculative and omits nothing | The existing polls, from submission on | `finality`, `omission` |
+| `rpc.md` | `eth_getHeaderBy{Number,Hash}`, `eth_getStorageValues`, `eth_coinbase`, `eth_baseFee` and the `transactionReceipts` subscription | Read from every endpoint during the faults | `finality`, `balance`, `omission`, `freshness` |
+
+The recorder used to send each request as a batch of one. Batches are now answered differently, so that would have left a
+wallet's plain `eth_sendRawTransaction` untested. It now sends both forms.
+
+Each seed ran once, with up to four runs at a time on a busy machine:
+
+| Seed | Settings | Scenarios | `--duration` | Replies | Messages | Restarts | Batches never resent | Transactions refused with -32005 | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 201 | default | The two after a batch answer | 50 | 179,288 | 2,776 | 26 | 11 | 0 | Passed |
+| 202 | `snapshots.toml` | Overload, `--mutate` | 10 | 131,772 | 1,922 | 5 | 0 | 2,795 | Passed, 23 of 23 detected |
+| 203 | `snapshots.toml` | All 19 | 200 | 605,408 | 8,133 | 301 | 2 | 5,686 | Passed |
+| 204 | default | 17 of 19 | 200 | 627,400 | 8,834 | 286 | 2 | 4,001 | Passed |
+| 205 | `snapshots.toml` | Six that wipe, restore or pause | 90 | 292,741 | 4,171 | 267 | 0 | 43 | Passed |
+
+No run found a violation. All of seed 202's refusals name the priority rule, so the scenario does reach load shedding.
+
+Two observations are not violations:
+
+- A batch's answer does not say whether the batch is ordered. An overloaded chain, or one with 96 waiting batches, gives
+  the same quick success at admission. So a real sender must still resend what has no receipt. The check relies on a quick
+  answer only because it controls the load.
+- In seeds 203 and 204, a scenario that wipes every rollup node took 27 s and 33 s after the overload. The same scenarios
+  took 2 to 16 s with no overload before them. Executing the expensive blocks again is the likely cause, but that was not
+  confirmed.
+
 ## Not covered
 
 - Lies, reorgs, partitions and power loss. SIGKILL keeps unsynced writes.
@@ -100,3 +138,7 @@ Judging scans all events for each log or status query, so it is quadratic: a 330
 - The finality of a root at the moment of delivery. The check sees that the source's final chain has the message.
 - That a gap delays no other channel, and progress during a fault. Resolution is required only after the faults.
 - Retention, registry changes, return callbacks and messages that contracts send.
+- The order in which an overloaded chain refuses, and that it refuses only the excess. Every transaction has one gas price.
+- `interlane_getBalancesProof`, `rpc.max_buffered_bytes`, disk scans, the forced rejoin and upgrades.
+- Snapshots and tries of a large state: the load has a few dozen accounts at most.
+- The scenarios after a batch answer were not run on 0.1.0, where they should fail.
