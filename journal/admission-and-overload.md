@@ -39,7 +39,7 @@ parallel iterator, whose scheduling was 14% of the operator's CPU at 50,000 tx/s
 Transactions behind a nonce gap had 32 MiB, or about 3 s of the busiest rollup. Past that, each refusal opens another
 gap. They now have 192 MiB.
 
-## Throughput under overload: the goal is missed
+## Refusing everything by lag
 
 The goal is 90% of the peak at twice the sustainable rate. One rollup with uniform senders, and all 13 nodes and the
 retrying client on one 8-core virtual machine, for 15 to 18 s:
@@ -56,10 +56,73 @@ all four nodes do so. Resubmission is not the cause: its counter stayed at 0 in 
 
 Shrinking the admission queue to 2,048 once its oldest entry had waited 300 ms gave 8,702 to 8,794 tx/s in three runs that
 alternated with the last three above. That build also had later changes elsewhere, but it showed no gain and was dropped.
-The next thing to try is a window of admitted and uncommitted transactions, sized from the measured commit rate.
 
-## Weaknesses
+## Shedding only the excess
 
-- Refusal is all or nothing for a chain, and does not prefer the transaction that would close a gap, since its sender is
-  unknown before recovery. With skewed senders, throughput under sustained overload is therefore well below the peak.
-- The pool is bounded for each chain, not for the process.
+Refusing everything remains as the last resort, at 2.5 s. Before that, a chain now refuses a share.
+
+### How much
+
+| Option | Result |
+|---|---|
+| From the age of the oldest input | Not built. The signal is late by the delay that it measures, so the loop is unstable at any useful gain |
+| Linear in the predicted delay, which is the backlog over the best recent throughput (`5d6b561`) | Stable in a queue model, but 2,500 to 29,600 tx/s from one 2 s window to the next on real nodes. With retries they saw about 12 times their capacity, and a linear law's gain grows with that factor. Commitments also come in bursts, so the best window overestimated the throughput |
+| Halving with each step of delay, over the mean throughput (`9b94045`) | Chosen. It settled at 21,000 to 25,700 tx/s on the same 12 cores, though with less load offered (40,000 against 64,000) |
+
+A burst may queue for 1.8 s, since a retry costs 2 s. In a lasting overload the tolerated delay slides to 100 ms, or clients
+would repeat every admitted transaction too.
+
+### Which transactions
+
+The sender is unknown before recovery, and one refusal blocks all of a sender's later nonces.
+
+| Option | Weakness |
+|---|---|
+| At random | Blocks every busy sender at once, and then recovers their unexecutable successors |
+| Recover first, then decide by sender | Each refused transaction costs a recovery on up to four nodes as it is retried. Estimated at 55% of the peak, and not built |
+| Remember refused nonces, and refuse their successors | Low nonces are shared by many senders, so it opens new gaps. Not built |
+| By gas price, then lowest nonce | Chosen. A threshold on the nonce refuses a suffix of each sender. New accounts win a tie, so an old account must outbid a flood of them |
+
+### What wasted the capacity
+
+The controller alone gave about two thirds of the peak. Each row is one run of 30 s, with the nodes pinned to some of a
+machine's 32 cores. Clients retry after 2, 6, 14 and 30 s, each time on the next node, so twice the sustainable rate means up to seven
+times as many submissions. The machine changed between rows, so small differences mean nothing.
+
+| Commit | Added | Reference mix on 16 cores (sustains 45,000; 81,000 to 90,000 offered) | One rollup with Zipf senders on 8 cores (sustains 32,600) |
+|---|---|---|---|
+| `49b9a90` | The controller, the batcher's duplicate filter and the sender cache | 30,000 | 23,900 of 45,000 |
+| not kept | A bound on the wait for recovery; the client batches retries every 20 ms | 22,500, and 30,800 with shorter delays | 19,900 and 20,000 of 62,500 |
+| `d92095d` | RPC threads of their own on verifiers; I/O threads outrank computation; a node with many gapped transactions admits less | 29,100; 44,200 without retries | 22,100; 16,200 without retries |
+| `10919ed` | 256 calls for each WebSocket instead of 64; no wait for execution while overloaded; link-time optimization | **51,500**; 49,700 without retries | 18,700; 19,300 without retries (a slower machine) |
+
+1. **The queue was in the socket.** This was the main cause, and the last one found. A WebSocket ran 64 calls, and the
+   client sends 500 batches a second, so no more than 128 ms of waiting was visible to the node. Batches that waited for execution
+   later took 48 of the 64. The rest timed out at the client, which sent them to the next node, and all four nodes recovered stale copies. The
+   clue was a run with retries turned off that still had 300,000 unanswered requests, and was the worst of all. After the fix there are none.
+2. **Starved I/O threads lose hints.** A verifier that reads an announcement late fetches the batch from storage and pays for plain
+   recovery. With priorities, fetches fell from about 10,000 to 2,000 for each verifier, and changes of batcher from 114-156 to 11-38.
+   Throughput did not move, because of 1.
+3. **Copies.** A gapped transaction ends up in four pools, which all release it. The batcher drops 3,000 to 135,000 copies in such runs.
+4. **Retries of executed transactions.** After a 25 s halt at 15,000 tx/s, one rollup did not drain in 200 s: its nodes recovered 30,000 to
+   68,000 senders a second only to answer "nonce too low". A slow chain now caches senders by hash. That halt was not repeated, so the cache has no figure.
+
+The wrong guess was that the controller's constants mattered: a whole series tuned them. The gapped-share rule also has no figure of its own.
+
+## What still misses
+
+| Case, at `10919ed` or `a89b6fe` | Result |
+|---|---|
+| One rollup on 8 cores, uniform senders, no retries | 31,000 tx/s of 65,000 offered: 95% of the peak |
+| The same with Zipf senders | 18,700 to 19,300 of 62,500 offered, on a machine whose 8 cores peak at 25,100: 74% to 77% |
+| `overload.toml --rate-scale 0.5`: 125,000 tx/s into one rollup | The others' p99 is 1,033 ms, against 567 before the flood. Earlier commits gave 898 and, at 175,000 tx/s, 1,026 |
+| The same with 4 I/O threads on every node | 899 ms, and 51,600 finalized tx/s instead of 44,200 |
+| The same with nodes of its own for the flooded rollup | 706 ms, and 55,700 tx/s |
+
+- A refusal costs about 8 µs, nearly all of it JSON-RPC and WebSocket handling. In a profile of the 8-core case, I/O threads had 36% of the
+  CPU, and admission recovered about two senders for each executed transaction.
+- The threshold is a quantile of each node's own arrivals. Nodes that see only retries therefore admit high nonces that are still
+  gapped. One threshold for the whole chain is untried.
+- The other rollups slow down most from 3 s into the flood, when retries reach the verifiers. Pool insertion, timers and the sender
+  cache run on a verifier's two I/O threads, which all its chains share; the run with four suggests that as the cause. Moving that work
+  to a job for each chain is the next step.
