@@ -62,3 +62,29 @@ figure is the worst 2-second cross-rollup p99 of either client; without an event
 
 Adding is invisible. Replacing a sequencer is not: the old one had uploads refused before its rollups' nodes moved on.
 Replacing a verifier and moving a node were tested only under the light load above.
+
+### Every change under the reference load
+
+One script upgraded every node from 0.1.0 in turn, added a rollup and an asset, replaced two keys, and moved all nodes of the
+rollup that has half of the traffic. [docs/scale.md](../docs/scale.md#changes-under-load) has the last run. Other work also
+changed the code between runs.
+
+| Run | p99 of the run | What it found |
+|---|---|---|
+| 1 | infinite | A new verifier began to load its rollups only when its key took effect. One of the other two was overloaded, so the busiest rollup stopped for 25 s. It never drained: retries of executed transactions used up its sender recovery |
+| 2 | 1,134 ms | Adding a rollup restarted the base feed, which rolled back 989 blocks of other rollups and refused 661 transactions: p99 2,501 ms. A replaced sequencer's transactions waited for a timeout |
+| 3 | 1,378 ms | Those two now cost 709 and 808 ms. But clients stay where they have failed over to, so one verifier with two I/O threads served all of them |
+| 4 | 841 ms | With four I/O threads. The new verifier never became ready |
+| 5 | 838 ms | Nothing new in the upgraded nodes |
+
+A scheduled verifier now runs its rollups during the delay. That also makes it safe to replace all three at once. From run 2 on,
+the delay was 45 s instead of the runner's 5 s; the default is 7 days.
+
+The failure in run 4 came from my fix for run 2, which hands the feed over at the node's own finalized height. A checkpoint at a
+given height has only the records that changed there, so a node that gained an idle rollup never got its record. The long
+simulation failed on 44 of 12,000 seeds for the same reason. `214f61e` restarts the feed in that case, and all 12,000 pass.
+
+**Unexplained.** In run 5, an idle spare sequencer, still on 0.1.0, refused one block from all four validators as not linked to
+its parent, for 156 s, until its scheduled restart. No other node did, in that run or in twelve others whose logs were searched.
+Its view must have held another hash for the parent, and I found no path by which a validator could cause that. A feed in this
+state does not recover by itself.

@@ -90,3 +90,18 @@ of the second, page faults took half of the verifiers' CPU and over 40% of the o
 seems to be the first use of memory, which is costly on a virtual machine. It was not fixed.
 
 On all 32 cores, the later code has p50 535 ms and p99 563 ms on 3.2 cores, against 4.2 cores before (one run).
+
+## Repeated at `10919ed`
+
+Seven runs, each on its own VM, all passed. With one batch for each base block, latency no longer rises with the number of
+rollups: p50 is 541 to 550 ms at every size, and [p99](../docs/scale.md#many-rollups) 577 to 646 ms. For 1,000 rollups, in the
+run with the least CPU steal:
+
+| Phase | Node of one rollup | Validator | Sequencer | Operator | Verifier | Relayer |
+|---|---|---|---|---|---|---|
+| Idle | 0.013 / 26 | 0.20 / 143 | 0.018 / 31 | 0.037 / 26 | 0.051 / 26 | 0.022 / 26 |
+| Ten busy | 0.013 / 26 | 0.29 / 1,151 | 0.093 / 394 | 0.22 / 196 | 0.22 / 628 | 0.038 / 228 |
+| All active | 0.017 / 33 | 0.34 / 2,726 | 0.12 / 1,220 | 0.27 / 469 | 0.36 / 1,614 | 0.050 / 878 |
+| Idle again | 0.014 / 26 | 0.21 / 146 | 0.028 / 90 | 0.060 / 40 | 0.081 / 76 | 0.025 / 26 |
+
+What follows busy rollups is what stopped [400 of them](scaling-out.md#a-million-transactions-per-second-failed).

@@ -82,3 +82,32 @@ cause. It is included in the percentiles.
 That pause also showed a slow recovery from a burst. Nodes refused 346,000 of the submissions that followed with a retryable
 error, and the slowest operations took 31 s, probably because of the clients' doubling retry interval. This put run 3's
 overall p99 at 6.8 s.
+
+## After incremental snapshots
+
+[Incremental snapshots](incremental-snapshots.md) ended the growth of batches. Both variants ran again for 30 minutes at the
+full 30,000 tx/s (`10919ed`). A validator was wiped at minute 23, and a verifier at minute 27.
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+|---|---|---|---|---|---|---|
+| Median of the 2-second p99s, ms | 595 | 639 | 641 | 652 | 644 | 652 |
+| Verifier: memory, MiB | 4,424 | 5,089 | 5,539 | 5,977 | 6,437 | 6,820 |
+| Storage: batches, MiB | 845 | 1,070 | 1,070 | 1,074 | 1,077 | 1,074 |
+| Storage: snapshots, MiB | 408 | 1,253 | 1,908 | 2,453 | 2,960 | 3,410 |
+| Validator: memory, MiB | 599 | 858 | 943 | 936 | 954 | 937 |
+| Bounded, median p99, ms | 636 | 603 | 595 | 590 | 591 | 592 |
+| Bounded, verifier: memory, MiB | 987 | 1,106 | 1,129 | 1,161 | 1,179 | 1,190 |
+| Bounded, busiest operator: memory, MiB | 532 | 666 | 709 | 690 | 702 | 701 |
+| Bounded, validator: memory, MiB | 575 | 766 | 763 | 788 | 792 | 926 |
+
+The bounded state still grows a little, as quiet wallets receive more tokens (405,000 keys at the end). The validator's last
+figure follows the two rejoins; I did not confirm that serving them is the cause. The verifier that rejoined the growing
+network took 12 GiB for two minutes, and still 9.2 GiB at the end, against 6.7 for its peers.
+
+**The operators' 5 to 8 MiB a minute were not a leak.** We ran a bounded network at 4,500 tx/s for nine minutes under
+jemalloc's heap profiler. The heap of an operator went 56, 75, 69 MiB. Apart from the trie, the call sites that grew were
+fjall's memtables, 16 MiB for each keyspace, and its block cache, which only scans filled. A process that writes little takes
+many minutes to fill them. The cache's minimum is now 16 MiB instead of 64. Smaller memtables would make compactions more
+frequent, so they stay.
+
+The pause of both load generators in run 2 was [their own](scaling-out.md#the-pauses-were-the-load-generators).

@@ -60,3 +60,48 @@ The stages add up as expected: a certificate takes 97 ms, about one round trip, 
 
 After the first machine-loss run, the audit was at a fifth of one core when we looked, and we abandoned it. Each request for
 blocks tried the validators in random order, so one in four began with a 3 s timeout. Validators that have been failing now come last.
+
+## The pauses were the load generator's
+
+A probe on every machine timed a real-time thread on each core, an fsync, and UDP packets from two peers. During a 1.9 s
+spike at 80,000 tx/s on 12 machines it saw nothing, and no node's stage timings showed more than the burst that followed. The
+report did: `max_dispatch_lag_ms` was 768. Each client sized its message tables for its own operations, but sees the messages
+of all clients, so the tables were rehashed under load, at doubling intervals. That also fits the 5.8 s pause of both
+clients in [retention.md](retention.md). With B-trees, the longest lag at 300,000 tx/s is 29 to 56 ms.
+
+We had suspected the hypervisor, huge-page compaction, and fsync after file deletions.
+
+## From 150,000 to 300,000
+
+| Commit | Change | Load | Result |
+|---|---|---|---|
+| after `50827cb` | No client pauses; one batch per base block; cheaper hint checks | ramp, 160,000 to 260,000 | p99 under 1 s up to about 240,000. Four machines held only validators and leaders, at 1.9 to 2.7 cores |
+| the same | Rollups on those four too, at `capacity` 0.55 | the same ramp | p99 under 900 ms to the end |
+| before `d152717` | Faster trie and allocation | 300,000 | p99 839 ms, but 1.3 to 1.6 s in the first seconds: the busiest operator shared its machine with verifiers |
+| `10919ed` | An operator weighs 2.2 verifiers, as measured, not 1.7 | 300,000 | 841, 786 and 806 ms |
+
+The limit above no longer holds: a transaction now costs 137 µs on its operator and 60 µs on each verifier.
+
+Rollup nodes' cores and p50 on 12 machines at 80,000 tx/s (`22c56b5`, one run each): 41.6 and 633 ms by default; 40.0 and
+615 ms if the allocator never returns memory; 40.3 and 610 ms with 4 compute threads and one I/O thread; 38.0 and 594 ms with
+both.
+
+Just above a size's limit, the p99 is 2.7 s, one client retry above normal. On 6 machines at 72,000 tx/s that lasted for the
+first 38 s and then ended by itself.
+
+Over three regions at 150,000 tx/s, 150 ms blocks gave window p99s of 2.6 to 3.1 s, and 200 ms blocks 2.7 to 2.8 s. The shorter
+block gains nothing in milliseconds, and its ratio is about 1.8: relayers began to time out.
+
+## A million transactions per second: failed
+
+100 machines and 14 clients, 400 rollups, 120 million wallets, 24 storage groups, 72 sequencers and 50 ms blocks (shortly before `d152717`).
+The rate rose from 300,000 to 1,000,000 tx/s in 15 s.
+
+1. At 300,000 the machines were half idle, but a validator needed 62 ms to build a block and 44 ms to verify one. Blocks came
+   every 417 ms. With 40 busy rollups at the same rate these take 7 and 6 ms, so the cost follows busy rollups.
+2. The leader's machine sent 117 MB/s, against 23 for the other two: it sends each whole slot to all sequencers.
+3. Calls to batchers then timed out. Each timeout moves a node to another batcher and resubmits its whole pool, with no backoff.
+   That reached 11 GB/s in all. Three validators shared machines with batchers, and the log stopped.
+
+Followers also logged 152 headers of correct validators as not linked, while views were being skipped. We did not find out why.
+Longer blocks, slots split by batcher, and a backoff are the things to try. We made no second run.
