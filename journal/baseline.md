@@ -69,5 +69,22 @@ are admitting a transaction that fills a nonce gap under lag, and a lower priori
 That run was the lucky one. At `cdb80e8`, with seed 5104 and nothing else on the machine, the verifier needed 36.8 s, the zone-loss
 p99 was 9.3 s and `recovered` 14.7 s, though every operation was served. The commits between add a sync before each vote and
 a refusal for very old uncommitted input. We did not separate their effect from that of the seed and the host.
-`lanvale.toml` at that commit, on the same machine, had a p99 of 829 ms against 583 to 623 at `e17d46d` on another one. An alternating
-comparison of the two commits is the next measurement to make.
+`lanvale.toml` at that commit, on the same machine, had a p99 of 829 ms against 583 to 623 at `e17d46d` on another one. The sync was not the cause: switched
+on and off over three seeds, it did not move the p99. The 829 ms remain unexplained.
+
+## The current figures
+
+`docs/performance.md` is from these runs. `a89b6fe` differs from `10919ed` by four lines that run only when a node gains a rollup.
+
+| Commit | Machine | Runs and seeds |
+|---|---|---|
+| `a89b6fe` | A fresh one for each series | `lanvale` 101, 9201, 9202, alternating with the baseline (the stage and role tables are from 9202); `reorg` with its own seed; `failover` 104, 9204; 90,000 tx/s; the first three overload rows |
+| `10919ed` | The development machine | `launch` with its own seed and 9203; `reorg` 9202; the other shapes; the last overload row and the floods |
+| The code of `a89b6fe` | The development machine | 66,000 and 75,000 tx/s; the plot (seed 9223) |
+
+`failover.toml` passes since [catching-up-under-load.md](catching-up-under-load.md), together with the CPU that
+[rollup-node-cpu.md](rollup-node-cpu.md) and [sender-recovery.md](sender-recovery.md) freed.
+
+Short runs overstate the highest rate. 90,000 tx/s held for 25 s at a p99 of 917 ms. Over 60 s, the p99 was 1.3 to 1.9 s for the first
+34 s, then passed the clients' 2 s retry interval and kept growing. At 75,000 tx/s, 8 s gave 795 ms and 60 s gave 1,156 ms. In one series the host
+made the vCPUs wait for 194 s in all, and 81,000 and 75,000 tx/s finalized only 66,200 and 69,400.

@@ -142,3 +142,5 @@ Two observations are not violations:
 - `interlane_getBalancesProof`, `rpc.max_buffered_bytes`, disk scans, the forced rejoin and upgrades.
 - Snapshots and tries of a large state: the load has a few dozen accounts at most.
 - The scenarios after a batch answer were not run on 0.1.0, where they should fail.
+
+One more run, with seed 211 and `snapshots.toml`, checked `a89b6fe`. All 14 checks passed, over 632,136 replies and 298 restarts.
