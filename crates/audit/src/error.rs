@@ -1,7 +1,7 @@
 //! Violations, and the reasons why an audit cannot reach a verdict.
 
 use interlane_execution::GenesisError;
-use interlane_follower::{FetchError, Pruned};
+use interlane_follower::{FeedError, FetchError};
 use interlane_primitives::{ChainId, Hash, Height};
 use interlane_settlement::ConfigurationError;
 use serde::Serialize;
@@ -60,7 +60,7 @@ pub enum AuditError {
     #[error(transparent)]
     Fetch(#[from] FetchError),
     #[error("{0}; an audit needs the whole log")]
-    Pruned(Pruned),
+    Feed(#[from] FeedError),
     #[error("no validator has sent a block for {timeout_s} s, at finalized height {height}")]
     FeedTimeout { height: Height, timeout_s: u64 },
     #[error(transparent)]

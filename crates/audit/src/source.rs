@@ -71,7 +71,7 @@ impl LogSource {
             let timeout_error =
                 AuditError::FeedTimeout { height: self.paged_height, timeout_s: self.timeout.as_secs() };
             let event = self.network.runtime().timeout(self.timeout, self.feed.next()).await.or(Err(timeout_error))?;
-            self.finalized.extend(event.map_err(AuditError::Pruned)?.finalized);
+            self.finalized.extend(event?.finalized);
         }
     }
 }

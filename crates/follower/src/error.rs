@@ -1,7 +1,7 @@
 //! Why data about the base layer was refused or could not be fetched.
 
 use interlane_network::NetworkError;
-use interlane_primitives::{CertificateError, ChainIndex, Height};
+use interlane_primitives::{CertificateError, ChainIndex, Hash, Height};
 
 /// A failed check of data that came from an untrusted node.
 #[derive(Debug, thiserror::Error)]
@@ -33,9 +33,12 @@ pub enum FetchError {
     Verification(#[from] VerificationError),
 }
 
-/// The validators no longer hold the blocks that a feed needs. Start again from a checkpoint.
+/// Why a feed cannot continue. Start again from a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the validators have pruned base height {height}")]
-pub struct Pruned {
-    pub height: Height,
+pub enum FeedError {
+    #[error("the validators have pruned base height {height}")]
+    Pruned { height: Height },
+    /// The updates of f+1 validators failed verification. One of them is correct, so the feed's own view is wrong.
+    #[error("the validators' blocks do not extend the local view, whose head at height {height} has hash {hash}")]
+    Diverged { height: Height, hash: Hash },
 }

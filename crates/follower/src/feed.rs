@@ -3,7 +3,7 @@
 //! A feed subscribes to f+1 validators at once and takes each block from whichever sends it first. One of them is
 //! correct, so a dead, slow or lying validator costs no time.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use interlane_wire::Refusal;
 use interlane_wire::base::BaseUpdate;
 use tracing::{debug, warn};
 
-use crate::{BaseClient, BaseEvent, BaseView, FetchError, LightClient, Pruned, VerificationError};
+use crate::{BaseClient, BaseEvent, BaseView, FeedError, FetchError, LightClient, VerificationError};
 
 /// Pause between a failed subscription and the next.
 const RETRY_DELAY: Duration = Duration::from_millis(25);
@@ -67,9 +67,8 @@ pub struct BaseFeed {
     idle_validators: VecDeque<NodeId>,
     /// The validators whose head the view has reached.
     reached_validators: BTreeSet<NodeId>,
-    /// Since the last block: the validators that have failed, and those among them that have pruned.
-    failed_validators: BTreeSet<NodeId>,
-    pruned_validators: BTreeSet<NodeId>,
+    /// Each validator's latest failure since the last block.
+    failures: BTreeMap<NodeId, FetchError>,
 }
 
 impl BaseFeed {
@@ -82,8 +81,7 @@ impl BaseFeed {
             view,
             idle_validators,
             reached_validators: BTreeSet::new(),
-            failed_validators: BTreeSet::new(),
-            pruned_validators: BTreeSet::new(),
+            failures: BTreeMap::new(),
         }
     }
 
@@ -98,18 +96,18 @@ impl BaseFeed {
     }
 
     /// Waits for the next block, for as long as it takes. Cancelling the wait loses nothing.
-    pub async fn next(&mut self) -> Result<BaseEvent, Pruned> {
+    pub async fn next(&mut self) -> Result<BaseEvent, FeedError> {
         std::future::poll_fn(|context| self.poll_next(context)).await
     }
 
-    pub(crate) fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<BaseEvent, Pruned>> {
+    pub(crate) fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<BaseEvent, FeedError>> {
         // Rotation keeps every subscription drained, even while one always has the next block ready.
         self.sources.rotate_left(1);
         for index in 0..self.sources.len() {
             while let Poll::Ready(result) = self.poll_source(index, context) {
                 match result {
                     Ok(event) => return Poll::Ready(Ok(event)),
-                    Err(error) => self.replace_source(index, &error)?,
+                    Err(error) => self.replace_source(index, error)?,
                 }
             }
         }
@@ -158,8 +156,7 @@ impl BaseFeed {
             }
             if let Some(event) = event {
                 self.client.learn_addresses(&self.view.finalized().registry);
-                self.failed_validators.clear();
-                self.pruned_validators.clear();
+                self.failures.clear();
                 return Poll::Ready(Ok(event));
             }
         }
@@ -167,24 +164,31 @@ impl BaseFeed {
         Poll::Pending
     }
 
-    fn replace_source(&mut self, index: usize, error: &FetchError) -> Result<(), Pruned> {
+    fn replace_source(&mut self, index: usize, error: FetchError) -> Result<(), FeedError> {
         let source = &mut self.sources[index];
         let validator = source.subscription.take().expect("only a subscription can fail").peer();
-        source.updates.clear();
-        source.timer = self.client.runtime().sleep(RETRY_DELAY);
+        *source = Source::new(self.client.runtime().sleep(RETRY_DELAY));
         self.idle_validators.push_back(validator);
-        self.failed_validators.insert(validator);
-        match error {
-            FetchError::Network(NetworkError::Refused(Refusal::Pruned(_))) => {
-                self.pruned_validators.insert(validator);
-            }
+        match &error {
             FetchError::Network(error) => debug!(%validator, %error, "base subscription ended"),
             FetchError::Verification(error) => warn!(%validator, %error, "validator sent an invalid base update"),
         }
-        let has_tried_all = self.failed_validators.len() == self.client.validators().len();
-        if has_tried_all && self.pruned_validators.len() >= self.sources.len() {
-            return Err(Pruned { height: self.view.to_subscription().start_height });
+        self.failures.insert(validator, error);
+        self.check_failures()
+    }
+
+    /// Fails once every validator has failed, f+1 of them for a cause that a new subscription cannot remove.
+    fn check_failures(&self) -> Result<(), FeedError> {
+        let is_confirmed = |has_cause: fn(&FetchError) -> bool| {
+            self.failures.len() == self.client.validators().len()
+                && self.failures.values().filter(|error| has_cause(error)).count() >= self.sources.len()
+        };
+        if is_confirmed(|error| matches!(error, FetchError::Network(NetworkError::Refused(Refusal::Pruned(_))))) {
+            Err(FeedError::Pruned { height: self.view.to_subscription().start_height })
+        } else if is_confirmed(|error| matches!(error, FetchError::Verification(_))) {
+            Err(FeedError::Diverged { height: self.view.head().header.height, hash: self.view.head().hash })
+        } else {
+            Ok(())
         }
-        Ok(())
     }
 }

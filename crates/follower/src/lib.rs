@@ -13,7 +13,7 @@ mod watch;
 
 pub use client::BaseClient;
 pub use consumed_counts::{fetch_consumed_counts, verify_channel_proofs};
-pub use error::{FetchError, Pruned, VerificationError};
+pub use error::{FeedError, FetchError, VerificationError};
 pub use feed::BaseFeed;
 pub use light_client::{FinalizedHeader, FinalizedState, LightClient};
 pub use view::{BaseBlock, BaseEvent, BaseView};

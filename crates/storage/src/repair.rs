@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use interlane_follower::{BaseBlock, FinalizedState, Pruned};
+use interlane_follower::{BaseBlock, FeedError, FinalizedState};
 use interlane_primitives::{BatchInfo, ChainId, ChainSpec, Height, InputContent, NodeId, Signed};
 use interlane_wire::Refusal;
 use interlane_wire::base::ChainFilter;
@@ -37,7 +37,7 @@ pub(crate) enum RepairError {
     #[error(transparent)]
     Base(#[from] interlane_follower::FetchError),
     #[error(transparent)]
-    Pruned(#[from] Pruned),
+    Feed(#[from] FeedError),
     #[error(transparent)]
     Fetch(#[from] FetchError),
     #[error(transparent)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use interlane_follower::{BaseClient, BaseFeed, LightClient, Pruned};
+use interlane_follower::{BaseClient, BaseFeed, FeedError, LightClient};
 use interlane_network::Network;
 use interlane_primitives::*;
 use interlane_runtime::simulation::Simulation;
@@ -131,8 +131,29 @@ fn a_feed_reports_pruning_only_when_no_validator_has_the_blocks() {
             let network = TestNetwork::new(1);
             let mut feed =
                 start_feed(&simulation, &network, [None, None, None, has_archive.then(|| record_log(&network))]);
-            let expected = if has_archive { Ok(1) } else { Err(Pruned { height: 1 }) };
+            let expected = if has_archive { Ok(1) } else { Err(FeedError::Pruned { height: 1 }) };
             assert_eq!(feed.next().await.map(|event| event.block.header.height), expected);
+        });
+    }
+}
+
+#[test]
+fn a_feed_fails_only_if_a_correct_validator_contradicts_its_view() {
+    for (seed, contradicting_count) in (0..12).zip([1, 2, 4].into_iter().cycle()) {
+        Simulation::run(seed, |simulation| async move {
+            let network = TestNetwork::new(1);
+            let mut log = record_log(&network);
+            // A certified block that is not the parent of its successor stands in for a corrupt view.
+            log[0].header.timestamp_ms += 1;
+            let hash = log[0].header.compute_hash();
+            let certificates = CertificateVerifier::new(network.id(), &network.genesis.validators);
+            log[0].certificate = Some(certificates.sign_certificate(&network.validators, 1, hash));
+            let lengths = [0, 1, 2, 3].map(|index| if index < contradicting_count { ENTRY_COUNT } else { 1 });
+            let mut feed = start_feed(&simulation, &network, lengths.map(|length| Some(log[..length].to_vec())));
+            assert_eq!(feed.next().await.unwrap().block.hash, hash);
+            let result = simulation.runtime().timeout(Duration::from_secs(10), feed.next()).await;
+            let expected = (contradicting_count > 1).then_some(FeedError::Diverged { height: 1, hash });
+            assert_eq!(result.ok().map(Result::unwrap_err), expected);
         });
     }
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use interlane_execution::{ChainState, ExecutionError, PreparedBatch, UnpreparedBatch, prepare_batches};
-use interlane_follower::{BaseFeed, FetchError, Pruned};
+use interlane_follower::{BaseFeed, FeedError, FetchError};
 use interlane_primitives::{Batch, Commitment, Hash, Height, InputCursor};
 use interlane_runtime::{Priority, Task};
 use interlane_wire::base::ChainFilter;
@@ -33,7 +33,7 @@ pub(super) enum ReplayError {
     #[error(transparent)]
     Fetch(#[from] FetchError),
     #[error(transparent)]
-    Pruned(#[from] Pruned),
+    Feed(#[from] FeedError),
     #[error(transparent)]
     MissingBatch(#[from] interlane_storage::FetchError),
     #[error("the input of block {number} is below the state's resume height")]
