@@ -65,9 +65,15 @@ impl BaseClient {
 
     /// Follows `chains` from the newest finalized block, waiting for as long as the validators are unreachable.
     pub async fn follow_latest(&self, chains: ChainFilter, include_inputs: bool) -> BaseFeed {
+        self.follow(self.wait_for_state(0, &chains).await, chains, include_inputs)
+    }
+
+    /// Repeats [`Self::fetch_latest_state`] until it returns a block at or above `min_height`.
+    pub async fn wait_for_state(&self, min_height: Height, chains: &ChainFilter) -> FinalizedState {
         loop {
-            match self.fetch_latest_state(&chains).await {
-                Ok(start) => return self.follow(start, chains, include_inputs),
+            match self.fetch_latest_state(chains).await {
+                Ok(state) if state.header.block().height >= min_height => return state,
+                Ok(state) => debug!(height = state.header.block().height, min_height, "the checkpoint is too old"),
                 Err(error) => debug!(%error, "no checkpoint of the base layer yet"),
             }
             self.runtime().sleep(RETRY_DELAY).await;

@@ -1,17 +1,18 @@
 //! Follows the base layer's head, and hands each block to the hosted chains.
 
+use std::cmp::Ordering;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_follower::{BaseBlock, BaseFeed, BaseView, FinalizedState, LightClient};
-use interlane_primitives::ChainSet;
+use interlane_follower::{BaseBlock, BaseEvent, BaseFeed, BaseView, FeedError, LightClient};
+use interlane_primitives::Height;
 use interlane_runtime::Instant;
 use interlane_wire::base::ChainFilter;
-use tracing::{debug, warn};
+use tracing::warn;
 
 use crate::ChainHandle;
 use crate::NotReady;
-use crate::chain::RETRY_DELAY;
 use crate::node::Node;
 
 /// The node is unready once its feed is this much, plus four block times, behind the base layer.
@@ -77,86 +78,126 @@ impl Node {
     }
 }
 
-/// Runs the feed. It starts again from a checkpoint if the validators have pruned, or [`replace_feed`] fails.
+/// A base feed, and the chains that receive its blocks.
+struct ChainFeed {
+    feed: BaseFeed,
+    receivers: Vec<ChainHandle>,
+}
+
+impl ChainFeed {
+    /// Follows `chains` from a checkpoint that is not older than the node's finalized block, and applies that
+    /// checkpoint to `receivers`.
+    async fn start(node: &Node, chains: &[ChainHandle], receivers: Vec<ChainHandle>) -> Self {
+        let filter = ChainFilter::Only(chains.iter().map(ChainHandle::index).collect());
+        let min_height = node.headers.get_newest_height();
+        let start = node.base_client.wait_for_state(min_height, &filter).await;
+        for handle in &receivers {
+            if let Some(record) = start.chains.iter().find(|record| record.proof.index == handle.index()) {
+                handle.apply_base_checkpoint(start.header.block(), record.clone());
+            }
+        }
+        Self { feed: node.base_client.follow(start, filter, true), receivers }
+    }
+
+    fn has_receiver(&self, handle: &ChainHandle) -> bool {
+        self.receivers.iter().any(|receiver| Arc::ptr_eq(&receiver.chain, &handle.chain))
+    }
+
+    /// Returns the head's log index and the finalized height. Feeds at one position have the same blocks.
+    fn get_position(&self) -> (u64, Height) {
+        let view = self.feed.view();
+        (view.head().header.log_index, view.finalized().header.height)
+    }
+
+    fn apply_event(&self, event: &BaseEvent, was_stale: bool) {
+        for handle in &self.receivers {
+            handle.apply_base_event(event);
+            if was_stale {
+                handle.chain.progress.write().require_catch_up();
+            }
+        }
+    }
+
+    /// Applies the next block to the receivers only.
+    async fn advance_receivers(&mut self) -> Result<(), FeedError> {
+        let event = self.feed.next().await?;
+        self.apply_event(&event, !self.feed.has_caught_up());
+        Ok(())
+    }
+
+    /// Applies the next block to the receivers and to `node`. Cancelling the wait loses nothing.
+    async fn advance_node(&mut self, node: &Arc<Node>) -> Result<(), FeedError> {
+        let event = self.feed.next().await?;
+        for block in &event.finalized {
+            node.headers.insert(block.hash, &block.header);
+        }
+        let (view, was_stale) = (self.feed.view(), node.check_base_feed().is_err());
+        self.apply_event(&event, was_stale);
+        node.base.write().apply_view(view, self.feed.has_caught_up(), was_stale, node.runtime.now());
+        node.head_changed.notify_waiters();
+        if !Arc::ptr_eq(&view.finalized().registry, &node.get_registry()) {
+            node.apply_registry(&view.finalized().registry);
+        }
+        Ok(())
+    }
+
+    /// Switches to a feed of `chains`, if they are not the receivers.
+    ///
+    /// Until both feeds are at one position, the new one serves only the added chains, and this one the others. Those
+    /// therefore neither wait nor lose their unfinalized blocks.
+    async fn replace_receivers(&mut self, node: &Arc<Node>, chains: Vec<ChainHandle>) -> Result<(), FeedError> {
+        let added_chains = Vec::from_iter(chains.iter().filter(|handle| !self.has_receiver(handle)).cloned());
+        if added_chains.is_empty() && chains.len() == self.receivers.len() {
+            return Ok(());
+        }
+        let start_replacement = async {
+            let mut replacement = Self::start(node, &chains, added_chains).await;
+            while !replacement.feed.has_caught_up() {
+                replacement.advance_receivers().await?;
+            }
+            Ok(replacement)
+        };
+        let keep_advancing = async {
+            loop {
+                self.advance_node(node).await?;
+            }
+        };
+        let replacement: Result<Self, FeedError> = tokio::select! {
+            biased;
+            result = start_replacement => result,
+            error = keep_advancing => error,
+        };
+        let mut replacement = replacement?;
+        loop {
+            match replacement.get_position().cmp(&self.get_position()) {
+                Ordering::Less => replacement.advance_receivers().await?,
+                Ordering::Greater => self.advance_node(node).await?,
+                Ordering::Equal => break,
+            }
+        }
+        *self = Self { feed: replacement.feed, receivers: chains };
+        Ok(())
+    }
+}
+
+/// Runs the node's feed, and restarts it from a checkpoint if it fails.
 pub(crate) async fn follow_base(node: Arc<Node>) {
     loop {
-        let mut hosted = node.get_hosted_set();
-        let filter = ChainFilter::Only(hosted.clone());
-        let start = fetch_start(&node, &filter).await;
-        node.apply_registry(&start.registry);
-        if node.get_hosted_set() != hosted {
-            continue;
-        }
-        let mut chains = node.list_chains();
-        node.headers.insert(start.header.block().hash, start.header.header());
-        apply_checkpoint(&chains, &start);
-        let mut feed = node.base_client.follow(start, filter, true);
-        loop {
-            let event = match feed.next().await {
-                Ok(event) => event,
-                Err(error) => break warn!(%error, "restarting the base feed from a checkpoint"),
-            };
-            for block in &event.finalized {
-                node.headers.insert(block.hash, &block.header);
-            }
-            let was_stale = node.check_base_feed().is_err();
-            for handle in &chains {
-                handle.apply_base_event(&event);
-                if was_stale {
-                    handle.chain.progress.write().require_catch_up();
-                }
-            }
-            node.base.write().apply_view(feed.view(), feed.has_caught_up(), was_stale, node.runtime.now());
-            node.head_changed.notify_waiters();
-            let registry = &feed.view().finalized().registry;
-            if !Arc::ptr_eq(registry, &node.get_registry()) {
-                node.apply_registry(registry);
-                if node.get_hosted_set() != hosted {
-                    let Some(replacement) = replace_feed(&node, feed.view(), &hosted).await else { break };
-                    (feed, hosted, chains) = (replacement, node.get_hosted_set(), node.list_chains());
-                }
-            }
-        }
+        let Err(error) = run_feed(&node).await;
+        warn!(%error, "restarting the base feed from a checkpoint");
     }
 }
 
-fn apply_checkpoint(chains: &[ChainHandle], start: &FinalizedState) {
-    for handle in chains {
-        if let Some(record) = start.chains.iter().find(|record| record.proof.index == handle.index()) {
-            handle.apply_base_checkpoint(start.header.block(), record.clone());
-        }
-    }
-}
-
-/// Returns a feed of the hosted chains that has reached the blocks of `view`, which follows `previous_chains`.
-///
-/// Only added chains get its checkpoint and its events so far, so the others keep their unfinalized blocks.
-async fn replace_feed(node: &Arc<Node>, view: &BaseView, previous_chains: &ChainSet) -> Option<BaseFeed> {
-    let filter = ChainFilter::Only(node.get_hosted_set());
-    let start = node.base_client.fetch_state_at(view.finalized().header.height, &filter).await.ok()?;
-    let mut added_chains = node.list_chains();
-    added_chains.retain(|handle| !previous_chains.contains(handle.index()));
-    // The checkpoint of a given height has only the records that its block changed.
-    if !added_chains.iter().all(|handle| start.header.header().changed_chains.contains(handle.index())) {
-        return None;
-    }
-    apply_checkpoint(&added_chains, &start);
-    let mut feed = node.base_client.follow(start, filter, true);
-    while feed.view().head().header.height < view.head().header.height {
-        let event = feed.next().await.ok().filter(|event| event.finalized.is_empty())?;
-        added_chains.iter().for_each(|handle| handle.apply_base_event(&event));
-    }
-    (feed.view().head().hash == view.head().hash).then_some(feed)
-}
-
-/// Fetches a finalized state that is not older than the one that the node has already seen.
-async fn fetch_start(node: &Node, filter: &ChainFilter) -> FinalizedState {
+async fn run_feed(node: &Arc<Node>) -> Result<Infallible, FeedError> {
+    let mut current = ChainFeed::start(node, &node.list_chains(), node.list_chains()).await;
+    let start = current.feed.view().finalized();
+    node.apply_registry(&start.registry);
+    node.headers.insert(start.hash, &start.header);
     loop {
-        match node.base_client.fetch_latest_state(filter).await {
-            Ok(state) if state.header.block().height >= node.headers.get_newest_height() => return state,
-            Ok(state) => debug!(height = state.header.block().height, "the validators' checkpoint is behind the feed"),
-            Err(error) => debug!(%error, "failed to fetch a base checkpoint"),
+        let registry = node.get_registry();
+        current.replace_receivers(node, node.list_chains()).await?;
+        while Arc::ptr_eq(&registry, &node.get_registry()) {
+            current.advance_node(node).await?;
         }
-        node.runtime.sleep(RETRY_DELAY).await;
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use interlane_follower::BaseClient;
 use interlane_history::History;
 use interlane_network::Network;
-use interlane_primitives::{ChainId, ChainSet, Parameters, Registry};
+use interlane_primitives::{ChainId, Parameters, Registry};
 use interlane_runtime::Runtime;
 use parking_lot::RwLock;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -117,10 +117,6 @@ impl Node {
     pub fn is_recovering(&self) -> bool {
         self.load_permits.available_permits() < MAX_LOADING_CHAINS
             || self.recovery_permits.available_permits() < MAX_RECOVERING_CHAINS
-    }
-
-    pub fn get_hosted_set(&self) -> ChainSet {
-        self.chains.read().values().map(|chain| chain.index).collect()
     }
 
     pub fn get_registry(&self) -> Arc<Registry> {

@@ -1,12 +1,14 @@
 //! Deliveries from the node's outbox, through pruning, snapshots and changes of the registry.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_sol_types::SolCall;
 use interlane_execution::abi::{GATEWAY_ADDRESS, IGateway};
 use interlane_execution::{Allocation, UnsignedTransaction};
 use interlane_primitives::{ApprovedChange, ChainId, ChainSpec, Hashable, RegistryChange, RegistryOperation};
+use interlane_runtime::simulation::LinkConfig;
 use interlane_wire::Refusal;
 use interlane_wire::base::{GetBaseStatus, PostChange};
 
@@ -102,21 +104,28 @@ fn rollup_added_after_pruning_replays_input_that_precedes_its_nodes() {
     );
 }
 
+/// Sends 50 payments on [`SOURCE`], whose operator must admit each, execute no block twice and keep following the base
+/// layer. All times are simulated.
+async fn assert_source_is_undisturbed(cluster: &mut Cluster) {
+    let mut executed_blocks = BTreeMap::new();
+    for _ in 0..50 {
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 1).await;
+        for block in cluster.get_chain(OPERATOR, SOURCE).list_pending_blocks() {
+            let first = executed_blocks.entry(block.header.number).or_insert(block.clone());
+            assert!(Arc::ptr_eq(first, &block), "block {} was rolled back", block.header.number);
+        }
+        let [expected, actual] = [VERIFIERS[0], OPERATOR].map(|host| cluster.nodes[host].get_base_head().header.height);
+        assert!(actual + 1 >= expected, "the base feed paused: expected height {expected}, actual {actual}");
+    }
+}
+
 #[test]
 fn hosted_chains_follow_the_registry() {
     run_cluster(async |mut cluster| {
         let operators = vec![cluster.get_node_id(VERIFIERS[0])];
         let added = add_rollup(&cluster, vec![RegistryOperation::SetOperators { chain: DESTINATION, operators }]);
 
-        // The other rollups admit every transaction during the change, and execute no block twice.
-        let mut executed_blocks = std::collections::BTreeMap::new();
-        for _ in 0..50 {
-            cluster.send_payments(OPERATOR, SOURCE, SOURCE, 1).await;
-            for block in cluster.get_chain(OPERATOR, SOURCE).list_pending_blocks() {
-                let first = executed_blocks.entry(block.header.number).or_insert(block.clone());
-                assert!(std::sync::Arc::ptr_eq(first, &block), "block {} was rolled back", block.header.number);
-            }
-        }
+        assert_source_is_undisturbed(&mut cluster).await;
         assert!(cluster.nodes[OPERATOR].get_chain(DESTINATION).is_none());
         cluster.send_payments(OPERATOR, SOURCE, added, 1).await;
         cluster.sleep_ms(500).await;
@@ -129,12 +138,16 @@ fn hosted_chains_follow_the_registry() {
 
 #[test]
 fn node_starts_an_idle_rollup_that_is_assigned_to_it() {
-    run_cluster(async |cluster| {
+    run_cluster(async |mut cluster| {
+        // Each request of the operator takes four base blocks, while its subscriptions deliver without delay.
+        let link = LinkConfig { latency: Duration::from_millis(200), ..Default::default() };
+        VALIDATORS.iter().for_each(|validator| cluster.simulation.set_link(OPERATOR, validator, link));
         for (sequence, host) in [(0, VERIFIERS[0]), (1, OPERATOR)] {
             let operators = vec![cluster.get_node_id(host)];
             let operations = vec![RegistryOperation::SetOperators { chain: DESTINATION, operators }];
             post_change(&cluster, RegistryChange { sequence, operations });
-            cluster.sleep_ms(2_000).await;
+            assert_source_is_undisturbed(&mut cluster).await;
+            assert_source_is_undisturbed(&mut cluster).await;
         }
         cluster.get_chain(OPERATOR, DESTINATION).check_ready().unwrap();
     });
@@ -160,7 +173,7 @@ fn node_releases_an_old_proved_state() {
             .get_proved_state(interlane_rollup::HeaderAge::Recent)
             .await
             .unwrap();
-        let count_references = || std::sync::Arc::strong_count(&proved.finality);
+        let count_references = || Arc::strong_count(&proved.finality);
         assert_eq!(count_references(), 2);
         cluster.simulation.wait_until(std::time::Duration::from_secs(10), || count_references() == 1).await;
     });
@@ -171,7 +184,7 @@ fn storage_group_deletes_the_snapshot_of_a_former_verifier() {
     run_configured_cluster(
         |config| {
             config.retention = Some(Duration::from_secs(2));
-            std::sync::Arc::make_mut(&mut config.genesis).parameters.verifier_change_delay = 20;
+            Arc::make_mut(&mut config.genesis).parameters.verifier_change_delay = 20;
         },
         async |mut cluster| {
             let list_signers = async |cluster: &Cluster| {
