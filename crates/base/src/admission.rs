@@ -12,6 +12,7 @@ use interlane_wire::Refusal;
 use interlane_wire::base::{PostAttestation, PostChange, PostFault, PostLedgerTransactions};
 
 use crate::pools::LedgerTransaction;
+use crate::signatures::{get_signed_hash, iter_slot_signatures};
 use crate::validator::Validator;
 
 /// Commitments under one signature.
@@ -22,8 +23,7 @@ fn refuse_invalid(error: impl ToString) -> Refusal {
 }
 
 impl Validator {
-    /// Returns whether `slot` is new.
-    pub fn admit_slot(&self, peer: NodeId, slot: &Arc<Slot>) -> Result<bool, Refusal> {
+    pub fn admit_slot(&self, peer: NodeId, slot: &Arc<Slot>) -> Result<(), Refusal> {
         self.check_sequencer(slot.header.signature.signer)?;
         let byte_count = codec::get_encoded_length(slot);
         if byte_count > MAX_SLOT_BYTES {
@@ -36,10 +36,11 @@ impl Validator {
         let mut slots = self.pools.slots.lock();
         let (conflict, is_new) = (slots.find_conflict(&slot.header), slots.insert_slot(slot.clone()));
         drop(slots);
-        if let Some(conflicting) = conflict.filter(|_| is_new) {
-            self.admit_equivocation(Box::new([conflicting, slot.header.clone()]))?;
+        if !is_new {
+            return Ok(());
         }
-        Ok(is_new)
+        self.signatures.enqueue_signatures(iter_slot_signatures(slot));
+        conflict.map_or(Ok(()), |conflicting| self.admit_equivocation(Box::new([conflicting, slot.header.clone()])))
     }
 
     /// Reports of chains that the signer does not verify are skipped, so that a registry change drops no other.
@@ -71,6 +72,7 @@ impl Validator {
             }
             accepted.push((index, hash, report));
         }
+        self.signatures.enqueue_signatures((!accepted.is_empty()).then(|| get_signed_hash(&attestation)));
         let (mut pool, now) = (self.pools.attestations.lock(), self.runtime().now());
         accepted
             .into_iter()

@@ -156,6 +156,7 @@ impl Archive {
             registry,
             snapshot: None,
             chain_tree: Default::default(),
+            shared_update: Default::default(),
         })
     }
 

@@ -1,12 +1,13 @@
 //! The newest part of the canonical chain, in the form that followers ask for.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use interlane_merkle::IndexTree;
+use interlane_network::Encoded;
 use interlane_primitives::{Bytes, ChainIndex, ChainRecord, Hash, Header, Height, Registry};
 use interlane_settlement::Settlement;
-use interlane_wire::base::ChainUpdate;
+use interlane_wire::base::{BaseUpdate, ChainFilter, ChainUpdate, SubscribeBase};
 
 use crate::branch::Branch;
 
@@ -28,6 +29,8 @@ pub(crate) struct CommittedBlock {
     pub snapshot: Option<Settlement>,
     /// The tree under the header's `chains_root`. It is not read back from the archive.
     pub chain_tree: IndexTree,
+    /// The update with every record and no input, which all relayers and leading sequencers get at the head.
+    pub shared_update: OnceLock<Encoded<BaseUpdate>>,
 }
 
 impl CommittedBlock {
@@ -41,7 +44,24 @@ impl CommittedBlock {
             registry: branch.has_new_registry.then(|| settlement.registry().clone()),
             snapshot: settlement.head().height.is_multiple_of(SNAPSHOT_INTERVAL).then(|| settlement.clone()),
             chain_tree: settlement.chain_tree().clone(),
+            shared_update: OnceLock::new(),
         }
+    }
+
+    /// Returns the block as far as it concerns the subscription `request`.
+    pub fn encode_update(&self, request: &SubscribeBase, is_head: bool) -> Encoded<BaseUpdate> {
+        let encode = || {
+            let chains = self.chains.iter().filter(|update| request.chains.contains(update.chain.proof.index));
+            let chains = chains.map(|ChainUpdate { chain, inputs }| ChainUpdate {
+                chain: chain.clone(),
+                inputs: if request.include_inputs { inputs.clone() } else { Vec::new() },
+            });
+            let (header, certificate, registry) =
+                (self.header.clone(), self.certificate.clone(), self.registry.clone());
+            Encoded::new(&BaseUpdate { header, certificate, chains: chains.collect(), registry, is_head })
+        };
+        let is_shared = is_head && request.chains == ChainFilter::All && !request.include_inputs;
+        if is_shared { self.shared_update.get_or_init(encode).clone() } else { encode() }
     }
 }
 

@@ -96,6 +96,7 @@ impl Validator {
         };
         Some(unapplied.iter().rev().try_fold(branch, |parent, block| {
             let started_at = self.runtime().now();
+            self.signatures.verify_body(&block.body);
             let transition = parent.settlement.apply(block, &self.signatures).inspect_err(|error| {
                 metrics::counter!("interlane_base_invalid_proposals_total").increment(1);
                 tracing::warn!(log_index = block.header.log_index, %error, "invalid proposal");

@@ -6,7 +6,7 @@ use interlane_network::Publisher;
 use interlane_primitives::{Block, ChainIndex, ChainRecord, FinalityProof, Header, Height, Inclusion, codec};
 use interlane_wire::Refusal;
 use interlane_wire::base::{
-    BaseStatus, BaseUpdate, ChainFilter, ChainUpdate, Checkpoint, GetBlocks, GetCheckpoint, GetHeaders, SubscribeBase,
+    BaseStatus, BaseUpdate, ChainFilter, Checkpoint, GetBlocks, GetCheckpoint, GetHeaders, SubscribeBase,
 };
 
 use crate::archive::Archive;
@@ -44,15 +44,7 @@ impl Validator {
                 continue;
             };
             let is_head = block.header.log_index >= self.log.get_tip_index() && self.check_head_is_current().is_ok();
-            let chains = block.chains.iter().filter(|update| request.chains.contains(update.chain.proof.index));
-            let chains = chains.map(|ChainUpdate { chain, inputs }| ChainUpdate {
-                chain: chain.clone(),
-                inputs: if request.include_inputs { inputs.clone() } else { Vec::new() },
-            });
-            let (header, certificate) = (block.header.clone(), block.certificate.clone());
-            let update =
-                BaseUpdate { header, certificate, chains: chains.collect(), registry: block.registry.clone(), is_head };
-            publisher.send(&update).await;
+            publisher.send_encoded(&block.encode_update(&request, is_head)).await;
             last_sent = Some(block);
         }
     }

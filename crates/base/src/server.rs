@@ -3,19 +3,15 @@
 use std::future::ready;
 use std::sync::Arc;
 
-use interlane_primitives::{NodeId, Slot};
+use interlane_primitives::NodeId;
 use interlane_wire::base::{
     GetBaseStatus, ListSettlementSnapshots, PostChange, PostDeliveries, PostEpochVote, PostEquivocation, PostFault,
     PostSlots,
 };
 use interlane_wire::{Method, Refusal};
-use tokio::sync::mpsc;
 
 use crate::admission::apply_to_all;
 use crate::validator::Validator;
-
-/// Slots that wait for an early check of their signatures. Any others are checked when they are proposed.
-const UNCHECKED_SLOT_CAPACITY: usize = 256;
 
 pub(crate) fn register_handlers(validator: &Arc<Validator>) {
     let shared = validator.clone();
@@ -34,15 +30,9 @@ pub(crate) fn register_handlers(validator: &Arc<Validator>) {
         validator.check_validator(peer).and_then(|()| validator.get_snapshot(request))
     });
 
-    let (unchecked_slots, receiver) = mpsc::channel(UNCHECKED_SLOT_CAPACITY);
-    validator.runtime().spawn(check_slot_signatures(validator.clone(), receiver));
-    serve_inline(validator, move |validator, peer, PostSlots(slots)| {
-        apply_to_all(slots, |slot| {
-            if validator.admit_slot(peer, &slot)? {
-                unchecked_slots.try_send(slot).ok();
-            }
-            Ok(())
-        })
+    validator.runtime().spawn(verify_queued_signatures(validator.clone()));
+    serve_inline(validator, |validator, peer, PostSlots(slots)| {
+        apply_to_all(slots, |slot| validator.admit_slot(peer, &slot))
     });
     serve_inline(validator, Validator::admit_attestation);
     serve_inline(validator, Validator::admit_ledger_transactions);
@@ -88,8 +78,9 @@ fn record_refusal<M: Method>(peer: NodeId, refusal: &Refusal) {
 }
 
 /// Fills the signature cache between blocks, which takes most signature checks out of the consensus round.
-async fn check_slot_signatures(validator: Arc<Validator>, mut receiver: mpsc::Receiver<Arc<Slot>>) {
-    while let Some(slot) = receiver.recv().await {
-        validator.run_blocking(move |validator| validator.signatures.verify_slot(&slot).ok()).await;
+async fn verify_queued_signatures(validator: Arc<Validator>) {
+    loop {
+        validator.signatures.queue_signal.notified().await;
+        validator.run_blocking(|validator| validator.signatures.verify_queued()).await;
     }
 }

@@ -1,50 +1,107 @@
-//! Signature checks that are done at most once.
+//! Signature checks that are done at most once, and in batches where possible.
 
 use std::collections::HashSet;
 
-use interlane_primitives::{Hash, Hashable, NetworkId, NodeSignature, SignatureError, SignatureVerifier, Slot};
+use interlane_primitives::{
+    Body, Hash, Hashable, NetworkId, NodeSignature, SignatureError, SignatureVerifier, Signed, Slot,
+    verify_signature_batch,
+};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 /// The cache holds between one and two times this many of the newest signatures.
 const GENERATION_SIZE: usize = 28_000;
+/// Queued signatures wait until there are this many. A block that needs them sooner checks them itself.
+const MIN_QUEUED_SIGNATURES: usize = 16;
+const MAX_QUEUED_SIGNATURES: usize = 8192;
+/// Bounds the work that one invalid signature wastes.
+const MAX_BATCH_SIZE: usize = 128;
+
+type SignedHash = (Hash, NodeSignature);
 
 /// Remembers valid signatures, so that an operation that was checked on arrival costs nothing when it is proposed.
 pub(crate) struct SignatureCache {
     network_id: NetworkId,
     /// The current generation, then the previous one.
-    generations: Mutex<[HashSet<(Hash, NodeSignature)>; 2]>,
+    generations: Mutex<[HashSet<SignedHash>; 2]>,
+    queue: Mutex<Vec<SignedHash>>,
+    /// Signalled when [`Self::verify_queued`] should run.
+    pub queue_signal: Notify,
 }
 
 impl SignatureCache {
     pub fn new(network_id: NetworkId) -> Self {
-        Self { network_id, generations: Mutex::default() }
+        Self { network_id, generations: Mutex::default(), queue: Mutex::default(), queue_signal: Notify::new() }
     }
 
-    /// Checks the signatures of `slot` and of its certificates, up to the first invalid one.
-    pub fn verify_slot(&self, slot: &Slot) -> Result<(), SignatureError> {
-        slot.header.verify(self)?;
-        slot.entries.iter().try_for_each(|entry| {
-            let hash = entry.certificate.manifest.compute_hash();
-            entry.certificate.signatures.iter().try_for_each(|signature| self.verify_signature(hash, signature))
-        })
-    }
-}
-
-impl SignatureVerifier for SignatureCache {
-    fn verify_signature(&self, hash: Hash, signature: &NodeSignature) -> Result<(), SignatureError> {
-        let key = (hash, *signature);
-        if self.generations.lock().iter().any(|generation| generation.contains(&key)) {
-            return Ok(());
+    /// Schedules an early check of as many of `signatures` as the queue takes.
+    pub fn enqueue_signatures(&self, signatures: impl IntoIterator<Item = SignedHash>) {
+        let mut queue = self.queue.lock();
+        let free_count = MAX_QUEUED_SIGNATURES - queue.len();
+        queue.extend(signatures.into_iter().take(free_count));
+        if queue.len() >= MIN_QUEUED_SIGNATURES {
+            self.queue_signal.notify_one();
         }
-        signature.verify(self.network_id, hash)?;
+    }
+
+    pub fn verify_queued(&self) {
+        let signatures = std::mem::take(&mut *self.queue.lock());
+        self.verify_batches(signatures.into_iter());
+    }
+
+    /// Caches the signatures of the slots and attestations of `body`, before the settlement rules ask for each.
+    pub fn verify_body(&self, body: &Body) {
+        let attestations = body.attestations.iter().map(|attestation| get_signed_hash(attestation));
+        self.verify_batches(body.slots.iter().flat_map(|slot| iter_slot_signatures(slot)).chain(attestations));
+    }
+
+    /// Stops at the first batch with an invalid signature. The rest are checked singly when they are needed.
+    fn verify_batches(&self, signatures: impl Iterator<Item = SignedHash>) {
+        let mut unknown = signatures.filter(|signature| !self.contains_signature(signature));
+        loop {
+            let batch: Vec<_> = unknown.by_ref().take(MAX_BATCH_SIZE).collect();
+            if batch.is_empty() || !verify_signature_batch(self.network_id, &batch) {
+                return;
+            }
+            self.insert_signatures(&batch);
+        }
+    }
+
+    fn contains_signature(&self, signature: &SignedHash) -> bool {
+        self.generations.lock().iter().any(|generation| generation.contains(signature))
+    }
+
+    fn insert_signatures(&self, signatures: &[SignedHash]) {
         let [current, previous] = &mut *self.generations.lock();
         if current.len() >= GENERATION_SIZE {
             std::mem::swap(current, previous);
             current.clear();
         }
-        current.insert(key);
+        current.extend(signatures);
+    }
+}
+
+impl SignatureVerifier for SignatureCache {
+    fn verify_signature(&self, hash: Hash, signature: &NodeSignature) -> Result<(), SignatureError> {
+        if !self.contains_signature(&(hash, *signature)) {
+            signature.verify(self.network_id, hash)?;
+            self.insert_signatures(&[(hash, *signature)]);
+        }
         Ok(())
     }
+}
+
+pub(crate) fn get_signed_hash<T: Hashable>(signed: &Signed<T>) -> SignedHash {
+    (signed.value.compute_hash(), signed.signature)
+}
+
+/// Returns the signatures of `slot` and of its certificates.
+pub(crate) fn iter_slot_signatures(slot: &Slot) -> impl Iterator<Item = SignedHash> {
+    let certificates = slot.entries.iter().flat_map(|entry| {
+        let hash = entry.certificate.manifest.compute_hash();
+        entry.certificate.signatures.iter().map(move |&signature| (hash, signature))
+    });
+    std::iter::once(get_signed_hash(&slot.header)).chain(certificates)
 }
 
 /// Accepts every signature. It is only for committed blocks, whose signatures a quorum has checked.
@@ -53,5 +110,45 @@ pub(crate) struct CheckedByQuorum;
 impl SignatureVerifier for CheckedByQuorum {
     fn verify_signature(&self, _hash: Hash, _signature: &NodeSignature) -> Result<(), SignatureError> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interlane_primitives::NodeKey;
+
+    use super::*;
+
+    #[test]
+    fn a_batch_caches_valid_signatures_and_no_altered_one() {
+        let network_id = NetworkId::default();
+        let sign_hash = |byte| {
+            let hash = Hash::repeat_byte(byte);
+            (hash, NodeKey::from_secret([byte % 3; 32]).sign_hash(network_id, hash))
+        };
+        let verify_all = |signatures: &[SignedHash]| {
+            let cache = SignatureCache::new(network_id);
+            cache.enqueue_signatures(signatures.iter().copied());
+            cache.verify_queued();
+            cache
+        };
+        let valid: Vec<_> = (0..8).map(sign_hash).collect();
+        let cache = verify_all(&valid);
+        assert!(valid.iter().all(|signature| cache.contains_signature(signature)));
+
+        for byte_index in 0..128 {
+            let (mut signatures, altered_index) = (valid.clone(), byte_index % valid.len());
+            let (hash, signature) = &mut signatures[altered_index];
+            let mut bytes = hash.iter_mut().chain(signature.signer.0.iter_mut()).chain(signature.bytes.iter_mut());
+            *bytes.nth(byte_index).unwrap() ^= 1;
+            let cache = verify_all(&signatures);
+            for (index, (hash, signature)) in signatures.iter().enumerate() {
+                assert_eq!(
+                    cache.verify_signature(*hash, signature).is_ok(),
+                    index != altered_index,
+                    "byte {byte_index}"
+                );
+            }
+        }
     }
 }

@@ -36,6 +36,7 @@ pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
         corrupt_method::<sequencer::SubscribeSequencer>,
         corrupt_method::<sequencer::ShareCertificates>,
         corrupt_method::<sequencer::ShareSlot>,
+        corrupt_method::<sequencer::ShareSlotPart>,
         corrupt_method::<storage::UploadBatches>,
         corrupt_method::<storage::GetBatches>,
         corrupt_method::<storage::OfferSnapshot>,

@@ -3,11 +3,13 @@
 use alloy_primitives::B512;
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::DecodeExt;
-use commonware_cryptography::{Signer, Verifier, ed25519};
+use commonware_cryptography::transcript::{Transcript, Version};
+use commonware_cryptography::{BatchEntry, BatchVerifier, Signer, Verifier, ed25519};
+use commonware_parallel::Sequential;
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, Hash, Hashable, NetworkId};
+use crate::{Bytes, Hash, Hashable, NetworkId, hash_value};
 
 /// A node's Ed25519 public key.
 #[derive(
@@ -104,12 +106,37 @@ pub struct NodeSignature {
 impl NodeSignature {
     /// Checks that `signer` signed `hash` for this network.
     pub fn verify(&self, network_id: NetworkId, hash: Hash) -> Result<(), SignatureError> {
-        let signature = ed25519::Signature::decode(Bytes::copy_from_slice(self.bytes.as_slice())).ok();
-        match (self.signer.to_public_key(), signature) {
-            (Some(key), Some(signature)) if key.verify(network_id.0.as_slice(), hash.as_slice(), &signature) => Ok(()),
+        match self.decode_parts() {
+            Some((key, signature)) if key.verify(network_id.0.as_slice(), hash.as_slice(), &signature) => Ok(()),
             _ => Err(SignatureError::Invalid { signer: self.signer, hash }),
         }
     }
+
+    fn decode_parts(&self) -> Option<(ed25519::PublicKey, ed25519::Signature)> {
+        self.signer.to_public_key().zip(ed25519::Signature::decode(Bytes::copy_from_slice(self.bytes.as_slice())).ok())
+    }
+}
+
+/// Returns whether [`NodeSignature::verify`] accepts all of `signatures`, each on its hash, at a part of the cost.
+///
+/// The library follows ZIP 215, under which both checks accept the same signatures.
+pub fn verify_signature_batch(network_id: NetworkId, signatures: &[(Hash, NodeSignature)]) -> bool {
+    let parts: Option<Vec<_>> = signatures.iter().map(|(_, signature)| signature.decode_parts()).collect();
+    let Some(parts) = parts else { return false };
+    // The coefficients depend on every signature, so no signer can choose errors that cancel out.
+    let seed = hash_value("signature-batch", &(network_id, signatures));
+    parts.is_empty()
+        || ed25519::PublicKey::verify_batch(
+            &mut Transcript::new(seed.as_slice(), Version::V1).noise(b"coefficients"),
+            &parts,
+            |index, (public_key, signature)| BatchEntry {
+                namespace: network_id.0.as_slice(),
+                message: signatures[index].0.as_slice(),
+                public_key,
+                signature,
+            },
+            &Sequential,
+        )
 }
 
 /// Why a signature or a quorum of signatures was refused.

@@ -64,7 +64,7 @@ pub struct SlotEntry {
 
 impl SlotEntry {
     /// Returns the selected batches. Indexes past the manifest, which the base layer refuses, select nothing.
-    pub fn batches(&self) -> impl Iterator<Item = &BatchInfo> {
+    pub fn batches(&self) -> impl Iterator<Item = &BatchInfo> + Clone {
         self.batch_indexes.iter().filter_map(|&index| self.certificate.manifest.batches.get(usize::from(index)))
     }
 }

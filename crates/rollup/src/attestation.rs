@@ -1,9 +1,10 @@
 //! Signs the commitments of all hosted chains together, and sends them to every validator.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_primitives::{Attestation, CommitmentReport, Hashable};
+use interlane_primitives::{Attestation, CommitmentReport, Hashable, Registry};
 use interlane_wire::base::PostAttestation;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -11,7 +12,10 @@ use tokio::sync::Notify;
 use crate::node::Node;
 
 /// Least time between two signatures. The blocks of one slot finish within about this time.
-const SIGNING_INTERVAL: Duration = Duration::from_millis(2);
+const MIN_SIGNING_INTERVAL: Duration = Duration::from_millis(2);
+/// Every validator receives every attestation, so the interval grows with the network. This allows all verifiers
+/// together 5,000 signatures a second. See `journal/busy-rollups.md`.
+const SIGNING_INTERVAL_PER_VERIFIER: Duration = Duration::from_micros(200);
 /// Commitments under one signature. A base block that uses one of them holds the hashes of all.
 const MAX_ATTESTED_COMMITMENTS: usize = 256;
 
@@ -31,6 +35,8 @@ impl ReportQueue {
 
 pub(crate) async fn post_attestations(node: Arc<Node>) {
     let network = &node.network;
+    let mut registry = node.get_registry();
+    let mut interval = compute_signing_interval(&registry);
     loop {
         node.reports.pushed.notified().await;
         let reports = std::mem::take(&mut *node.reports.reports.lock());
@@ -40,6 +46,15 @@ pub(crate) async fn post_attestations(node: Arc<Node>) {
             network
                 .broadcast(node.base_client.validators(), &PostAttestation { attestation, reports: reports.to_vec() });
         }
-        node.runtime.sleep(SIGNING_INTERVAL).await;
+        if !Arc::ptr_eq(&registry, &node.get_registry()) {
+            registry = node.get_registry();
+            interval = compute_signing_interval(&registry);
+        }
+        node.runtime.sleep(interval).await;
     }
+}
+
+fn compute_signing_interval(registry: &Registry) -> Duration {
+    let verifiers = BTreeSet::from_iter(registry.chains.iter().skip(1).flat_map(|spec| &spec.verifiers));
+    MIN_SIGNING_INTERVAL.max(SIGNING_INTERVAL_PER_VERIFIER * verifiers.len() as u32)
 }

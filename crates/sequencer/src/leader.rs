@@ -7,7 +7,6 @@ use interlane_follower::BaseView;
 use interlane_primitives::limits::MAX_SLOT_BYTES;
 use interlane_primitives::{Header, Slot, SlotEntry, codec};
 use interlane_wire::base::PostSlots;
-use interlane_wire::sequencer::ShareSlot;
 use tracing::info;
 
 use crate::batcher::has_usable_header;
@@ -147,8 +146,9 @@ fn pack_entries(sequencer: &Sequencer, selection: Selection) -> Vec<SlotEntry> {
 }
 
 fn publish_slot(sequencer: &Sequencer, slot: Arc<Slot>) {
-    sequencer.previews.publish_slot(&slot.split_by_chain());
+    let inputs = slot.split_by_chain();
+    sequencer.previews.publish_slot(&inputs);
     sequencer.network.broadcast(&sequencer.genesis.validators, &PostSlots(vec![slot.clone()]));
-    peers::notify_others(sequencer, &sequencer.base.get_view().registry().sequencers, &ShareSlot(slot));
+    peers::share_slot(sequencer, &slot, &inputs);
     metrics::counter!("interlane_sequencer_slots_total").increment(1);
 }

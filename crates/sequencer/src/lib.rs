@@ -1,8 +1,9 @@
 //! The shared sequencer. It holds no durable state and decides nothing final.
 //!
 //! Transactions and deliveries pass through `admission` into the `batcher`, whose batches `uploads` has certified by
-//! their storage group. Every sequencer keeps the same `order_book` of certificates and slots. The leader signs slots
-//! from it (`leader`), and the others use it to judge the leader (`watchdog`) and to take over without losing a batch.
+//! their storage group. The sequencers that may lead keep the same `order_book` of certificates and slots. The leader
+//! signs slots from it (`leader`), and the others use it to judge the leader (`watchdog`) and to take over without
+//! losing a batch. A sequencer that never leads keeps only its own batches there.
 
 mod admission;
 mod batcher;

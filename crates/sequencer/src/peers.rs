@@ -1,11 +1,12 @@
 //! What sequencers tell each other: certificates, slots and signs of equivocation.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use interlane_primitives::{NodeId, Signed, Slot, SlotHeader};
+use interlane_primitives::{ChainId, NodeId, Signed, Slot, SlotEntry, SlotHeader, SlotInput};
 use interlane_wire::Method;
 use interlane_wire::base::PostEquivocation;
-use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareLosingSlot, ShareSlot};
+use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareLosingSlot, ShareSlot, ShareSlotPart};
 
 use crate::Sequencer;
 
@@ -15,6 +16,7 @@ const MAX_RESENT_SLOTS: usize = 256;
 pub(crate) fn register_handlers(sequencer: &Arc<Sequencer>) {
     register_handler(sequencer, receive_certificates);
     register_handler(sequencer, receive_slot);
+    register_handler(sequencer, receive_slot_part);
     register_handler(sequencer, resend_slots);
     register_handler(sequencer, |sequencer, _, ShareLosingSlot(header)| report_conflict(sequencer, &header));
 }
@@ -42,23 +44,58 @@ fn receive_certificates(sequencer: &Sequencer, peer: NodeId, ShareCertificates(c
     }
 }
 
-/// The connection authenticates the signer, so the signature is checked only if it becomes evidence.
+/// Sends `slot`, which gives `inputs`, whole to the sequencers that may lead, and to each other one its own part.
+pub(crate) fn share_slot(sequencer: &Sequencer, slot: &Arc<Slot>, inputs: &BTreeMap<ChainId, SlotInput>) {
+    let order_book = sequencer.order_book.lock();
+    let registry = order_book.view().registry();
+    notify_others(sequencer, registry.leaders(), &ShareSlot(slot.clone()));
+    let mut parts = BTreeMap::<u16, Vec<SlotEntry>>::new();
+    for entry in &slot.entries {
+        // A certificate does not name its uploader, which is a batcher of each of its chains.
+        let mut specs = entry.batches().filter_map(|batch| order_book.find_rollup(batch.chain));
+        for batcher in specs.next().into_iter().flat_map(|spec| &spec.batchers) {
+            if specs.clone().all(|spec| spec.batchers.contains(batcher)) {
+                parts.entry(*batcher).or_default().push(entry.clone());
+            }
+        }
+    }
+    for (index, &peer) in (0..=u16::MAX).zip(&registry.sequencers).skip(registry.leaders().len()) {
+        let entries = parts.remove(&index).unwrap_or_default();
+        let chains = BTreeSet::from_iter(entries.iter().flat_map(SlotEntry::batches).map(|batch| batch.chain));
+        let inputs = chains.into_iter().map(|chain| (chain, inputs[&chain].clone())).collect();
+        sequencer.network.notify(peer, &ShareSlotPart { header: slot.header.clone(), entries, inputs });
+    }
+}
+
 fn receive_slot(sequencer: &Sequencer, peer: NodeId, ShareSlot(slot): ShareSlot) {
-    if slot.header.signature.signer != peer || slot.header.value.entries_hash != Slot::hash_entries(&slot.entries) {
+    if slot.header.value.entries_hash == Slot::hash_entries(&slot.entries) {
+        accept_slot(sequencer, peer, slot.split_by_chain(), slot);
+    }
+}
+
+/// Nothing proves the entries of a part, so a sequencer that votes against censorship ignores it.
+fn receive_slot_part(sequencer: &Sequencer, peer: NodeId, ShareSlotPart { header, entries, inputs }: ShareSlotPart) {
+    if !sequencer.base.get_view().registry().leaders().contains(&sequencer.network.node_id()) {
+        accept_slot(sequencer, peer, inputs.into_iter().collect(), Arc::new(Slot { header, entries }));
+    }
+}
+
+/// The connection authenticates the signer, so the signature is checked only if it becomes evidence.
+fn accept_slot(sequencer: &Sequencer, peer: NodeId, mut inputs: BTreeMap<ChainId, SlotInput>, slot: Arc<Slot>) {
+    if slot.header.signature.signer != peer {
         return;
     }
     report_conflict(sequencer, &slot.header);
-    let view = sequencer.base.get_view();
-    let is_new = sequencer.order_book.lock().insert_slot(slot.clone(), sequencer.runtime().now());
+    let (view, mut order_book) = (sequencer.base.get_view(), sequencer.order_book.lock());
+    let is_new = order_book.insert_slot(slot.clone(), sequencer.runtime().now());
     // A rollup node subscribes to its own batchers only. They forward its input unless the leader is one of them.
     let head = &view.head().header;
     if is_new && head.epoch.leader == peer && slot.header.value.number > head.slot_tip.number {
-        let (registry, mut parts) = (view.registry(), slot.split_by_chain());
-        parts.retain(|&chain, _| {
-            let spec = registry.find_chain(chain);
-            spec.is_some_and(|(_, spec)| registry.iter_batchers(spec).all(|batcher| batcher != peer))
+        inputs.retain(|&chain, _| {
+            let spec = order_book.find_rollup(chain);
+            spec.is_some_and(|spec| view.registry().iter_batchers(spec).all(|batcher| batcher != peer))
         });
-        sequencer.previews.publish_slot(&parts);
+        sequencer.previews.publish_slot(&inputs);
     }
 }
 

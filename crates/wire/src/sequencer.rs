@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{
-    AvailabilityCertificate, Batch, Bytes, ChainId, Delivery, Signed, Slot, SlotHeader, SlotInput,
+    AvailabilityCertificate, Batch, Bytes, ChainId, Delivery, Signed, Slot, SlotEntry, SlotHeader, SlotInput,
 };
 
 use crate::Refusal;
@@ -18,6 +18,7 @@ crate::define_methods! {
     311: ShareSlot => (),
     312: ShareLosingSlot => (),
     313: RequestSlots => (),
+    314: ShareSlotPart => (),
 }
 
 /// Results in one answer to [`SubmitDeliveries`]. A request of the maximum size has fewer deliveries.
@@ -92,6 +93,16 @@ pub struct ShareCertificates(pub Vec<Arc<AvailabilityCertificate>>);
 /// Notification, from its signer only: a slot that is on its way to the base layer.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ShareSlot(pub Arc<Slot>);
+
+/// Notification, from its signer only: what a sequencer that never leads gets in place of [`ShareSlot`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ShareSlotPart {
+    pub header: Signed<SlotHeader>,
+    /// The entries that the receiver may have uploaded.
+    pub entries: Vec<SlotEntry>,
+    /// The slot's whole input for each chain of those entries.
+    pub inputs: Vec<(ChainId, SlotInput)>,
+}
 
 /// Notification, from sequencers only: a slot of the current epoch whose number another slot took on the base layer.
 ///

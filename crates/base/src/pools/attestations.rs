@@ -16,7 +16,7 @@ type SharedAttestation = Arc<Signed<Attestation>>;
 /// The attestations in a block, by address: two that claim the same signature need not be equal.
 type IncludedAttestations = HashSet<*const Signed<Attestation>>;
 
-/// Most attestations are superseded before a block needs them, so their signatures are checked only on selection.
+/// Admission does not wait for the check of a signature, so selection asks the signature cache.
 #[derive(Default)]
 pub(crate) struct AttestationPool(BTreeMap<ChainIndex, ChainCandidates>);
 

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use interlane_follower::BaseView;
 use interlane_primitives::limits::MAX_SLOT_BYTES;
 use interlane_primitives::{
-    AvailabilityCertificate, ChainId, ChainIndex, Hash, Header, Height, NetworkId, NodeId, Parameters, Signed, Slot,
-    SlotHeader, SlotTip, codec,
+    AvailabilityCertificate, ChainId, ChainIndex, ChainSpec, Hash, Header, Height, NetworkId, NodeId, Parameters,
+    Signed, Slot, SlotHeader, SlotTip, codec,
 };
 use interlane_runtime::Instant;
 
@@ -95,6 +95,10 @@ impl OrderBook {
 
     pub fn view_received_at(&self) -> Instant {
         self.view_received_at
+    }
+
+    pub fn find_rollup(&self, chain: ChainId) -> Option<&ChainSpec> {
+        self.view.registry().chains.get(usize::from(self.chain_indexes.get(&chain)?.0))
     }
 
     /// Returns the end of the modelled chain.
