@@ -66,6 +66,17 @@ impl Endpoints {
         }
     }
 
+    /// Returns whether every endpoint answers `request` with `None`. One that fails may be the only honest one.
+    pub async fn is_absent_everywhere<T, F>(&self, request: impl Fn(HttpClient) -> F) -> bool
+    where
+        F: Future<Output = Result<Option<T>, ClientError>>,
+    {
+        let request = &request;
+        let answers =
+            (0..self.endpoints.len()).map(|index| async move { request(self.connect_endpoint(index)?).await });
+        futures::future::join_all(answers).await.iter().all(|answer| matches!(answer, Ok(None)))
+    }
+
     /// Asks each endpoint at most once.
     async fn query_endpoints<T, F>(&self, request: &impl Fn(HttpClient) -> F) -> Result<Option<T>, ClientError>
     where

@@ -163,22 +163,28 @@ impl Client {
 
     /// Returns the receipt of the transaction with `hash`, if it is finalized.
     pub async fn get_receipt(&self, chain: ChainId, hash: Hash) -> Result<Option<TransactionReceipt>, ClientError> {
-        let fetch_receipt = async |rpc: HttpClient| {
-            if !self.options.trusts_nodes {
-                let proof = rpc.get_transaction_proof(hash).await?;
-                return Ok(proof.map(|proof| self.verifier.verify_receipt(chain, hash, &proof.0)).transpose()?);
-            }
-            let receipt: Option<alloy_rpc_types_eth::TransactionReceipt> =
-                rpc.request("eth_getTransactionReceipt", [hash]).await?;
-            Ok(receipt.map(|receipt| TransactionReceipt {
-                hash,
-                block_number: receipt.block_number.unwrap_or_default(),
-                is_success: receipt.status(),
-                gas_used: receipt.gas_used,
-                logs: receipt.logs().iter().map(|log| log.inner.clone()).collect(),
-            }))
-        };
-        self.get_endpoints(chain)?.find_answer(fetch_receipt).await
+        self.get_endpoints(chain)?.find_answer(|rpc| self.fetch_receipt(rpc, chain, hash)).await
+    }
+
+    async fn fetch_receipt(
+        &self,
+        rpc: HttpClient,
+        chain: ChainId,
+        hash: Hash,
+    ) -> Result<Option<TransactionReceipt>, ClientError> {
+        if !self.options.trusts_nodes {
+            let proof = rpc.get_transaction_proof(hash).await?;
+            return Ok(proof.map(|proof| self.verifier.verify_receipt(chain, hash, &proof.0)).transpose()?);
+        }
+        let receipt: Option<alloy_rpc_types_eth::TransactionReceipt> =
+            rpc.request("eth_getTransactionReceipt", [hash]).await?;
+        Ok(receipt.map(|receipt| TransactionReceipt {
+            hash,
+            block_number: receipt.block_number.unwrap_or_default(),
+            is_success: receipt.status(),
+            gas_used: receipt.gas_used,
+            logs: receipt.logs().iter().map(|log| log.inner.clone()).collect(),
+        }))
     }
 
     /// Waits until the transaction with `hash` is finalized.
@@ -207,7 +213,7 @@ impl Client {
         for attempt in 1.. {
             sleep(self.get_retry_interval()).await;
             // The interval since the nonce was proved lets an honest node catch up with a node that hides the receipt.
-            if was_nonce_used && matches!(self.get_receipt(chain, hash).await, Ok(None)) {
+            if was_nonce_used && endpoints.is_absent_everywhere(|rpc| self.fetch_receipt(rpc, chain, hash)).await {
                 break;
             }
             endpoints.prefer_endpoint(attempt);

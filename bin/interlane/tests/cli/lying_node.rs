@@ -171,6 +171,16 @@ async fn client_detects_each_lie_and_fails_over() {
     let trusting = Client::with_options(alone.network().clone(), options).unwrap();
     assert_eq!(trusting.get_message(source, invented).await.unwrap().unwrap().status, Status::Executed);
 
+    // The node hides a receipt while the other endpoint fails. A claim that the nonce was taken would cause a resend.
+    let [_, client] = source_node.set_answers(vec![(RECEIPT, Value::Null), (SUBMIT, json!(invented))]);
+    let transaction = client.sign_transaction(&wallet, client.build_send(&call)).await.unwrap();
+    client.execute_transaction(&transaction).await.unwrap();
+    let mut degraded = network.clone();
+    degraded.rollups[0].rpc_urls = vec![source_node.url.clone(), format!("{}0", network.rollups[0].rpc_urls[0])];
+    let options = ClientOptions { timeout: Duration::from_secs(5), ..ClientOptions::new(&network.genesis.parameters) };
+    let result = Client::with_options(degraded, options).unwrap().execute_transaction(&transaction).await;
+    assert!(matches!(result, Err(ClientError::Timeout { .. })), "{result:?}");
+
     // The node denies knowing a message.
     let [_, client] = source_node.set_answers(vec![(STATUS, Value::Null)]);
     let task = tokio::spawn(async move { client.relay_message(source, paid.id).await });
