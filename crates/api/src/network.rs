@@ -1,6 +1,7 @@
 //! `network.json`: what a client needs to find a network and to check its answers.
 
 use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use interlane_primitives::{Address, ChainId, Genesis, Hash};
@@ -124,11 +125,13 @@ impl NetworkFile {
         }
     }
 
-    /// Replaces the file at `path` atomically. Only its owner can read it, because it can hold private keys.
+    /// Replaces the file at `path` atomically. If it holds private keys, only its owner can read it.
     pub fn write(&self, path: &Path) -> Result<(), NetworkFileError> {
         let replace_file = || -> io::Result<()> {
             let path = std::path::absolute(path)?;
-            let mut file = tempfile::NamedTempFile::new_in(path.parent().ok_or(io::ErrorKind::IsADirectory)?)?;
+            let permissions = PermissionsExt::from_mode(if self.accounts.is_empty() { 0o644 } else { 0o600 });
+            let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+            let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
             writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
             file.as_file().sync_all()?;
             file.persist(path)?;

@@ -1,6 +1,6 @@
 //! The procedures of `docs/operations.md`, on the example topology, while payments flow on every channel.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, os::unix::fs::PermissionsExt};
 
 use interlane_client::{Client, NetworkFile, SendRequest};
 use interlane_node::{
@@ -132,6 +132,9 @@ async fn add_rollup_and_asset(deployment: &Deployment) {
     deployment.apply_change(&[format!("add-rollup --name bonds --chain-id 52004 {nodes}"), add_asset]).await;
     deployment.wait_for_registry(|registry| registry.chains.len() == 5).await;
     deployment.workspace.run_command("registry --network network.json --update").await;
+    // A service user must be able to read the file that root has updated.
+    let get_mode = |name| deployment.workspace.get_path(name).metadata().unwrap().permissions().mode();
+    assert_eq!(get_mode("network.json"), get_mode("topology.toml"));
     let network = deployment.read_network();
     let (source, destination, asset) = (network.base.chain_id, network.rollups[3].chain_id, network.assets[2].address);
     let (client, deposit) = (
