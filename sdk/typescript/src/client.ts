@@ -1,6 +1,16 @@
 /** Verified reads, waits and relaying. None of them needs a key. */
 
-import { bytesToHex, getAddress, parseEventLogs, zeroAddress, type Address, type Hash, type Hex, type Log } from "viem";
+import {
+  bytesToHex,
+  getAddress,
+  isAddress,
+  parseEventLogs,
+  zeroAddress,
+  type Address,
+  type Hash,
+  type Hex,
+  type Log,
+} from "viem";
 import { gatewayAbi, gatewayAddress } from "./abi.js";
 import { deliveryCoder } from "./encoding.js";
 import { Endpoints, pollUntilFound } from "./endpoints.js";
@@ -45,24 +55,27 @@ export class InterlaneClient {
     this.#assets = network.genesis.registry.assets;
   }
 
-  /** Returns the index and address of the asset with the symbol or address `asset`. */
+  /** Returns the index and address of the asset with the address or the unique symbol `asset`. */
   async resolveAsset(asset: string): Promise<{ index: number; address: Address }> {
     const text = asset.trim().toLowerCase();
-    const findAsset = (assets: Genesis["registry"]["assets"]) => {
-      const index = assets.findIndex(({ symbol, address }) =>
-        [symbol, address].some((name) => name.toLowerCase() === text),
-      );
-      if (index < 0) return null;
+    const findAssets = (assets: Genesis["registry"]["assets"]) => {
+      const field = isAddress(text) ? "address" : "symbol";
+      const matches = assets.filter((spec) => spec[field].toLowerCase() === text);
+      if (matches.length === 0) return null;
       this.#assets = assets;
-      return { index, address: assets[index].address };
+      return matches.map((spec) => ({ index: assets.indexOf(spec), address: spec.address }));
     };
     const found =
-      findAsset(this.#assets) ??
+      findAssets(this.#assets) ??
       (await this.#requestProof(this.network.base.chainId, "getRegistryProof", [], (proof) =>
-        findAsset(this.lightClient.verifyRegistry(proof).assets),
+        findAssets(this.lightClient.verifyRegistry(proof).assets),
       ));
     if (!found) throw new RangeError(`unknown asset ${asset}`);
-    return found;
+    if (found.length > 1) {
+      const addresses = found.map(({ address }) => address).join(" or ");
+      throw new RangeError(`several assets have the symbol ${asset}; use ${addresses}`);
+    }
+    return found[0];
   }
 
   /** Returns the proved finalized balance of `address`, which reflects every outcome that this client has proved. */

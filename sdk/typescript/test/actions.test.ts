@@ -148,3 +148,13 @@ test("with the operators and sequencers dead too, a withdrawal is forced through
   assert.equal(await interlane.waitForOutcome(message), "executed");
   assert.equal(await interlane.getBalance({ chain: network.base.name, address: recipient }), 7n);
 });
+
+test("a symbol that two assets share, or that is an address, selects no other asset", async () => {
+  const altered = structuredClone(network);
+  const { assets } = altered.genesis.registry;
+  const [first, second] = [`0x${"11".repeat(20)}`, `0x${"22".repeat(20)}`] as const;
+  assets.push({ ...assets[1], symbol: second, address: first }, { ...assets[1], address: second });
+  const client = new InterlaneClient(altered);
+  await assert.rejects(client.resolveAsset(token), /several assets have the symbol/);
+  assert.deepEqual(await client.resolveAsset(second), { index: 3, address: second });
+});
