@@ -13,7 +13,7 @@ const MAX_PERCENTILES: usize = 100;
 
 /// Returns the fee history up to `newest`.
 ///
-/// Rewards are always 0. A priority fee buys nothing here, and wallets copy the rewards into their next transaction.
+/// Rewards are always 0. Wallets copy them into their next transaction, and a priority fee helps only in an overload.
 pub(super) fn build_fee_history(
     view: &View,
     block_count: u64,
