@@ -1,13 +1,10 @@
 //! Learns where the queues of waiting deliveries stand. The base layer holds only the root over those counters.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use interlane_follower::fetch_consumed_counts;
-use interlane_primitives::{BlockRef, ChainId, QueueId};
-use interlane_runtime::Task;
+use interlane_follower::{fetch_consumed_counts, refresh_stale_queues};
+use interlane_primitives::{BlockRef, QueueId};
 
 use crate::validator::Validator;
 
@@ -15,21 +12,10 @@ use crate::validator::Validator;
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Keeps at most one request outstanding for each consumer.
 pub(crate) async fn refresh_consumed_counts(validator: Arc<Validator>) {
-    let mut requests = BTreeMap::<ChainId, Task<_>>::new();
-    loop {
-        validator.runtime().sleep(CHECK_INTERVAL).await;
-        requests.retain(|_, task| task.now_or_never().is_none());
-        let mut stale = BTreeMap::<ChainId, Vec<QueueId>>::new();
-        for queue in validator.pools.forced.lock().deliveries.list_stale_queues(0) {
-            stale.entry(queue.consumer).or_default().push(queue);
-        }
-        for (consumer, queues) in stale {
-            let start_request = || validator.runtime().spawn(fetch_counts(validator.clone(), queues));
-            requests.entry(consumer).or_insert_with(start_request);
-        }
-    }
+    let list_stale_queues = || validator.pools.forced.lock().deliveries.list_stale_queues(0);
+    let refresh_counts = |queues| fetch_counts(validator.clone(), queues);
+    refresh_stale_queues(validator.runtime(), CHECK_INTERVAL, list_stale_queues, refresh_counts).await;
 }
 
 /// After a failure the queues stay stale, and are requested again.

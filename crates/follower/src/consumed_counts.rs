@@ -1,12 +1,14 @@
 //! Proved counts of consumed entries. The base layer holds only the root over them, so they come from rollup nodes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use interlane_merkle::verify_inclusion;
 use interlane_network::Network;
 use interlane_primitives::{BlockRef, ChainId, Hash, QueueId, Registry};
+use interlane_runtime::{Runtime, Task};
 use interlane_wire::rollup::{ChannelProofs, GetChannels};
 use rand::seq::IteratorRandom;
 
@@ -16,6 +18,27 @@ pub fn verify_channel_proofs(proofs: &ChannelProofs, chain: ChainId, chains_root
     commitment.chain == chain
         && verify_inclusion(chains_root, &proofs.chain).is_ok()
         && proofs.channels.iter().all(|channel| verify_inclusion(commitment.outbox_root, channel).is_ok())
+}
+
+/// Every `interval`, spawns `refresh_counts` for the stale queues of each consumer that has no such task running.
+pub async fn refresh_stale_queues<F: Future<Output = ()> + Send + 'static>(
+    runtime: &Runtime,
+    interval: Duration,
+    list_stale_queues: impl Fn() -> Vec<QueueId>,
+    refresh_counts: impl Fn(Vec<QueueId>) -> F,
+) {
+    let mut tasks = BTreeMap::<ChainId, Task<()>>::new();
+    loop {
+        runtime.sleep(interval).await;
+        tasks.retain(|_, task| task.now_or_never().is_none());
+        let mut stale = BTreeMap::<ChainId, Vec<QueueId>>::new();
+        for queue in list_stale_queues() {
+            stale.entry(queue.consumer).or_default().push(queue);
+        }
+        for (consumer, queues) in stale {
+            tasks.entry(consumer).or_insert_with(|| runtime.spawn(refresh_counts(queues)));
+        }
+    }
 }
 
 /// Returns the finalized consumed count of each of `queues`, which share one consumer, from a node of it.

@@ -12,7 +12,7 @@ mod view;
 mod watch;
 
 pub use client::BaseClient;
-pub use consumed_counts::{fetch_consumed_counts, verify_channel_proofs};
+pub use consumed_counts::{fetch_consumed_counts, refresh_stale_queues, verify_channel_proofs};
 pub use error::{FeedError, FetchError, VerificationError};
 pub use feed::BaseFeed;
 pub use light_client::{FinalizedHeader, FinalizedState, LightClient};

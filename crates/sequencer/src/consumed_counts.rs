@@ -1,13 +1,10 @@
 //! Tells the delivery pool where its queues stand in finalized state.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use interlane_follower::fetch_consumed_counts;
-use interlane_primitives::{BlockRef, ChainId, QueueId};
-use interlane_runtime::Task;
+use interlane_follower::{fetch_consumed_counts, refresh_stale_queues};
+use interlane_primitives::{BlockRef, QueueId};
 
 use crate::Sequencer;
 use crate::batcher::get_finalized_time_ms;
@@ -16,22 +13,13 @@ use crate::batcher::get_finalized_time_ms;
 const CHECK_INTERVAL: Duration = Duration::from_millis(40);
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(400);
 
-/// Keeps at most one request outstanding for each consumer.
 pub(crate) async fn refresh_consumed_counts(sequencer: Arc<Sequencer>) {
-    let mut requests = BTreeMap::<ChainId, Task<_>>::new();
-    loop {
-        sequencer.runtime().sleep(CHECK_INTERVAL).await;
-        requests.retain(|_, task| task.now_or_never().is_none());
+    let list_stale_queues = || {
         let now_ms = get_finalized_time_ms(&sequencer.base.get_view(), sequencer.parameters());
-        let mut stale = BTreeMap::<ChainId, Vec<QueueId>>::new();
-        for queue in sequencer.batcher.lock().deliveries.list_stale_queues(now_ms) {
-            stale.entry(queue.consumer).or_default().push(queue);
-        }
-        for (consumer, queues) in stale {
-            let start_request = || sequencer.runtime().spawn(fetch_counts(sequencer.clone(), queues));
-            requests.entry(consumer).or_insert_with(start_request);
-        }
-    }
+        sequencer.batcher.lock().deliveries.list_stale_queues(now_ms)
+    };
+    let refresh_counts = |queues| fetch_counts(sequencer.clone(), queues);
+    refresh_stale_queues(sequencer.runtime(), CHECK_INTERVAL, list_stale_queues, refresh_counts).await;
 }
 
 /// After a failure the queues stay stale, and are requested again.

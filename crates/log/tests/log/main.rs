@@ -5,7 +5,7 @@ mod cluster;
 use std::time::Duration;
 
 use cluster::{BLOCK_TIME, Cluster, HOSTS};
-use interlane_primitives::{CertificateVerifier, Hash, Hashable, LogCertificate, NetworkId, codec};
+use interlane_primitives::{CertificateVerifier, Hash, Hashable, Header, LogCertificate, NetworkId, codec};
 use interlane_runtime::simulation::{LinkConfig, Simulation};
 use rand::Rng;
 
@@ -84,6 +84,23 @@ fn proposer_restored_with_its_vote_mark_does_not_vote_twice_in_its_view() {
     });
 }
 
+/// Returns the newest committed header, 200 microseconds times `step` after the next proposal is due.
+async fn read_tip_within_view(simulation: &Simulation, cluster: &Cluster, step: u64) -> Header {
+    cluster.proposer.subscribe().changed().await.unwrap();
+    simulation.sleep(BLOCK_TIME + Duration::from_micros(200 * step)).await;
+    let (&replica, log) = cluster.logs.iter().max_by_key(|(_, log)| log.get_tip_index()).unwrap();
+    cluster.read_header(replica, log.get_tip_index()).await
+}
+
+/// Restarts every replica, and checks that all still have `committed`.
+async fn assert_survives_restart(cluster: &mut Cluster, committed: &Header) {
+    for index in 0..HOSTS.len() {
+        cluster.start_replica(index).await;
+    }
+    cluster.wait_for_agreement().await;
+    cluster.assert_committed(committed).await;
+}
+
 fn request_forced_rejoin(simulation: &Simulation, index: usize) {
     simulation.start_process(HOSTS[index]).open_key_directory().unwrap().write_file("force-rejoin", b"").unwrap();
 }
@@ -93,10 +110,7 @@ fn two_replicas_with_empty_disks_halt_until_forced_and_then_keep_every_committed
     Simulation::run(7, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone()).await;
         for step in 0..40 {
-            cluster.proposer.subscribe().changed().await.unwrap();
-            simulation.sleep(BLOCK_TIME + Duration::from_micros(200 * step as u64)).await;
-            let (&replica, log) = cluster.logs.iter().max_by_key(|(_, log)| log.get_tip_index()).unwrap();
-            let committed = cluster.read_header(replica, log.get_tip_index()).await;
+            let committed = read_tip_within_view(&simulation, &cluster, step as u64).await;
             let lost_replicas = [step % 4, (step + 1 + step / 4 % 2) % 4];
             lost_replicas.iter().for_each(|&index| simulation.wipe_disk(HOSTS[index]));
             for index in lost_replicas {
@@ -107,11 +121,7 @@ fn two_replicas_with_empty_disks_halt_until_forced_and_then_keep_every_committed
 
             HOSTS.iter().for_each(|host| simulation.kill_process(host));
             lost_replicas.iter().for_each(|&index| request_forced_rejoin(&simulation, index));
-            for index in 0..4 {
-                cluster.start_replica(index).await;
-            }
-            cluster.wait_for_agreement().await;
-            cluster.assert_committed(&committed).await;
+            assert_survives_restart(&mut cluster, &committed).await;
         }
     });
 }
@@ -155,16 +165,9 @@ fn f25_power_loss_of_all_replicas_at_any_point_of_a_view_loses_no_committed_entr
     Simulation::run(4, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone()).await;
         for step in 0..30 {
-            cluster.proposer.subscribe().changed().await.unwrap();
-            simulation.sleep(BLOCK_TIME + Duration::from_micros(200 * step)).await;
-            let (&replica, log) = cluster.logs.iter().max_by_key(|(_, log)| log.get_tip_index()).unwrap();
-            let committed = cluster.read_header(replica, log.get_tip_index()).await;
+            let committed = read_tip_within_view(&simulation, &cluster, step).await;
             HOSTS.iter().for_each(|host| simulation.cut_power(host));
-            for index in 0..4 {
-                cluster.start_replica(index).await;
-            }
-            cluster.wait_for_agreement().await;
-            cluster.assert_committed(&committed).await;
+            assert_survives_restart(&mut cluster, &committed).await;
         }
     });
 }
