@@ -1,8 +1,10 @@
 //! The allocation file: a chain's accounts at block 0.
 
+use std::sync::Arc;
+
 use alloy_primitives::keccak256;
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_merkle::StateTrie;
+use interlane_merkle::{MemoryBudget, StateTrie, compare_state_keys};
 use interlane_primitives::codec::{self, DecodeError};
 use interlane_primitives::{Address, Amount, AssetIndex, Bytes, ChainGenesis, Hash, Hashable};
 use rayon::prelude::*;
@@ -47,10 +49,12 @@ impl AccountGroup {
         self.addresses.len() * (1 + token_count + usize::from(!self.code.is_empty()) + self.storage.len())
     }
 
-    fn append_entries(&self, entries: &mut Vec<(Hash, Hash)>) {
+    /// Appends each key with the index of its value in `values`, which takes half the memory of a copy of the value.
+    fn append_entries(&self, keys: &mut Vec<(Hash, u32)>, values: &mut Vec<Hash>) {
         let mut append = |derive_key: &(dyn Fn(Address) -> Hash + Sync), value: Hash| {
-            entries
-                .par_extend(self.addresses.par_iter().with_min_len(4096).map(|&address| (derive_key(address), value)));
+            let value_index = u32::try_from(values.len()).expect("an allocation has fewer than 2^32 values");
+            keys.par_extend(self.addresses.par_iter().with_min_len(4096).map(|&address| (derive_key(address), value_index)));
+            values.push(value);
         };
         let has_code = !self.code.is_empty();
         let mut account = Account { has_code, nonce: has_code.into(), balance: 0 };
@@ -94,17 +98,19 @@ impl Allocation {
 
     /// Checks the allocation, and returns what the network's genesis says of it.
     pub fn compute_genesis(&self) -> Result<ChainGenesis, AllocationError> {
-        self.build_trie().map(|(genesis, _)| genesis)
+        self.build_trie(None).map(|(genesis, _)| genesis)
     }
 
-    pub(crate) fn build_trie(&self) -> Result<(ChainGenesis, StateTrie), AllocationError> {
+    pub(crate) fn build_trie(&self, budget: Option<Arc<MemoryBudget>>) -> Result<(ChainGenesis, StateTrie), AllocationError> {
         self.validate_groups()?;
         let supplies = self.sum_supplies()?;
-        let mut entries = Vec::with_capacity(self.groups.iter().map(AccountGroup::count_entries).sum());
+        let (mut keys, mut values) = (Vec::with_capacity(self.groups.iter().map(AccountGroup::count_entries).sum()), Vec::new());
         for group in &self.groups {
-            group.append_entries(&mut entries);
+            group.append_entries(&mut keys, &mut values);
         }
-        let trie = StateTrie::from_entries(entries);
+        keys.par_sort_unstable_by(|left, right| compare_state_keys(&left.0, &right.0).then(left.1.cmp(&right.1)));
+        let entries = keys.into_iter().map(|(key, value_index)| (key, values[value_index as usize]));
+        let trie = StateTrie::new(budget).load_entries(entries);
         Ok((ChainGenesis { allocation_hash: self.compute_hash(), state_root: trie.root(), supplies }, trie))
     }
 

@@ -1,5 +1,6 @@
 //! The stored form of a state: the entries that differ from the genesis, and one small checkpoint.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -82,25 +83,27 @@ impl ChainState {
     /// Rebuilds a later state from this genesis state, the entries of all blocks up to it, and its checkpoint.
     ///
     /// The input may be untrusted: the result is right if its [`Self::compute_report`] equals a finalized commitment.
+    /// A clone of `self` keeps the memory of the replaced trie nodes from being reused.
     pub fn restore(
-        &self,
+        self,
         entries: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
         checkpoint: &[u8],
     ) -> Result<Self, RestoreError> {
         let Checkpoint { header, totals } = codec::decode_versioned(CHECKPOINT_VERSION, checkpoint)?;
-        let genesis = &*self.0;
+        let genesis = Arc::unwrap_or_clone(self.0);
         if header.chain != genesis.header.chain {
             return Err(RestoreError::WrongChain { expected: genesis.header.chain, actual: header.chain });
         }
         // The hash of block 0 does not cover its header.
         let header = if header.number == 0 { genesis.header } else { header };
-        let mut values = Vec::new();
+        let mut code_hashes = BTreeSet::new();
         let mut channels: Vec<_> =
             genesis.channels.iter_channels().map(|(index, channel)| (index, channel.clone())).collect();
-        for (key, value) in entries {
+        let trie_entries = entries.into_iter().map(|(key, value)| {
             let (key, value) = (key.as_ref(), value.as_ref());
             if let (Ok(key), Ok(value)) = (Hash::try_from(key), Hash::try_from(value)) {
-                values.push((key, value));
+                code_hashes.extend(KeyKind::CodeHash.matches(&key).then_some(value));
+                return Ok(Some((key, value)));
             } else if let Some(channel) = decode_channel_entry(key, value) {
                 channels.push(channel?);
             } else if key.len() != size_of::<CodeKey>()
@@ -108,17 +111,20 @@ impl ChainState {
             {
                 return Err(RestoreError::MalformedEntry { key_length: key.len(), value_length: value.len() });
             }
-        }
-        let mut code_hashes = values.iter().filter(|(key, _)| KeyKind::CodeHash.matches(key)).map(|&(_, hash)| hash);
-        if let Some(hash) = code_hashes.find(|hash| genesis.context.get_code(hash).is_none()) {
+            Ok(None)
+        });
+        let trie = genesis.trie.compute_trie().clone();
+        drop(genesis.trie);
+        let trie = itertools::process_results(trie_entries, |entries| trie.load_entries(entries.flatten()))?;
+        if let Some(hash) = code_hashes.into_iter().find(|hash| genesis.context.get_code(hash).is_none()) {
             return Err(RestoreError::MissingCode(hash));
         }
         Ok(Self(Arc::new(StateVersion {
-            context: genesis.context.clone(),
-            registry: genesis.registry.clone(),
+            context: genesis.context,
+            registry: genesis.registry,
             header,
             block_hash: header.compute_hash(),
-            trie: LayeredTrie::new(genesis.trie.compute_trie().update(values)),
+            trie: LayeredTrie::new(trie),
             channels: Channels::restore(genesis.channels.network_id(), header.chain, channels)?,
             totals,
         })))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use alloy_primitives::{U256, keccak256};
 use foldhash::HashMap;
 use interlane_channel::Channels;
-use interlane_merkle::StateProof;
+use interlane_merkle::{MemoryBudget, StateProof};
 use interlane_primitives::{
     Address, Amount, AssetIndex, AssetTotals, Bytes, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport,
     Hash, NetworkId, Registry, hash_totals,
@@ -64,8 +64,19 @@ impl ChainState {
         chain: ChainId,
         allocation: &Allocation,
     ) -> Result<Self, GenesisError> {
+        Self::from_genesis_with_budget(network_id, registry, chain, allocation, None)
+    }
+
+    /// Like [`Self::from_genesis`]. With a `budget`, this state and all later ones keep the excess in its scratch file.
+    pub fn from_genesis_with_budget(
+        network_id: NetworkId,
+        registry: &Registry,
+        chain: ChainId,
+        allocation: &Allocation,
+        budget: Option<Arc<MemoryBudget>>,
+    ) -> Result<Self, GenesisError> {
         let (index, spec) = registry.find_chain(chain).ok_or(GenesisError::UnknownChain(chain))?;
-        let (actual, trie) = allocation.build_trie()?;
+        let (actual, trie) = allocation.build_trie(budget)?;
         let expected = &spec.genesis;
         let mut asset_indexes = 0..actual.supplies.len().max(expected.supplies.len());
         if (actual.allocation_hash, actual.state_root) != (expected.allocation_hash, expected.state_root)

@@ -99,7 +99,7 @@ static CHECKPOINT: LazyLock<Vec<u8>> =
 /// A commitment binds every byte of a checkpoint that survives loading.
 pub const CHECKPOINTS: Target = Target {
     check: |bytes| {
-        let restore = |bytes| STATES[1].restore(std::iter::empty::<(Hash, Hash)>(), bytes);
+        let restore = |bytes| STATES[1].clone().restore(std::iter::empty::<(Hash, Hash)>(), bytes);
         let Ok(state) = restore(bytes) else { return false };
         let is_accepted = state.compute_report() == restore(&CHECKPOINT).unwrap().compute_report();
         assert_eq!(is_accepted, state.encode_checkpoint() == *CHECKPOINT);

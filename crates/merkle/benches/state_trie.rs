@@ -1,6 +1,6 @@
 //! Load time, memory, and single-threaded update, read and proof cost of the state trie.
 //!
-//! `cargo bench -p interlane-merkle -- [KEY_COUNT]`
+//! `cargo bench -p interlane-merkle --bench state_trie -- [KEY_COUNT]`
 
 use std::collections::VecDeque;
 use std::hint::black_box;

@@ -7,6 +7,8 @@ use std::time::Duration;
 use interlane_execution::Allocation;
 use interlane_primitives::{ChainSpec, Genesis};
 
+use crate::state_memory::DEFAULT_STATE_MEMORY_BYTES;
+
 /// Returns the allocation of a chain. It may block on the disk, and its result is checked against the genesis.
 pub type AllocationLoader = Arc<dyn Fn(&ChainSpec) -> io::Result<Allocation> + Send + Sync>;
 
@@ -19,6 +21,8 @@ pub struct Config {
     pub retention: Option<Duration>,
     /// Memory for one chain's admitted and unfinalized transactions.
     pub pool_capacity_bytes: usize,
+    /// Memory for the states of all chains together. What does not fit is kept in a scratch file.
+    pub state_memory_bytes: usize,
     /// Time between writes of finalized state. A longer one merges more writes and replays more after a crash.
     pub checkpoint_interval: Duration,
     /// Time between a verifier's snapshots for the storage group. It is cut to half of `retention`.
@@ -38,6 +42,7 @@ impl Config {
             load_allocation,
             retention: None,
             pool_capacity_bytes: buffered_seconds * 64 * 1024 * 1024,
+            state_memory_bytes: *DEFAULT_STATE_MEMORY_BYTES,
             checkpoint_interval: Duration::from_secs(2),
             snapshot_interval: Duration::from_secs(600),
             max_replay_duration: Duration::from_secs(15),

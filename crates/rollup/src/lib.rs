@@ -32,6 +32,7 @@ mod previews;
 mod proofs;
 mod server;
 mod snapshot;
+mod state_memory;
 mod submission;
 
 pub use config::{AllocationLoader, Config};

@@ -4,12 +4,14 @@
 //! atomic batch moves all chains forward, after their history has been synced. A crash therefore leaves each state at
 //! a finalized block that the history reaches.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_execution::{ChainState, StateChanges, decode_channel_entry};
 use interlane_primitives::{Bytes, ChainIndex, ChannelRecord, Height, codec};
 use interlane_runtime::{Entries, Keyspace, Runtime, Store, WriteBatch};
+use itertools::{EitherOrBoth, Itertools};
 use tracing::error;
 
 use crate::StorageError;
@@ -47,20 +49,15 @@ impl StoredHead {
         };
         codec::encode_versioned(STATE_VERSION, &head)
     }
-}
 
-/// One chain's whole stored state.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct StoredState {
-    pub head: StoredHead,
-    pub entries: Vec<(Bytes, Bytes)>,
-}
-
-impl StoredState {
-    /// Applies the entries to `genesis`.
-    pub fn restore(&self, genesis: &ChainState) -> Result<FinalizedBlock, StorageError> {
-        let state = genesis.restore(self.entries.iter().map(|(key, value)| (key, value)), &self.head.checkpoint)?;
-        Ok(FinalizedBlock { state, commit_height: self.head.commit_height, resume_height: self.head.resume_height })
+    /// Applies `entries`, which belong to this block, to `genesis`.
+    pub fn restore_block(
+        &self,
+        genesis: ChainState,
+        entries: impl Iterator<Item = (Bytes, Bytes)>,
+    ) -> Result<FinalizedBlock, StorageError> {
+        let state = genesis.restore(entries, &self.checkpoint)?;
+        Ok(FinalizedBlock { state, commit_height: self.commit_height, resume_height: self.resume_height })
     }
 }
 
@@ -103,34 +100,35 @@ impl StateStore {
     /// Iterates over the chain's entries in `range`, as they are at the time of the call.
     pub fn scan_entries(&self, index: ChainIndex, range: KeyRange) -> Entries {
         let prefix = index.0.to_be_bytes();
-        let rows = self.keyspace.scan_range([&prefix, &range.start[..]].concat()..[&prefix, &range.end[..]].concat());
-        Box::new(rows.map(move |row| row.map(|(key, value)| (key.slice(prefix.len()..), value))))
+        remove_key_prefix(self.keyspace.scan_range([&prefix, &range.start[..]].concat()..[&prefix, &range.end[..]].concat()))
     }
 
-    /// Reads one consistent version of a chain's state.
-    pub fn read_state(&self, index: ChainIndex) -> Result<Option<StoredState>, StorageError> {
-        let prefix = index.0.to_be_bytes();
-        let mut rows = self.keyspace.scan_prefix(prefix);
-        let Some((_, head)) = rows.next().transpose()? else { return Ok(None) };
-        let entries =
-            rows.map(|row| row.map(|(key, value)| (key.slice(prefix.len()..), value))).collect::<Result<_, _>>()?;
-        Ok(Some(StoredState { head: codec::decode_versioned(STATE_VERSION, &head)?, entries }))
+    /// Applies one consistent version of a chain's stored state, if it has one, to `genesis`.
+    pub fn restore_state(&self, index: ChainIndex, genesis: ChainState) -> Result<FinalizedBlock, StorageError> {
+        let mut rows = remove_key_prefix(self.keyspace.scan_prefix(index.0.to_be_bytes()));
+        let Some((_, head)) = rows.next().transpose()? else { return Ok(FinalizedBlock::from_genesis(genesis)) };
+        let head: StoredHead = codec::decode_versioned(STATE_VERSION, &head)?;
+        itertools::process_results(rows, |entries| head.restore_block(genesis, entries))?
     }
 
-    /// Replaces a chain's state by `stored`, from which `block` was restored. The next checkpoint syncs it.
+    /// Durably replaces a chain's state by `block` and its `entries`, whose keys strictly ascend.
     pub fn replace_state(
         &self,
         index: ChainIndex,
-        stored: &StoredState,
         block: &FinalizedBlock,
+        entries: impl Iterator<Item = (Bytes, Bytes)>,
     ) -> Result<(), StorageError> {
         self.change_log.stop_recording(index);
-        let mut batch = WriteBatch::new();
-        for row in self.keyspace.scan_prefix(index.0.to_be_bytes()) {
-            batch.remove(&self.keyspace, row?.0);
-        }
-        self.add_writes(&mut batch, index, block, stored.entries.iter().map(|(key, value)| (&key[..], &value[..])));
-        Ok(self.store.commit(batch)?)
+        let prefix = index.0.to_be_bytes();
+        let head = (prefix.to_vec(), Some(StoredHead::encode(block).into()));
+        let rows = self.scan_entries(index, ALL_KEYS).merge_join_by(entries, |old_row, (key, _)| {
+            old_row.as_ref().map_or(Ordering::Less, |(old_key, _)| old_key.cmp(key))
+        });
+        let writes = rows.map(|row| match row {
+            EitherOrBoth::Left(old_row) => Ok(([&prefix, &old_row?.0[..]].concat(), None)),
+            EitherOrBoth::Right((key, value)) | EitherOrBoth::Both(_, (key, value)) => Ok(([&prefix, &key[..]].concat(), Some(value))),
+        });
+        Ok(self.keyspace.ingest_sorted(std::iter::once(Ok(head)).chain(writes))?)
     }
 
     fn write_changes(
@@ -164,6 +162,10 @@ impl StateStore {
             batch.insert(&self.keyspace, &stored_key, value);
         }
     }
+}
+
+fn remove_key_prefix(rows: Entries) -> Entries {
+    Box::new(rows.map(|row| row.map(|(key, value)| (key.slice(size_of::<ChainIndex>()..), value))))
 }
 
 /// Returns the last value of each key in `changes`. The result is sorted, because the store inserts that faster.

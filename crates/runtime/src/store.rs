@@ -58,6 +58,13 @@ impl Database {
     fn get_snapshot(&self) -> Arc<fjall::Snapshot> {
         self.snapshot.lock().clone()
     }
+
+    fn publish_writes(&self, write: impl FnOnce() -> fjall::Result<()>) -> io::Result<()> {
+        let _guard = self.commit_lock.lock();
+        write().map_err(convert_error)?;
+        *self.snapshot.lock() = Arc::new(self.engine.snapshot());
+        Ok(())
+    }
 }
 
 /// A handle of the store.
@@ -156,10 +163,7 @@ impl Store {
                         }
                     }
                 }
-                let _guard = database.commit_lock.lock();
-                fjall_batch.commit().map_err(convert_error)?;
-                *database.snapshot.lock() = Arc::new(database.engine.snapshot());
-                Ok(())
+                database.publish_writes(|| fjall_batch.commit())
             }
             #[cfg(feature = "simulation")]
             Backend::Simulated(disk) => disk.commit(batch),
@@ -200,6 +204,40 @@ impl Keyspace {
             }
             #[cfg(feature = "simulation")]
             Backend::Simulated(disk) => Ok(disk.get_value(self.name(), key.as_ref())),
+        }
+    }
+
+    /// Applies all of `writes` or none, without holding them in memory, and makes them and all earlier batches durable.
+    ///
+    /// The keys must strictly ascend, and `None` removes one. After a failure, the space of the partial result is
+    /// reclaimed when the store is next opened.
+    pub fn ingest_sorted(&self, writes: impl Iterator<Item = io::Result<(Vec<u8>, Option<Bytes>)>>) -> io::Result<()> {
+        match &self.0.1 {
+            Backend::Fjall((database, keyspace)) => {
+                let mut ingestion = keyspace.start_ingestion().map_err(convert_error)?;
+                for write in writes {
+                    match write? {
+                        (key, Some(value)) => ingestion.write(key, &value[..]),
+                        (key, None) => ingestion.write_tombstone(key),
+                    }
+                    .map_err(convert_error)?;
+                }
+                database.publish_writes(|| {
+                    database.engine.persist(fjall::PersistMode::SyncData)?;
+                    ingestion.finish()
+                })
+            }
+            #[cfg(feature = "simulation")]
+            Backend::Simulated(disk) => {
+                let mut batch = WriteBatch::new();
+                for write in writes {
+                    match write? {
+                        (key, Some(value)) => batch.insert(self, key, value),
+                        (key, None) => batch.remove(self, key),
+                    }
+                }
+                disk.commit(batch).inspect(|()| disk.sync_store())
+            }
         }
     }
 

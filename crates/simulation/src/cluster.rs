@@ -77,6 +77,7 @@ impl Cluster {
 
         let mut settings = Settings { retention_ms: schedule.retention_ms, ..Settings::default() };
         settings.rollup.max_replay_ms = schedule.max_replay_ms;
+        settings.rollup.state_memory_bytes = Some(schedule.state_memory_bytes);
         // Small values, so that a run of seconds has several checkpoints and segments.
         settings.rollup.checkpoint_interval_ms = Some(700);
         settings.storage.segment_size_bytes = 16 * 1024;

@@ -64,6 +64,8 @@ pub struct Schedule {
     pub retention_ms: Option<u64>,
     /// A low value makes restarted rollup nodes load snapshots.
     pub max_replay_ms: Option<u64>,
+    /// Zero makes rollup nodes keep their states in the scratch file.
+    pub state_memory_bytes: usize,
     /// Each fault with its active period, in milliseconds from the start of the load.
     pub faults: Vec<(Range<u64>, Fault)>,
     /// Killed when the last fault ends, and never restarted. The network must resolve everything without them.
@@ -113,6 +115,7 @@ impl Schedule {
             link_latency_us: choose(rng, &[100, 1_000, 10_000]),
             retention_ms: rng.random_ratio(1, 4).then_some(3_000),
             max_replay_ms: rng.random_ratio(1, 3).then_some(3),
+            state_memory_bytes: choose(rng, &[0, usize::MAX]),
             faults,
             lost_hosts,
         }

@@ -3,14 +3,28 @@
 //! An extent is written only while no version reaches it. Passing a version to another thread, and the lock of the free
 //! lists, order that write with every read. The words are therefore relaxed atomics, which compile to plain moves.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+
+use super::budget::MemoryBudget;
+use super::free_space::FreeSpace;
+use super::page_store::{PageRange, PageStore};
 
 /// Lines in the largest extent.
 pub const MAX_EXTENT_LINES: usize = 9;
 /// Lines in one allocation of 128 KiB.
-const CHUNK_LINES: usize = 2048;
+pub const CHUNK_LINES: usize = 2048;
+const CHUNK_BYTES: usize = CHUNK_LINES * size_of::<Line>();
+/// An arena that must not grow tries to keep one line in this many free. That covers the updates of the time for which
+/// older versions still hold the evicted nodes.
+const LINES_PER_RESERVE_LINE: usize = 16;
+/// Each chunk that an arena adds beyond the budget shows that its reserve was too small, and raises it by this many
+/// chunks, up to half of the arena.
+const RESERVE_CHUNKS_PER_EXCESS_CHUNK: usize = 8;
+/// A free list has a surplus above one extent for this many lines of the arena.
+const LINES_PER_RETAINED_EXTENT: usize = 1024;
 
 /// The value of one cache line. Its halves are a key and a value, or the two inputs of a branch hash.
 pub type Line = [[u8; 32]; 2];
@@ -55,6 +69,8 @@ impl StoredLine {
 }
 
 /// Consecutive lines of one chunk: the index of the first in the upper 56 bits, and their count in the lower 8.
+///
+/// It can also be a page in the scratch file; see [`Self::is_page`].
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Extent(pub u64);
 
@@ -67,29 +83,36 @@ impl Extent {
         usize::from(self.0 as u8)
     }
 
-    fn first_line(self) -> usize {
+    pub fn first_line(self) -> usize {
         (self.0 >> 8) as usize
     }
 }
 
 /// The nodes of all related versions. Freed extents are reused, and memory is released when the arena is dropped.
-#[derive(Default)]
 pub struct Arena {
     chunks: boxcar::Vec<Box<[StoredLine; CHUNK_LINES]>>,
-    free_space: Mutex<FreeSpace>,
+    allocator: Mutex<Allocator>,
+    budget: Option<Arc<MemoryBudget>>,
+    excess_chunk_count: AtomicUsize,
+    /// The unused end of the segment that receives new pages. `None` until the first page.
+    open_segment: Mutex<Option<PageRange>>,
 }
 
 #[derive(Default)]
-struct FreeSpace {
-    /// By line count.
-    free_lists: [Vec<Extent>; MAX_EXTENT_LINES + 1],
-    /// The lines of the last chunk that were never allocated.
-    unused_lines: std::ops::Range<usize>,
+struct Allocator {
+    free_space: FreeSpace,
     allocated_count: usize,
+    /// The lines of all allocations so far, including the freed ones.
+    cumulative_line_count: usize,
 }
 
 impl Arena {
-    /// Returns the lines of `extent`.
+    pub fn new(budget: Option<Arc<MemoryBudget>>) -> Self {
+        let (chunks, allocator, excess_chunk_count, open_segment) = Default::default();
+        Self { chunks, allocator, budget, excess_chunk_count, open_segment }
+    }
+
+    /// Returns the lines of `extent`, which is not a page.
     #[inline]
     pub fn get_lines(&self, extent: Extent) -> &[StoredLine] {
         if extent.line_count() == 0 {
@@ -100,33 +123,89 @@ impl Arena {
 
     /// Replaces each of `extents` by an unused extent with the same line count.
     pub fn allocate_extents<'a>(&self, extents: impl Iterator<Item = &'a mut Extent>) {
-        let FreeSpace { free_lists, unused_lines, allocated_count } = &mut *self.free_space.lock();
+        let allocator = &mut *self.allocator.lock();
         for extent in extents {
-            let line_count = extent.line_count();
-            *allocated_count += 1;
-            *extent = free_lists[line_count].pop().unwrap_or_else(|| {
-                if unused_lines.len() < line_count {
-                    let first_line = self.chunks.push(create_chunk()) * CHUNK_LINES;
-                    *unused_lines = first_line..first_line + CHUNK_LINES;
-                }
-                unused_lines.start += line_count;
-                Extent::new(unused_lines.start - line_count, line_count)
-            });
+            allocator.allocated_count += 1;
+            allocator.cumulative_line_count += extent.line_count();
+            *extent = allocator.free_space.take_extent(extent.line_count(), || self.add_chunk());
         }
     }
 
-    /// Makes the allocated `extents` available for reuse.
+    /// Returns a new page with `content`.
+    pub fn allocate_page(&self, content: Vec<u8>) -> Extent {
+        self.allocator.lock().allocated_count += 1;
+        Extent::from_page_range(self.get_page_store().add_page(self.open_segment.lock().get_or_insert_default(), content))
+    }
+
+    /// Makes the allocated `extents`, which may be pages, available for reuse.
     pub fn free_extents(&self, extents: impl IntoIterator<Item = Extent>) {
-        let mut free_space = self.free_space.lock();
+        let mut allocator = self.allocator.lock();
         for extent in extents {
-            free_space.allocated_count -= 1;
-            free_space.free_lists[extent.line_count()].push(extent);
+            allocator.allocated_count -= 1;
+            if extent.is_page() {
+                self.get_page_store().free_page(&extent.to_page_range());
+            } else {
+                allocator.free_space.insert_extent(extent);
+            }
         }
+    }
+
+    /// Makes up to `max_merged_count` surplus extents of each size available to the other sizes.
+    pub fn merge_free_extents(&self, max_merged_count: usize) {
+        let retained_count = self.count_lines() / LINES_PER_RETAINED_EXTENT;
+        self.allocator.lock().free_space.merge_surplus(retained_count, max_merged_count);
+    }
+
+    /// Returns the missing fraction of the reserve of free lines. It is zero unless the budget `is_exhausted`.
+    pub fn compute_reserve_deficit(&self, is_exhausted: fn(&MemoryBudget) -> bool) -> f64 {
+        if !self.budget.as_deref().is_some_and(is_exhausted) {
+            return 0.0;
+        }
+        let line_count = self.count_lines();
+        let added_lines = self.excess_chunk_count.load(Relaxed) * RESERVE_CHUNKS_PER_EXCESS_CHUNK * CHUNK_LINES;
+        let target_lines = (line_count / LINES_PER_RESERVE_LINE + added_lines).min(line_count / 2).max(CHUNK_LINES);
+        target_lines.saturating_sub(self.allocator.lock().free_space.count_reserve_lines()) as f64 / target_lines as f64
     }
 
     /// Returns the number of extents in use.
     pub fn count_allocated(&self) -> usize {
-        self.free_space.lock().allocated_count
+        self.allocator.lock().allocated_count
+    }
+
+    /// Returns the lines of all allocations so far, including the freed ones.
+    pub fn get_cumulative_line_count(&self) -> usize {
+        self.allocator.lock().cumulative_line_count
+    }
+
+    /// Returns whether any page has ever been allocated.
+    pub fn has_allocated_pages(&self) -> bool {
+        self.open_segment.lock().is_some()
+    }
+
+    pub fn get_page_store(&self) -> &PageStore {
+        self.budget.as_ref().expect("only an arena with a budget has pages").pages()
+    }
+
+    fn count_lines(&self) -> usize {
+        self.chunks.count() * CHUNK_LINES
+    }
+
+    /// Returns the first line of a new chunk.
+    fn add_chunk(&self) -> usize {
+        if let Some(budget) = &self.budget {
+            self.excess_chunk_count.fetch_add(budget.is_exhausted_for_updates().into(), Relaxed);
+            budget.used_bytes.fetch_add(CHUNK_BYTES, Relaxed);
+        }
+        self.chunks.push(create_chunk()) * CHUNK_LINES
+    }
+}
+
+impl Drop for Arena {
+    fn drop(&mut self) {
+        if let Some(budget) = &self.budget {
+            budget.used_bytes.fetch_sub(self.chunks.count() * CHUNK_BYTES, Relaxed);
+            budget.pages().close_segment(self.open_segment.get_mut().get_or_insert_default());
+        }
     }
 }
 

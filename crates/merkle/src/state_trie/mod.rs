@@ -5,11 +5,17 @@
 //!
 //! The memory layout does not affect the root. `node` packs three levels into a branch and small subtrees into sorted
 //! buckets, `arena` holds them, `update` copies the changed paths, and `versions` frees the nodes that no handle reaches.
-//! `journal/state-trie.md` has the alternatives and measurements.
+//! Above a [`MemoryBudget`], `eviction` replaces subtrees by pages in a scratch file. `journal/state-trie.md` and
+//! `journal/state-on-disk.md` have the alternatives and measurements.
 
 mod arena;
+mod budget;
+mod eviction;
+mod free_space;
 mod hashing;
 mod node;
+mod page;
+mod page_store;
 mod proof;
 mod update;
 mod versions;
@@ -20,9 +26,20 @@ use interlane_primitives::Hash;
 use parking_lot::Mutex;
 
 use self::arena::Arena;
+pub use self::budget::MemoryBudget;
+use self::eviction::{Cursor, Evictor};
 use self::node::{BRANCH_BITS, NodeRef, Subtree};
+pub use self::page_store::{PageStatistics, PageStore, ScratchFile};
 pub use self::proof::{StateProof, verify_state_proof};
+use self::update::UpdateKind;
+pub use self::update::compare_state_keys;
 use self::versions::{VersionId, VersionTree};
+
+/// Entries that a load sorts and applies at a time.
+const LOAD_BATCH_ENTRIES: usize = 1 << 18;
+/// Lines that an update evicts for each line that it allocates, when the arena has no reserve. The rate falls to zero
+/// as the reserve fills.
+const MAX_EVICTION_RATIO: f64 = 4.0;
 
 /// One immutable version of a key-value map. A zero value means that the key is absent.
 ///
@@ -30,6 +47,11 @@ use self::versions::{VersionId, VersionTree};
 /// version frees the nodes that only it uses, so both rollback and finalization are a drop.
 ///
 /// Keys must be hashes: a caller that chooses keys freely controls the depth of the trie.
+///
+/// # Panics
+///
+/// Above its [`MemoryBudget`], every method that reads entries can block on the scratch file. It panics if the file is
+/// unreadable or corrupt.
 #[derive(Clone)]
 pub struct StateTrie(Arc<Version>);
 
@@ -40,13 +62,22 @@ struct Version {
 }
 
 /// What all versions derived from one empty trie share.
-#[derive(Default)]
 struct Storage {
     arena: Arena,
     versions: Mutex<VersionTree>,
+    sweep_cursor: Mutex<Cursor>,
 }
 
 impl StateTrie {
+    /// Returns an empty trie. Without a `budget`, all its versions stay in memory.
+    pub fn new(budget: Option<Arc<MemoryBudget>>) -> Self {
+        let mut versions = VersionTree::default();
+        let id = versions.reserve_id();
+        versions.insert(id, None, NodeRef::default(), Vec::new());
+        let storage = Storage { arena: Arena::new(budget), versions: Mutex::new(versions), sweep_cursor: Mutex::default() };
+        Self(Arc::new(Version { storage: Arc::new(storage), id, root: Subtree::default() }))
+    }
+
     /// Builds a trie from `entries` in any order. The last entry of a key wins.
     pub fn from_entries(entries: Vec<(Hash, Hash)>) -> Self {
         Self::default().update(entries)
@@ -65,7 +96,9 @@ impl StateTrie {
             node = arena.find_child(node, key, depth);
             depth += BRANCH_BITS;
         }
-        arena.iter_entries(node).find(|entry| entry.0 == *key).map_or(Hash::ZERO, |entry| entry.1)
+        let has_key = |entry: &(Hash, Hash)| entry.0 == *key;
+        let entry = if node.is_page() { arena.read_page(node).into_iter().find(has_key) } else { arena.iter_entries(node).find(has_key) };
+        entry.map_or(Hash::ZERO, |entry| entry.1)
     }
 
     /// Loads the paths of `keys` into the CPU's cache together, which is faster than a miss in each later read.
@@ -77,15 +110,38 @@ impl StateTrie {
     ///
     /// A large update is hashed in parallel on the current rayon pool.
     #[must_use]
-    pub fn update(&self, mut changes: Vec<(Hash, Hash)>) -> Self {
-        if changes.is_empty() {
-            return self.clone();
+    pub fn update(&self, changes: Vec<(Hash, Hash)>) -> Self {
+        if changes.is_empty() { self.clone() } else { self.create_version(changes, UpdateKind::Block) }
+    }
+
+    /// Like [`Self::update`], for a whole state. It is fastest if `entries` are sorted.
+    ///
+    /// It buffers a bounded number of entries and, unless `self` has a clone, reuses the memory of the replaced nodes.
+    #[must_use]
+    pub fn load_entries(mut self, entries: impl IntoIterator<Item = (Hash, Hash)>) -> Self {
+        let mut entries = entries.into_iter().fuse().peekable();
+        while entries.peek().is_some() {
+            self = self.create_version(entries.by_ref().take(LOAD_BATCH_ENTRIES).collect(), UpdateKind::Load);
+            self.0.storage.arena.merge_free_extents(usize::MAX);
         }
+        self
+    }
+
+    fn create_version(&self, mut changes: Vec<(Hash, Hash)>, kind: UpdateKind) -> Self {
         update::normalize_changes(&mut changes);
         let storage = self.0.storage.clone();
-        let id = storage.versions.lock().reserve_id();
-        let (root, superseded) = update::apply_changes(&storage.arena, id, self.0.root.node, 0, &changes);
-        storage.versions.lock().insert(id, Some(self.0.id), root.node, superseded);
+        let Storage { arena, versions, sweep_cursor } = &*storage;
+        let id = versions.lock().reserve_id();
+        let initial_line_count = arena.get_cumulative_line_count();
+        let (mut root, mut superseded) = update::apply_changes(arena, id, kind, self.0.root.node, 0, &changes);
+        let deficit = arena.compute_reserve_deficit(MemoryBudget::is_exhausted_for_updates);
+        if kind == UpdateKind::Block && deficit > 0.0 {
+            let allocated_line_count = arena.get_cumulative_line_count() - initial_line_count;
+            let line_count = (MAX_EVICTION_RATIO * deficit * allocated_line_count as f64).ceil() as usize;
+            arena.merge_free_extents(line_count);
+            root.node = Evictor::new(arena, id, &mut superseded).sweep_trie(root.node, &mut sweep_cursor.lock(), line_count);
+        }
+        versions.lock().insert(id, Some(self.0.id), root.node, superseded);
         Self(Arc::new(Version { storage, id, root }))
     }
 
@@ -102,7 +158,7 @@ impl StateTrie {
             if extent.is_branch() {
                 stack.extend(arena.read_children(extent).0.iter().rev());
             } else {
-                arena.iter_entries(extent).for_each(|(key, value)| visit(&key, &value));
+                arena.read_entries(extent).iter().for_each(|(key, value)| visit(key, value));
             }
         }
     }
@@ -115,11 +171,7 @@ impl StateTrie {
 
 impl Default for StateTrie {
     fn default() -> Self {
-        let mut versions = VersionTree::default();
-        let id = versions.reserve_id();
-        versions.insert(id, None, NodeRef::default(), Vec::new());
-        let storage = Arc::new(Storage { arena: Arena::default(), versions: Mutex::new(versions) });
-        Self(Arc::new(Version { storage, id, root: Subtree::default() }))
+        Self::new(None)
     }
 }
 

@@ -1,7 +1,8 @@
 //! The layout of trie nodes in the arena.
 //!
 //! The line count tells the kind of a node. An empty subtree has no line. A bucket has one line for each of its sorted
-//! entries, and its inner hashes are recomputed when needed. A branch holds [`BRANCH_BITS`] levels of the trie:
+//! entries, and its inner hashes are recomputed when needed. A page is an evicted subtree (`page`). A branch holds
+//! [`BRANCH_BITS`] levels of the trie:
 //!
 //! | Line | Content |
 //! |---|---|
@@ -95,8 +96,32 @@ impl Arena {
         self.get_lines(bucket).iter().map(|line| line.load().map(Hash::new).into())
     }
 
-    /// Walks the paths of `keys` from `node` one level at a time, so that their cache misses overlap. It loads whole
-    /// buckets, and the first `branch_line_count` lines of each branch.
+    /// Returns the sorted entries of `node`, which is anything but a branch.
+    pub fn read_entries(&self, node: Extent) -> Vec<Entry> {
+        if node.is_page() { self.read_page(node) } else { self.iter_entries(node).collect() }
+    }
+
+    /// Returns a new branch with the hashes of `branch`, and with `children` that have the same entries as its own.
+    pub fn copy_branch(&self, branch: Extent, children: Children) -> Extent {
+        let mut copy = branch;
+        self.allocate_extents(std::iter::once(&mut copy));
+        let hash_lines = self.get_lines(branch)[FIRST_HASH_LINE..].iter().map(StoredLine::load);
+        for (stored, line) in self.get_lines(copy).iter().zip(children.to_lines().into_iter().chain(hash_lines)) {
+            stored.store(&line);
+        }
+        copy
+    }
+
+    /// Starts to load a whole bucket, or the first `branch_line_count` lines of a branch, into the CPU's cache.
+    #[inline]
+    pub fn prefetch_node(&self, node: Extent, branch_line_count: usize) {
+        if !node.is_page() {
+            let line_count = if node.is_branch() { branch_line_count } else { node.line_count() };
+            self.get_lines(node)[..line_count].iter().for_each(StoredLine::prefetch);
+        }
+    }
+
+    /// Walks the paths of `keys` from `node` one level at a time, so that their cache misses overlap.
     pub fn prefetch_paths<'a>(
         &self,
         node: Extent,
@@ -114,8 +139,7 @@ impl Arena {
             let mut previous = Extent::default();
             cursors.retain(|&(_, node)| {
                 if std::mem::replace(&mut previous, node) != node {
-                    let line_count = if node.is_branch() { branch_line_count } else { node.line_count() };
-                    self.get_lines(node)[..line_count].iter().for_each(StoredLine::prefetch);
+                    self.prefetch_node(node, branch_line_count);
                 }
                 node.is_branch()
             });

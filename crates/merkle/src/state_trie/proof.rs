@@ -46,7 +46,7 @@ pub(super) fn build_proof(arena: &Arena, mut node: Extent, key: &Hash) -> StateP
         }
         node = children.0[children.find_occupied_child(first_child, width).unwrap_or(first_child)].extent;
     }
-    let mut entries = &Vec::from_iter(arena.iter_entries(node))[..];
+    let mut entries = &arena.read_entries(node)[..];
     while entries.len() > 1 {
         let depth = siblings.len();
         let (left, right) = split_entries(entries, depth);

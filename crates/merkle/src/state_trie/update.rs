@@ -10,6 +10,8 @@ use interlane_primitives::Hash;
 use rayon::prelude::*;
 
 use super::arena::{Arena, Extent, Line, StoredLine};
+use super::budget::MemoryBudget;
+use super::eviction::Evictor;
 use super::hashing::{HashGraph, HashId};
 use super::node::{
     BRANCH_BITS, BRANCH_LINES, BRANCH_WIDTH, Children, Entry, FIRST_HASH_LINE, MAX_BUCKET_ENTRIES, NodeRef, Subtree,
@@ -28,10 +30,15 @@ thread_local! {
     static STAGING: Cell<Staging> = Cell::default();
 }
 
-/// Orders entries by key. The first word nearly always decides, which saves a call to `memcmp`.
-fn compare_keys((left, _): &Entry, (right, _): &Entry) -> Ordering {
+/// Orders keys as the trie does, by their bytes. The first word nearly always decides, which saves a call to `memcmp`.
+#[inline]
+pub fn compare_state_keys(left: &Hash, right: &Hash) -> Ordering {
     let get_prefix = |key: &Hash| u64::from_be_bytes(*key.first_chunk().expect("a key has 32 bytes"));
     get_prefix(left).cmp(&get_prefix(right)).then_with(|| left.cmp(right))
+}
+
+fn compare_keys(left: &Entry, right: &Entry) -> Ordering {
+    compare_state_keys(&left.0, &right.0)
 }
 
 /// Sorts `changes` by key and keeps the last change of each key.
@@ -50,16 +57,26 @@ pub fn normalize_changes(changes: &mut Vec<Entry>) {
     });
 }
 
+/// How an update stays within the memory budget.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum UpdateKind {
+    /// The changed nodes stay in memory, and a sweep evicts others afterwards.
+    Block,
+    /// The changed nodes are evicted as they are built.
+    Load,
+}
+
 /// Returns the subtree at `depth` after the normalized `changes`, and the nodes below `node` that it no longer uses.
 pub fn apply_changes(
     arena: &Arena,
     version: VersionId,
+    kind: UpdateKind,
     node: NodeRef,
     depth: usize,
     changes: &[Entry],
 ) -> (Subtree, Vec<NodeRef>) {
     let superseded = Vec::with_capacity(6 * changes.len().min(MIN_PARALLEL_CHANGES));
-    let mut updater = Updater { arena, version, superseded, staging: STAGING.take() };
+    let mut updater = Updater { arena, version, kind, superseded, staging: STAGING.take() };
     let subtree = updater.update_subtree(node, depth, changes);
     STAGING.set(updater.staging);
     (subtree, updater.superseded)
@@ -69,6 +86,7 @@ pub fn apply_changes(
 struct Updater<'a> {
     arena: &'a Arena,
     version: VersionId,
+    kind: UpdateKind,
     superseded: Vec<NodeRef>,
     staging: Staging,
 }
@@ -123,7 +141,14 @@ impl Updater<'_> {
                 .for_each(|(stored, line)| stored.store(line));
         }
         graph.lines.clear();
-        Subtree { node: NodeRef { extent, ..root.node }, hash }
+        let mut node = NodeRef { extent, ..root.node };
+        if self.kind == UpdateKind::Load
+            && changes.len() <= MAX_STAGED_CHANGES
+            && arena.compute_reserve_deficit(MemoryBudget::is_exhausted_for_loads) > 0.0
+        {
+            node = Evictor::new(arena, self.version, &mut self.superseded).evict_changed(node);
+        }
+        Subtree { node, hash }
     }
 
     fn stage_node(&mut self, node: NodeRef, depth: usize, changes: &[Entry]) -> NewSubtree {
@@ -135,7 +160,11 @@ impl Updater<'_> {
             return self.stage_branch(node.extent, depth, changes);
         }
         let mut entries = std::mem::take(&mut self.staging.merged_entries);
-        merge_entries(self.arena.iter_entries(node.extent), changes, &mut entries);
+        if node.extent.is_page() {
+            merge_entries(self.arena.read_page(node.extent).into_iter(), changes, &mut entries);
+        } else {
+            merge_entries(self.arena.iter_entries(node.extent), changes, &mut entries);
+        }
         let subtree = match entries.len() {
             0 => self.wrap_stored(Subtree::default()),
             1..=MAX_BUCKET_ENTRIES => {
@@ -200,7 +229,7 @@ impl Updater<'_> {
                 indexes.iter().map(|&index| self.update_subtree(children.0[index], depth, groups[index])).collect()
             } else {
                 let update_child =
-                    |&index: &usize| apply_changes(self.arena, self.version, children.0[index], depth, groups[index]);
+                    |&index: &usize| apply_changes(self.arena, self.version, self.kind, children.0[index], depth, groups[index]);
                 let (subtrees, superseded): (Vec<_>, Vec<_>) = indexes.par_iter().map(update_child).unzip();
                 self.superseded.extend(superseded.into_iter().flatten());
                 subtrees

@@ -68,9 +68,9 @@ impl VersionTree {
             siblings.extend(&children);
         }
         let Some(&child) = children.first() else {
-            // Without a parent this was the last version, and the whole arena is dropped.
-            return arena
-                .free_extents(parent.map_or(Vec::new(), |parent| list_nodes_created_after(arena, root, parent)));
+            // Without a parent this was the last version. The whole arena is dropped, but that does not free its pages.
+            let ancestor = parent.or_else(|| arena.has_allocated_pages().then_some(0));
+            return arena.free_extents(ancestor.map_or(Vec::new(), |ancestor| list_nodes_created_after(arena, root, ancestor)));
         };
         let child = self.get_record(child);
         let is_unreachable = |entry: &mut NodeRef| parent.is_none_or(|parent| entry.created_in > parent);

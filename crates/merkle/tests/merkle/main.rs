@@ -1,6 +1,7 @@
 //! Tests of the Merkle structures against reference implementations.
 
 mod index_tree;
+mod memory_budget;
 mod mountain_range;
 mod state_trie;
 

@@ -10,9 +10,10 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
+use crate::memory_budget::MemoryFile;
 use crate::{get_seeded_config, hash_number};
 
-type Model = BTreeMap<Hash, Hash>;
+pub type Model = BTreeMap<Hash, Hash>;
 
 /// Translates `jmt`'s preimages to ours. The tree's shape is still `jmt`'s own.
 struct TranslatingHasher(Vec<u8>);
@@ -57,19 +58,19 @@ impl TreeReader for EmptyStore {
     }
 }
 
-fn compute_jmt_root(model: &Model) -> Hash {
+pub fn compute_jmt_root(model: &Model) -> Hash {
     let values = model.iter().map(|(key, value)| (KeyHash(key.0), Some(value.to_vec())));
     let (root, _) = JellyfishMerkleTree::<_, TranslatingHasher>::new(&EmptyStore).put_value_set(values, 0).unwrap();
     translate_hash(&root.0)
 }
 
-fn list_entries(trie: &StateTrie) -> Vec<(Hash, Hash)> {
+pub fn list_entries(trie: &StateTrie) -> Vec<(Hash, Hash)> {
     let mut entries = Vec::new();
     trie.for_each(|key, value| entries.push((*key, *value)));
     entries
 }
 
-fn build_entries(key_count: u64, value: u64) -> Vec<(Hash, Hash)> {
+pub fn build_entries(key_count: u64, value: u64) -> Vec<(Hash, Hash)> {
     (0..key_count).map(|number| (hash_number(number), hash_number(value))).collect()
 }
 
@@ -83,6 +84,38 @@ fn generate_changes() -> impl Strategy<Value = Vec<(Hash, Hash)>> {
     prop_oneof![3 => vec((generate_key(), value), 0..100), 1 => vec((generate_key(), Just(Hash::ZERO)), 0..600)]
 }
 
+/// The parent of a new version, its changes, and the versions that are dropped afterwards.
+type Step = (Index, Vec<(Hash, Hash)>, Vec<Index>);
+
+fn check_versions(steps: &[Step], probes: &[Hash], limit_bytes: usize, flush_period: usize) {
+    let budget = MemoryFile::default().create_budget(limit_bytes);
+    let empty_trie = StateTrie::new(Some(budget.clone()));
+    let mut versions = vec![(empty_trie.clone(), Model::new())];
+    for (step_index, (parent, changes, dropped)) in steps.iter().cloned().enumerate() {
+        let (trie, mut model) = parent.get(&versions).clone();
+        model.extend(changes.clone());
+        model.retain(|_, value| !value.is_zero());
+        versions.push((if changes.len() % 3 == 0 { trie.load_entries(changes) } else { trie.update(changes) }, model));
+        for index in dropped.iter().take(versions.len() - 1) {
+            versions.remove(index.index(versions.len()));
+        }
+        if step_index % flush_period == 0 {
+            budget.pages().flush().unwrap();
+        }
+    }
+    for (trie, model) in versions {
+        assert_eq!(list_entries(&trie), Vec::from_iter(model.clone()));
+        assert_eq!(trie.root(), compute_jmt_root(&model));
+        trie.prefetch(probes);
+        for key in probes {
+            let expected = model.get(key).copied().unwrap_or_default();
+            assert_eq!(trie.get(key), expected);
+            assert_eq!(verify_state_proof(trie.root(), key, &trie.prove(key)), Ok(expected));
+        }
+    }
+    assert_eq!((empty_trie.count_allocated_nodes(), budget.pages().get_statistics().live_bytes), (0, 0));
+}
+
 proptest! {
     #![proptest_config(get_seeded_config())]
 
@@ -90,28 +123,11 @@ proptest! {
     fn forked_and_dropped_versions_match_their_models(
         steps in vec((any::<Index>(), generate_changes(), vec(any::<Index>(), 0..3)), 1..14),
         probes in vec(generate_key(), 20),
+        flush_period in 1..4usize,
     ) {
-        let empty_trie = StateTrie::default();
-        let mut versions = vec![(empty_trie.clone(), Model::new())];
-        for (parent, changes, dropped) in steps {
-            let (trie, mut model) = parent.get(&versions).clone();
-            model.extend(changes.clone());
-            model.retain(|_, value| !value.is_zero());
-            versions.push((trie.update(changes), model));
-            for index in dropped.iter().take(versions.len() - 1) {
-                versions.remove(index.index(versions.len()));
-            }
+        for limit_bytes in [usize::MAX, 0] {
+            check_versions(&steps, &probes, limit_bytes, flush_period);
         }
-        for (trie, model) in versions {
-            assert_eq!(list_entries(&trie), Vec::from_iter(model.clone()));
-            assert_eq!(trie.root(), compute_jmt_root(&model));
-            for key in &probes {
-                let expected = model.get(key).copied().unwrap_or_default();
-                assert_eq!(trie.get(key), expected);
-                assert_eq!(verify_state_proof(trie.root(), key, &trie.prove(key)), Ok(expected));
-            }
-        }
-        assert_eq!(empty_trie.count_allocated_nodes(), 0);
     }
 
     #[test]
@@ -156,7 +172,14 @@ fn f28_old_handle_retains_only_its_own_version() {
 
 #[test]
 fn threads_update_read_and_drop_forks_concurrently() {
-    let ancestor = StateTrie::from_entries(build_entries(700, 0));
+    for limit_bytes in [usize::MAX, 0] {
+        update_forks_concurrently(limit_bytes);
+    }
+}
+
+fn update_forks_concurrently(limit_bytes: usize) {
+    let budget = &MemoryFile::default().create_budget(limit_bytes);
+    let ancestor = StateTrie::new(Some(budget.clone())).load_entries(build_entries(700, 0));
     let node_count = ancestor.count_allocated_nodes();
     std::thread::scope(|scope| {
         for thread_index in 0..4 {
@@ -164,6 +187,7 @@ fn threads_update_read_and_drop_forks_concurrently() {
             scope.spawn(move || {
                 for value in (1..100).map(|round| 4 * round + thread_index) {
                     trie = trie.update(build_entries(700, value));
+                    budget.pages().flush().unwrap();
                     trie.for_each(|_, actual| assert_eq!(*actual, hash_number(value)));
                 }
             });

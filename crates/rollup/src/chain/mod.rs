@@ -39,7 +39,7 @@ const MAX_EXECUTION_WAITERS: usize = 96;
 
 /// Why a chain has stopped on this node. It needs an administrator, and the process's other chains continue.
 #[derive(Debug, thiserror::Error)]
-enum Halt {
+pub(crate) enum Halt {
     #[error("the result differs from the finalized commitment: expected {expected:?}, actual {actual:?}")]
     Divergence { expected: Box<Commitment>, actual: Box<Commitment> },
     #[error("cannot read the allocation file: {0}")]
@@ -161,7 +161,7 @@ impl ChainHandle {
 
     async fn drive_chain(&self) -> Result<std::convert::Infallible, Halt> {
         let mut recovery = Recovery::new(self.node.runtime.now());
-        self.load_stored_state(&mut recovery).await?;
+        self.load_stored_state(&recovery).await?;
         loop {
             self.catch_up(recovery).await?;
             tokio::select! {

@@ -31,13 +31,11 @@ const MAX_BACKGROUND_DURATION: Duration = Duration::from_secs(20);
 /// One passage from an old state to the live feed.
 pub(super) struct Recovery {
     started_at: Instant,
-    /// Kept because a snapshot is applied to it.
-    genesis: Option<ChainState>,
 }
 
 impl Recovery {
     pub fn new(started_at: Instant) -> Self {
-        Self { started_at, genesis: None }
+        Self { started_at }
     }
 }
 
@@ -49,11 +47,12 @@ fn is_near_head(progress: &Progress, number: u64) -> bool {
 
 impl ChainHandle {
     /// Builds block 0 from the allocation file. It blocks on the disk.
-    fn build_genesis_state(&self) -> Result<ChainState, Halt> {
+    pub(crate) fn build_genesis_state(&self) -> Result<ChainState, Halt> {
         let registry = self.node.get_registry();
         let (_, spec) = registry.find_chain(self.id()).ok_or(GenesisError::UnknownChain(self.id()))?;
         let allocation = (self.node.config.load_allocation)(spec).map_err(Halt::Allocation)?;
-        Ok(ChainState::from_genesis(self.node.network.network_id(), &registry, self.id(), &allocation)?)
+        let (network_id, budget) = (self.node.network.network_id(), Some(self.node.state_budget.clone()));
+        Ok(ChainState::from_genesis_with_budget(network_id, &registry, self.id(), &allocation, budget)?)
     }
 
     pub(super) async fn load_genesis_state(&self, priority: Priority) -> Result<ChainState, Halt> {
@@ -83,17 +82,16 @@ impl ChainHandle {
     }
 
     /// Opens the history, and makes the stored state, or else the genesis, the finalized one.
-    pub(super) async fn load_stored_state(&self, recovery: &mut Recovery) -> Result<(), Halt> {
+    pub(super) async fn load_stored_state(&self, recovery: &Recovery) -> Result<(), Halt> {
         // The priority depends on the chain's record, but the load does not.
         let first_record = self.chain.wait_until(|progress| progress.records.front().map(drop));
         self.node.runtime.timeout(MAX_CHAIN_LAG, first_record).await.ok();
         let _permit = self.node.load_permits.acquire().await;
-        let genesis = self.load_genesis_state(self.get_recovery_priority(recovery)).await?;
         loop {
-            match self.read_stored_state(genesis.clone(), self.get_recovery_priority(recovery)).await {
+        let genesis = self.load_genesis_state(self.get_recovery_priority(recovery)).await?;
+            match self.read_stored_state(genesis, self.get_recovery_priority(recovery)).await {
                 Ok(block) => {
                     self.reset_state(block);
-                    recovery.genesis = Some(genesis);
                     return Ok(());
                 }
                 Err(error) => warn!(chain = %self.id(), %error, "failed to load the stored state"),
@@ -107,11 +105,7 @@ impl ChainHandle {
         let history = self.node.runtime.run_blocking(move || node.history.open_chain(header, state_root)).await?;
         self.chain.history.get_or_init(|| history);
         let (node, index) = (self.node.clone(), self.index());
-        let restore_state = move || match node.store.read_state(index)? {
-            Some(stored) => stored.restore(&genesis),
-            None => Ok(FinalizedBlock::from_genesis(genesis)),
-        };
-        self.node.runtime.run_bulk_job(priority, restore_state).await
+        self.node.runtime.run_bulk_job(priority, move || node.store.restore_state(index, genesis)).await
     }
 
     /// Replaces everything that the node has executed by `block`, which is on the disk.
@@ -127,7 +121,7 @@ impl ChainHandle {
     }
 
     /// Returns once the chain's next input is in the live feed's window.
-    pub(super) async fn catch_up(&self, mut recovery: Recovery) -> Result<(), Halt> {
+    pub(super) async fn catch_up(&self, recovery: Recovery) -> Result<(), Halt> {
         let (mut has_tried_snapshot, mut min_resume_height, mut missing_since) = (false, 0, None);
         while let Some(mut start) = self.find_replay_start().await {
             start.resume_height = start.resume_height.max(std::mem::take(&mut min_resume_height));
@@ -155,7 +149,7 @@ impl ChainHandle {
                     ReplayError::MissingBatch(_) => now > *missing_since.get_or_insert(now) + MISSING_BATCH_TIMEOUT,
                     _ => true,
                 });
-            let has_loaded = self.replace_by_snapshot(current, is_last_resort, &mut recovery).await?;
+            let has_loaded = self.replace_by_snapshot(current, is_last_resort, &recovery).await?;
             drop(permit);
             if failure.is_some() && !has_loaded {
                 if is_in_window {
@@ -176,15 +170,10 @@ impl ChainHandle {
         &self,
         current: FinalizedBlock,
         is_last_resort: bool,
-        recovery: &mut Recovery,
+        recovery: &Recovery,
     ) -> Result<bool, Halt> {
         let is_complete = self.get_history().is_ok_and(|history| history.get_earliest_number() == 1);
-        let priority = self.get_recovery_priority(recovery);
-        let genesis = match &recovery.genesis {
-            Some(genesis) => genesis,
-            None => recovery.genesis.insert(self.load_genesis_state(priority).await?),
-        };
-        let has_loaded = self.load_snapshot(genesis, &current, is_last_resort, priority).await;
+        let has_loaded = self.load_snapshot(&current, is_last_resort, self.get_recovery_priority(recovery)).await?;
         if has_loaded && is_complete && self.node.config.retention.is_none() {
             self.chain.progress.write().backfill_start = Some(current);
         }

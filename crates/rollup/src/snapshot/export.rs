@@ -15,7 +15,7 @@ use super::format::encode_group;
 use super::{CHUNK_BYTES, Snapshot, SnapshotError};
 use crate::consumption::list_queues;
 use crate::node::Node;
-use crate::persistence::{ALL_KEYS, KeyRange, StoredHead, StoredState};
+use crate::persistence::{ALL_KEYS, KeyRange, StoredHead};
 use crate::{ChainHandle, StorageError};
 
 /// Consumers are asked once for the snapshots of all chains that are made within this time.
@@ -106,9 +106,8 @@ impl ChainHandle {
                 history.export_queue(queue, node.consumed.get_count(queue).min(head.leaf_count)..head.leaf_count)
             });
             let StoredHead { block_number, resume_height, .. } = head;
-            let (state, receipts) =
-                (StoredState { head, entries: Vec::new() }, history.get_hashed_receipts(block_number)?);
-            let snapshot = Snapshot { finality, record, state, receipts, queues: queues.collect::<Result<_, _>>()? };
+            let (receipts, queues) = (history.get_hashed_receipts(block_number)?, queues.collect::<Result<_, _>>()?);
+            let snapshot = Snapshot { finality, record, head, inline_entries: Vec::new(), receipts, queues };
             Ok(Export {
                 block_number,
                 base_height: resume_height.saturating_sub(1),

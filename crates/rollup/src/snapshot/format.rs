@@ -1,6 +1,6 @@
 //! The bytes of a snapshot: a version, a [`Snapshot`], and any number of compressed groups of further state entries.
 //!
-//! Of several entries with one key, the last counts.
+//! The keys of a group strictly ascend. Of several entries with one key, the last counts.
 
 use std::io;
 
@@ -9,6 +9,7 @@ use interlane_primitives::codec::DecodeError;
 use interlane_primitives::{Bytes, codec};
 use interlane_wire::compression::{compress_field, decompress_field};
 
+use super::entries::SnapshotEntries;
 use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, Snapshot, SnapshotError};
 
 const SNAPSHOT_VERSION: u8 = 4;
@@ -21,27 +22,26 @@ impl Snapshot {
         codec::encode_versioned(SNAPSHOT_VERSION, self)
     }
 
-    /// Decodes untrusted `bytes`. The state's entries are sorted by key, and each key occurs once.
-    pub(super) fn decode(mut bytes: &[u8]) -> Result<Self, SnapshotError> {
-        let (type_name, actual) = ("snapshot", bytes.split_off_first().copied());
+    /// Decodes untrusted `bytes`, and returns all state entries separately.
+    pub(super) fn decode(bytes: &Bytes) -> Result<(Self, SnapshotEntries), SnapshotError> {
+        let mut remaining = &bytes[..];
+        let (type_name, actual) = ("snapshot", remaining.split_off_first().copied());
         if !matches!(actual, Some(OLDEST_SNAPSHOT_VERSION..=SNAPSHOT_VERSION)) {
             return Err(DecodeError::Version { type_name, expected: SNAPSHOT_VERSION, actual }.into());
         }
         let convert_error = |source| DecodeError::Malformed { type_name, source };
-        let (mut snapshot, mut byte_count) = (Self::deserialize(&mut bytes).map_err(convert_error)?, 0);
-        while !bytes.is_empty() {
-            let group = decompress_group(&mut bytes).map_err(convert_error)?;
-            let entries = parse_entries(&group).map_err(convert_error)?;
-            // Short entries take more memory than their encoding.
-            byte_count += group.len().max(entries.len() * size_of::<(Bytes, Bytes)>()) as u64;
-            if byte_count > MAX_SNAPSHOT_BYTES {
-                return Err(SnapshotError::TooLarge);
+        let mut snapshot = Self::deserialize(&mut remaining).map_err(convert_error)?;
+        let inline_groups = encode_groups(std::mem::take(&mut snapshot.inline_entries).into_iter());
+        let mut entries = SnapshotEntries::default();
+        for mut groups in inline_groups.into_iter().chain([bytes.slice_ref(remaining)]) {
+            while !groups.is_empty() {
+                entries.take_group(&mut groups).map_err(convert_error)?;
+                if entries.get_byte_count() > MAX_SNAPSHOT_BYTES {
+                    return Err(SnapshotError::TooLarge);
+                }
             }
-            let entries = entries.into_iter().map(|(key, value)| (group.slice_ref(key), group.slice_ref(value)));
-            snapshot.state.entries.extend(entries);
         }
-        merge_entries(&mut snapshot.state.entries);
-        Ok(snapshot)
+        Ok((snapshot, entries))
     }
 }
 
@@ -61,9 +61,15 @@ pub(super) fn encode_group(entries: &mut impl Iterator<Item = (impl AsRef<[u8]>,
 }
 
 /// Encodes all of `entries`.
-pub(super) fn encode_groups<'a>(entries: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Vec<Bytes> {
+pub(super) fn encode_groups(entries: impl Iterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>) -> Vec<Bytes> {
     let mut entries = entries.peekable();
     std::iter::from_fn(|| entries.peek().is_some().then(|| encode_group(&mut entries))).collect()
+}
+
+/// Returns the entries of the group at the start of `bytes`, and advances `bytes` past it.
+pub(super) fn decode_group(bytes: &mut &[u8]) -> io::Result<Vec<(Bytes, Bytes)>> {
+    let group = decompress_group(bytes)?;
+    Ok(parse_entries(&group)?.into_iter().map(|(key, value)| (group.slice_ref(key), group.slice_ref(value))).collect())
 }
 
 /// Returns groups with the last entry of each key in `groups`.

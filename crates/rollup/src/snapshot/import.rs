@@ -3,16 +3,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use interlane_execution::ChainState;
 use interlane_network::NetworkError;
-use interlane_primitives::{ChainIndex, Hash, NodeId};
+use interlane_primitives::{Bytes, ChainIndex, Hash, NodeId};
 use interlane_runtime::Priority;
 use interlane_wire::rollup::SubscribeSnapshot;
 use tracing::{info, warn};
 
+use super::entries::SnapshotEntries;
 use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, Snapshot, SnapshotError};
 use crate::ChainHandle;
-use crate::chain::{FinalizedBlock, MAX_CHAIN_LAG, RETRY_DELAY};
+use crate::chain::{FinalizedBlock, Halt, MAX_CHAIN_LAG, RETRY_DELAY};
 use crate::consumption::list_queues;
 
 /// Time for a peer to make a snapshot, and then to send each further chunk.
@@ -28,6 +28,7 @@ enum Source {
 /// A snapshot whose state and queues match a finalized commitment.
 struct VerifiedSnapshot {
     snapshot: Snapshot,
+    entries: SnapshotEntries,
     block: FinalizedBlock,
 }
 
@@ -46,11 +47,10 @@ impl ChainHandle {
     /// snapshot is taken only if `is_last_resort` is set and no source has a complete one.
     pub(crate) async fn load_snapshot(
         &self,
-        genesis: &ChainState,
         current: &FinalizedBlock,
         is_last_resort: bool,
         priority: Priority,
-    ) -> bool {
+    ) -> Result<bool, Halt> {
         let peers = self.node.shuffle_chain_nodes(self.id()).into_iter();
         let mut sources: Vec<_> = peers.filter(|&peer| peer != self.node.network.node_id()).map(Source::Peer).collect();
         let mut has_listed_storage = self.index() == ChainIndex::LEDGER;
@@ -65,7 +65,7 @@ impl ChainHandle {
             let Some(source) = sources.pop() else {
                 break unproved.filter(|_| is_last_resort).map(|(_, verified)| verified);
             };
-            match self.fetch_snapshot(source, genesis, current, priority).await {
+            match self.fetch_snapshot(source, current, priority).await {
                 Ok(verified) => match self.count_unproved_entries(&verified.snapshot).await {
                     0 => break Some(verified),
                     entry_count => {
@@ -74,12 +74,13 @@ impl ChainHandle {
                             unproved.filter(|(count, _)| *count <= entry_count).or(Some((entry_count, verified)));
                     }
                 },
+                Err(SnapshotError::Halt(halt)) => return Err(halt),
                 Err(error) => warn!(chain = %self.id(), %error, "skipped a source of snapshots"),
             }
         };
-        let Some(verified) = verified else { return false };
+        let Some(verified) = verified else { return Ok(false) };
         let result = self.install_snapshot(verified).await;
-        result.inspect_err(|error| warn!(chain = %self.id(), %error, "failed to store a snapshot")).is_ok()
+        Ok(result.inspect_err(|error| warn!(chain = %self.id(), %error, "failed to store a snapshot")).is_ok())
     }
 
     async fn download_snapshot(&self, source: Source) -> Result<Vec<u8>, SnapshotError> {
@@ -118,27 +119,24 @@ impl ChainHandle {
     async fn fetch_snapshot(
         &self,
         source: Source,
-        genesis: &ChainState,
         current: &FinalizedBlock,
         priority: Priority,
     ) -> Result<VerifiedSnapshot, SnapshotError> {
-        let bytes = self.download_snapshot(source).await?;
-        let (handle, genesis) = (self.clone(), genesis.clone());
-        let verified =
-            self.node.runtime.run_bulk_job(priority, move || handle.verify_snapshot(&bytes, &genesis)).await?;
-        let (number, current_number) = (verified.block.state.header().number, current.state.header().number);
-        // The resume height is not proved. A wrong one fails the replay, and another snapshot then corrects it.
-        if number < current_number || (number, verified.block.resume_height) == (current_number, current.resume_height)
-        {
-            return Err(SnapshotError::Outdated { number });
-        }
-        Ok(verified)
+        let bytes = Bytes::from(self.download_snapshot(source).await?);
+        let (handle, current) = (self.clone(), current.clone());
+        self.node.runtime.run_bulk_job(priority, move || handle.verify_snapshot(&bytes, &current)).await
     }
 
-    fn verify_snapshot(&self, bytes: &[u8], genesis: &ChainState) -> Result<VerifiedSnapshot, SnapshotError> {
-        let snapshot = Snapshot::decode(bytes)?;
+    fn verify_snapshot(&self, bytes: &Bytes, current: &FinalizedBlock) -> Result<VerifiedSnapshot, SnapshotError> {
+        let (snapshot, entries) = Snapshot::decode(bytes)?;
         self.node.base_client.light_client().verify_finality(&snapshot.finality)?.verify_record(&snapshot.record)?;
-        let block = snapshot.state.restore(genesis)?;
+        let (number, current_number) = (snapshot.record.record.commitment.block_number, current.state.header().number);
+        // The resume height is not proved. A wrong one fails the replay, and another snapshot then corrects it.
+        if number < current_number || (number, snapshot.head.resume_height) == (current_number, current.resume_height) {
+            return Err(SnapshotError::Outdated { number });
+        }
+        // A genesis of its own shares no arena with `current`, so whichever state is dropped returns all its memory.
+        let block = snapshot.head.restore_block(self.build_genesis_state()?, entries.iter())?;
         let header = block.state.header();
         if block.state.compute_report().commitment != snapshot.record.record.commitment
             || (header.number > 0 && snapshot.receipts.compute_root() != header.receipts_root)
@@ -152,7 +150,7 @@ impl ChainHandle {
         for (queue, (_, head)) in snapshot.queues.iter().zip(&heads) {
             queue.verify(self.node.network.network_id(), head)?;
         }
-        Ok(VerifiedSnapshot { snapshot, block })
+        Ok(VerifiedSnapshot { snapshot, entries, block })
     }
 
     /// Returns how many entries `snapshot` omits although their consumption is not proved.
@@ -174,7 +172,7 @@ impl ChainHandle {
 
     async fn install_snapshot(
         &self,
-        VerifiedSnapshot { snapshot, block }: VerifiedSnapshot,
+        VerifiedSnapshot { snapshot, entries, block }: VerifiedSnapshot,
     ) -> Result<(), SnapshotError> {
         let history = self.get_history().map_err(interlane_wire::Refusal::from)?.clone();
         let _guard = self.node.store.write_lock.lock().await;
@@ -182,7 +180,7 @@ impl ChainHandle {
         let write_snapshot = move || {
             let header = *block.state.header();
             history.import_snapshot(header, block.state.compute_state_root(), &snapshot.receipts, snapshot.queues)?;
-            handle.node.store.replace_state(handle.index(), &snapshot.state, &block)?;
+            handle.node.store.replace_state(handle.index(), &block, entries.iter())?;
             handle.reset_state(block);
             info!(chain = %handle.id(), number = header.number, "loaded a snapshot");
             Ok(())

@@ -4,6 +4,7 @@
 //! the validators have pruned.
 
 mod change_log;
+mod entries;
 mod export;
 mod format;
 mod import;
@@ -13,14 +14,15 @@ mod upload;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_history::{HashedReceipts, QueueSnapshot};
 use interlane_primitives::codec::DecodeError;
-use interlane_primitives::{ChainRecord, FinalityProof, Inclusion};
+use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Inclusion};
 use interlane_wire::Refusal;
 
 pub(crate) use self::change_log::ChangeLog;
 pub(crate) use self::export::publish_snapshot;
 pub(crate) use self::upload::upload_snapshots;
 use crate::StorageError;
-use crate::persistence::StoredState;
+use crate::chain::Halt;
+use crate::persistence::StoredHead;
 
 const CHUNK_BYTES: usize = 2 * 1024 * 1024;
 /// The uncompressed size of about 100 million changed state entries.
@@ -29,9 +31,11 @@ const MAX_SNAPSHOT_BYTES: u64 = 8 << 30;
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Snapshot {
     finality: FinalityProof,
-    /// The chain's record under the finalized header, whose commitment is to `state`.
+    /// The chain's record under the finalized header, whose commitment is to `head`.
     record: Inclusion<ChainRecord>,
-    state: StoredState,
+    head: StoredHead,
+    /// Sorted by key. Only version 3 has its state entries here.
+    inline_entries: Vec<(Bytes, Bytes)>,
     /// Those of the state's own block.
     receipts: HashedReceipts,
     /// One for each queue that is not empty, in the order of the channel records.
@@ -57,6 +61,8 @@ pub(crate) enum SnapshotError {
     Upload(#[from] interlane_storage::QuorumError),
     #[error(transparent)]
     Finality(#[from] interlane_follower::VerificationError),
+    #[error(transparent)]
+    Halt(#[from] Halt),
     #[error("no state has been stored yet")]
     NotStored,
     #[error("the snapshot has more than {MAX_SNAPSHOT_BYTES} bytes")]

@@ -13,8 +13,17 @@ const CONTRACT_COUNT: u64 = 160;
 
 #[test]
 fn rollup_is_rebuilt_from_incremental_snapshots() {
+    rebuild_from_incremental_snapshots(usize::MAX);
+}
+
+#[test]
+fn rollup_with_a_state_above_the_memory_budget_is_rebuilt() {
+    rebuild_from_incremental_snapshots(1 << 20);
+}
+
+fn rebuild_from_incremental_snapshots(state_memory_bytes: usize) {
     run_configured_cluster(
-        |config| config.retention = Some(Duration::from_secs(2)),
+        |config| (config.retention, config.state_memory_bytes) = (Some(Duration::from_secs(2)), state_memory_bytes),
         async |mut cluster| {
             let fetch_chunk_hashes = async |cluster: &Cluster| {
                 let member = &cluster.keys.genesis.validators[..1];
@@ -52,6 +61,9 @@ fn rollup_is_rebuilt_from_incremental_snapshots() {
             for contract in (0..CONTRACT_COUNT).map(|nonce| cluster.wallet.address().create(nonce)) {
                 assert_eq!(state.get_storage(contract, U256::from(512)).0, U256::from(512).to_be_bytes());
             }
+            let directory = cluster.networks[OPERATOR].runtime().open_directory("scratch").unwrap();
+            let scratch_bytes = directory.read_file("state").unwrap().unwrap().len();
+            assert_eq!(scratch_bytes > 2 << 20, state_memory_bytes < usize::MAX, "{scratch_bytes} bytes");
         },
     );
 }

@@ -46,6 +46,29 @@ fn tasks_jobs_and_timeouts_complete() {
 }
 
 #[test]
+fn ingestion_is_atomic_and_outlives_the_journal_that_it_overrides() {
+    let read_values = |store: &Store| {
+        let keyspace = store.open_keyspace("values").unwrap();
+        [1, 2, 3].map(|key| keyspace.get([key]).unwrap().map(|value| value[0]))
+    };
+    let replace_values = |store: Store| {
+        let (keyspace, mut batch) = (store.open_keyspace("values").unwrap(), WriteBatch::new());
+        [1, 2].into_iter().for_each(|key| batch.insert(&keyspace, [key], [0]));
+        store.commit(batch).unwrap();
+        let create_writes = || [1, 2, 3].into_iter().map(|key| Ok((vec![key], (key > 1).then(|| vec![key].into()))));
+        keyspace.ingest_sorted(create_writes().chain([Err(ErrorKind::InvalidData.into())])).unwrap_err();
+        assert_eq!(read_values(&store), [Some(0), Some(0), None]);
+        keyspace.ingest_sorted(create_writes()).unwrap();
+        assert_eq!(read_values(&store), [None, Some(2), Some(3)]);
+    };
+    Simulation::run(1, async |simulation| replace_values(simulation.start_process("node").open_store().unwrap()));
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || Store::open(&directory.path().join("store")).unwrap();
+    replace_values(open_store());
+    assert_eq!(read_values(&open_store()), [None, Some(2), Some(3)]);
+}
+
+#[test]
 fn store_matches_an_ordered_map() {
     run_on_both_runtimes(async |runtime| {
         let store = runtime.open_store().unwrap();
