@@ -76,7 +76,7 @@ impl<'a> Evictor<'a> {
         if !self.arena.get_page_store().is_in_sparse_segment(&page.extent.to_page_range()) {
             return page;
         }
-        let entries = self.arena.read_page(page.extent);
+        let entries = self.arena.read_entries(page.extent);
         self.consume_quota(entries.len());
         self.replace_node(page, self.arena.write_page(&entries))
     }

@@ -96,9 +96,10 @@ impl StateTrie {
             node = arena.find_child(node, key, depth);
             depth += BRANCH_BITS;
         }
-        let has_key = |entry: &(Hash, Hash)| entry.0 == *key;
-        let entry = if node.is_page() { arena.read_page(node).into_iter().find(has_key) } else { arena.iter_entries(node).find(has_key) };
-        entry.map_or(Hash::ZERO, |entry| entry.1)
+        if node.is_page() {
+            return arena.read_page(node).get_value(key);
+        }
+        arena.iter_entries(node).find(|entry| entry.0 == *key).map_or(Hash::ZERO, |entry| entry.1)
     }
 
     /// Loads the paths of `keys` into the CPU's cache together, which is faster than a miss in each later read.

@@ -98,7 +98,7 @@ impl Arena {
 
     /// Returns the sorted entries of `node`, which is anything but a branch.
     pub fn read_entries(&self, node: Extent) -> Vec<Entry> {
-        if node.is_page() { self.read_page(node) } else { self.iter_entries(node).collect() }
+        if node.is_page() { self.read_page(node).iter_entries().collect() } else { self.iter_entries(node).collect() }
     }
 
     /// Returns a new branch with the hashes of `branch`, and with `children` that have the same entries as its own.

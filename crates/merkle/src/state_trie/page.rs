@@ -3,7 +3,7 @@
 //! A page holds the subtree's sorted entries, of which there are at least two. An entry is its key, the length of its
 //! value without leading zeros, and those bytes. The parent branch keeps the hash, and inner hashes are recomputed.
 
-use interlane_primitives::Hash;
+use interlane_primitives::{Bytes, Hash};
 
 use super::arena::{Arena, Extent};
 use super::node::Entry;
@@ -16,6 +16,31 @@ const PAGE_TAG: u8 = u8::MAX;
 const LENGTH_BITS: u32 = 13;
 const MAX_ENTRY_BYTES: usize = size_of::<Entry>() + 1;
 const _: () = assert!(MAX_PAGE_ENTRIES * MAX_ENTRY_BYTES + size_of::<u64>() < 1 << LENGTH_BITS);
+
+/// The content of a page.
+pub struct Page(Bytes);
+
+impl Page {
+    /// Returns the value of `key`, or zero.
+    pub fn get_value(&self, key: &Hash) -> Hash {
+        self.iter_encoded().find(|entry| *entry.0 == key.0).map_or(Hash::ZERO, |entry| Hash::left_padding_from(entry.1))
+    }
+
+    /// Returns the sorted entries.
+    pub fn iter_entries(&self) -> impl Iterator<Item = Entry> {
+        self.iter_encoded().map(|(key, value)| (Hash::new(*key), Hash::left_padding_from(value)))
+    }
+
+    fn iter_encoded(&self) -> impl Iterator<Item = (&[u8; 32], &[u8])> {
+        let mut remaining = &self.0[..];
+        std::iter::from_fn(move || {
+            let (key, [value_length, tail @ ..]) = remaining.split_first_chunk()? else { return None };
+            let value;
+            (value, remaining) = tail.split_at(usize::from(*value_length));
+            Some((key, value))
+        })
+    }
+}
 
 impl Extent {
     /// Returns whether the node is a page, which has no lines in the arena.
@@ -47,18 +72,12 @@ impl Arena {
         self.allocate_page(content)
     }
 
-    /// Returns the sorted entries of `page`. It blocks on the disk, and panics if the page is unreadable or corrupt.
-    pub fn read_page(&self, page: Extent) -> Vec<Entry> {
+    /// Returns the content of `page`. It blocks on the disk, and panics if the page is unreadable or corrupt.
+    pub fn read_page(&self, page: Extent) -> Page {
         let range = page.to_page_range();
         let content = self.get_page_store().read_page(&range).unwrap_or_else(|error| {
             panic!("cannot read bytes {range:?} of the state's scratch file, which a restart rebuilds: {error}")
         });
-        let (mut entries, mut remaining) = (Vec::with_capacity(content.len() / size_of::<Hash>()), &content[..]);
-        while let Some((key, [value_length, tail @ ..])) = remaining.split_first_chunk() {
-            let value;
-            (value, remaining) = tail.split_at(usize::from(*value_length));
-            entries.push((Hash::new(*key), Hash::left_padding_from(value)));
-        }
-        entries
+        Page(content)
     }
 }

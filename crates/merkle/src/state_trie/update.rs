@@ -161,7 +161,7 @@ impl Updater<'_> {
         }
         let mut entries = std::mem::take(&mut self.staging.merged_entries);
         if node.extent.is_page() {
-            merge_entries(self.arena.read_page(node.extent).into_iter(), changes, &mut entries);
+            merge_entries(self.arena.read_page(node.extent).iter_entries(), changes, &mut entries);
         } else {
             merge_entries(self.arena.iter_entries(node.extent), changes, &mut entries);
         }
