@@ -58,6 +58,8 @@ fn rebuild_from_incremental_snapshots(state_memory_bytes: usize) {
             let chain = cluster.get_chain(OPERATOR, SOURCE);
             let state = chain.get_finalized_state().unwrap();
             assert!(chain.get_history().unwrap().get_earliest_number() > state.header().number);
+            // Evicted entries are read from memory until the next flush.
+            cluster.sleep_ms(200).await;
             for contract in (0..CONTRACT_COUNT).map(|nonce| cluster.wallet.address().create(nonce)) {
                 assert_eq!(state.get_storage(contract, U256::from(512)).0, U256::from(512).to_be_bytes());
             }
