@@ -11,6 +11,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use interlane_primitives::Block;
+use interlane_runtime::Instant;
 
 use crate::adapter::Context;
 use crate::certificate::Scheme;
@@ -30,7 +31,11 @@ pub trait Application: Send + Sync + 'static {
 }
 
 #[derive(Clone)]
-pub(crate) struct ApplicationAdapter(pub Arc<dyn Application>);
+pub(crate) struct ApplicationAdapter {
+    pub application: Arc<dyn Application>,
+    /// Until then the node ends its own views. Some peers may still skip them, and a split vote ends only by timeout.
+    pub first_proposal_at: Instant,
+}
 
 fn convert_ancestry(ancestry: impl ancestry::Ancestry<Entry>) -> Ancestry {
     ancestry.map(|entry| entry.inner().block.clone()).boxed()
@@ -44,11 +49,14 @@ impl commonware_consensus::Application<Context> for ApplicationAdapter {
 
     async fn propose(
         &mut self,
-        _context: (Context, Self::Context),
+        (context, _): (Context, Self::Context),
         ancestry: impl ancestry::Ancestry<Entry>,
         (): (),
     ) -> Option<Digested<Entry>> {
-        self.0.propose(convert_ancestry(ancestry)).await.map(Entry::from_block)
+        if context.runtime().now() < self.first_proposal_at {
+            return None;
+        }
+        self.application.propose(convert_ancestry(ancestry)).await.map(Entry::from_block)
     }
 
     /// Proposes on a parent that this node has voted for, without waiting for its certificate. That halves the shortest
@@ -63,6 +71,6 @@ impl commonware_consensus::Application<Context> for ApplicationAdapter {
     }
 
     async fn verify(&mut self, _context: (Context, Self::Context), ancestry: impl ancestry::Ancestry<Entry>) -> bool {
-        self.0.verify(convert_ancestry(ancestry)).await
+        self.application.verify(convert_ancestry(ancestry)).await
     }
 }

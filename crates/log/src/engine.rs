@@ -25,6 +25,7 @@ use crate::adapter::{BlobStore, Channel, Context, JOURNAL_PARTITION, MARSHAL_PAR
 use crate::application::ApplicationAdapter;
 use crate::certificate::Scheme;
 use crate::entry::Entry;
+use crate::peer_exit::watch_peer_exits;
 use crate::progress::{ACKNOWLEDGEMENT_BATCH_SIZE, ActivityReporter, EntryReporter, Progress};
 use crate::rejoin::{JournalSummary, RejoinGuard, VotingStart};
 use crate::vote_mark::VoteMark;
@@ -180,7 +181,13 @@ impl Engine {
         let Config { block_time, timeout_margin, .. } = self.config;
         let certification_timeout = block_time + timeout_margin * 3;
         let fetch_timeout = self.get_fetch_timeout();
-        let inline = Inline::new(self.context.clone(), ApplicationAdapter(application), marshal, self.epocher);
+        // The library requires a skip timeout above the certification timeout.
+        let skip_timeout = certification_timeout + Duration::from_millis(1);
+        let validators = self.scheme.participants().iter().map(Into::into).collect();
+        watch_peer_exits(&self.network, &self.context, &self.progress, validators, skip_timeout);
+        let adapter =
+            ApplicationAdapter { application, first_proposal_at: self.network.runtime().now() + timeout_margin };
+        let inline = Inline::new(self.context.clone(), adapter, marshal, self.epocher);
         let simplex_config = simplex::Config {
             scheme: self.scheme,
             elector: RoundRobin::<Sha256>::default(),
@@ -201,11 +208,7 @@ impl Engine {
             certification_timeout,
             timeout_retry: timeout_margin,
             view_retention: VIEW_RETENTION,
-            // The library requires a skip timeout above the certification timeout.
-            skip: SkipPolicy::Enabled {
-                timeout: certification_timeout + Duration::from_millis(1),
-                budget: SkipBudget::Participants,
-            },
+            skip: SkipPolicy::Enabled { timeout: skip_timeout, budget: SkipBudget::Participants },
             fetch_timeout,
             fetch_retry_delay: FETCH_RETRY_DELAY,
             forward: ForwardPolicy::Disabled,

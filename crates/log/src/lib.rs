@@ -9,6 +9,7 @@ mod application;
 mod certificate;
 mod engine;
 mod entry;
+mod peer_exit;
 mod progress;
 mod received_votes;
 mod rejoin;

@@ -14,7 +14,7 @@ use interlane_primitives::{NodeId, codec};
 use interlane_runtime::Instant;
 use interlane_wire::{Method, Payload};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
 use crate::{
     Direction, Encoded, Network, NetworkError,
@@ -63,6 +63,8 @@ struct Connection {
     streams: Mutex<Streams>,
     /// Set before `streams` is cleared.
     failure: OnceLock<NetworkError>,
+    /// Shared by the successive connections to `peer`.
+    close_signal: Arc<Notify>,
 }
 
 impl Connection {
@@ -73,7 +75,12 @@ impl Connection {
         let session = identity.dial(self.peer, address.ok_or(io::ErrorKind::AddrNotAvailable)?).await?;
         exchange_frames(&identity.runtime, session, &self.outbox, MAX_RESPONSE_BYTES, |frame| self.handle_frame(frame))
             .await
-            .inspect_err(|error| tracing::debug!(address, %error, "connection failed"))
+            .inspect_err(|error| {
+                tracing::debug!(address, %error, "connection failed");
+                if error.kind() != io::ErrorKind::TimedOut && self.failure.get().is_none() {
+                    self.close_signal.notify_waiters();
+                }
+            })
     }
 
     fn handle_frame(&self, frame: Frame) -> io::Result<()> {
@@ -110,12 +117,19 @@ impl Network {
         }
     }
 
+    /// Dials `peer` unless it is connected, and completes once it has closed this or a later connection.
+    ///
+    /// A process that exits closes its connections at once. A failure to connect, or mere silence, does not count.
+    pub fn wait_for_close(&self, peer: NodeId) -> impl Future<Output = ()> + Send + use<> {
+        self.get_connection(peer).close_signal.clone().notified_owned()
+    }
+
     fn get_connection(&self, peer: NodeId) -> Arc<Connection> {
         let mut connections = self.0.connections.0.lock();
-        let earliest_dial_time = match connections.get(&peer) {
+        let (earliest_dial_time, close_signal) = match connections.get(&peer) {
             Some(connection) if connection.failure.get().is_none() => return connection.clone(),
-            Some(connection) => connection.dial_time + DIAL_INTERVAL,
-            None => Instant::default(),
+            Some(connection) => (connection.dial_time + DIAL_INTERVAL, connection.close_signal.clone()),
+            None => Default::default(),
         };
         let now = self.runtime().now();
         let connection = Arc::new(Connection {
@@ -124,6 +138,7 @@ impl Network {
             outbox: Outbox::new(Budget::default()),
             streams: Mutex::default(),
             failure: OnceLock::new(),
+            close_signal,
         });
         connections.insert(peer, connection.clone());
         drop(connections);

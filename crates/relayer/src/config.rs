@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
     /// The relayer is preferred for the chains whose index modulo `count` is `index`. The relayers with the
-    /// following indexes step in, one after another, when a queue stops moving.
+    /// following indexes step in, one after another, when it exits or a queue stops moving.
     pub index: u16,
     pub count: u16,
     /// If not empty, only what these chains produce is relayed.

@@ -11,6 +11,13 @@ use interlane_primitives::Height;
 pub(crate) const BACKUP_RANK: u64 = 1;
 /// Finality waits between two samples of all channel records, which find stalled queues in the other shards.
 pub(crate) const SAMPLE_WAITS: u64 = 12;
+/// With more channel records than this, samples are rarer, so that their cost does not follow the network's traffic.
+const RECORDS_PER_SAMPLE_INTERVAL: usize = 16_384;
+
+/// Returns the finality waits between two samples of `record_count` channel records.
+pub(crate) fn count_sample_waits(record_count: usize) -> u64 {
+    SAMPLE_WAITS * record_count.div_ceil(RECORDS_PER_SAMPLE_INTERVAL).next_power_of_two() as u64
+}
 
 /// For each extension of the followed ranks, the head height at which it ends.
 #[derive(Default)]

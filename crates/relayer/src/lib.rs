@@ -10,6 +10,7 @@ mod clearing;
 mod config;
 mod coverage;
 mod outboxes;
+mod predecessor;
 mod queue;
 mod relayer;
 mod timeouts;

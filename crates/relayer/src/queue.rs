@@ -43,7 +43,11 @@ pub(crate) struct OpenQueue {
     /// Increasing leaf counts, each with the first block that committed it. At most one of those is finalized.
     commitments: VecDeque<(u64, BlockRef)>,
     submitted: VecDeque<SubmittedRange>,
+    /// Earlier consumed counts, each with the head height at which it rose, until that block is finalized.
+    earlier_counts: VecDeque<(u64, Height)>,
     route: Option<Route>,
+    /// Whether nothing has been submitted since `route` replaced another.
+    is_route_new: bool,
     deadline: Option<Deadline>,
     /// How many routes timeouts have skipped, and the height at which the preferred route is tried again.
     route_offset: usize,
@@ -65,6 +69,9 @@ impl OpenQueue {
     pub fn set_counts(&mut self, leaf_count: u64, consumed_count: u64, head: &Header) -> Option<u64> {
         if self.leaf_count == 0 || consumed_count != self.consumed_count {
             self.progress_height = head.height;
+        }
+        if self.leaf_count > 0 && consumed_count > self.consumed_count {
+            self.earlier_counts.push_back((self.consumed_count, head.height));
         }
         (self.leaf_count, self.consumed_count) = (leaf_count, consumed_count);
         while self.submitted.pop_front_if(|submitted| submitted.range.end <= consumed_count).is_some() {}
@@ -91,7 +98,10 @@ impl OpenQueue {
         match self.route.replace(route) {
             // The deadline so far was another relayer's.
             None => self.deadline = None,
-            Some(previous) if previous != route => self.rewind_to(0),
+            Some(previous) if previous != route => {
+                self.rewind_to(0);
+                self.is_route_new = true;
+            }
             Some(_) => {}
         }
         route
@@ -110,8 +120,11 @@ impl OpenQueue {
         (!self.is_paused && window.count() < WINDOW_DELIVERIES).then_some((start..end, header))
     }
 
+    /// A new route knows only the finalized consumed count, and would hold back a range that starts after it.
     fn get_next_index(&self) -> u64 {
-        self.submitted.back().map_or(self.consumed_count, |submitted| submitted.range.end)
+        let finalized = self.earlier_counts.front().filter(|_| self.is_route_new);
+        let first_index = finalized.map_or(self.consumed_count, |&(count, _)| count.min(self.consumed_count));
+        self.submitted.back().map_or(first_index, |submitted| submitted.range.end)
     }
 
     /// Records the submission of `delivery`. Returns `false` if it no longer continues the submitted ranges.
@@ -119,6 +132,7 @@ impl OpenQueue {
         let range = delivery.start..delivery.end();
         let is_next = !self.is_paused && range.contains(&self.get_next_index());
         if is_next {
+            self.is_route_new = false;
             self.submitted.push_back(SubmittedRange { range, header: delivery.header });
         }
         is_next
@@ -139,6 +153,7 @@ impl OpenQueue {
     /// Handles a new base block. Ranges whose header a reorg has dropped are submitted again.
     pub fn apply_view(&mut self, view: &BaseView) {
         self.is_paused = false;
+        self.earlier_counts.retain(|&(_, height)| height >= view.finalized().header.height);
         let canonical = self.submitted.iter().take_while(|submitted| view.get_chains_root(submitted.header).is_some());
         self.submitted.truncate(canonical.count());
         self.commitments.retain(|&(_, header)| view.get_chains_root(header).is_some());

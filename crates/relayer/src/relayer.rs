@@ -13,12 +13,13 @@ use interlane_network::{Network, NetworkError};
 use interlane_primitives::{ChainId, Delivery, NodeId, Parameters, QueueId, QueueKind};
 use interlane_wire::base::ChainFilter;
 use interlane_wire::rollup::QueueRange;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tracing::debug;
 
 use crate::chain::{Chain, Fetch};
-use crate::coverage::{Coverage, SAMPLE_WAITS};
+use crate::coverage::{BACKUP_RANK, Coverage, SAMPLE_WAITS, count_sample_waits};
 use crate::outboxes::{FollowError, OutboxEvent, RootSpan, Selection, find_root, follow_node};
+use crate::predecessor::watch_predecessor;
 use crate::queue::{OpenQueue, Route};
 use crate::timeouts::Timeouts;
 use crate::transfers::{MAX_FETCHED_RANGES, Transfers};
@@ -34,6 +35,7 @@ const REROUTE_WAITS: u64 = 40;
 enum Completion {
     Fetch { producer: ChainId, fetch: Fetch, range_count: usize, deliveries: Vec<ProvenDelivery> },
     Submission { route: Route, deliveries: Vec<Arc<Delivery>>, result: Result<Vec<Arc<Delivery>>, NetworkError> },
+    Exit { batcher: NodeId },
     Recovery { batcher: NodeId },
 }
 
@@ -55,6 +57,9 @@ pub(crate) struct Relayer {
     requests: FuturesUnordered<BoxFuture<'static, Completion>>,
     /// The batchers that have failed a request, and have not answered a probe since.
     failed_batchers: BTreeSet<NodeId>,
+    /// The batchers whose exit is awaited. One that restarts between two requests fails none, but loses ranges.
+    watched_batchers: BTreeSet<NodeId>,
+    predecessor_exit_signal: Arc<Notify>,
     submitted_count: u64,
     /// Messages from this nonce on are not relayed.
     pub nonce_limit: u64,
@@ -63,7 +68,12 @@ pub(crate) struct Relayer {
 impl Relayer {
     pub async fn connect(network: Network, client: &BaseClient, config: Config) -> Self {
         let base = client.watch_latest(ChainFilter::All).await;
-        Self::new(network, client, config, base)
+        let relayer = Self::new(network.clone(), client, config.clone(), base.clone());
+        if config.count > 1 {
+            let exit_signal = relayer.predecessor_exit_signal.clone();
+            network.runtime().spawn(watch_predecessor(network.clone(), base, config, exit_signal));
+        }
+        relayer
     }
 
     fn new(network: Network, client: &BaseClient, config: Config, base: ViewWatch) -> Self {
@@ -89,6 +99,8 @@ impl Relayer {
             events,
             requests: FuturesUnordered::new(),
             failed_batchers: BTreeSet::new(),
+            watched_batchers: BTreeSet::new(),
+            predecessor_exit_signal: Arc::default(),
             submitted_count: 0,
             nonce_limit: u64::MAX,
         }
@@ -96,19 +108,28 @@ impl Relayer {
 
     /// Returns a sampler that shares this relayer's base feed.
     pub fn create_sampler(&self, client: &BaseClient) -> Self {
-        let mut sampler = Self::new(self.transfers.network.clone(), client, self.config.clone(), self.base.clone());
-        let interval_ms = self.count_blocks(SAMPLE_WAITS).saturating_mul(self.parameters.block_time_ms);
-        sampler.coverage = None;
-        sampler.selection.min_interval_ms = interval_ms.try_into().unwrap_or(u32::MAX);
-        sampler.selection.extra_lag_blocks = self.count_blocks(2 * SAMPLE_WAITS);
-        sampler
+        Self {
+            coverage: None,
+            ..Self::new(self.transfers.network.clone(), client, self.config.clone(), self.base.clone())
+        }
+    }
+
+    /// Ends a sampler's subscriptions if the number of records calls for another interval.
+    fn apply_sample_interval(&mut self) {
+        let record_count = self.chains.values().map(|chain| chain.records.len()).sum();
+        let interval_blocks = self.count_blocks(count_sample_waits(record_count));
+        if std::mem::replace(&mut self.selection.extra_lag_blocks, 2 * interval_blocks) != 2 * interval_blocks {
+            let interval_ms = interval_blocks.saturating_mul(self.parameters.block_time_ms);
+            self.selection.min_interval_ms = interval_ms.try_into().unwrap_or(u32::MAX);
+            self.chains.values_mut().for_each(|chain| chain.follower = None);
+        }
     }
 
     /// Returns the highest rank that has a queue which has not advanced for two sampling intervals.
     ///
     /// One interval would not do, because the two ends of a queue are sampled at different times.
     pub fn find_stalled_rank(&self) -> Option<u64> {
-        let height = self.view.finalized().header.height.saturating_sub(self.count_blocks(2 * SAMPLE_WAITS));
+        let height = self.view.finalized().header.height.saturating_sub(self.selection.extra_lag_blocks);
         let is_stalled = |chain: &&Chain| chain.queues.values().any(|queue| queue.progress_height < height);
         self.chains.values().filter(is_stalled).map(|chain| chain.duty.rank).max()
     }
@@ -128,7 +149,7 @@ impl Relayer {
 
     /// Ends the subscriptions if the followed ranks have changed. The known records stay until new ones arrive.
     fn apply_coverage(&mut self) {
-        let Some(coverage) = &self.coverage else { return };
+        let Some(coverage) = &self.coverage else { return self.apply_sample_interval() };
         let max_rank = coverage.get_max_rank(self.view.head().header.height).min(self.config.get_last_rank());
         metrics::gauge!("interlane_relayer_followed_shards").set((max_rank + 1) as f64);
         if std::mem::replace(&mut self.max_rank, max_rank) != max_rank {
@@ -143,6 +164,7 @@ impl Relayer {
             tokio::select! {
                 biased;
                 view = self.base.wait_for_change() => return self.apply_view(view),
+                () = self.predecessor_exit_signal.notified() => self.replace_predecessor(),
                 Some(event) = self.events.recv() => self.apply_event(event),
                 Some(completion) = self.requests.next() => match completion {
                     Completion::Fetch { producer, fetch, range_count, deliveries } => {
@@ -150,6 +172,10 @@ impl Relayer {
                     }
                     Completion::Submission { route, deliveries, result } => {
                         self.complete_submission(route, deliveries, result);
+                    }
+                    Completion::Exit { batcher } => {
+                        self.watched_batchers.remove(&batcher);
+                        self.record_batcher_failure(batcher);
                     }
                     Completion::Recovery { batcher } => drop(self.failed_batchers.remove(&batcher)),
                 },
@@ -281,6 +307,15 @@ impl Relayer {
         self.extend_coverage(needed_rank);
     }
 
+    /// Takes over the shard for which this relayer is the first backup, from the next base block.
+    fn replace_predecessor(&mut self) {
+        let end_height = self.view.head().header.height + self.count_blocks(TAKEOVER_WAITS);
+        for chain in self.chains.values_mut().filter(|chain| chain.duty.rank == BACKUP_RANK) {
+            chain.duty.end_heights.insert(None, end_height);
+        }
+        self.extend_coverage(BACKUP_RANK + 1);
+    }
+
     fn apply_event(&mut self, OutboxEvent { chain: id, attempt, result }: OutboxEvent) {
         let Some(chain) = self.chains.get_mut(&id).filter(|chain| chain.attempt == attempt) else { return };
         let previous_filter = chain.filter.clone();
@@ -388,6 +423,12 @@ impl Relayer {
         self.start_fetch(producer);
     }
 
+    fn record_batcher_failure(&mut self, batcher: NodeId) {
+        if self.failed_batchers.insert(batcher) {
+            self.requests.push(probe_batcher(self.transfers.clone(), batcher).boxed());
+        }
+    }
+
     fn complete_submission(
         &mut self,
         route: Route,
@@ -396,11 +437,14 @@ impl Relayer {
     ) {
         if let Err(error) = &result {
             debug!(?route, %error, "submission failed");
-            if let Route::Batcher(batcher) = route
-                && self.failed_batchers.insert(batcher)
-            {
-                self.requests.push(probe_batcher(self.transfers.clone(), batcher).boxed());
+        }
+        match route {
+            Route::Batcher(batcher) if result.is_err() => self.record_batcher_failure(batcher),
+            Route::Batcher(batcher) if self.watched_batchers.insert(batcher) => {
+                let exit = self.transfers.network.wait_for_close(batcher);
+                self.requests.push(exit.map(move |()| Completion::Exit { batcher }).boxed());
             }
+            _ => {}
         }
         for delivery in result.unwrap_or(deliveries) {
             let id = delivery.queue();
@@ -423,8 +467,10 @@ fn list_routes(view: &BaseView, failed_batchers: &BTreeSet<NodeId>, consumer: Ch
 }
 
 async fn probe_batcher(transfers: Transfers, batcher: NodeId) -> Completion {
-    while transfers.clone().submit_deliveries(Route::Batcher(batcher), Vec::new()).await.is_err() {
+    loop {
         transfers.network.runtime().sleep(transfers.timeout).await;
+        if transfers.clone().submit_deliveries(Route::Batcher(batcher), Vec::new()).await.is_ok() {
+            return Completion::Recovery { batcher };
+        }
     }
-    Completion::Recovery { batcher }
 }

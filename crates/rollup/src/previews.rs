@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::FutureExt;
+use interlane_network::NetworkError;
 use interlane_primitives::{ChainId, NodeId};
 use interlane_wire::sequencer::{SequencerUpdate, SubscribeSequencer};
 use tracing::debug;
@@ -10,6 +13,9 @@ use tracing::debug;
 use crate::batches::add_announced_batches;
 use crate::chain::RETRY_DELAY;
 use crate::node::Node;
+
+/// How long a replaced subscription continues, so that no update is lost before its successor is open.
+const OVERLAP_DURATION: Duration = Duration::from_millis(500);
 
 /// Keeps one subscription to each batcher of a hosted chain.
 pub(crate) async fn follow_sequencers(node: Arc<Node>) {
@@ -22,7 +28,9 @@ pub(crate) async fn follow_sequencers(node: Arc<Node>) {
                 subscriptions.entry(sequencer).or_default().push(handle.id());
             }
         }
-        tasks.retain(|(sequencer, chains), _| subscriptions.get(sequencer) == Some(chains));
+        let is_replaced = |(sequencer, chains): &_, _: &mut _| subscriptions.get(sequencer) != Some(chains);
+        let replaced: Vec<_> = tasks.extract_if(.., is_replaced).collect();
+        node.runtime.spawn(node.runtime.sleep(OVERLAP_DURATION).map(|()| drop(replaced)));
         for (sequencer, chains) in subscriptions {
             let entry = tasks.entry((sequencer, chains.clone()));
             entry.or_insert_with(|| {
@@ -46,6 +54,9 @@ async fn follow_sequencer(node: Arc<Node>, sequencer: NodeId, chains: Vec<ChainI
             }
         };
         debug!(%sequencer, %error, "sequencer subscription ended");
+        if matches!(error, NetworkError::Disconnected { .. }) {
+            node.submissions.disconnected_batchers.lock().insert(sequencer);
+        }
         node.runtime.sleep(2 * RETRY_DELAY).await;
     }
 }

@@ -70,7 +70,8 @@ async fn publish_channels(
         let mut updates = BTreeMap::<BlockRef, Vec<ChainChannels>>::new();
         for index in changed_indexes {
             signals.push(handles[index].chain.commitment_changed.notified().map(move |()| index));
-            let handle = node.require_chain(handles[index].id())?;
+            // A chain that has moved away must not end the subscription of the others.
+            let Some(handle) = node.get_chain(handles[index].id()) else { continue };
             if let Some((header, update)) = find_channel_changes(&handle, &filter, &mut published[index]) {
                 updates.entry(header).or_default().push(update);
             }

@@ -47,6 +47,8 @@ const MAX_OUTSTANDING_CALLS: usize = 2048;
 pub(crate) struct SubmissionQueue {
     chains: Mutex<BTreeSet<ChainId>>,
     pushed: Notify,
+    /// Since the last check of the timers. They may have lost what they had accepted, although no call failed.
+    pub disconnected_batchers: Mutex<BTreeSet<NodeId>>,
 }
 
 impl ChainHandle {
@@ -172,6 +174,8 @@ impl Submitter {
             route.outstanding_count -= 1;
             match result.as_ref().map(|refusals| refusals.iter().find(|(refused, _)| *refused == chain)) {
                 Ok(None) => (route.refused_since, route.failure_count) = (None, 0),
+                // The registry has replaced the batcher, in a block that need not be finalized yet.
+                Ok(Some((_, Refusal::NotFound(_)))) => route.change_batcher(&part.handle, route.generation + 1),
                 Ok(Some((_, refusal))) => {
                     debug!(%chain, %refusal, "the batcher refused transactions");
                     route.refused_since.get_or_insert(sent_at);
@@ -187,6 +191,7 @@ impl Submitter {
 
     fn check_timers(&mut self) {
         let now = self.node.runtime.now();
+        let disconnected = std::mem::take(&mut *self.node.submissions.disconnected_batchers.lock());
         for (&chain, route) in &mut self.routes {
             let Some(handle) = self.node.get_chain(chain) else { continue };
             if handle.chain.mempool.read().is_idle() {
@@ -203,7 +208,10 @@ impl Submitter {
             if batcher_count < 2 {
                 continue;
             }
-            if has_timed_out || route.refused_since.is_some_and(|since| now > since + REFUSAL_TIMEOUT) {
+            if has_timed_out
+                || route.batcher.is_some_and(|key| disconnected.contains(&key))
+                || route.refused_since.is_some_and(|since| now > since + REFUSAL_TIMEOUT)
+            {
                 route.change_batcher(&handle, route.generation + 1);
             } else if route.batcher.is_some_and(|key| key != batchers[route.generation % batcher_count]) {
                 // The registry has replaced the batcher's key, and the former holder drops what it had accepted.

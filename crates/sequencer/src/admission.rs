@@ -37,7 +37,11 @@ fn admit_transactions(
     let view = sequencer.base.get_view();
     let admit_chain = |chain, transactions| {
         let spec = find_batched_chain(sequencer, &view, chain)?;
-        if !view.registry().is_chain_node(spec, peer) {
+        // A node admits transactions until its removal is finalized.
+        let finalized = &view.finalized().registry;
+        let was_chain_node =
+            || finalized.find_chain(chain).is_some_and(|(_, spec)| finalized.is_chain_node(spec, peer));
+        if !view.registry().is_chain_node(spec, peer) && !was_chain_node() {
             return Err(Refusal::Invalid(format!("node {peer} is not an operator or verifier of chain {chain}")));
         }
         sequencer.order_book.lock().check_backlog(chain).map_err(Refusal::Unavailable)?;

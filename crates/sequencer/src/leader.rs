@@ -89,14 +89,14 @@ fn apply_view(sequencer: &Sequencer, view: Arc<BaseView>) {
 
 /// Returns whether the sequencer, which started at `first_head`, stays silent so that the others end its epoch.
 ///
-/// A leader that has restarted lacks the unordered certificates, and would order later nonces before them.
+/// A leader that is new or has restarted lacks the unordered certificates, and would order later nonces before them.
 fn is_awaiting_replacement(sequencer: &Sequencer, first_head: &Header) -> bool {
     let order_book = sequencer.order_book.lock();
     let (head, can_be_outvoted) = (order_book.head(), order_book.view().registry().leaders().len() > 2);
-    can_be_outvoted
-        && first_head.slot_tip.number > 0
+    let has_restarted = first_head.slot_tip.number > 0
         && head.epoch.id == first_head.epoch.id
-        && head.height < first_head.height + count_silence_blocks(sequencer) + VOTING_BLOCKS
+        && head.height < first_head.height + count_silence_blocks(sequencer) + VOTING_BLOCKS;
+    can_be_outvoted && (has_restarted || order_book.has_new_leader_key())
 }
 
 fn sign_slot(sequencer: &Sequencer, allow_empty: bool) -> Option<Arc<Slot>> {

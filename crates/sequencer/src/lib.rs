@@ -15,6 +15,7 @@ mod leader;
 mod order_book;
 mod peers;
 mod previews;
+mod relayer_exits;
 mod schedule;
 mod uploads;
 mod watchdog;
@@ -90,6 +91,7 @@ impl Handle {
 pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result<Handle, ConfigurationError> {
     let client = BaseClient::new(network, &genesis)?;
     let previews = Previews::serve(network);
+    relayer_exits::serve_relayer_exits(network);
     let handle = Handle(Arc::default());
     let (runtime, network, cell) = (network.runtime(), network.clone(), handle.0.clone());
     runtime.spawn(async move {
@@ -116,6 +118,7 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
         sequencer.runtime().spawn(uploads::run_uploads(sequencer.clone()));
         sequencer.runtime().spawn(consumed_counts::refresh_consumed_counts(sequencer.clone()));
         sequencer.runtime().spawn(leader::run_ordering(sequencer.clone()));
+        sequencer.runtime().spawn(watchdog::vote_on_leader_exit(sequencer.clone()));
         cell.get_or_init(|| sequencer);
     });
     Ok(handle)

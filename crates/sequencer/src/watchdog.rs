@@ -1,10 +1,11 @@
-//! Votes against a leader that is silent or leaves batches unordered.
+//! Votes against a leader that exits, is silent or leaves batches unordered.
 //!
 //! Both timeouts count base blocks, not time, so a stalled base layer or a paused voter accuses nobody. Silence is
 //! judged by what the base layer accepted, so it also covers a leader that is cut off or signs invalid slots. With slow
 //! base blocks that costs several of them, so missed heartbeats of the leader are a reason to vote too.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_primitives::{EpochVote, Hash, Header, Height};
@@ -66,6 +67,8 @@ impl Watchdog {
         if head.epoch.leader == network.node_id() {
             return;
         }
+        // An idle sequencer would otherwise not replace a failed connection, and could not see the leader exit.
+        network.connect(head.epoch.leader);
         if let Some(header) = order_book.find_losing_slot() {
             peers::notify_others(sequencer, &registry.sequencers, &ShareLosingSlot(header));
         }
@@ -74,8 +77,10 @@ impl Watchdog {
         let is_censoring = is_due && self.check_censorship(sequencer, &order_book);
         let active_height = head.epoch.last_active_height.max(*self.start_height.get_or_insert(head.height));
         let is_silent = head.height >= active_height + silence_limit;
-        if is_silent || is_censoring {
-            post_vote(sequencer, &order_book, if is_silent { "silence" } else { "censorship" });
+        let reasons =
+            [(is_silent, "silence"), (is_censoring, "censorship"), (order_book.has_new_leader_key(), "new_key")];
+        if let Some((_, reason)) = reasons.into_iter().find(|&(applies, _)| applies) {
+            post_vote(sequencer, &order_book, reason);
         }
     }
 
@@ -111,6 +116,20 @@ impl Watchdog {
             peers::notify_others(sequencer, leaders, &ShareCertificates(certificates.to_vec()));
         }
         self.waiting_blocks.values().any(|&block_count| block_count >= limit)
+    }
+}
+
+/// Votes against a leader as soon as it closes its connection, so that a restart costs no timeout.
+pub(crate) async fn vote_on_leader_exit(sequencer: Arc<Sequencer>) {
+    loop {
+        let leader = sequencer.base.get_view().head().header.epoch.leader;
+        tokio::select! {
+            biased;
+            _ = sequencer.base.wait_until(|view| view.head().header.epoch.leader != leader) => {}
+            () = async { sequencer.network.wait_for_close(leader).await }, if leader != sequencer.network.node_id() => {
+                post_vote(&sequencer, &sequencer.order_book.lock(), "exit");
+            }
+        }
     }
 }
 

@@ -14,6 +14,7 @@ crate::define_methods! {
     300: SubmitTransactions => Vec<(ChainId, Refusal)>,
     301: SubmitDeliveries => Vec<Result<(), Refusal>>; max_elements = MAX_DELIVERY_RESULTS,
     302: SubscribeSequencer => SequencerUpdate,
+    303: SubscribeRelayerExits => (),
     310: ShareCertificates => (),
     311: ShareSlot => (),
     312: ShareLosingSlot => (),
@@ -84,6 +85,14 @@ pub enum SequencerUpdate {
     Batches(Vec<(ChainId, AnnouncedBatch)>),
     /// The subscribed chains' parts of one slot. Several sequencers may send the same part.
     Slot(Vec<(ChainId, SlotInput)>),
+}
+
+/// Subscription, from anyone: announces the relayer `index`, and has an item whenever the last subscription that
+/// announced `watched_index` ends. It is only a hint, because relayers have no registered keys.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SubscribeRelayerExits {
+    pub index: u16,
+    pub watched_index: u16,
 }
 
 /// Notification, from sequencers only: certified batches, in the order in which they were cut.

@@ -2,36 +2,48 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use commonware_runtime::signal::{Signal, Stopper};
 use commonware_runtime::telemetry::metrics::{Metric, Registered};
 use commonware_runtime::{Clock, Error, Handle, Metrics, Name, Spawner, Supervisor};
-use interlane_runtime::{Instant, Runtime};
+use interlane_runtime::Runtime;
 use parking_lot::Mutex;
 use rand::RngCore;
 use rand::rngs::StdRng;
 
 use super::BlobStore;
-
-/// The library subtracts timeouts from the time, so its clock starts well after the Unix epoch.
-const CLOCK_START: Duration = Duration::from_secs(1 << 30);
+use super::clock::ActorClock;
 
 struct Shared {
     runtime: Runtime,
     blobs: BlobStore,
     rng: Mutex<StdRng>,
     stopper: Mutex<Stopper>,
+    voter_clock: Arc<ActorClock>,
+    batcher_clock: Arc<ActorClock>,
 }
 
 /// The context of every consensus actor. Its tasks run until the process stops, so it has no supervision tree.
 #[derive(Clone)]
-pub(crate) struct Context(Arc<Shared>);
+pub(crate) struct Context(Arc<Shared>, Arc<ActorClock>);
 
 impl Context {
     pub fn new(runtime: Runtime, blobs: BlobStore) -> Self {
         let rng = Mutex::new(runtime.create_rng());
-        Self(Arc::new(Shared { runtime, blobs, rng, stopper: Mutex::new(Stopper::new()) }))
+        let [clock, voter_clock, batcher_clock] = std::array::from_fn(|_| ActorClock::new(&runtime));
+        let stopper = Mutex::new(Stopper::new());
+        Self(Arc::new(Shared { runtime, blobs, rng, stopper, voter_clock, batcher_clock }), clock)
+    }
+
+    /// Returns the clock of the current view's timeouts.
+    pub fn voter_clock(&self) -> &ActorClock {
+        &self.0.voter_clock
+    }
+
+    /// Returns the clock by which simplex judges whether a leader has been inactive.
+    pub fn batcher_clock(&self) -> &ActorClock {
+        &self.0.batcher_clock
     }
 
     pub fn runtime(&self) -> &Runtime {
@@ -48,8 +60,13 @@ impl Supervisor for Context {
         Name::default()
     }
 
-    fn child(&self, _label: &'static str) -> Self {
-        self.clone()
+    fn child(&self, label: &'static str) -> Self {
+        let clock = match label {
+            "voter" => &self.0.voter_clock,
+            "batcher" => &self.0.batcher_clock,
+            _ => &self.1,
+        };
+        Self(self.0.clone(), clock.clone())
     }
 
     fn with_attribute(self, _key: &'static str, _value: impl std::fmt::Display) -> Self {
@@ -99,10 +116,9 @@ impl Metrics for Context {
     }
 }
 
-/// Consensus uses time only for timeouts, so it gets the monotonic clock.
 impl Clock for Context {
     fn current(&self) -> SystemTime {
-        UNIX_EPOCH + CLOCK_START + (self.runtime().now() - Instant::default())
+        self.1.get_time()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
@@ -110,14 +126,7 @@ impl Clock for Context {
     }
 
     fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {
-        // An expired deadline must not wait for the next timer tick.
-        let remaining = deadline.duration_since(self.current()).ok().filter(|duration| !duration.is_zero());
-        let timer = remaining.map(|duration| self.runtime().sleep(duration));
-        async {
-            if let Some(timer) = timer {
-                timer.await;
-            }
-        }
+        self.1.clone().sleep_until(deadline)
     }
 }
 

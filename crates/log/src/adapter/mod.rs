@@ -2,6 +2,7 @@
 //!
 //! Consensus therefore shares the node's port and threads, and sees every fault that a simulation injects.
 
+mod clock;
 mod context;
 mod memory_directory;
 mod storage;

@@ -6,6 +6,7 @@ mod ordering;
 mod outbox;
 mod recovery;
 mod relaying;
+mod restarts;
 mod snapshots;
 mod speculation;
 mod traffic;

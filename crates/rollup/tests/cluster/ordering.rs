@@ -7,7 +7,7 @@ use std::time::Duration;
 use interlane_network::{Direction, Network};
 use interlane_primitives::{Batch, BatchInfo, Fault, Hash, Hashable, Manifest, Parameters, Slot, Usage};
 use interlane_wire::base::{PostEpochVote, PostSlots};
-use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareSlot, SubmitTransactions};
+use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareSlot, ShareSlotPart, SubmitTransactions};
 use interlane_wire::storage::UploadBatches;
 
 use crate::harness::*;
@@ -298,6 +298,37 @@ fn a_rollup_at_its_cap_refuses_transactions_and_delays_no_other() {
 
         let refusals = cluster.client.call(batcher, &request, TIMEOUT).await.unwrap();
         assert!(refusals[0].1.to_string().contains("not an operator or verifier"), "{refusals:?}");
+    });
+}
+
+#[test]
+fn a_batcher_that_never_leads_needs_only_its_part_of_each_slot() {
+    let configure = |config: &mut interlane_rollup::Config| {
+        let registry = &mut Arc::make_mut(&mut config.genesis).registry;
+        registry.leader_count = 1;
+        (registry.chains[1].batchers, registry.chains[2].batchers) = (vec![1], vec![2]);
+    };
+    run_configured_cluster(configure, async |mut cluster| {
+        cluster.start_default_relayer();
+        cluster.sleep_ms(1500).await;
+        let (batcher, whole_count) =
+            (cluster.networks[SEQUENCERS[1]].clone(), count_requests::<ShareSlot>(&cluster.networks[SEQUENCERS[0]]));
+        let (upload_count, share_count) =
+            (count_requests::<UploadBatches>(&batcher), count_requests::<ShareCertificates>(&batcher));
+        batcher.intercept_requests::<ShareSlotPart>(Direction::Incoming, |_, part| {
+            assert!(part.entries.iter().flat_map(|entry| entry.batches()).all(|batch| batch.chain == SOURCE));
+            Some(part)
+        });
+        let report = cluster.run_traffic(async |_| {}).await;
+        assert!(report.max_latency < Duration::from_millis(575), "{report:?}");
+        assert_eq!(whole_count.load(Relaxed), 0);
+        // The batcher saw each certificate ordered, and shared none again.
+        assert_eq!(share_count.load(Relaxed), upload_count.load(Relaxed) / VALIDATORS.len() as u64);
+
+        // A batcher of release 0.2.0 ignores parts, and asks for the whole slots.
+        batcher.intercept_requests::<ShareSlotPart>(Direction::Incoming, |_, _| None);
+        cluster.run_traffic(async |_| {}).await;
+        assert!(whole_count.load(Relaxed) > 0);
     });
 }
 

@@ -97,6 +97,11 @@ impl OrderBook {
         self.view_received_at
     }
 
+    /// Returns whether the leader has only just joined the registry, so that no batcher has sent it a certificate.
+    pub fn has_new_leader_key(&self) -> bool {
+        !self.view.finalized().registry.leaders().contains(&self.head().epoch.leader)
+    }
+
     pub fn find_rollup(&self, chain: ChainId) -> Option<&ChainSpec> {
         self.view.registry().chains.get(usize::from(self.chain_indexes.get(&chain)?.0))
     }

@@ -1,0 +1,105 @@
+//! Planned restarts and key changes, which must not wait for a timeout.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_network::Network;
+use interlane_primitives::{ApprovedChange, Hashable, NodeKey, RegistryChange, RegistryOperation};
+use interlane_wire::base::PostChange;
+
+use crate::harness::*;
+
+/// Applies `change` during traffic, in the view of each validator. No payment may take over one block longer.
+fn assert_no_delay(batchers: [u16; 3], change: impl AsyncFn(&mut Cluster)) {
+    for delay_ms in [39, 78, 130, 182] {
+        let configure = |config: &mut interlane_rollup::Config| {
+            let rollups = &mut Arc::make_mut(&mut config.genesis).registry.chains[1..];
+            rollups.iter_mut().for_each(|spec| spec.batchers = batchers.into());
+        };
+        run_configured_cluster(configure, async |mut cluster| {
+            for index in [0, 1] {
+                let config = interlane_relayer::Config { index, count: 2, ..Default::default() };
+                cluster.start_relayer(&cluster.connect_relayer(index), config);
+            }
+            cluster.sleep_ms(1000 + delay_ms).await;
+            let report = cluster.run_traffic(&change).await;
+            assert!(report.max_latency < Duration::from_millis(625), "delay of {delay_ms} ms: {report:?}");
+        });
+    }
+}
+
+/// Kills the validator or sequencer on `host`, and starts one with `key` there after `outage_ms`.
+fn restart_host(cluster: &Cluster, host: &'static str, key: &NodeKey, outage_ms: u64) {
+    let (simulation, genesis, key) = (cluster.simulation.clone(), cluster.config.genesis.clone(), key.clone());
+    simulation.kill_process(host);
+    cluster.simulation.runtime().spawn(async move {
+        simulation.sleep(Duration::from_millis(outage_ms)).await;
+        let network = Network::from_genesis(&simulation.start_process(host), &genesis, Some(key));
+        if VALIDATORS.contains(&host) {
+            interlane_base::start(&network, genesis.clone(), Default::default()).await.unwrap();
+            interlane_storage::start(&network, genesis, Default::default()).unwrap();
+        } else {
+            interlane_sequencer::start(&network, genesis, Default::default()).unwrap();
+        }
+        network.listen(&format!("{host}:1")).unwrap();
+    });
+}
+
+#[test]
+fn a_validator_restarts() {
+    assert_no_delay([2, 1, 0], async |cluster| {
+        restart_host(cluster, VALIDATORS[1], &cluster.keys.validators[1], 700);
+    });
+}
+
+#[test]
+fn the_leader_restarts() {
+    assert_no_delay([2, 1, 0], async |cluster| {
+        restart_host(cluster, SEQUENCERS[0], &cluster.keys.sequencers[0], 200);
+    });
+}
+
+#[test]
+fn a_batcher_restarts() {
+    assert_no_delay([2, 1, 0], async |cluster| {
+        restart_host(cluster, SEQUENCERS[2], &cluster.keys.sequencers[2], 200);
+    });
+}
+
+#[test]
+fn a_leading_batcher_restarts_at_once() {
+    assert_no_delay([0, 1, 2], async |cluster| {
+        restart_host(cluster, SEQUENCERS[0], &cluster.keys.sequencers[0], 20);
+    });
+}
+
+#[test]
+fn a_relayer_exits() {
+    assert_no_delay([2, 1, 0], async |cluster| cluster.simulation.kill_process("relayer-1"));
+}
+
+#[test]
+fn the_key_of_a_batcher_is_replaced() {
+    assert_no_delay([2, 1, 0], async |cluster| replace_sequencer(cluster, 2));
+}
+
+#[test]
+fn the_key_of_the_leader_is_replaced() {
+    assert_no_delay([2, 1, 0], async |cluster| replace_sequencer(cluster, 0));
+}
+
+fn replace_sequencer(cluster: &Cluster, index: usize) {
+    let (keys, new_key) = (&cluster.keys, NodeKey::from_secret([99; 32]));
+    restart_host(cluster, "sequencer-3", &new_key, 0);
+    let operations = vec![
+        RegistryOperation::SetAddress { node: new_key.id(), address: "sequencer-3:1".into() },
+        RegistryOperation::ReplaceSequencer { old: keys.sequencers[index].id(), new: new_key.id() },
+    ];
+    let change = RegistryChange { sequence: 0, operations };
+    let signatures = keys.governors.iter().map(|key| key.sign_hash(keys.id(), change.compute_hash())).collect();
+    let (client, validators) = (cluster.client.clone(), keys.genesis.validators.clone());
+    cluster.simulation.runtime().spawn(async move {
+        client.runtime().sleep(Duration::from_millis(500)).await;
+        client.broadcast(&validators, &PostChange(ApprovedChange { change, signatures }));
+    });
+}
