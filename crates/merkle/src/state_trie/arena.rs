@@ -14,9 +14,12 @@ use super::page_store::{PageRange, PageStore};
 
 /// Lines in the largest extent.
 pub const MAX_EXTENT_LINES: usize = 9;
-/// Lines in one allocation of 128 KiB.
-pub const CHUNK_LINES: usize = 2048;
-const CHUNK_BYTES: usize = CHUNK_LINES * size_of::<Line>();
+/// The difference between the line indexes of consecutive chunks.
+const CHUNK_STRIDE: usize = 2048;
+/// Lines in one allocation. mimalloc adds a line for alignment, and would round anything above 128 KiB up to 160 KiB.
+/// The gap in the indexes also keeps the extents of different chunks from being adjacent.
+pub const CHUNK_LINES: usize = CHUNK_STRIDE - 1;
+const CHUNK_BYTES: usize = CHUNK_STRIDE * size_of::<Line>();
 /// An arena that must not grow tries to keep one line in this many free. That covers the updates of the time for which
 /// older versions still hold the evicted nodes.
 const LINES_PER_RESERVE_LINE: usize = 16;
@@ -118,7 +121,7 @@ impl Arena {
         if extent.line_count() == 0 {
             return &[];
         }
-        &self.chunks[extent.first_line() / CHUNK_LINES][extent.first_line() % CHUNK_LINES..][..extent.line_count()]
+        &self.chunks[extent.first_line() / CHUNK_STRIDE][extent.first_line() % CHUNK_STRIDE..][..extent.line_count()]
     }
 
     /// Replaces each of `extents` by an unused extent with the same line count.
@@ -196,7 +199,7 @@ impl Arena {
             self.excess_chunk_count.fetch_add(budget.is_exhausted_for_updates().into(), Relaxed);
             budget.used_bytes.fetch_add(CHUNK_BYTES, Relaxed);
         }
-        self.chunks.push(create_chunk()) * CHUNK_LINES
+        self.chunks.push(create_chunk()) * CHUNK_STRIDE
     }
 }
 

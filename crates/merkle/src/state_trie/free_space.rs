@@ -63,9 +63,7 @@ impl FreeSpace {
         }
         surplus.sort_unstable_by_key(|extent| extent.0);
         let get_end = |extent: &Extent| extent.first_line() + extent.line_count();
-        let is_adjacent =
-            |left: &Extent, right: &Extent| get_end(left) == right.first_line() && !is_chunk_start(right.first_line());
-        for extents in surplus.chunk_by(is_adjacent) {
+        for extents in surplus.chunk_by(|left, right| get_end(left) == right.first_line()) {
             self.insert_run(extents[0].first_line()..get_end(&extents[extents.len() - 1]));
         }
     }
@@ -73,11 +71,10 @@ impl FreeSpace {
     fn insert_run(&mut self, mut run: Range<usize>) {
         if let Some((&first_line, &length)) = self.runs.range(..run.start).next_back()
             && first_line + length == run.start
-            && !is_chunk_start(run.start)
         {
             run.start = self.remove_run(first_line).start;
         }
-        if !is_chunk_start(run.end) && self.runs.contains_key(&run.end) {
+        if self.runs.contains_key(&run.end) {
             run.end = self.remove_run(run.end).end;
         }
         self.runs.insert(run.start, run.len());
@@ -91,8 +88,4 @@ impl FreeSpace {
         self.largest_extent_count -= length / MAX_EXTENT_LINES;
         first_line..first_line + length
     }
-}
-
-fn is_chunk_start(line: usize) -> bool {
-    line.is_multiple_of(CHUNK_LINES)
 }
