@@ -123,6 +123,7 @@ impl ChainHandle {
         priority: Priority,
     ) -> Result<VerifiedSnapshot, SnapshotError> {
         let bytes = Bytes::from(self.download_snapshot(source).await?);
+        let _permit = self.node.load_permits.acquire().await;
         let (handle, current) = (self.clone(), current.clone());
         self.node.runtime.run_bulk_job(priority, move || handle.verify_snapshot(&bytes, &current)).await
     }
