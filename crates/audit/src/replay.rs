@@ -45,8 +45,7 @@ impl LogPage {
     ) -> HashMap<Hash, Arc<PreparedBatch>> {
         let inputs =
             self.blocks.iter().filter_map(|block| block.base.find_chain(index)).flat_map(|update| &update.inputs);
-        let prepare =
-            |digest| Some((digest, Arc::new(prepare_batch(network_id, chain, self.batches.get(&digest)?, |_| None))));
+        let prepare = |digest| Some((digest, Arc::new(prepare_batch(network_id, chain, self.batches.get(&digest)?))));
         Vec::from_iter(inputs.flat_map(list_digests)).into_par_iter().filter_map(prepare).collect()
     }
 }

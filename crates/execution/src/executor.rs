@@ -64,7 +64,7 @@ impl ChainState {
                 }
             }
             InputContent::Forced(forced) => {
-                let batch = prepare_items(self.channels().network_id(), self.header().chain, &forced.items, |_| None);
+                let batch = prepare_items(self.channels().network_id(), self.header().chain, &forced.items);
                 executor.execute_batch(&batch, forced.gas)?;
             }
         }

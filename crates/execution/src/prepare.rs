@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use interlane_channel::ProvenDelivery;
-use interlane_primitives::{Batch, Bytes, ChainId, Item, NetworkId};
+use interlane_primitives::{Batch, ChainId, Item, NetworkId};
 use interlane_recovery::SignerHint;
 use rayon::prelude::*;
 
@@ -43,26 +43,13 @@ pub struct PreparedBatch {
 }
 
 /// Decodes `batch` and prepares its items. See [`prepare_items`].
-pub fn prepare_batch(
-    network_id: NetworkId,
-    chain: ChainId,
-    batch: &Batch,
-    find_recovered: impl Fn(&Bytes) -> Option<Arc<Transaction>> + Sync,
-) -> PreparedBatch {
-    prepare_items(network_id, chain, &batch.decode_items().unwrap_or_default(), find_recovered)
+pub fn prepare_batch(network_id: NetworkId, chain: ChainId, batch: &Batch) -> PreparedBatch {
+    prepare_items(network_id, chain, &batch.decode_items().unwrap_or_default())
 }
 
 /// Recovers the senders and hashes the proofs of `items`, in parallel on the current rayon pool.
-///
-/// `find_recovered` returns the transaction that this node has already recovered from the given bytes, if any.
-pub fn prepare_items(
-    network_id: NetworkId,
-    chain: ChainId,
-    items: &[Item],
-    find_recovered: impl Fn(&Bytes) -> Option<Arc<Transaction>> + Sync,
-) -> PreparedBatch {
-    let unprepared = UnpreparedBatch { chain, items, signer_hints: &[] };
-    prepare_batches(network_id, &[unprepared], |_, raw| find_recovered(raw)).remove(0)
+pub fn prepare_items(network_id: NetworkId, chain: ChainId, items: &[Item]) -> PreparedBatch {
+    prepare_batches(network_id, &[UnpreparedBatch { chain, items, signer_hints: &[], recovered: &[] }]).remove(0)
 }
 
 /// The decoded items of one batch.
@@ -71,54 +58,62 @@ pub struct UnpreparedBatch<'a> {
     pub items: &'a [Item],
     /// By item index. They are untrusted, and never change the result.
     pub signer_hints: &'a [Option<Arc<SignerHint>>],
+    /// By item index, the transactions that this node has already recovered.
+    pub recovered: &'a [Option<Arc<Transaction>>],
 }
 
 /// Like [`prepare_items`], for batches of any chains, whose hints are checked together.
-///
-/// `find_recovered` also receives the index of the batch.
-pub fn prepare_batches(
-    network_id: NetworkId,
-    batches: &[UnpreparedBatch],
-    find_recovered: impl Fn(usize, &Bytes) -> Option<Arc<Transaction>> + Sync,
-) -> Vec<PreparedBatch> {
+pub fn prepare_batches(network_id: NetworkId, batches: &[UnpreparedBatch]) -> Vec<PreparedBatch> {
+    let mut prepared = Vec::from_iter(
+        batches.iter().map(|batch| PreparedBatch { items: vec![PreparedItem::Invalid; batch.items.len()] }),
+    );
     let mut entries = Vec::new();
-    for (batch_index, batch) in batches.iter().enumerate() {
-        let hints = batch.signer_hints.iter().map(Option::as_deref).chain(std::iter::repeat(None));
-        entries.extend(batch.items.iter().zip(hints).map(|(item, hint)| (batch_index, item, hint)));
-    }
-    let prepare_chunk = |entries: &[(usize, &Item, Option<&SignerHint>)]| {
-        let mut prepared = vec![PreparedItem::Invalid; entries.len()];
-        let mut pending = (Vec::new(), Vec::new(), Vec::new());
-        for (&(batch_index, item, hint), output) in entries.iter().zip(&mut prepared) {
-            let chain = batches[batch_index].chain;
-            match item {
-                Item::Delivery(delivery) => {
-                    let proven = ProvenDelivery::new(network_id, delivery.clone());
-                    *output = proven.map(Box::new).map_or(PreparedItem::Invalid, PreparedItem::Delivery);
+    for (batch, outputs) in batches.iter().zip(&mut prepared) {
+        for (index, (item, output)) in batch.items.iter().zip(&mut outputs.items).enumerate() {
+            match (item, batch.recovered.get(index)) {
+                (Item::Transaction(raw), Some(Some(known))) if known.chain == batch.chain && known.raw == *raw => {
+                    *output = PreparedItem::Transaction(known.clone());
                 }
-                Item::Transaction(raw) => {
-                    let known =
-                        find_recovered(batch_index, raw).filter(|known| known.chain == chain && known.raw == *raw);
-                    if let Some(known) = known {
-                        *output = PreparedItem::Transaction(known);
-                    } else if let Ok(transaction) = UnrecoveredTransaction::decode(raw.clone(), chain) {
-                        pending.extend([(transaction, hint, output)]);
-                    }
+                _ => {
+                    let hint = batch.signer_hints.get(index).and_then(Option::as_deref);
+                    entries.push(Entry { chain: batch.chain, item, hint, output });
                 }
             }
         }
-        let (transactions, hints, outputs) = pending;
-        for (output, recovered) in outputs.into_iter().zip(UnrecoveredTransaction::recover_hinted(transactions, &hints))
-        {
-            *output = recovered.map(Arc::new).map_or(PreparedItem::Invalid, PreparedItem::Transaction);
-        }
-        prepared
-    };
-    let hint_count = entries.iter().filter(|(.., hint)| hint.is_some()).count();
+    }
+    let hint_count = entries.iter().filter(|entry| entry.hint.is_some()).count();
     let task_count =
         entries.len().div_ceil(if 2 * hint_count > entries.len() { HINTED_ITEMS_PER_TASK } else { ITEMS_PER_TASK });
     let chunk_size = entries.len().div_ceil(task_count.max(1)).max(1);
-    let prepared: Vec<_> = entries.par_chunks(chunk_size).map(prepare_chunk).collect();
-    let mut prepared = prepared.into_iter().flatten();
-    batches.iter().map(|batch| PreparedBatch { items: prepared.by_ref().take(batch.items.len()).collect() }).collect()
+    entries.par_chunks_mut(chunk_size).for_each(|entries| prepare_entries(network_id, entries));
+    prepared
+}
+
+/// An item that has to be checked, and where its result goes.
+struct Entry<'a> {
+    chain: ChainId,
+    item: &'a Item,
+    hint: Option<&'a SignerHint>,
+    output: &'a mut PreparedItem,
+}
+
+fn prepare_entries(network_id: NetworkId, entries: &mut [Entry]) {
+    let mut pending = (Vec::new(), Vec::new(), Vec::new());
+    for Entry { chain, item, hint, output } in entries {
+        match item {
+            Item::Delivery(delivery) => {
+                let proven = ProvenDelivery::new(network_id, delivery.clone());
+                **output = proven.map(Box::new).map_or(PreparedItem::Invalid, PreparedItem::Delivery);
+            }
+            Item::Transaction(raw) => {
+                if let Ok(transaction) = UnrecoveredTransaction::decode(raw.clone(), *chain) {
+                    pending.extend([(transaction, *hint, output)]);
+                }
+            }
+        }
+    }
+    let (transactions, hints, outputs) = pending;
+    for (output, recovered) in outputs.into_iter().zip(UnrecoveredTransaction::recover_hinted(transactions, &hints)) {
+        **output = recovered.map(Arc::new).map_or(PreparedItem::Invalid, PreparedItem::Transaction);
+    }
 }

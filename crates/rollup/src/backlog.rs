@@ -1,4 +1,4 @@
-//! Estimates how long a chain's backlog delays a new transaction, and how much of the offered load it can take.
+//! Estimates how long a chain's backlog delays a new transaction.
 //!
 //! The delay is the backlog's size over the recent throughput. The age of the oldest input would show the same delay
 //! only once it has passed, which makes admission oscillate (`journal/admission-and-overload.md`). Every node of a
@@ -9,16 +9,10 @@ use std::time::Duration;
 
 use interlane_runtime::Instant;
 
-/// Refusals begin at this delay. A shorter one costs a client less than a retry.
-const BURST_DELAY: Duration = Duration::from_millis(1800);
-/// While an overload lasts, the tolerated delay falls to this, so that clients do not repeat what was admitted. It
-/// falls by half of the elapsed time, so the chain keeps admitting half of its capacity meanwhile.
-const SUSTAINED_DELAY: Duration = Duration::from_millis(100);
-/// The admitted share halves with each such delay above the tolerated one. Under a linear law, the gain of the control
-/// loop would grow with the offered load.
-const HALVING_DELAY: Duration = Duration::from_millis(200);
-/// An overload ends once nothing had to be refused for this long.
-const OVERLOAD_HOLD_DURATION: Duration = Duration::from_secs(2);
+/// The time constant of the delay's moving average. Commitments come in bursts.
+const SMOOTHING_WINDOW: Duration = Duration::from_millis(150);
+/// A chain that keeps up returns below this delay.
+const SHORT_DELAY: Duration = Duration::from_millis(100);
 /// After an input has been pending for `RETRY_AGE`, clients' retries are expected for `RETRY_DURATION`.
 const RETRY_AGE: Duration = Duration::from_secs(1);
 const RETRY_DURATION: Duration = Duration::from_secs(120);
@@ -37,6 +31,21 @@ pub(crate) struct Backlog {
     pub pending_bytes: u64,
     /// How long the oldest pending input has been on the base layer.
     pub age: Duration,
+    /// The uncommitted input, as a share of the base layer's cap on it.
+    pub cap_share: f64,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct BacklogEstimate {
+    /// Beyond the wait for a commitment on an idle chain.
+    pub delay: Duration,
+    /// The part of [`Backlog::cap_share`] that `delay` accounts for.
+    pub cap_share: f64,
+    pub bytes_per_second: f64,
+    /// Whether the backlog has lasted for so long that `bytes_per_second` is the chain's capacity.
+    pub is_standing: bool,
+    /// Since when `delay` has been above `SHORT_DELAY`.
+    pub started_at: Option<Instant>,
 }
 
 struct Sample {
@@ -50,9 +59,9 @@ pub(crate) struct BacklogMonitor {
     /// How long an input can wait for its commitment on an idle chain.
     commit_wait: Duration,
     samples: VecDeque<Sample>,
-    tolerated_delay: Duration,
-    overload_end: Instant,
-    admitted_share: f64,
+    pub estimate: BacklogEstimate,
+    /// When the delay was last zero.
+    drained_at: Instant,
     retries_end: Instant,
 }
 
@@ -61,50 +70,52 @@ impl BacklogMonitor {
         Self {
             commit_wait: 2 * block_time,
             samples: VecDeque::new(),
-            tolerated_delay: BURST_DELAY,
-            overload_end: Instant::default(),
-            admitted_share: 1.0,
+            estimate: BacklogEstimate {
+                delay: Duration::ZERO,
+                cap_share: 0.0,
+                bytes_per_second: MIN_BYTES_PER_SECOND,
+                is_standing: false,
+                started_at: None,
+            },
+            drained_at: Instant::default(),
             retries_end: Instant::default(),
         }
     }
 
-    /// Returns the share of new transactions that the chain can take, or `None` if it can take all.
-    pub fn get_admitted_share(&self, now: Instant) -> Option<f64> {
-        (self.admitted_share < 1.0 && now < self.overload_end).then_some(self.admitted_share)
-    }
-
     /// Returns whether the chain has recently been slow enough for clients to repeat admitted transactions.
-    pub fn expects_retries(&self, now: Instant) -> bool {
+    pub fn was_recently_slow(&self, now: Instant) -> bool {
         now < self.retries_end
     }
 
     /// Records the backlog after a base block.
     pub fn record_backlog(&mut self, backlog: Backlog, now: Instant) {
-        let elapsed = self.samples.back().map_or(Duration::ZERO, |sample| now - sample.time);
+        let elapsed = self.samples.back().map_or(Duration::MAX, |sample| now - sample.time);
         let window = MIN_WINDOW.max(self.commit_wait);
         let bytes_per_second = self.update_throughput(backlog.completed_bytes, window, now);
-        let delay =
-            Duration::from_secs_f64(backlog.pending_bytes as f64 / bytes_per_second).saturating_sub(self.commit_wait);
         if backlog.age > RETRY_AGE + self.commit_wait {
             self.retries_end = now + RETRY_DURATION;
         }
-        if now >= self.overload_end {
-            self.tolerated_delay = BURST_DELAY;
-            // The throughput is the chain's capacity only once the chain has had a backlog for a whole window.
-            if backlog.age <= window + self.commit_wait {
-                return;
-            }
+        let delay =
+            Duration::from_secs_f64(backlog.pending_bytes as f64 / bytes_per_second).saturating_sub(self.commit_wait);
+        if delay.is_zero() {
+            self.drained_at = now;
         }
-        let excess = delay.saturating_sub(self.tolerated_delay);
-        self.admitted_share = 0.5_f64.powf(excess.div_duration_f64(HALVING_DELAY));
-        if !excess.is_zero() {
-            self.overload_end = now + OVERLOAD_HOLD_DURATION + self.commit_wait;
-            self.tolerated_delay = self.tolerated_delay.saturating_sub(elapsed / 2).max(SUSTAINED_DELAY);
-        }
+        let weight = (-elapsed.div_duration_f64(SMOOTHING_WINDOW)).exp();
+        // Whole milliseconds, so that the delay returns to zero.
+        let delay = Duration::from_millis(
+            (self.estimate.delay.mul_f64(weight) + delay.mul_f64(1.0 - weight)).as_millis() as u64,
+        );
+        self.estimate = BacklogEstimate {
+            delay,
+            cap_share: backlog.cap_share * delay.div_duration_f64(delay + self.commit_wait),
+            bytes_per_second,
+            is_standing: backlog.age > window + self.commit_wait,
+            started_at: (delay > SHORT_DELAY).then(|| self.estimate.started_at.unwrap_or(now)),
+        };
     }
 
-    /// Returns the mean throughput during an overload. Before one, the mean is below the capacity, so it returns that
-    /// of the best window.
+    /// Returns the mean throughput if the chain had a backlog throughout. Otherwise the mean is below the capacity, so
+    /// it returns that of the best window.
     fn update_throughput(&mut self, completed_bytes: u64, window: Duration, now: Instant) -> f64 {
         while self.samples.pop_front_if(|sample| now - sample.time > RETAINED_WINDOW_COUNT * window).is_some() {}
         let starts = self.samples.iter().filter(|sample| now - sample.time >= window);
@@ -115,58 +126,6 @@ impl BacklogMonitor {
         let bytes_per_second = rates.next_back().unwrap_or(mean);
         self.samples.push_back(Sample { time: now, completed_bytes, bytes_per_second });
         let best = self.samples.iter().map(|sample| sample.bytes_per_second).fold(0.0, f64::max);
-        MIN_BYTES_PER_SECOND.max(if now < self.overload_end { mean } else { best })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const BLOCK_TIME: Duration = Duration::from_millis(50);
-    /// Bytes in one block time.
-    const CAPACITY: u64 = 250_000;
-
-    /// Simulates a queue for 30 s, and returns the admitted share and the completed bytes of each block.
-    fn simulate_queue(get_offered: impl Fn(u32) -> u64, get_capacity: impl Fn(u32) -> u64) -> Vec<(f64, u64)> {
-        let (mut monitor, mut totals, mut completed_bytes) = (BacklogMonitor::new(BLOCK_TIME), vec![0], 0);
-        // Admitted transactions take three blocks to become inputs.
-        let mut in_transit = VecDeque::from([0; 3]);
-        let run_block = |height| {
-            let now = Instant::default() + height * BLOCK_TIME;
-            let share = monitor.get_admitted_share(now).unwrap_or(1.0);
-            in_transit.push_back((share * get_offered(height) as f64) as u64);
-            let total = totals.last().unwrap() + in_transit.pop_front().unwrap();
-            totals.push(total);
-            let step_bytes = get_capacity(height).min(total - completed_bytes);
-            completed_bytes += step_bytes;
-            let age = totals.iter().filter(|&&total| total > completed_bytes).count() as u32 * BLOCK_TIME;
-            monitor.record_backlog(Backlog { completed_bytes, pending_bytes: total - completed_bytes, age }, now);
-            (share, step_bytes)
-        };
-        (0..600).map(run_block).collect()
-    }
-
-    #[test]
-    fn f27_overloaded_chain_stays_at_its_capacity() {
-        for factor in [1.2, 2.0, 5.0] {
-            let blocks = simulate_queue(|_| (factor * CAPACITY as f64) as u64, |_| CAPACITY);
-            assert!(blocks[3..].iter().all(|&(_, completed)| completed == CAPACITY), "factor {factor}");
-            assert!(blocks[500..].iter().all(|&(share, _)| (share * factor - 1.0).abs() < 0.02), "factor {factor}");
-        }
-    }
-
-    #[test]
-    fn short_stall_and_short_burst_refuse_nothing() {
-        let stall = simulate_queue(|_| CAPACITY / 2, |height| if (100..136).contains(&height) { 0 } else { CAPACITY });
-        let burst = simulate_queue(|height| if (100..110).contains(&height) { 4 * CAPACITY } else { 0 }, |_| CAPACITY);
-        assert!(stall.iter().chain(&burst).all(|&(share, _)| share == 1.0));
-    }
-
-    #[test]
-    fn refusals_end_with_the_overload() {
-        let blocks = simulate_queue(|height| if height < 200 { 2 * CAPACITY } else { CAPACITY / 2 }, |_| CAPACITY);
-        assert!(blocks[199].0 < 0.6);
-        assert!(blocks[230..].iter().all(|&(share, _)| share == 1.0));
+        MIN_BYTES_PER_SECOND.max(if now - self.drained_at > RETAINED_WINDOW_COUNT * window { mean } else { best })
     }
 }

@@ -27,6 +27,8 @@ const MAX_UNORDERED_BYTES: usize = 32 * 1024 * 1024;
 const ENTRY_OVERHEAD_BYTES: usize = 1024;
 /// Requests to storage nodes at one time.
 const MAX_CONCURRENT_FETCHES: usize = 128;
+/// A replay assumes that a batch is pruned if no storage node returns it within this time.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A batch that is being fetched or prepared. The work stops when the last clone is dropped.
 pub(crate) type BatchFuture = Shared<BoxFuture<'static, Arc<PreparedBatch>>>;
@@ -171,7 +173,8 @@ impl ChainHandle {
     fn start_fetch(&self, digest: Hash) -> BatchFuture {
         let handle = self.clone();
         let fetch = async move {
-            let announced = AnnouncedBatch { batch: handle.fetch_batch(digest).await, signer_hints: Arc::default() };
+            let announced =
+                AnnouncedBatch { batch: handle.fetch_ordered_batch(digest).await, signer_hints: Arc::default() };
             let (output, receiver) = oneshot::channel();
             let preparation = Preparation::new(handle.clone(), announced, output);
             handle.node.batches.preparer.start_preparations(&handle.node, [preparation]);
@@ -180,16 +183,28 @@ impl ChainHandle {
         share_batch(self.node.runtime.spawn(fetch).abort_on_drop())
     }
 
-    async fn fetch_batch(&self, digest: Hash) -> Batch {
-        metrics::counter!("interlane_rollup_fetched_batches_total").increment(1);
+    /// Fetches a batch that the base layer has ordered, for as long as that takes.
+    async fn fetch_ordered_batch(&self, digest: Hash) -> Batch {
         loop {
-            let permit = self.node.batches.fetch_permits.acquire().await;
-            match interlane_storage::fetch_batches(&self.node.network, &self.get_storage_group(), &[digest]).await {
+            match self.fetch_batches(&[digest]).await {
                 Ok(mut batches) => return batches.remove(0),
                 Err(error) => debug!(chain = %self.id(), %error, "failed to fetch a batch"),
             }
-            drop(permit);
-            self.node.runtime.sleep(4 * RETRY_DELAY).await;
+        }
+    }
+
+    /// Fetches the batches with `digests` from the storage group, and retries until `FETCH_TIMEOUT`.
+    pub(crate) async fn fetch_batches(&self, digests: &[Hash]) -> Result<Vec<Batch>, interlane_storage::FetchError> {
+        let runtime = &self.node.runtime;
+        let deadline = runtime.now() + FETCH_TIMEOUT;
+        metrics::counter!("interlane_rollup_fetched_batches_total").increment(digests.len() as u64);
+        loop {
+            let permit = self.node.batches.fetch_permits.acquire().await;
+            match interlane_storage::fetch_batches(&self.node.network, &self.get_storage_group(), digests).await {
+                Err(_) if runtime.now() < deadline => drop(permit),
+                result => return result,
+            }
+            runtime.sleep(4 * RETRY_DELAY).await;
         }
     }
 }

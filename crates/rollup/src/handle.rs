@@ -124,12 +124,12 @@ impl ChainHandle {
 
     /// Returns the nonce that follows the pending state and the admitted transactions of `sender`.
     pub fn get_pending_nonce(&self, sender: Address) -> Result<u64, NotReady> {
-        let pool_nonce = self.chain.mempool.read().get_next_nonce(&sender);
+        let pool_nonce = self.chain.mempool.lock().get_next_nonce(&sender);
         Ok(self.get_pending_state()?.get_account(sender).nonce.max(pool_nonce.unwrap_or(0)))
     }
 
     /// Returns a transaction that this node has admitted and whose nonce is not finalized.
     pub fn get_pool_transaction(&self, hash: &Hash) -> Option<Arc<Transaction>> {
-        self.chain.mempool.read().get_transaction(hash).cloned()
+        self.chain.mempool.lock().get_transaction(hash).cloned()
     }
 }

@@ -30,7 +30,7 @@ fn record_gauges(handle: &ChainHandle) {
     let labels = [("chain", handle.id().to_string())];
     gauge!("interlane_rollup_ready", &labels).set(u8::from(handle.check_ready().is_ok()));
     gauge!("interlane_rollup_pool_transactions", &labels)
-        .set(handle.chain.mempool.read().get_transaction_count() as f64);
+        .set(handle.chain.mempool.lock().get_transaction_count() as f64);
     let progress = handle.chain.progress.read();
     let input_number = progress.inputs.get_confirmed_tip().number;
     gauge!("interlane_rollup_finalized_block_number", &labels).set(progress.get_finalized_number() as f64);

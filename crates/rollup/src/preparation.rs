@@ -1,17 +1,18 @@
 //! Divides the recovery of senders into compute jobs of about equal size.
 //!
 //! Small batches share a job, because checking more signer hints at once costs less for each. A large batch is split,
-//! and each chain has a bounded number of such jobs, so that a flooded chain delays no other.
+//! and each chain has a bounded number of such jobs.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use alloy_primitives::keccak256;
-use futures::FutureExt;
 use futures::future::join_all;
-use interlane_execution::{HINTED_ITEMS_PER_TASK, PreparedBatch, UnpreparedBatch, prepare_batches};
-use interlane_primitives::{Bytes, ChainId, Item, NetworkId};
+use interlane_execution::{
+    HINTED_ITEMS_PER_TASK, PreparedBatch, PreparedItem, Transaction, UnpreparedBatch, prepare_batches,
+};
+use interlane_primitives::{ChainId, Item, NetworkId};
 use interlane_wire::sequencer::{AnnouncedBatch, SignerHint};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
@@ -27,6 +28,8 @@ pub(crate) struct Preparation {
     handle: ChainHandle,
     items: Vec<Item>,
     signer_hints: Arc<[Option<SignerHint>]>,
+    /// By item index, the transactions that this node has admitted, and so has already recovered.
+    admitted: Vec<Option<Arc<Transaction>>>,
     /// It is closed once the batch has left the cache.
     output: oneshot::Sender<Arc<PreparedBatch>>,
 }
@@ -34,7 +37,40 @@ pub(crate) struct Preparation {
 impl Preparation {
     pub fn new(handle: ChainHandle, announced: AnnouncedBatch, output: oneshot::Sender<Arc<PreparedBatch>>) -> Self {
         let AnnouncedBatch { batch, signer_hints } = announced;
-        Self { handle, items: batch.decode_items().unwrap_or_default(), signer_hints, output }
+        Self { handle, items: batch.decode_items().unwrap_or_default(), signer_hints, admitted: Vec::new(), output }
+    }
+
+    /// Fills `admitted`. It takes the pool's lock, so it must not run on a low-priority thread.
+    fn look_up_admitted(mut self) -> Self {
+        let mempool = &self.handle.chain.mempool;
+        if mempool.lock().get_transaction_count() > 0 {
+            let hashes = Vec::from_iter(self.items.iter().map(|item| match item {
+                Item::Transaction(raw) => Some(keccak256(raw)),
+                Item::Delivery(_) => None,
+            }));
+            let mempool = mempool.lock();
+            self.admitted = hashes.into_iter().map(|hash| mempool.get_transaction(&hash?).cloned()).collect();
+        }
+        self
+    }
+
+    /// Returns ranges with about equal numbers of items that were not admitted here, or none if there is no such item.
+    fn split_into_jobs(&self) -> Vec<Range<usize>> {
+        let item_count = self.items.len();
+        let indexes =
+            Vec::from_iter((0..item_count).filter(|&index| self.admitted.get(index).is_none_or(Option::is_none)));
+        let job_count = indexes.len().div_ceil(HINTED_ITEMS_PER_TASK);
+        let ends = (1..=job_count).map(|job| *indexes.get(indexes.len() * job / job_count).unwrap_or(&item_count));
+        ends.scan(0, |start, end| Some(std::mem::replace(start, end)..end)).collect()
+    }
+
+    fn get_range(&self, range: Range<usize>) -> UnpreparedBatch<'_> {
+        UnpreparedBatch {
+            chain: self.handle.id(),
+            signer_hints: self.signer_hints.get(range.start..).unwrap_or_default(),
+            recovered: self.admitted.get(range.start..).unwrap_or_default(),
+            items: &self.items[range],
+        }
     }
 }
 
@@ -70,54 +106,39 @@ impl Preparer {
 }
 
 fn prepare_small_batches(network_id: NetworkId, preparations: Vec<Preparation>) {
-    let ranges = Vec::from_iter(preparations.iter().map(|preparation| (preparation, 0..preparation.items.len())));
-    let batches = prepare_ranges(network_id, &ranges);
+    let preparations = Vec::from_iter(preparations.into_iter().map(Preparation::look_up_admitted));
+    let batches = preparations.iter().map(|preparation| preparation.get_range(0..preparation.items.len()));
+    let batches = prepare_batches(network_id, &Vec::from_iter(batches));
     for (preparation, batch) in preparations.into_iter().zip(batches) {
         preparation.output.send(Arc::new(batch)).ok();
     }
 }
 
 async fn prepare_large_batch(network_id: NetworkId, preparation: Preparation, permits: Arc<Semaphore>) {
-    let item_count = preparation.items.len();
-    let job_count = item_count.div_ceil(HINTED_ITEMS_PER_TASK);
     let runtime = preparation.handle.node.runtime.clone();
-    // Such a batch needs lookups instead of signature checks, and a low-priority thread would hold the pool's lock for long.
-    let is_admitted_here = preparation.handle.chain.mempool.read().get_transaction_count() >= item_count;
-    let preparation = Arc::new(preparation);
-    let mut jobs = Vec::with_capacity(job_count);
-    for index in 0..job_count {
+    let lookup = move || {
+        let preparation = preparation.look_up_admitted();
+        let ranges = preparation.split_into_jobs();
+        if !ranges.is_empty() {
+            return Some((Arc::new(preparation), ranges));
+        }
+        let items = preparation.admitted.into_iter().flatten().map(PreparedItem::Transaction).collect();
+        preparation.output.send(Arc::new(PreparedBatch { items })).ok();
+        None
+    };
+    let Some((preparation, ranges)) = runtime.compute(lookup).await else { return };
+    let mut jobs = Vec::with_capacity(ranges.len());
+    for range in ranges {
         let (permit, shared) = (permits.clone().acquire_owned().await, preparation.clone());
         if preparation.output.is_closed() {
             return;
         }
-        let job = move || {
-            let (_permit, range) = (permit, item_count * index / job_count..item_count * (index + 1) / job_count);
-            prepare_ranges(network_id, &[(&shared, range)])
-        };
-        jobs.push(match is_admitted_here {
-            true => runtime.compute(job).left_future(),
-            false => runtime.compute_at_low_priority(job).right_future(),
-        });
+        jobs.push(preparation.handle.start_signature_job(move || {
+            let _permit = permit;
+            prepare_batches(network_id, &[shared.get_range(range)])
+        }));
     }
     let items = join_all(jobs).await.into_iter().flatten().flat_map(|batch| batch.items).collect();
     let preparation = Arc::into_inner(preparation).expect("a job drops its clone before it returns");
     preparation.output.send(Arc::new(PreparedBatch { items })).ok();
-}
-
-/// Prepares a range of the items of each batch.
-fn prepare_ranges(network_id: NetworkId, ranges: &[(&Preparation, Range<usize>)]) -> Vec<PreparedBatch> {
-    let batches = Vec::from_iter(ranges.iter().map(|(preparation, range)| UnpreparedBatch {
-        chain: preparation.handle.id(),
-        items: &preparation.items[range.clone()],
-        signer_hints: preparation.signer_hints.get(range.start..).unwrap_or_default(),
-    }));
-    // The node that admitted a transaction has already recovered its sender.
-    let mempools = ranges.iter().map(|(preparation, _)| &preparation.handle.chain.mempool);
-    let mempools =
-        Vec::from_iter(mempools.map(|mempool| (mempool.read().get_transaction_count() > 0).then_some(mempool)));
-    let find_recovered = |index: usize, raw: &Bytes| {
-        let (mempool, hash) = (mempools[index]?, keccak256(raw));
-        mempool.read().get_transaction(&hash).cloned()
-    };
-    prepare_batches(network_id, &batches, find_recovered)
 }

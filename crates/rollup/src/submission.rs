@@ -54,7 +54,7 @@ pub(crate) struct SubmissionQueue {
 impl ChainHandle {
     /// Changes the pool, and schedules whatever that released.
     pub(crate) fn update_mempool<T>(&self, update: impl FnOnce(&mut Mempool) -> T) -> T {
-        let mut mempool = self.chain.mempool.write();
+        let mut mempool = self.chain.mempool.lock();
         let result = update(&mut mempool);
         if mempool.get_oldest_outgoing_time().is_some() && self.node.submissions.chains.lock().insert(self.id()) {
             self.node.submissions.pushed.notify_one();
@@ -194,7 +194,7 @@ impl Submitter {
         let disconnected = std::mem::take(&mut *self.node.submissions.disconnected_batchers.lock());
         for (&chain, route) in &mut self.routes {
             let Some(handle) = self.node.get_chain(chain) else { continue };
-            if handle.chain.mempool.read().is_idle() {
+            if handle.chain.mempool.lock().is_idle() {
                 continue;
             }
             if route.outstanding_count == 0 {

@@ -4,28 +4,18 @@ use std::sync::LazyLock;
 
 use tokio::runtime::{Builder, Runtime};
 
+/// A third of the main thread's share. Queries briefly hold locks that execution needs, so they must not starve.
+const NICE_INCREMENT: i32 = 5;
+
 /// Runs `job` on a low-priority thread. The caller bounds the number of concurrent jobs.
 pub(crate) async fn run_with_low_priority<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
     static POOL: LazyLock<Runtime> = LazyLock::new(|| {
-        let pool = Builder::new_current_thread().thread_name("query").on_thread_start(lower_thread_priority).build();
+        let lower_priority = || interlane_runtime::add_thread_niceness(NICE_INCREMENT);
+        let pool = Builder::new_current_thread().thread_name("query").on_thread_start(lower_priority).build();
         pool.expect("a runtime without I/O and timers opens no resources")
     });
     // The pool never shuts down, so the only error is a panic.
     POOL.spawn_blocking(job).await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
-}
-
-/// Only Linux has a nice value for each thread.
-fn lower_thread_priority() {
-    use rustix::process::{getpid, getpriority_process, setpriority_process};
-
-    /// A third of the main thread's share. Queries briefly hold locks that execution needs, so they must not starve.
-    const NICE_INCREMENT: i32 = 5;
-    if cfg!(target_os = "linux")
-        && let Err(error) =
-            getpriority_process(Some(getpid())).and_then(|normal| setpriority_process(None, normal + NICE_INCREMENT))
-    {
-        tracing::debug!(%error, "cannot lower the priority of a query thread");
-    }
 }
 
 #[cfg(all(test, target_os = "linux"))]

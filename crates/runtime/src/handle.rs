@@ -162,6 +162,15 @@ impl Runtime {
         self.start_job(job, |_, job| drop(crate::job_pool::LOW_PRIORITY_JOB_POOL.spawn(async { job() })))
     }
 
+    /// Like [`Self::compute`], at [`Priority::Background`]. Parallel iterators in `job` keep the normal priority.
+    pub fn compute_in_background<T, F>(&self, job: F) -> impl Future<Output = T> + Send + Unpin + 'static + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        self.start_job(job, |_, job| drop(crate::job_pool::BACKGROUND_JOB_POOL.spawn(async { job() })))
+    }
+
     /// Starts `job`, which may block on the disk or run for long, on a thread of its own, and returns its result.
     pub fn run_blocking<T, F>(&self, job: F) -> impl Future<Output = T> + Send + Unpin + 'static + use<T, F>
     where

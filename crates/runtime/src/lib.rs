@@ -19,7 +19,7 @@ mod time;
 pub use directory::{Directory, File};
 pub use handle::{Runtime, RuntimeConfig};
 pub use job_pool::start_job_threads;
-pub use priority::Priority;
+pub use priority::{Priority, add_thread_niceness};
 pub use segment_log::{RecordLocation, SegmentLog};
 pub use segment_scan::{SCAN_INTERVAL, SegmentScan};
 pub use socket::{Listener, Socket, SocketReader, SocketWriter, get_host_prefix};

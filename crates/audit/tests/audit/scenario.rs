@@ -139,7 +139,7 @@ impl Scenario {
                     vec![entry],
                 );
                 builder.add_slot(Arc::new(slot)).unwrap();
-                prepared.push(Arc::new(prepare_batch(network_id, chain, &batch, |_| None)));
+                prepared.push(Arc::new(prepare_batch(network_id, chain, &batch)));
                 self.log.batches.insert(digest, batch);
             }
             None => {}

@@ -183,11 +183,7 @@ impl Network {
         input: &BlockInput,
         batch: &Batch,
     ) -> Result<ExecutedBlock, ExecutionError> {
-        parent.execute_block(
-            input,
-            &[Arc::new(prepare_batch(NETWORK_ID, parent.header().chain, batch, |_| None))],
-            self,
-        )
+        parent.execute_block(input, &[Arc::new(prepare_batch(NETWORK_ID, parent.header().chain, batch))], self)
     }
 
     fn check_supply(&mut self, block: &ChainBlock) {

@@ -11,8 +11,10 @@ use alloy_consensus::Transaction;
 use interlane_execution::UnrecoveredTransaction;
 use interlane_execution::gas::BASE_FEE;
 
-/// A transaction's rank is estimated among this many recent ones.
-const SAMPLE_SIZE: usize = 1024;
+/// A transaction's rank is estimated among this many recent ones. Noise in the threshold opens nonce gaps.
+const SAMPLE_SIZE: usize = 8192;
+/// The sample is sorted again once one part in this many is new.
+const RESORT_DIVISOR: usize = 3;
 
 /// Greater values are admitted first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +37,9 @@ type Rank = (Priority, u64);
 #[derive(Default)]
 pub(super) struct LoadShedder {
     recent: VecDeque<Rank>,
+    /// `recent` in increasing order, before its last `unsorted_count` insertions.
+    sorted: Vec<Rank>,
+    unsorted_count: usize,
     tie_breaker: u64,
 }
 
@@ -48,10 +53,16 @@ impl LoadShedder {
         }));
         self.recent.extend(&ranks);
         self.recent.drain(..self.recent.len().saturating_sub(SAMPLE_SIZE));
-        let mut sample = Vec::from(self.recent.clone());
-        let refused_count = ((1.0 - admitted_share) * sample.len() as f64) as usize;
-        let highest_refused = refused_count.checked_sub(1).map(|index| *sample.select_nth_unstable(index).1);
-        ranks.into_iter().map(|rank| Some(rank) > highest_refused).collect()
+        self.unsorted_count += ranks.len();
+        if self.unsorted_count * RESORT_DIVISOR > self.recent.len() {
+            self.sorted = Vec::from(self.recent.clone());
+            self.sorted.sort_unstable();
+            self.unsorted_count = 0;
+        }
+        let refused_count = ((1.0 - admitted_share) * self.sorted.len() as f64) as usize;
+        let is_admitted =
+            |rank| refused_count == 0 || self.sorted.get(refused_count).is_some_and(|lowest| rank >= lowest);
+        ranks.iter().map(is_admitted).collect()
     }
 }
 

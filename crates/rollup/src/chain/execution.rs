@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
-use interlane_execution::{ChainBlock, ChainState, ExecutedBlock, ExecutionError, Origin};
+use interlane_execution::{ChainState, ExecutedBlock, ExecutionError, Origin, Receipt};
 use interlane_primitives::{Address, Height};
 use tracing::{debug, warn};
 
@@ -105,9 +105,8 @@ impl ChainHandle {
         let headers = &self.node.headers;
         self.wait_for_disk().await;
         let batches = futures::future::join_all(self.request_batches(&input.input)).await;
-        let mut required_height = input.input.anchor.height;
+        self.wait_for_header(headers, input.input.anchor.height).await;
         loop {
-            self.wait_for_header(headers, required_height).await;
             let view = ExecutionView { headers: headers.clone(), registry: self.node.get_registry() };
             let (handle, parent, input, batches) = (self.clone(), parent.clone(), input.clone(), batches.clone());
             let job = move || {
@@ -115,11 +114,24 @@ impl ChainHandle {
                 Ok(handle.execute_successors(handle.create_pending_block(input, executed), &view))
             };
             match self.node.runtime.compute(job).await {
-                Err(ExecutionError::MissingHeader(height)) => required_height = height,
-                Err(ExecutionError::StaleRegistry { .. }) => self.node.runtime.sleep(RETRY_DELAY).await,
-                result => return result,
+                Ok(blocks) => return Ok(blocks),
+                Err(error) => self.wait_for_dependency(headers, error).await?,
             }
         }
+    }
+
+    /// Waits for the header or registry whose absence caused `error`. Returns any other error.
+    pub(super) async fn wait_for_dependency(
+        &self,
+        headers: &FinalizedHeaders,
+        error: ExecutionError,
+    ) -> Result<(), ExecutionError> {
+        match error {
+            ExecutionError::MissingHeader(height) => self.wait_for_header(headers, height).await,
+            ExecutionError::StaleRegistry { .. } => self.node.runtime.sleep(RETRY_DELAY).await,
+            error => return Err(error),
+        }
+        Ok(())
     }
 
     /// Returns `first` and the blocks after it that need no waiting, so that a chain that is behind does not queue for
@@ -148,6 +160,9 @@ impl ChainHandle {
     }
 
     fn create_pending_block(&self, input: Arc<ChainInput>, executed: ExecutedBlock) -> Arc<PendingBlock> {
+        if self.expects_retries() {
+            self.node.senders.insert_block(&executed.block);
+        }
         Arc::new(PendingBlock { input, executed, executed_at: self.node.runtime.now(), report: OnceLock::new() })
     }
 
@@ -158,7 +173,7 @@ impl ChainHandle {
         }
     }
 
-    pub(super) async fn wait_for_header(&self, headers: &FinalizedHeaders, height: Height) {
+    async fn wait_for_header(&self, headers: &FinalizedHeaders, height: Height) {
         while let Err(error) = headers.load_header(height).await {
             debug!(chain = %self.id(), height, %error, "failed to fetch a base header");
             self.node.runtime.sleep(RETRY_DELAY).await;
@@ -170,14 +185,12 @@ impl ChainHandle {
             progress.pending.push_back(block.clone());
             block.number() <= progress.get_committed_number()
         });
-        let expects_retries = self.chain.progress.read().backlog.expects_retries(block.executed_at);
-        if expects_retries {
-            self.node.senders.insert_block(&block.executed.block);
-        }
         if is_committed {
             self.chain.commitment_changed.notify_waiters();
         }
-        self.update_mempool(|mempool| mempool.apply_executed(iter_nonces(&block.executed.block), block.executed_at));
+        self.update_mempool(|mempool| {
+            mempool.apply_executed(iter_nonces(&block.executed.block.receipts), block.executed_at)
+        });
         self.chain.block_executed.notify_waiters();
     }
 }
@@ -192,8 +205,8 @@ fn find_next_step(progress: &Progress, batches: &BatchCache) -> Option<Step> {
 }
 
 /// Returns the sender and nonce of each executed transaction.
-pub(super) fn iter_nonces(block: &ChainBlock) -> impl DoubleEndedIterator<Item = (Address, u64)> {
-    block.receipts.iter().filter_map(|receipt| match &receipt.origin {
+pub(super) fn iter_nonces(receipts: &[Receipt]) -> impl DoubleEndedIterator<Item = (Address, u64)> {
+    receipts.iter().filter_map(|receipt| match &receipt.origin {
         Origin::Transaction(transaction) => Some((transaction.sender, transaction.nonce)),
         Origin::Message { .. } | Origin::Return { .. } => None,
     })

@@ -10,6 +10,9 @@ use super::execution::iter_nonces;
 use super::{FinalizedBlock, Halt, Progress};
 use crate::ChainHandle;
 
+/// I/O threads, which all chains share, also take the pool's lock.
+const MAX_REMOVALS_PER_LOCK: usize = 512;
+
 impl ChainHandle {
     pub(super) async fn finalize_blocks(&self) -> Result<Infallible, Halt> {
         let find_executed = |progress: &Progress| {
@@ -79,7 +82,9 @@ impl ChainHandle {
             drop(previous);
             for block in blocks {
                 handle.node.batches.remove_batches(&block.input.input);
-                handle.chain.mempool.write().apply_finalized(iter_nonces(&block.executed.block));
+                for receipts in block.executed.block.receipts.chunks(MAX_REMOVALS_PER_LOCK) {
+                    handle.chain.mempool.lock().apply_finalized(iter_nonces(receipts));
+                }
             }
         }));
         Ok(())

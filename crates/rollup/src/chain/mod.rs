@@ -18,13 +18,13 @@ use interlane_execution::{ChainState, ExecutionError, GenesisError};
 use interlane_follower::BaseEvent;
 use interlane_history::{ChainHistory, HistoryError};
 use interlane_primitives::{BlockRef, ChainId, ChainIndex, ChainRecord, Commitment, Inclusion};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore, watch};
 use tracing::error;
 
 pub(crate) use self::progress::{BaseRecord, FinalizedBlock, PendingBlock, Progress};
 use self::recovery::Recovery;
-use crate::admission::AdmissionQueue;
+use crate::admission::Admission;
 use crate::mempool::{Mempool, PoolLimits};
 use crate::node::{Node, wait_until};
 use crate::{ChainHandle, ProvedState};
@@ -57,11 +57,11 @@ pub(crate) struct Chain {
     pub id: ChainId,
     pub index: ChainIndex,
     pub progress: RwLock<Progress>,
-    pub mempool: RwLock<Mempool>,
+    pub mempool: Mutex<Mempool>,
     pub history: OnceLock<ChainHistory>,
     pub finalized_number: watch::Sender<u64>,
     pub proved_state: tokio::sync::Mutex<Option<ProvedState>>,
-    pub admissions: AdmissionQueue,
+    pub admission: Admission,
     /// Stops the chain's task.
     pub removal: Notify,
     /// Signals that the newest commitment whose block is executed may have changed.
@@ -84,11 +84,11 @@ impl Chain {
             id,
             index,
             progress: RwLock::new(Progress::new(parameters)),
-            mempool: RwLock::new(Mempool::new(limits, node.total_gapped_bytes.clone())),
+            mempool: Mutex::new(Mempool::new(limits, node.total_gapped_bytes.clone())),
             history: OnceLock::new(),
             finalized_number: watch::Sender::new(0),
             proved_state: Default::default(),
-            admissions: AdmissionQueue::default(),
+            admission: Admission::default(),
             removal: Notify::new(),
             commitment_changed: Notify::new(),
             block_executed: Notify::new(),
@@ -155,7 +155,7 @@ impl ChainHandle {
         };
         self.chain.update_progress(|progress| progress.halt(reason));
         self.chain.commitment_changed.notify_waiters();
-        self.chain.mempool.write().clear();
+        self.chain.mempool.lock().clear();
         self.clear_admissions();
     }
 

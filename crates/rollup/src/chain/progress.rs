@@ -179,7 +179,7 @@ impl Progress {
         if self.has_caught_up
             && (update.is_some()
                 || self.get_completed_number() < self.inputs.get_tip().number
-                || self.backlog.get_admitted_share(now).is_some())
+                || !self.backlog.estimate.delay.is_zero())
         {
             self.backlog.record_backlog(self.measure_backlog(now), now);
         }
@@ -194,10 +194,13 @@ impl Progress {
     fn measure_backlog(&self, now: Instant) -> Backlog {
         let completed_number = self.get_completed_number();
         let completed_bytes = self.inputs.count_bytes_through(completed_number);
+        let usage = self.records.back().map(|record| record.chain.record.uncommitted).unwrap_or_default();
+        let cap = self.parameters.max_uncommitted;
         Backlog {
             completed_bytes,
             pending_bytes: self.inputs.count_bytes_through(u64::MAX) - completed_bytes,
             age: self.get_arrival_after(completed_number).map(|arrival| now - arrival).unwrap_or_default(),
+            cap_share: (usage.bytes as f64 / cap.bytes as f64).max(usage.gas as f64 / cap.gas as f64),
         }
     }
 

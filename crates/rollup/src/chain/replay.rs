@@ -5,15 +5,14 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use interlane_execution::{ChainState, ExecutionError, PreparedBatch, UnpreparedBatch, prepare_batches};
 use interlane_follower::{BaseFeed, FeedError, FetchError};
-use interlane_primitives::{Batch, Commitment, Hash, Height, InputCursor};
+use interlane_primitives::{Commitment, Hash, Height, InputCursor};
 use interlane_runtime::{Priority, Task};
 use interlane_wire::base::ChainFilter;
 
-use super::{FinalizedBlock, Halt, PendingBlock, RETRY_DELAY};
+use super::{FinalizedBlock, Halt, PendingBlock};
 use crate::ChainHandle;
 use crate::batches::list_batches;
 use crate::headers::{ExecutionView, FinalizedHeaders};
@@ -24,8 +23,6 @@ const SPAN_BYTES: u64 = 512 * 1024;
 const SPAN_BLOCKS: usize = 64;
 /// Spans whose batches are fetched and recovered ahead of execution.
 const PREFETCHED_SPANS: usize = 3;
-/// A batch that no storage node returns within this time is assumed to be pruned.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why a replay ended early.
 #[derive(Debug, thiserror::Error)]
@@ -166,9 +163,7 @@ impl Replay {
             (result, job) = node.runtime.run_blocking(move || (job.execute_blocks(&view), job)).await;
             match result {
                 Ok(()) => break,
-                Err(ExecutionError::MissingHeader(height)) => self.handle.wait_for_header(&self.headers, height).await,
-                Err(ExecutionError::StaleRegistry { .. }) => node.runtime.sleep(RETRY_DELAY).await,
-                Err(error) => return Err(error.into()),
+                Err(error) => self.handle.wait_for_dependency(&self.headers, error).await?,
             }
         }
         self.state = job.state;
@@ -207,25 +202,18 @@ impl SpanJob {
 impl ChainHandle {
     /// Fetches the batches with `digests`, and recovers their senders.
     async fn prepare_span(self, digests: Vec<Hash>, priority: Priority) -> Result<PreparedBatches, ReplayError> {
-        let batches = self.fetch_old_batches(&digests).await?;
+        let batches = self.fetch_batches(&digests).await?;
         let (network_id, chain) = (self.node.network.network_id(), self.id());
         let prepare = move || {
             let items = Vec::from_iter(batches.iter().map(|batch| batch.decode_items().unwrap_or_default()));
-            let batches = Vec::from_iter(items.iter().map(|items| UnpreparedBatch { chain, items, signer_hints: &[] }));
-            prepare_batches(network_id, &batches, |_, _| None).into_iter().map(Arc::new).collect()
+            let batches = Vec::from_iter(items.iter().map(|items| UnpreparedBatch {
+                chain,
+                items,
+                signer_hints: &[],
+                recovered: &[],
+            }));
+            prepare_batches(network_id, &batches).into_iter().map(Arc::new).collect()
         };
         Ok(self.node.runtime.run_bulk_job(priority, prepare).await)
-    }
-
-    async fn fetch_old_batches(&self, digests: &[Hash]) -> Result<Vec<Batch>, ReplayError> {
-        let runtime = &self.node.runtime;
-        let deadline = runtime.now() + FETCH_TIMEOUT;
-        metrics::counter!("interlane_rollup_fetched_batches_total").increment(digests.len() as u64);
-        loop {
-            match interlane_storage::fetch_batches(&self.node.network, &self.get_storage_group(), digests).await {
-                Err(_) if runtime.now() < deadline => runtime.sleep(4 * RETRY_DELAY).await,
-                result => return Ok(result?),
-            }
-        }
     }
 }

@@ -27,6 +27,8 @@ const TRANSACTION_OVERHEAD_BYTES: usize = 512;
 const RESERVED_GAP_DIVISOR: usize = 512;
 /// The resubmission timeout doubles at most this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
+/// Further timers wait for the next check. Each reads the state twice, on a task that all chains share.
+const MAX_FIRED_TIMERS: usize = 512;
 
 #[derive(Clone, Copy)]
 pub(crate) struct PoolLimits {
@@ -169,9 +171,10 @@ impl Mempool {
                 return Err(AdmissionError::NonceInUse { sender, nonce });
             }
             next_nonce = next_nonce.max(queue.next_nonce);
-            // Higher nonces must not keep a sender from filling the gap below them.
-            if queue.transactions.last_key_value().is_none_or(|(&last, _)| last < nonce) {
-                total_cost = total_cost.saturating_add(queue.reserved_cost);
+            // Higher nonces must not keep a sender's next transaction from executing.
+            if nonce > state.nonce {
+                let replaced_cost = queue.transactions.get(&nonce).map(|replaced| replaced.compute_max_cost());
+                total_cost = total_cost.saturating_add(queue.reserved_cost - replaced_cost.unwrap_or_default());
             }
         }
         if total_cost > U256::from(state.balance) {
@@ -297,9 +300,12 @@ impl Mempool {
     ) -> usize {
         // A transaction that is still queued here cannot have timed out at the batcher.
         let observed_until = self.get_oldest_outgoing_time().map_or(observed_until, |time| time.min(observed_until));
-        let mut resubmitted_count = 0;
-        while let Some(&Reverse((deadline, sender))) = self.timers.peek().filter(|timer| timer.0.0 <= observed_until) {
+        let (mut fired_count, mut resubmitted_count) = (0, 0);
+        while fired_count < MAX_FIRED_TIMERS
+            && let Some(&Reverse((deadline, sender))) = self.timers.peek().filter(|timer| timer.0.0 <= observed_until)
+        {
             if let Some(queue) = self.senders.get_mut(&sender).filter(|queue| queue.timer_deadline == deadline) {
+                fired_count += 1;
                 let state = get_state(sender);
                 queue.set_state_nonce(state.nonce);
                 if state.nonce < queue.timer_nonce {

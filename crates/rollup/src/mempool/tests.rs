@@ -82,6 +82,16 @@ fn refuses_used_nonces_and_overdrafts() {
 }
 
 #[test]
+fn funds_are_reserved_in_any_order_of_nonces() {
+    let mut pool = create_pool();
+    let mut insert = |nonce, cost| pool.insert(create_transaction(nonce, cost), create_state(0), Instant::default());
+    assert_eq!(insert(3, 60), Ok(()));
+    assert_eq!(insert(2, 60), Err(AdmissionError::InsufficientFunds { expected: 120, actual: 100 }));
+    assert_eq!(insert(3, 70), Ok(()));
+    assert_eq!(insert(0, 100), Ok(()));
+}
+
+#[test]
 fn gapped_transaction_can_be_replaced() {
     let mut pool = create_pool();
     insert_nonces(&mut pool, [1]).unwrap();

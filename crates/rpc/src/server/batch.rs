@@ -12,7 +12,7 @@ use jsonrpsee::server::middleware::rpc::{Batch, BatchEntry};
 use jsonrpsee::types::{Id, Request};
 use serde::Serialize;
 
-use super::middleware::{Middleware, REFUSAL_DELAY, parse_parameter, parse_polled_filter, record_error};
+use super::middleware::{Middleware, REFUSAL_DELAY, parse_parameter, parse_polled_filter, record_errors};
 use super::rate_limit::Decision;
 use crate::error::Result;
 use crate::eth::BatchStart;
@@ -42,21 +42,21 @@ impl StatusQuery {
     }
 
     fn build_response(self, view: &View) -> MethodResponse {
-        if self.is_transaction {
+        let response = if self.is_transaction {
             create_response(self.id, view.get_messages_by_transaction(self.hash))
         } else {
             create_response(self.id, view.get_message_status(self.hash))
-        }
+        };
+        record_errors(response.as_error_code(), 1);
+        response
     }
 }
 
 fn create_response<T: Serialize + Clone>(id: Id, result: Result<T>) -> MethodResponse {
-    let response = match result {
+    match result {
         Ok(value) => MethodResponse::response(id, ResponsePayload::success(value), usize::MAX),
         Err(error) => MethodResponse::error(id, error.0),
-    };
-    record_error(&response);
-    response
+    }
 }
 
 fn iter_requests<'a, 'b>(batch: &'a Batch<'b>) -> impl Iterator<Item = (usize, &'a Request<'b>)> {
@@ -92,6 +92,10 @@ impl Middleware {
         if !transactions.is_empty() {
             self.client.record_transaction();
             results = self.chain.submit_batch(transactions).await;
+            let get_code = |result: &Result<Hash>| result.as_ref().err().map(|error| error.0.code());
+            let mut codes = Vec::from_iter(results.iter().map(get_code));
+            codes.sort_unstable();
+            codes.chunk_by(PartialEq::eq).for_each(|codes| record_errors(codes[0], codes.len()));
         }
         let mut admissions = indexes.into_iter().zip(results).peekable();
         let entries = batch.into_iter().enumerate().filter_map(|(index, entry)| match entry {
@@ -152,6 +156,7 @@ impl Middleware {
         let result = self.chain.query(job).await;
         metrics::histogram!("interlane_rpc_request_seconds", "method" => "status_group").record(start.elapsed());
         result.unwrap_or_else(|error| {
+            record_errors(Some(error.0.code()), ids.len());
             ids.into_iter().map(|id| create_response::<()>(id, Err(error.0.clone().into()))).collect()
         })
     }

@@ -65,9 +65,9 @@ pub(super) fn parse_polled_filter(request: &Request) -> Option<U128> {
     parse_parameter(request, "eth_getFilterChanges")
 }
 
-pub(super) fn record_error(response: &MethodResponse) {
-    if let Some(code) = response.as_error_code() {
-        metrics::counter!("interlane_rpc_errors_total", "code" => code.to_string()).increment(1);
+pub(super) fn record_errors(code: Option<i32>, count: usize) {
+    if let Some(code) = code {
+        metrics::counter!("interlane_rpc_errors_total", "code" => code.to_string()).increment(count as u64);
     }
 }
 
@@ -101,7 +101,7 @@ impl Middleware {
             let message = format!("rate limit exceeded, retry later: a client address may send {limit} queries/s");
             MethodResponse::error(request.id, ErrorCode::Overloaded.with_message(message))
         };
-        record_error(&response);
+        record_errors(response.as_error_code(), 1);
         response
     }
 
