@@ -25,10 +25,14 @@ pub(crate) enum Corruption {
     Chunk(ChainId, Hash),
 }
 
+pub(crate) fn count_corrupt_read() {
+    metrics::counter!("interlane_storage_corrupt_reads_total").increment(1);
+}
+
 impl StorageNode {
     /// A report that is dropped, or whose repair fails, is repeated by the next read or scan.
     pub fn report_corruption(&self, corruption: Corruption) {
-        metrics::counter!("interlane_storage_corrupt_reads_total").increment(1);
+        count_corrupt_read();
         let mut corruptions = self.corruptions.lock();
         if corruptions.len() < MAX_PENDING_CORRUPTIONS {
             corruptions.insert(corruption);

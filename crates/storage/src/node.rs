@@ -54,7 +54,10 @@ impl StorageNode {
             config,
             progress: Mutex::new(batches.read_progress()?),
             batches,
-            snapshots: SnapshotStore::open(network.runtime().open_directory("stored-snapshots")?)?,
+            snapshots: SnapshotStore::open(
+                network.runtime().open_directory("stored-snapshots")?,
+                network.network_id(),
+            )?,
             writes,
             corruptions: Mutex::default(),
             base: OnceLock::new(),

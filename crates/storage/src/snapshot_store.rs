@@ -6,12 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use interlane_primitives::{ChainId, ChainSpec, Hash, Height, NodeId, Signed};
+use interlane_primitives::{ChainId, ChainSpec, Hash, Height, NetworkId, NodeId, Signed};
 use interlane_runtime::Directory;
 use interlane_wire::storage::SnapshotDescriptor;
 use parking_lot::Mutex;
+use tracing::warn;
 
 use crate::batch_store::{decode_stored, encode_stored};
+use crate::corruption::count_corrupt_read;
 
 /// A position up to which a correct snapshot replaces a rollup's input. The default is the genesis.
 #[derive(Clone, Copy, Default)]
@@ -28,10 +30,17 @@ pub(crate) struct SnapshotStore {
 }
 
 impl SnapshotStore {
-    pub fn open(directory: Directory) -> io::Result<Self> {
+    /// Loads the descriptors. A corrupt one counts as absent, so that repair copies it from the rest of the group.
+    pub fn open(directory: Directory, network_id: NetworkId) -> io::Result<Self> {
         let store = Self { directory, complete: Mutex::default(), offered: Mutex::default() };
         for name in store.directory.list_files()? {
-            store.insert_complete(decode_stored(&store.directory.read_file(&name)?.unwrap_or_default())?);
+            match decode_stored::<Signed<SnapshotDescriptor>>(&store.directory.read_file(&name)?.unwrap_or_default()) {
+                Ok(descriptor) if descriptor.verify(&network_id).is_ok() => store.insert_complete(descriptor),
+                _ => {
+                    warn!(name, "ignoring a corrupt snapshot descriptor");
+                    count_corrupt_read();
+                }
+            }
         }
         Ok(store)
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use interlane_network::Direction;
 use interlane_runtime::simulation::Simulation;
-use interlane_storage::fetch_snapshot_chunk;
+use interlane_storage::{fetch_snapshot_chunk, list_snapshots};
 use interlane_wire::base::SubscribeBase;
 use interlane_wire::storage::SnapshotDescriptor;
 
@@ -50,6 +50,25 @@ fn a_corrupt_snapshot_chunk_is_replaced() {
         simulation.sleep(REPAIR_DELAY).await;
         assert_eq!(fetch_chunk().await.unwrap(), create_chunks(1)[0]);
     });
+}
+
+#[test]
+fn a_corrupt_snapshot_descriptor_is_replaced() {
+    // The first alteration cannot be decoded. The second raises the block number, which only the signature reveals.
+    for offset in [0, 10] {
+        Simulation::run(1, |simulation| async move {
+            let group = Group::start(simulation.clone(), None).await;
+            group.upload_snapshot(&group.keys.verifiers[0], 1, 1).await.unwrap();
+            simulation.sleep(REPAIR_DELAY).await;
+            let directory = simulation.start_process("base-0").open_directory("stored-snapshots").unwrap();
+            let descriptor_file = directory.open_file(&directory.list_files().unwrap()[0]).unwrap();
+            descriptor_file.write_at(offset, &[0xff]).unwrap();
+            group.restart_member(0).await;
+            simulation.sleep(Duration::from_secs(60) + REPAIR_DELAY).await;
+            let [descriptor] = list_snapshots(&group.sequencer, &group.members[..1], CHAIN).await.try_into().unwrap();
+            assert_eq!(descriptor.value.block_number, 1, "offset {offset}");
+        });
+    }
 }
 
 #[test]
