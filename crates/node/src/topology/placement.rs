@@ -13,6 +13,8 @@ use crate::NodeError;
 /// 3f+1 for f = 1.
 pub(super) const MIN_GROUP_SIZE: usize = 4;
 const BATCHERS_PER_ROLLUP: usize = 3;
+/// With this many other sequencers for each leader, the leaders cut no batches, whose uploads would delay their slots.
+const FOLLOWERS_PER_DEDICATED_LEADER: usize = 8;
 /// An operator's CPU per transaction, relative to a verifier's: it also serves RPC and recovers senders without hints.
 const OPERATOR_COST: f64 = 2.2;
 
@@ -126,8 +128,11 @@ impl Topology {
             .map(|(rollup, chain)| (rollup.load.unwrap_or(1.0), rollup, chain))
             .collect();
         rollups.sort_by(|left, right| right.0.total_cmp(&left.0));
+        let followers = &placement.sequencers[placement.leader_count..];
+        let has_dedicated_leaders = followers.len() >= FOLLOWERS_PER_DEDICATED_LEADER * placement.leader_count;
+        let sequencers = if has_dedicated_leaders { followers } else { &placement.sequencers };
         // Ties go to the sequencers that do not lead.
-        let batchers: Vec<_> = placement.sequencers.iter().rev().copied().collect();
+        let batchers: Vec<_> = sequencers.iter().rev().copied().collect();
         let [mut execution_loads, mut batcher_loads, mut fallback_loads]: [Loads; 3] = Default::default();
         let mut group_loads = vec![0.0_f64; placement.storage_groups.len()];
         for (load, rollup, chain) in rollups {

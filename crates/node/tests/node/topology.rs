@@ -142,6 +142,25 @@ fn hosts_get_rollups_in_proportion_to_their_capacity() {
 }
 
 #[test]
+fn leaders_cut_batches_only_if_there_are_few_other_sequencers() {
+    for (added_count, expected) in [(2, true), (24, false)] {
+        let mut topology = Topology { rollups: (1..=100).map(create_chain).collect(), ..read_example() };
+        topology.hosts.extend((10..10 + added_count).map(|index| Host {
+            name: format!("host-{index}"),
+            address: format!("host-{index}.example.org"),
+            nodes: [(format!("sequencer-{index}"), 8500)].into(),
+            ..Host::default()
+        }));
+        let placement = topology.compute_placement().unwrap();
+        let batchers =
+            BTreeSet::from_iter(placement.rollups.iter().flat_map(|chain| &chain.batchers).map(|node| node.name));
+        for leader in &placement.sequencers[..placement.leader_count] {
+            assert_eq!(batchers.contains(leader.name), expected, "{} with {added_count} added sequencers", leader.name);
+        }
+    }
+}
+
+#[test]
 fn local_network_follows_its_zones_and_resumes_only_with_the_same_genesis() {
     let directory = tempfile::tempdir().unwrap();
     let allocations = vec![AllocationFile::write(directory.path(), &Allocation::default()).unwrap(); 7];
