@@ -88,3 +88,17 @@ simulation failed on 44 of 12,000 seeds for the same reason. `214f61e` restarts 
 its parent, for 156 s, until its scheduled restart. No other node did, in that run or in twelve others whose logs were searched.
 Its view must have held another hash for the parent, and I found no path by which a validator could cause that. A feed in this
 state does not recover by itself.
+
+### What "the other rollups do not notice" means
+
+Run 5 needed two changed settings, and the other rollups' p99 still rose by up to 60%. This criterion was fixed before the next
+full run:
+
+- Nodes and the test network have their default settings.
+- An event's window starts with it, lasts at least 10 s, and covers the time until its node is ready.
+- Only an operator's restart and a move involve particular rollups. Every other event counts all rollups.
+- The quiet p99 is that of the 40 s before the first event.
+- In every window, no operation of an uninvolved rollup is refused or retried, their cross-rollup p99 is at most 15% above the
+  quiet p99, and no second's p99 is above 1 s.
+
+Clients resend after 2 s, so a window whose slowest operation took less had no retry, and no refusal that mattered.

@@ -28,7 +28,7 @@ pub struct AllocateArguments {
 pub struct PrepareArguments {
     #[command(flatten)]
     common: AllocateArguments,
-    /// A topology with the hosts and their nodes. The workload supplies the chains, the assets and the block time.
+    /// A topology with the hosts and any governors. The workload supplies the chains, the assets and the block time.
     #[arg(long, value_name = "FILE")]
     topology: PathBuf,
 }
@@ -50,9 +50,11 @@ pub fn allocate_wallets(arguments: AllocateArguments) -> Result<()> {
 pub fn prepare_network(arguments: PrepareArguments) -> Result<()> {
     let workload = arguments.common.workload.load_workload()?;
     let directory = HostDirectory::new(&arguments.common.data_dir)?;
-    let Topology { hosts, settings, rollups: placed_rollups, .. } = Topology::read(&arguments.topology)?;
+    let Topology { hosts, settings, governors, governor_threshold, rollups: placed_rollups, .. } =
+        Topology::read(&arguments.topology)?;
+    let settings = allow_polling(&workload, settings);
     let mut topology =
-        Topology { hosts, settings: allow_polling(&workload, settings), ..derive_spec(&workload).create_topology()? };
+        Topology { hosts, settings, governors, governor_threshold, ..derive_spec(&workload).create_topology()? };
     for rollup in &mut topology.rollups {
         let placed_rollup = placed_rollups.iter().find(|placed| placed.name == rollup.name);
         Chain { operators: rollup.operators, verifiers: rollup.verifiers, .. } =

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use interlane_api::{ChainEntry, ErrorCode, format_websocket_url};
+use interlane_api::{ChainEntry, ErrorCode, InterlaneApiClient, format_websocket_url};
 use interlane_primitives::{ChainId, ChainIndex};
 use jsonrpsee::core::ClientError;
 use jsonrpsee::ws_client::{WsClient, WsClientBuilder};
@@ -12,8 +12,10 @@ use tokio::sync::Mutex;
 
 /// An endpoint that does not answer within this time is treated as unreachable.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How often the endpoints before the preferred one are asked whether they are ready again.
+const FAILBACK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The endpoints of one chain. Requests go to one of them until it fails.
+/// The endpoints of one chain. Requests go to one of them until it fails, or until an earlier one is ready again.
 pub struct ChainEndpoints {
     pub chain: ChainIndex,
     pub chain_id: ChainId,
@@ -33,7 +35,7 @@ impl ChainEndpoints {
         Self::from_urls(self.chain, self.chain_id, &self.urls)
     }
 
-    fn from_urls(chain: ChainIndex, chain_id: ChainId, urls: &[String]) -> Self {
+    pub(super) fn from_urls(chain: ChainIndex, chain_id: ChainId, urls: &[String]) -> Self {
         let clients = urls.iter().map(|_| Mutex::default()).collect();
         Self { chain, chain_id, urls: urls.to_vec(), clients, preferred_index: AtomicUsize::new(0) }
     }
@@ -64,6 +66,25 @@ impl ChainEndpoints {
             let _ = self.preferred_index.compare_exchange(index, next_index, Ordering::Relaxed, Ordering::Relaxed);
         }
         Err(last_error)
+    }
+
+    /// Runs [`Self::prefer_first_ready`] periodically. Without it, a rolling restart would leave the clients of every
+    /// chain on one verifier.
+    pub async fn run_failback(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(FAILBACK_INTERVAL).await;
+            self.prefer_first_ready().await;
+        }
+    }
+
+    /// Moves the preference to the first endpoint before the preferred one that is ready, if there is one.
+    pub async fn prefer_first_ready(&self) {
+        for index in 0..self.preferred_index.load(Ordering::Relaxed) {
+            let status = async { self.get_client(index).await?.get_node_status().await }.await;
+            if status.is_ok_and(|status| status.is_ready) {
+                return self.preferred_index.store(index, Ordering::Relaxed);
+            }
+        }
     }
 
     async fn get_client(&self, index: usize) -> Result<Arc<WsClient>, ClientError> {

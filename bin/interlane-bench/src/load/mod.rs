@@ -82,6 +82,7 @@ pub async fn apply_load(
         }
         let [transactions, queries] = [endpoints.clone(), Arc::new(endpoints.clone_disconnected())].map(|endpoints| {
             let (batch_sender, batches) = futures::channel::mpsc::unbounded();
+            tasks.spawn(endpoints.clone().run_failback());
             tasks.spawn(submitter::submit_batches(endpoints, batches, clock, event_sender.clone()));
             batch_sender
         });

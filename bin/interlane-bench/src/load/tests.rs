@@ -1,9 +1,16 @@
-//! The tracker and the dispatcher, without sockets.
+//! The tracker and the dispatcher, without sockets, and the choice of an endpoint.
 
-use interlane_api::{BlockOutcomes, MessageEvent, Status, TransactionOutcome};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use interlane_api::{BlockOutcomes, ErrorCode, MessageEvent, NodeStatus, Status, TransactionOutcome};
 use interlane_primitives::{ChainId, ChainIndex, Hash};
+use jsonrpsee::core::client::ClientT;
+use jsonrpsee::server::{RpcModule, Server, ServerHandle};
+use jsonrpsee::types::ErrorObjectOwned;
 
 use super::dispatcher::Dispatcher;
+use super::endpoints::ChainEndpoints;
 use super::polling::{Poll, PollLog};
 use super::tracker::Tracker;
 use crate::fixture::{create_network_file, create_payment, load_workload};
@@ -109,4 +116,52 @@ fn a_polling_client_learns_of_a_result_only_from_an_answer_to_a_later_query() {
     assert!(!polls.has_unreported_result(0, &mut operations[0]));
     polls.delay_results(operations, 9000);
     assert_eq!(operations[0].receipt.unwrap().time_us, 430);
+}
+
+/// Serves the node status, and `get_name`, which returns `name` only while `is_ready` is set.
+async fn start_endpoint(name: &'static str, is_ready: Arc<AtomicBool>) -> (String, ServerHandle) {
+    let mut module = RpcModule::from_arc(is_ready);
+    module
+        .register_method("get_name", move |_, is_ready, _| {
+            let refusal = ErrorObjectOwned::owned(ErrorCode::NotReady as i32, "not ready", None::<()>);
+            is_ready.load(Ordering::Relaxed).then_some(name).ok_or(refusal)
+        })
+        .unwrap();
+    module
+        .register_method("interlane_getNodeStatus", |_, is_ready, _| {
+            Some(NodeStatus {
+                network_id: Hash::ZERO.into(),
+                chain_id: ChainId(1),
+                is_ready: is_ready.load(Ordering::Relaxed),
+                not_ready_reason: None,
+                earliest_block: 0,
+                finalized_block: 0,
+                pending_block: 0,
+                transaction_count: 0,
+                base: Default::default(),
+            })
+        })
+        .unwrap();
+    let server = Server::builder().build("127.0.0.1:0").await.unwrap();
+    (format!("http://{}", server.local_addr().unwrap()), server.start(module))
+}
+
+#[tokio::test]
+async fn requests_return_to_the_first_endpoint_once_it_is_ready() {
+    let is_operator_ready = Arc::new(AtomicBool::new(false));
+    let (operator_url, _operator) = start_endpoint("operator", is_operator_ready.clone()).await;
+    let (verifier_url, _verifier) = start_endpoint("verifier", Arc::new(AtomicBool::new(true))).await;
+    let endpoints = ChainEndpoints::from_urls(ChainIndex(1), ChainId(1), &[operator_url, verifier_url]);
+    let get_name = async || {
+        let name = endpoints.call(|client| async move { client.request::<String, _>("get_name", [(); 0]).await });
+        name.await.unwrap()
+    };
+    assert_eq!(get_name().await, "verifier");
+
+    endpoints.prefer_first_ready().await;
+    is_operator_ready.store(true, Ordering::Relaxed);
+    assert_eq!(get_name().await, "verifier");
+
+    endpoints.prefer_first_ready().await;
+    assert_eq!(get_name().await, "operator");
 }

@@ -18,6 +18,8 @@ use crate::{
 pub const LEDGER_CHAIN_ID: ChainId = ChainId(42_000);
 /// Receives the gas fees of every local chain.
 pub const FEE_ACCOUNT: Address = alloy_primitives::address!("0x000000000000000000000000000000000000fee0");
+/// Lets a new verifier catch up before its key takes effect, which takes up to 39 s under the reference load.
+const VERIFIER_CHANGE_DELAY_MS: u64 = 60_000;
 
 /// A test network on loopback. Replica `i` of a role is in zone `i mod zone_count`, and operator `i` of rollup `r` is
 /// in zone `(r + i) mod zone_count`.
@@ -162,11 +164,14 @@ impl LocalSpec {
                 ..create_chain(rollup + 1)
             }
         });
+        let verifier_change_delay = VERIFIER_CHANGE_DELAY_MS
+            .div_ceil(self.block_time_ms.max(1))
+            .max(self.finality_depth.saturating_add(1).saturating_mul(20));
         Ok(Topology {
             test_network: true,
             block_time_ms: self.block_time_ms,
             finality_depth: self.finality_depth,
-            verifier_change_delay: Some(self.finality_depth.saturating_add(1).saturating_mul(20)),
+            verifier_change_delay: Some(verifier_change_delay),
             operators_per_rollup: self.operators_per_rollup,
             verifiers_per_rollup: self.verifiers_per_rollup,
             settings: self.settings.clone(),
