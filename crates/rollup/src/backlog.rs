@@ -20,6 +20,8 @@ const RETRY_DURATION: Duration = Duration::from_secs(120);
 const MIN_WINDOW: Duration = Duration::from_millis(500);
 /// Throughput is estimated from the samples of this many windows.
 const RETAINED_WINDOW_COUNT: u32 = 6;
+/// Right after the load has risen, the measured throughput is far below the capacity.
+const MAX_DELAY_PER_AGE: u32 = 4;
 /// The throughput that every chain is assumed to reach.
 const MIN_BYTES_PER_SECOND: f64 = 100_000.0;
 
@@ -95,8 +97,8 @@ impl BacklogMonitor {
         if backlog.age > RETRY_AGE + self.commit_wait {
             self.retries_end = now + RETRY_DURATION;
         }
-        let delay =
-            Duration::from_secs_f64(backlog.pending_bytes as f64 / bytes_per_second).saturating_sub(self.commit_wait);
+        let delay = Duration::from_secs_f64(backlog.pending_bytes as f64 / bytes_per_second);
+        let delay = delay.min(MAX_DELAY_PER_AGE * backlog.age).saturating_sub(self.commit_wait);
         if delay.is_zero() {
             self.drained_at = now;
         }

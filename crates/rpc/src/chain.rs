@@ -245,8 +245,8 @@ impl Chain {
     pub async fn submit_batch(&self, transactions: Vec<Bytes>) -> Vec<Result<Hash>> {
         match self.get_handle() {
             Ok(handle) => {
-                let results = handle.submit_transactions(transactions).await;
-                handle.wait_for_execution(&results).await;
+                let mut results = handle.submit_transactions(transactions).await;
+                handle.wait_for_execution(&mut results).await;
                 results.into_iter().map(|result| Ok(result?)).collect()
             }
             Err(error) => transactions.iter().map(|_| Err(error.0.clone().into())).collect(),

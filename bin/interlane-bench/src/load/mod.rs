@@ -80,12 +80,14 @@ pub async fn apply_load(
                 event_sender.clone(),
             ));
         }
-        let [transactions, queries] = [endpoints.clone(), Arc::new(endpoints.clone_disconnected())].map(|endpoints| {
+        let mut start_submitter = |endpoints| {
             let (batch_sender, batches) = futures::channel::mpsc::unbounded();
             tasks.spawn(endpoints.clone().run_failback());
             tasks.spawn(submitter::submit_batches(endpoints, batches, clock, event_sender.clone()));
             batch_sender
-        });
+        };
+        let transactions = endpoints.urls.iter().map(|_| start_submitter(endpoints.clone())).collect();
+        let queries = start_submitter(Arc::new(endpoints.clone_disconnected()));
         batch_senders.push(submitter::BatchSenders { transactions, queries });
     }
 

@@ -92,15 +92,19 @@ pub struct Replies {
 /// The queues of one chain. Queries have their own connections, so that they never delay a transaction in the client.
 #[derive(Clone)]
 pub struct BatchSenders {
-    pub transactions: UnboundedSender<RequestBatch>,
+    /// By endpoint offset. One task encodes at most about 400,000 requests a second, which a flood's retries exceed.
+    pub transactions: Vec<UnboundedSender<RequestBatch>>,
     pub queries: UnboundedSender<RequestBatch>,
 }
 
 impl BatchSenders {
     /// Queues `batch`, which holds either transactions or queries.
     pub fn send_batch(&self, batch: RequestBatch) {
-        let sender =
-            if batch.requests.first().is_some_and(Request::is_query) { &self.queries } else { &self.transactions };
+        let sender = if batch.requests.first().is_some_and(Request::is_query) {
+            &self.queries
+        } else {
+            &self.transactions[batch.endpoint_offset % self.transactions.len()]
+        };
         let _ = sender.unbounded_send(batch);
     }
 }

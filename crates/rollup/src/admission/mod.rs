@@ -66,7 +66,9 @@ impl ChainHandle {
 
     /// Waits briefly until the admitted transactions among `results` are executed, and so are on the storage group and
     /// outlive this node and its batcher. An overloaded chain does not wait, nor does a retryable refusal.
-    pub async fn wait_for_execution(&self, results: &[Result<Hash, AdmissionError>]) {
+    ///
+    /// If the chain stops meanwhile, its pool is lost, and every result becomes that refusal.
+    pub async fn wait_for_execution(&self, results: &mut [Result<Hash, AdmissionError>]) {
         let has_refusal = results.iter().any(|result| result.as_ref().is_err_and(AdmissionError::is_retryable));
         if has_refusal || self.is_overloaded() {
             return;
@@ -79,6 +81,9 @@ impl ChainHandle {
             hashes.peek().is_none().then_some(())
         });
         self.node.runtime.timeout(EXECUTION_TIMEOUT, execution).await.ok();
+        if let Err(error @ NotReady::Halted { .. }) = self.check_ready() {
+            results.fill(Err(error.into()));
+        }
     }
 
     /// Counts `transactions` as offered load, and returns the share of them that the chain can take.

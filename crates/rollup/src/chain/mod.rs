@@ -156,6 +156,7 @@ impl ChainHandle {
         self.chain.update_progress(|progress| progress.halt(reason));
         self.chain.commitment_changed.notify_waiters();
         self.chain.mempool.lock().clear();
+        self.chain.block_executed.notify_waiters();
         self.clear_admissions();
     }
 

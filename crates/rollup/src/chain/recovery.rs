@@ -88,7 +88,7 @@ impl ChainHandle {
         self.node.runtime.timeout(MAX_CHAIN_LAG, first_record).await.ok();
         let _permit = self.node.load_permits.acquire().await;
         loop {
-        let genesis = self.load_genesis_state(self.get_recovery_priority(recovery)).await?;
+            let genesis = self.load_genesis_state(self.get_recovery_priority(recovery)).await?;
             match self.read_stored_state(genesis, self.get_recovery_priority(recovery)).await {
                 Ok(block) => {
                     self.reset_state(block);
