@@ -81,6 +81,7 @@ groups:
           increase(interlane_storage_write_errors_total[5m]) > 0
           or increase(interlane_base_archive_errors_total[5m]) > 0
           or increase(interlane_rollup_checkpoint_failures_total[5m]) > 0
+          or increase(interlane_state_scratch_write_failures_total[5m]) > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot write to its disk"
