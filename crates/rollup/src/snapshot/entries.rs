@@ -9,7 +9,7 @@ use itertools::Itertools;
 use super::format::decode_group;
 
 /// What a group counts at least in [`SnapshotEntries::get_byte_count`], because its iterator takes memory too.
-const MIN_GROUP_BYTES: usize = 1024;
+pub(super) const MIN_GROUP_BYTES: usize = 1024;
 
 /// Groups of entries that are known to decode.
 #[derive(Default)]
@@ -60,11 +60,21 @@ impl SnapshotEntries {
 
 #[cfg(test)]
 mod tests {
-    use super::super::format::encode_group;
+    use super::super::format::{bound_import_bytes, encode_group};
     use super::*;
 
     fn create_group(keys: &[u8], value: u8) -> Bytes {
         encode_group(&mut keys.iter().map(|&key| ([key], [value])))
+    }
+
+    #[test]
+    fn uploader_never_counts_less_than_the_importer() {
+        for entry_count in [0, 1, 200] {
+            let mut group = encode_group(&mut (0..entry_count).map(|index| ([index; 32], [0; 32])));
+            let (bound, mut entries) = (bound_import_bytes(&group), SnapshotEntries::default());
+            entries.take_group(&mut group).unwrap();
+            assert!((bound * 3 / 4..=bound).contains(&entries.get_byte_count()), "{entry_count} entries");
+        }
     }
 
     #[test]

@@ -9,7 +9,7 @@ use interlane_primitives::codec::DecodeError;
 use interlane_primitives::{Bytes, codec};
 use interlane_wire::compression::{compress_field, decompress_field};
 
-use super::entries::SnapshotEntries;
+use super::entries::{MIN_GROUP_BYTES, SnapshotEntries};
 use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, Snapshot, SnapshotError};
 
 const SNAPSHOT_VERSION: u8 = 4;
@@ -70,6 +70,13 @@ pub(super) fn encode_groups(entries: impl Iterator<Item = (impl AsRef<[u8]>, imp
 pub(super) fn decode_group(bytes: &mut &[u8]) -> io::Result<Vec<(Bytes, Bytes)>> {
     let group = decompress_group(bytes)?;
     Ok(parse_entries(&group)?.into_iter().map(|(key, value)| (group.slice_ref(key), group.slice_ref(value))).collect())
+}
+
+/// Returns an upper bound of what an importer counts for the encoded `group` against [`MAX_SNAPSHOT_BYTES`].
+pub(super) fn bound_import_bytes(group: &[u8]) -> u64 {
+    let (_, uncompressed_length) =
+        <(u32, u32)>::deserialize(&mut &*group).expect("a group starts with its two lengths");
+    u64::from(uncompressed_length).max(group.len().max(MIN_GROUP_BYTES) as u64)
 }
 
 /// Returns groups with the last entry of each key in `groups`.

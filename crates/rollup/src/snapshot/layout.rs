@@ -13,7 +13,7 @@ use interlane_wire::storage::SnapshotDescriptor;
 
 use super::CHUNK_BYTES;
 use super::change_log::count_bytes;
-use super::format::{encode_group, merge_groups};
+use super::format::{bound_import_bytes, encode_group, merge_groups};
 use crate::persistence::{ALL_KEYS, KeyRange};
 
 /// Bytes of ranges that are rewritten for each byte of changes. Stored changes add its reciprocal to a snapshot's size.
@@ -24,6 +24,7 @@ const MIN_REWRITE_BYTES: usize = CHUNK_BYTES / 4;
 struct Group {
     hash: Hash,
     byte_count: usize,
+    import_bytes: u64,
     /// `None` for a group of changes.
     range: Option<KeyRange>,
 }
@@ -72,7 +73,12 @@ impl Layout {
         let mut new_groups = BTreeMap::new();
         let mut append_group = |bytes: Bytes, range| {
             let hash = SnapshotDescriptor::hash_chunk(&bytes);
-            self.groups.push_back(Group { hash, byte_count: bytes.len(), range });
+            self.groups.push_back(Group {
+                hash,
+                byte_count: bytes.len(),
+                import_bytes: bound_import_bytes(&bytes),
+                range,
+            });
             new_groups.insert(hash, bytes);
         };
         if is_incremental {
@@ -89,6 +95,11 @@ impl Layout {
             })?;
         }
         Ok(new_groups)
+    }
+
+    /// Returns the sum of [`bound_import_bytes`] over all groups.
+    pub fn sum_import_bytes(&self) -> u64 {
+        self.groups.iter().map(|group| group.import_bytes).sum()
     }
 
     pub fn iter_hashes(&self) -> impl Iterator<Item = Hash> {

@@ -8,9 +8,9 @@ use interlane_wire::storage::SnapshotDescriptor;
 use tracing::warn;
 
 use super::layout::Layout;
-use super::{CHUNK_BYTES, SnapshotError};
-use crate::ChainHandle;
+use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, SnapshotError};
 use crate::node::Node;
+use crate::{ChainHandle, StorageError};
 
 /// Recorded changes of all chains that start the uploads before their interval has passed.
 const MAX_PENDING_BYTES: usize = 128 << 20;
@@ -56,8 +56,13 @@ impl ChainHandle {
         let changes = self.node.store.change_log.restart_recording(self.index());
         let export = self.start_export(guard, layout.remove_oldest_ranges(changes.as_deref())).await?;
         let (chain, base_height, block_number) = (self.id(), export.base_height, export.block_number);
-        let encode_chunks = move || -> Result<_, crate::StorageError> {
-            let mut chunks = layout.append_groups(changes.unwrap_or_default(), export.scans)?;
+        let encode_chunks = move || -> Result<_, SnapshotError> {
+            let mut chunks =
+                layout.append_groups(changes.unwrap_or_default(), export.scans).map_err(StorageError::from)?;
+            // Storage nodes would prune the batches below a snapshot that no node can load.
+            if export.prefix.len() as u64 + layout.sum_import_bytes() > MAX_SNAPSHOT_BYTES {
+                return Err(SnapshotError::TooLarge);
+            }
             let mut chunk_hashes =
                 Vec::from_iter(export.prefix.chunks(CHUNK_BYTES).map(SnapshotDescriptor::hash_chunk));
             chunks.extend(
