@@ -221,3 +221,26 @@ fn random_disk_faults_on_lossy_links_cause_no_conflicting_vote() {
         });
     }
 }
+
+#[test]
+fn a_replica_that_returns_just_before_its_view_causes_no_timeout() {
+    Simulation::run(1, |simulation| async move {
+        // Two peers hear from the returning replica later than the third, and may skip its view meanwhile.
+        for peer in &HOSTS[2..] {
+            simulation.set_link(HOSTS[0], peer, LinkConfig { latency: Duration::from_millis(10), ..LinkConfig::default() });
+        }
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        for outage_ms in (800..960).step_by(5) {
+            simulation.kill_process(HOSTS[0]);
+            simulation.sleep(Duration::from_millis(outage_ms)).await;
+            let mut previous = cluster.read_header(1, cluster.logs[&1].get_tip_index()).await;
+            cluster.start_replica(0).await;
+            for _ in 0..8 {
+                let header = cluster.read_header(1, previous.log_index + 1).await;
+                let interval_ms = header.timestamp_ms - previous.timestamp_ms;
+                assert!(interval_ms < 100, "block interval of {interval_ms} ms after an outage of {outage_ms} ms");
+                previous = header;
+            }
+        }
+    });
+}
