@@ -26,7 +26,7 @@ use crate::application::ApplicationAdapter;
 use crate::certificate::Scheme;
 use crate::entry::Entry;
 use crate::peer_exit::watch_peer_exits;
-use crate::progress::{ACKNOWLEDGEMENT_BATCH_SIZE, ActivityReporter, EntryReporter, Progress};
+use crate::progress::{ActivityReporter, EntryReporter, Progress};
 use crate::rejoin::{JournalSummary, RejoinGuard, VotingStart};
 use crate::vote_mark::VoteMark;
 use crate::{Application, Config, LogError};
@@ -34,8 +34,11 @@ use crate::{Application, Config, LogError};
 pub(crate) const REPLAY_BUFFER_BYTES: NonZeroUsize = NZUsize!(1024 * 1024);
 pub(crate) const WRITE_BUFFER_BYTES: NonZeroUsize = NZUsize!(16 * 1024);
 const MAILBOX_CAPACITY: NonZeroUsize = NZUsize!(1024);
-/// Views below the newest finalization whose votes and candidate blocks are kept.
+/// Views below the newest finalization whose votes are kept.
 const VIEW_RETENTION: ViewDelta = ViewDelta::new(16);
+/// Views below an acknowledged entry whose candidate blocks are kept. The committed ones are in the archive by then,
+/// and consensus pauses whenever the cache is written anew (`journal/log-storage.md`).
+const BLOCK_CACHE_RETENTION: ViewDelta = ViewDelta::new(1);
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) type Marshal = marshal::core::Mailbox<Scheme, Standard<Entry>>;
@@ -120,7 +123,7 @@ impl Engine {
             start: marshal::Start::Genesis(self.genesis.clone()),
             partition_prefix: MARSHAL_PARTITION_PREFIX.into(),
             mailbox_size: MAILBOX_CAPACITY,
-            view_retention: VIEW_RETENTION,
+            view_retention: BLOCK_CACHE_RETENTION,
             prunable_items_per_section: NZU64!(16),
             page_cache: self.page_cache.clone(),
             replay_buffer: REPLAY_BUFFER_BYTES,
@@ -128,7 +131,7 @@ impl Engine {
             value_write_buffer: WRITE_BUFFER_BYTES,
             block_codec_config: (),
             max_repair: NZUsize!(64),
-            max_pending_acks: NZUsize!(4 * ACKNOWLEDGEMENT_BATCH_SIZE),
+            max_pending_acks: NZUsize!(64),
             strategy: Sequential,
         };
         let (actor, mailbox, _) = marshal::core::Actor::init(context(), certificates, blocks, marshal_config).await;

@@ -16,8 +16,9 @@ use tokio::sync::watch;
 use crate::certificate::{Certificate, Scheme};
 use crate::entry::Entry;
 
-/// Marshal stops for a sync after each run of acknowledgements, so they are released together.
-pub(crate) const ACKNOWLEDGEMENT_BATCH_SIZE: usize = 16;
+/// Marshal stops for a sync after each run of acknowledgements, so they are released together. It caches the
+/// blocks until then.
+const ACKNOWLEDGEMENT_BATCH_SIZE: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Progress {

@@ -102,7 +102,8 @@ impl MemoryDirectory {
     fn sync(&self) -> io::Result<()> {
         let mut log = self.log.lock();
         let mut state = self.state.lock();
-        let image = log.needs_image().then(|| state.encode_image()).transpose()?;
+        let state_bytes = state.files.values().map(|contents| contents.lock().len() as u64).sum();
+        let image = log.needs_image(state_bytes).then(|| state.encode_image()).transpose()?;
         let changes = std::mem::take(&mut state.unsynced_changes);
         drop(state);
         match image {

@@ -14,7 +14,7 @@ use bytes::{Buf, Bytes};
 use interlane_runtime::{Directory, File};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// A file's turn ends once it holds this much beyond twice its image.
+/// A file's turn ends once it holds this much beyond twice the current state.
 const MIN_TURN_BYTES: u64 = 2 << 20;
 /// Files grow by writing zeros in steps of this size, so that few syncs follow a change of length.
 const GROWTH_STEP_BYTES: u64 = 512 << 10;
@@ -27,8 +27,8 @@ pub(super) struct WriteAheadLog {
     salt: u64,
     offset: u64,
     checksum: u64,
-    /// Zero until the first image and after a failed write, because the end of the current file is then unknown.
-    turn_end_offset: u64,
+    /// False until the first image and after a failed write, because the end of the current file is then unknown.
+    can_append: bool,
 }
 
 impl WriteAheadLog {
@@ -37,26 +37,28 @@ impl WriteAheadLog {
         let files = [directory.open_file(&format!("{name}-0.wal"))?, directory.open_file(&format!("{name}-1.wal"))?];
         let turns = [read_turn(&*files[0])?, read_turn(&*files[1])?];
         let (generation, payloads) = turns.into_iter().max_by_key(|(generation, _)| *generation).unwrap_or_default();
-        Ok((Self { files, generation, salt, offset: 0, checksum: 0, turn_end_offset: 0 }, payloads))
+        Ok((Self { files, generation, salt, offset: 0, checksum: 0, can_append: false }, payloads))
     }
 
-    /// Returns whether the next write must be [`Self::write_image`].
-    pub fn needs_image(&self) -> bool {
-        self.offset >= self.turn_end_offset
+    /// Returns whether the next write must be [`Self::write_image`], for a state of `state_bytes`.
+    ///
+    /// Consensus waits for an image, so this favors the moment at which the state has just shrunk.
+    pub fn needs_image(&self, state_bytes: u64) -> bool {
+        !self.can_append || self.offset >= 2 * state_bytes + MIN_TURN_BYTES
     }
 
     /// Durably replaces every record with `image`. Until that succeeds, the current file stays intact.
     pub fn write_image(&mut self, image: &[u8]) -> io::Result<()> {
         let generation = self.generation + 1;
-        (self.offset, self.checksum, self.turn_end_offset) = (0, 0, 0);
+        (self.offset, self.checksum, self.can_append) = (0, 0, false);
         self.write_record(generation, &[&generation.to_le_bytes(), &self.salt.to_le_bytes(), image].concat())?;
-        (self.generation, self.turn_end_offset) = (generation, 2 * self.offset + MIN_TURN_BYTES);
+        (self.generation, self.can_append) = (generation, true);
         Ok(())
     }
 
     /// Durably appends `payload`.
     pub fn append_record(&mut self, payload: &[u8]) -> io::Result<()> {
-        self.write_record(self.generation, payload).inspect_err(|_| self.turn_end_offset = 0)
+        self.write_record(self.generation, payload).inspect_err(|_| self.can_append = false)
     }
 
     fn write_record(&mut self, generation: u64, payload: &[u8]) -> io::Result<()> {
