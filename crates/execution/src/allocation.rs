@@ -53,7 +53,9 @@ impl AccountGroup {
     fn append_entries(&self, keys: &mut Vec<(Hash, u32)>, values: &mut Vec<Hash>) {
         let mut append = |derive_key: &(dyn Fn(Address) -> Hash + Sync), value: Hash| {
             let value_index = u32::try_from(values.len()).expect("an allocation has fewer than 2^32 values");
-            keys.par_extend(self.addresses.par_iter().with_min_len(4096).map(|&address| (derive_key(address), value_index)));
+            keys.par_extend(
+                self.addresses.par_iter().with_min_len(4096).map(|&address| (derive_key(address), value_index)),
+            );
             values.push(value);
         };
         let has_code = !self.code.is_empty();
@@ -101,10 +103,14 @@ impl Allocation {
         self.build_trie(None).map(|(genesis, _)| genesis)
     }
 
-    pub(crate) fn build_trie(&self, budget: Option<Arc<MemoryBudget>>) -> Result<(ChainGenesis, StateTrie), AllocationError> {
+    pub(crate) fn build_trie(
+        &self,
+        budget: Option<Arc<MemoryBudget>>,
+    ) -> Result<(ChainGenesis, StateTrie), AllocationError> {
         self.validate_groups()?;
         let supplies = self.sum_supplies()?;
-        let (mut keys, mut values) = (Vec::with_capacity(self.groups.iter().map(AccountGroup::count_entries).sum()), Vec::new());
+        let (mut keys, mut values) =
+            (Vec::with_capacity(self.groups.iter().map(AccountGroup::count_entries).sum()), Vec::new());
         for group in &self.groups {
             group.append_entries(&mut keys, &mut values);
         }

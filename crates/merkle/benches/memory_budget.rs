@@ -56,9 +56,11 @@ fn main() -> io::Result<()> {
     println!("keys\tmemory MiB\tpages MiB\tfile MiB\tus/key\tflush us/key\treads/key\twritten bytes/key");
     let block_count = key_count / 4 / NEW_KEYS_PER_BLOCK;
     for _ in 0..8 {
-        let (before, mut update_time, mut flush_time) = (budget.pages().get_statistics(), Duration::ZERO, Duration::ZERO);
+        let (before, mut update_time, mut flush_time) =
+            (budget.pages().get_statistics(), Duration::ZERO, Duration::ZERO);
         for block_index in 0..block_count {
-            let indexes = (key_count..key_count + NEW_KEYS_PER_BLOCK).flat_map(|index| [index, rng.random_range(0..index)]);
+            let indexes =
+                (key_count..key_count + NEW_KEYS_PER_BLOCK).flat_map(|index| [index, rng.random_range(0..index)]);
             let keys = Vec::from_iter(indexes.map(derive_key));
             key_count += NEW_KEYS_PER_BLOCK;
             let started_at = Instant::now();

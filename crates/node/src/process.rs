@@ -1,7 +1,10 @@
 //! The life of a node process: threads, files, listeners, services, and the wait for a signal.
 
 use std::{
+    mem::ManuallyDrop,
+    net::{Shutdown, TcpStream},
     num::NonZeroUsize,
+    os::fd::{FromRawFd, RawFd},
     path::Path,
     sync::{Arc, OnceLock},
 };
@@ -50,10 +53,26 @@ pub fn run_node_with(
         };
         let node = Box::leak(Box::new(Box::pin(node)));
         tokio::select! {
-            result = node => result,
-            () = termination => Ok(()),
-        }
+                   result = node => result,
+                   () = termination => {
+        shut_down_sockets();
+        Ok(()) }
+               }
     })
+}
+
+/// Lets peers and clients fail over at once. Linux closes the sockets of an exiting process only after it has freed
+/// its memory, which takes up to hundreds of milliseconds.
+#[allow(unsafe_code, reason = "the sockets belong to many tasks and libraries")]
+fn shut_down_sockets() {
+    let entries = std::fs::read_dir("/dev/fd").into_iter().flatten().flatten();
+    let descriptors = entries.filter_map(|entry| entry.file_name().to_str()?.parse::<RawFd>().ok());
+    // The standard streams can be sockets that other processes share.
+    for descriptor in descriptors.filter(|&descriptor| descriptor > 2) {
+        // SAFETY: the descriptor is never closed here, and both calls fail on one that is not an open IP socket.
+        let socket = ManuallyDrop::new(unsafe { TcpStream::from_raw_fd(descriptor) });
+        socket.local_addr().and_then(|_| socket.shutdown(Shutdown::Both)).ok();
+    }
 }
 
 /// Starts the process's threads, which inherit the priority that their creator has at that time.

@@ -100,7 +100,9 @@ impl StateStore {
     /// Iterates over the chain's entries in `range`, as they are at the time of the call.
     pub fn scan_entries(&self, index: ChainIndex, range: KeyRange) -> Entries {
         let prefix = index.0.to_be_bytes();
-        remove_key_prefix(self.keyspace.scan_range([&prefix, &range.start[..]].concat()..[&prefix, &range.end[..]].concat()))
+        remove_key_prefix(
+            self.keyspace.scan_range([&prefix, &range.start[..]].concat()..[&prefix, &range.end[..]].concat()),
+        )
     }
 
     /// Applies one consistent version of a chain's stored state, if it has one, to `genesis`.
@@ -126,7 +128,9 @@ impl StateStore {
         });
         let writes = rows.map(|row| match row {
             EitherOrBoth::Left(old_row) => Ok(([&prefix, &old_row?.0[..]].concat(), None)),
-            EitherOrBoth::Right((key, value)) | EitherOrBoth::Both(_, (key, value)) => Ok(([&prefix, &key[..]].concat(), Some(value))),
+            EitherOrBoth::Right((key, value)) | EitherOrBoth::Both(_, (key, value)) => {
+                Ok(([&prefix, &key[..]].concat(), Some(value)))
+            }
         });
         Ok(self.keyspace.ingest_sorted(std::iter::once(Ok(head)).chain(writes))?)
     }

@@ -26,7 +26,9 @@ pub(crate) static DEFAULT_STATE_MEMORY_BYTES: LazyLock<usize> = LazyLock::new(||
     });
     let total_bytes = match system.total_memory() {
         0 => return usize::MAX,
-        machine_bytes => group_limits.or_else(|| system.cgroup_limits()).map_or(machine_bytes, |limits| limits.total_memory),
+        machine_bytes => {
+            group_limits.or_else(|| system.cgroup_limits()).map_or(machine_bytes, |limits| limits.total_memory)
+        }
     };
     usize::try_from(total_bytes / 4).unwrap_or(usize::MAX)
 });

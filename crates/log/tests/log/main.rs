@@ -227,7 +227,11 @@ fn a_replica_that_returns_just_before_its_view_causes_no_timeout() {
     Simulation::run(1, |simulation| async move {
         // Two peers hear from the returning replica later than the third, and may skip its view meanwhile.
         for peer in &HOSTS[2..] {
-            simulation.set_link(HOSTS[0], peer, LinkConfig { latency: Duration::from_millis(10), ..LinkConfig::default() });
+            simulation.set_link(
+                HOSTS[0],
+                peer,
+                LinkConfig { latency: Duration::from_millis(10), ..LinkConfig::default() },
+            );
         }
         let mut cluster = Cluster::start(simulation.clone()).await;
         for outage_ms in (800..960).step_by(5) {

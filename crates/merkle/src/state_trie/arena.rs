@@ -137,7 +137,9 @@ impl Arena {
     /// Returns a new page with `content`.
     pub fn allocate_page(&self, content: Vec<u8>) -> Extent {
         self.allocator.lock().allocated_count += 1;
-        Extent::from_page_range(self.get_page_store().add_page(self.open_segment.lock().get_or_insert_default(), content))
+        Extent::from_page_range(
+            self.get_page_store().add_page(self.open_segment.lock().get_or_insert_default(), content),
+        )
     }
 
     /// Makes the allocated `extents`, which may be pages, available for reuse.

@@ -74,7 +74,8 @@ impl StateTrie {
         let mut versions = VersionTree::default();
         let id = versions.reserve_id();
         versions.insert(id, None, NodeRef::default(), Vec::new());
-        let storage = Storage { arena: Arena::new(budget), versions: Mutex::new(versions), sweep_cursor: Mutex::default() };
+        let storage =
+            Storage { arena: Arena::new(budget), versions: Mutex::new(versions), sweep_cursor: Mutex::default() };
         Self(Arc::new(Version { storage: Arc::new(storage), id, root: Subtree::default() }))
     }
 
@@ -140,7 +141,8 @@ impl StateTrie {
             let allocated_line_count = arena.get_cumulative_line_count() - initial_line_count;
             let line_count = (MAX_EVICTION_RATIO * deficit * allocated_line_count as f64).ceil() as usize;
             arena.merge_free_extents(line_count);
-            root.node = Evictor::new(arena, id, &mut superseded).sweep_trie(root.node, &mut sweep_cursor.lock(), line_count);
+            root.node =
+                Evictor::new(arena, id, &mut superseded).sweep_trie(root.node, &mut sweep_cursor.lock(), line_count);
         }
         versions.lock().insert(id, Some(self.0.id), root.node, superseded);
         Self(Arc::new(Version { storage, id, root }))

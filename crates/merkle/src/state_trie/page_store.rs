@@ -143,7 +143,8 @@ impl PageStore {
         let salt = table.compute_salt(page);
         let unwritten = table.queued.get(&page.start).or_else(|| table.flushing.get(&page.start)).cloned();
         drop(table);
-        let mut bytes = unwritten.map_or_else(|| self.file.read_at(page.start, (page.end - page.start) as usize), Ok)?;
+        let mut bytes =
+            unwritten.map_or_else(|| self.file.read_at(page.start, (page.end - page.start) as usize), Ok)?;
         let (content, checksum) = bytes.split_last_chunk().ok_or(io::ErrorKind::UnexpectedEof)?;
         let (expected, actual) = (u64::from_le_bytes(*checksum), xxh3_64(content) ^ salt);
         if expected != actual {

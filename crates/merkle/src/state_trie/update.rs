@@ -228,8 +228,9 @@ impl Updater<'_> {
             let subtrees = if changes.len() < MIN_PARALLEL_CHANGES {
                 indexes.iter().map(|&index| self.update_subtree(children.0[index], depth, groups[index])).collect()
             } else {
-                let update_child =
-                    |&index: &usize| apply_changes(self.arena, self.version, self.kind, children.0[index], depth, groups[index]);
+                let update_child = |&index: &usize| {
+                    apply_changes(self.arena, self.version, self.kind, children.0[index], depth, groups[index])
+                };
                 let (subtrees, superseded): (Vec<_>, Vec<_>) = indexes.par_iter().map(update_child).unzip();
                 self.superseded.extend(superseded.into_iter().flatten());
                 subtrees

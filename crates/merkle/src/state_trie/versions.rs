@@ -70,7 +70,8 @@ impl VersionTree {
         let Some(&child) = children.first() else {
             // Without a parent this was the last version. The whole arena is dropped, but that does not free its pages.
             let ancestor = parent.or_else(|| arena.has_allocated_pages().then_some(0));
-            return arena.free_extents(ancestor.map_or(Vec::new(), |ancestor| list_nodes_created_after(arena, root, ancestor)));
+            return arena
+                .free_extents(ancestor.map_or(Vec::new(), |ancestor| list_nodes_created_after(arena, root, ancestor)));
         };
         let child = self.get_record(child);
         let is_unreachable = |entry: &mut NodeRef| parent.is_none_or(|parent| entry.created_in > parent);

@@ -106,7 +106,10 @@ fn file_size_follows_the_live_state() {
     }
     assert_entries(&trie, 20_000, 3);
     let statistics = budget.pages().get_statistics();
-    assert!(statistics.written_bytes > 20 * initial_bytes && statistics.file_bytes < 3 * initial_bytes, "{statistics:?}");
+    assert!(
+        statistics.written_bytes > 20 * initial_bytes && statistics.file_bytes < 3 * initial_bytes,
+        "{statistics:?}"
+    );
 
     drop(trie);
     assert_eq!((budget.get_used_bytes(), budget.pages().get_statistics().live_bytes), (0, 0));
