@@ -95,7 +95,7 @@ Run 5 needed two changed settings, and the other rollups' p99 still rose by up t
 full run:
 
 - Nodes and the test network have their default settings.
-- An event's window starts with it, lasts at least 10 s, and covers the time until its node is ready.
+- Windows select operations by send time. An event's window starts 1 s before it, lasts at least 10 s, and covers the time until its node is ready.
 - Only an operator's restart and a move involve particular rollups. Every other event counts all rollups.
 - The quiet p99 is that of the 40 s before the first event.
 - In every window, no operation of an uninvolved rollup is refused or retried, their cross-rollup p99 is at most 15% above the
