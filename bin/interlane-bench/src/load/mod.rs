@@ -80,14 +80,17 @@ pub async fn apply_load(
                 event_sender.clone(),
             ));
         }
+        let query_endpoints = Arc::new(endpoints.clone_disconnected());
+        for endpoints in [endpoints, &query_endpoints] {
+            tasks.spawn(endpoints.clone().run_failback());
+        }
         let mut start_submitter = |endpoints| {
             let (batch_sender, batches) = futures::channel::mpsc::unbounded();
-            tasks.spawn(endpoints.clone().run_failback());
             tasks.spawn(submitter::submit_batches(endpoints, batches, clock, event_sender.clone()));
             batch_sender
         };
         let transactions = endpoints.urls.iter().map(|_| start_submitter(endpoints.clone())).collect();
-        let queries = start_submitter(Arc::new(endpoints.clone_disconnected()));
+        let queries = start_submitter(query_endpoints);
         batch_senders.push(submitter::BatchSenders { transactions, queries });
     }
 
