@@ -17,3 +17,4 @@ npm ci --ignore-scripts --engine-strict
 python3 -m venv .venv
 .venv/bin/pip install --quiet --requirement test/tools/requirements.txt
 npm test
+npm run check-promises -- --seed 1 --duration 40
