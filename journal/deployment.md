@@ -84,10 +84,9 @@ The failure in run 4 came from my fix for run 2, which hands the feed over at th
 given height has only the records that changed there, so a node that gained an idle rollup never got its record. The long
 simulation failed on 44 of 12,000 seeds for the same reason. `214f61e` restarts the feed in that case, and all 12,000 pass.
 
-**Unexplained.** In run 5, an idle spare sequencer, still on 0.1.0, refused one block from all four validators as not linked to
-its parent, for 156 s, until its scheduled restart. No other node did, in that run or in twelve others whose logs were searched.
-Its view must have held another hash for the parent, and I found no path by which a validator could cause that. A feed in this
-state does not recover by itself.
+In run 5, an idle spare sequencer, still on 0.1.0, refused one block from all four validators as not linked to its parent, for
+156 s, until its scheduled restart. No other node did, in that run or in twelve others whose logs were searched.
+[final-review.md](final-review.md#the-base-feed) has the analysis of both failures, and the later fixes.
 
 ### What "the other rollups do not notice" means
 

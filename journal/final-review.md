@@ -50,7 +50,7 @@ verifiers' snapshots, one of which is correct unless k verifiers lie, and k liar
 | revm 43: journal across transactions, reverts, creation, fees, system calls, fatal precompile errors | As assumed. A system call does not cap the gas refund, so a message's `gasUsed` can be lower than a transaction's; no fee depends on it |
 | fjall 3.1: batches and scans | One batch has one sequence number, and a keyspace's own scan is not a snapshot. `runtime` already removes repeated keys and reads through snapshots |
 | Hinted recovery | Ranges of `r` and `s`, parity, curve membership, infinity and the coefficients' transcript are all checked |
-| ERC-7786, ERC-7930, against a summary of them | No mismatch |
+| ERC-7786 (final), ERC-7930 (review) and ERC-7985 (draft), from `ethereum/ERCs` at 560d14551 | No mismatch in the interfaces, events, errors, address layout or attributes. The gateway omits the optional broadcast |
 
 ## Log, network, key files and RPC server
 
@@ -91,6 +91,43 @@ A third reader read the rest, and found no mismatch.
 The 40 largest textual duplicates were derive lists, signatures and the Solidity interface. Reading found real ones: the
 checked fetch of a chain record, inclusion checks, leaf hashing, the finality-stall rule and the batch limit. Each now
 exists once. Four unused functions and three unused dependencies are gone.
+
+## After 0.2.0
+
+A new reader read the source of every crate, the contracts, the SDK and the explorer at ca4328a, but few of their tests.
+
+| Defect | Fix |
+|---|---|
+| The Rust client reported a nonce as taken by another transaction if one node hid the receipt while the others were unreachable. The caller may then pay again | Every node must answer null |
+| `interlane registry --update` wrote `network.json` with mode 600. After an update by root, the node's user could not read it | Mode 644, unless the file has accounts |
+| The SDK resolved a symbol that two assets share to the first | An error that asks for the address |
+
+Each has a test. Of 142 textual duplicates, two were real: the refresh of stale queues in validators and batchers, and a
+test's restart check. No dependency between crates points upwards, and no public item is unused. The names and links in the
+documents resolve. One statement was false: a priority fee does matter on an overloaded chain.
+
+The upgrade test had only the files of 0.1.0, and now has those of 0.2.0 too. Their state is too small for a snapshot to
+have groups of changes. Those have the same encoding as the other groups, and a unit test covers their precedence.
+
+### The base feed
+
+**Headers that did not link while views were skipped.** A block without a certificate waits for its descendant. If another
+validator's updates overtook it, its successors were dropped as old, and the next one did not link to it. The follower then
+subscribed again, so nothing was lost. 417d305 had already fixed this; the run used an earlier build.
+
+**The sequencer that refused one block for 156 s.** It refused height 3958 from all four validators, 9,637 times. Each retry
+clears everything but the view, so the view was wrong. We found no code path that makes it so. One flipped bit in the stored
+hash or log index would explain it, but that is unproved. A feed now ends once every validator has failed and f+1 of them
+have failed verification, since one of those is correct. Its node then starts again from a checkpoint. The test gives a
+feed a wrong view; it does not reproduce the cause.
+
+**Adding a rollup.** The node needs a feed that includes the new chain, from the very block at which its old feed stands.
+
+| Option | Verdict |
+|---|---|
+| Restart the feed from the latest checkpoint | Rolls back the node's other chains |
+| Ask for a checkpoint at the old feed's height | It lacks idle chains, and the head moves during the call. Serving every record would need new validators |
+| Start a second feed from the latest checkpoint, for the added chains only. Once it has caught up, advance whichever feed is behind until both are at one block, and then swap | Chosen. It needs no change to validators, and has no fallback path |
 
 ## Known weaknesses
 

@@ -93,4 +93,4 @@ Neither had run from start to end before. Both passed at 4b6a0c9.
 To keep its other rollups' blocks when one is added, a node started a second feed from a checkpoint at its finalized height
 (9f3c713). Such a checkpoint has only the records that its block changed, unlike the latest one. A rollup that was idle at
 that height never left "loading". Review and the tests passed it, and one simulation seed in 400 found it (4300125 at
-0500196). In that case the node now restarts its feed from the latest checkpoint, as it did before.
+0500196). [final-review.md](final-review.md#the-base-feed) has the fix.

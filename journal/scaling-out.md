@@ -103,5 +103,6 @@ The rate rose from 300,000 to 1,000,000 tx/s in 15 s.
 3. Calls to batchers then timed out. Each timeout moves a node to another batcher and resubmits its whole pool, with no backoff.
    That reached 11 GB/s in all. Three validators shared machines with batchers, and the log stopped.
 
-Followers also logged 152 headers of correct validators as not linked, while views were being skipped. We did not find out why.
+Followers also logged 152 headers of correct validators as not linked, while views were being skipped.
+[final-review.md](final-review.md#the-base-feed) has the cause.
 Longer blocks, slots split by batcher, and a backoff are the things to try. We made no second run.
