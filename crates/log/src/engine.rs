@@ -28,6 +28,7 @@ use crate::entry::Entry;
 use crate::peer_exit::watch_peer_exits;
 use crate::progress::{ActivityReporter, EntryReporter, Progress};
 use crate::rejoin::{JournalSummary, RejoinGuard, VotingStart};
+use crate::split_votes::SplitVoteDetector;
 use crate::vote_mark::VoteMark;
 use crate::{Application, Config, LogError};
 
@@ -72,11 +73,12 @@ pub(crate) async fn start_engine(
         .ok_or(LogError::NotValidator(network.node_id()))?;
     let vote_mark = Arc::new(VoteMark::open(runtime, network.network_id(), network.node_id())?);
     let context = Context::new(runtime.clone(), BlobStore::open(runtime)?);
+    let split_votes = SplitVoteDetector::new(config.clone(), context.clone(), progress.clone());
     let engine = Engine {
         network: network.clone(),
         context: context.clone(),
         scheme: scheme.clone(),
-        transport: Transport::new(network, validators, vote_mark.clone()),
+        transport: Transport::new(network, validators, vote_mark.clone(), split_votes),
         page_cache: CacheRef::new(page_size(1024), NZUsize!(1024)),
         genesis: Entry::from_block(config.genesis_block.clone()),
         epocher: FixedEpocher::new(NZU64!(u64::MAX)),
@@ -182,7 +184,7 @@ impl Engine {
         }
 
         let Config { block_time, timeout_margin, .. } = self.config;
-        let certification_timeout = block_time + timeout_margin * 3;
+        let certification_timeout = self.config.get_certification_timeout();
         let fetch_timeout = self.get_fetch_timeout();
         // The library requires a skip timeout above the certification timeout.
         let skip_timeout = certification_timeout + Duration::from_millis(1);

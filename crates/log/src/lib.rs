@@ -13,6 +13,7 @@ mod peer_exit;
 mod progress;
 mod received_votes;
 mod rejoin;
+mod split_votes;
 mod vote_mark;
 
 use std::sync::Arc;
@@ -44,6 +45,12 @@ pub struct Config {
     /// How late a proposal may be before its view is skipped. A view that takes three times as long is skipped too,
     /// so it must exceed the validators' round trip plus a disk sync.
     pub timeout_margin: Duration,
+}
+
+impl Config {
+    fn get_certification_timeout(&self) -> Duration {
+        self.block_time + self.timeout_margin * 3
+    }
 }
 
 /// Why the log could not start.

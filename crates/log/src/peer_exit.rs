@@ -6,7 +6,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use commonware_consensus::Viewable;
 use interlane_network::Network;
 use interlane_primitives::NodeId;
 
@@ -35,8 +34,7 @@ pub(crate) fn watch_peer_exits(
                 network.runtime().sleep(DRAIN_DELAY).await;
                 // Every validator now counts as inactive until its next message.
                 context.batcher_clock().advance_time(skip_timeout);
-                let view = progress.highest_certificate.lock().as_ref().map(|certificate| certificate.view().get() + 1);
-                if view.is_some_and(|view| view % validator_count == index) {
+                if progress.get_current_view() % validator_count == index {
                     context.voter_clock().advance_time(skip_timeout);
                 }
                 network.runtime().sleep(MIN_EXIT_INTERVAL).await;

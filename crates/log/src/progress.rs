@@ -32,6 +32,11 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
+    /// Returns the view after the highest certified one.
+    pub fn get_current_view(&self) -> u64 {
+        self.highest_certificate.lock().as_ref().map_or(0, |certificate| certificate.view().get()) + 1
+    }
+
     /// Keeps `certificate`, which has been verified, if it has the highest view so far.
     pub fn observe_certificate(&self, certificate: Certificate) {
         let mut highest = self.highest_certificate.lock();

@@ -27,6 +27,7 @@ use tokio::sync::mpsc;
 use crate::certificate::Scheme;
 use crate::entry::MAX_ENTRY_BYTES;
 use crate::received_votes::ReceivedVotes;
+use crate::split_votes::SplitVoteDetector;
 use crate::vote_mark::{VoteId, VoteMark};
 
 /// Unread messages of one peer on one channel. Each peer has its own queue, so a flood displaces no other peer.
@@ -53,6 +54,7 @@ struct Shared {
     validators: Set<PublicKey>,
     vote_mark: Arc<VoteMark>,
     received_votes: Arc<ReceivedVotes>,
+    split_votes: Mutex<SplitVoteDetector>,
     queues: Mutex<BTreeMap<(Channel, NodeId), PeerQueue>>,
     blocked_until: Mutex<BTreeMap<NodeId, Instant>>,
     /// The library's actors stop when their subscription to the peer set closes.
@@ -64,12 +66,18 @@ struct Shared {
 pub(crate) struct Transport(Arc<Shared>);
 
 impl Transport {
-    pub fn new(network: &Network, validators: Set<PublicKey>, vote_mark: Arc<VoteMark>) -> Self {
+    pub fn new(
+        network: &Network,
+        validators: Set<PublicKey>,
+        vote_mark: Arc<VoteMark>,
+        split_votes: SplitVoteDetector,
+    ) -> Self {
         let shared = Arc::new(Shared {
             network: network.clone(),
             validators,
             vote_mark,
             received_votes: ReceivedVotes::serve_peers(network),
+            split_votes: split_votes.into(),
             queues: Mutex::default(),
             blocked_until: Mutex::default(),
             peer_set_senders: Mutex::default(),
@@ -112,6 +120,9 @@ impl Shared {
         let max_length = MAX_CONTROL_MESSAGE_BYTES + if carries_blocks { MAX_ENTRY_BYTES } else { 0 };
         if channel == Channel::Vote && bytes.len() <= max_length && self.queues.lock().contains_key(&(channel, peer)) {
             self.received_votes.insert_vote(peer, &bytes);
+            if let Ok(vote) = decode_vote(bytes.clone()) {
+                self.split_votes.lock().record_peer_vote(peer, vote);
+            }
         }
         let enqueue =
             |(key, queue): &PeerQueue| bytes.len() <= max_length && queue.try_send((key.clone(), bytes.into())).is_ok();
@@ -122,9 +133,14 @@ impl Shared {
 
     /// Returns `false` for a vote below `min_view`, which must not be sent.
     fn record_vote(&self, bytes: Bytes, min_view: u64) -> std::io::Result<bool> {
-        let vote = VoteId::from(&Vote::<Scheme, Digest>::decode(bytes).map_err(std::io::Error::other)?);
+        let vote = decode_vote(bytes)?;
+        self.split_votes.lock().record_own_vote(vote);
         if vote.view < min_view { Ok(false) } else { self.vote_mark.record_vote(vote).map(|()| true) }
     }
+}
+
+fn decode_vote(bytes: Bytes) -> std::io::Result<VoteId> {
+    Ok(VoteId::from(&Vote::<Scheme, Digest>::decode(bytes).map_err(std::io::Error::other)?))
 }
 
 impl std::fmt::Debug for Transport {

@@ -120,6 +120,15 @@ impl Cluster {
         }
     }
 
+    /// Returns the longest interval between the next 8 entries of `replica`.
+    pub async fn measure_max_interval_ms(&self, replica: usize) -> u64 {
+        let (tip_index, mut timestamps) = (self.logs[&replica].get_tip_index(), Vec::new());
+        for index in tip_index..=tip_index + 8 {
+            timestamps.push(self.read_header(replica, index).await.timestamp_ms);
+        }
+        timestamps.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+    }
+
     pub async fn read_header(&self, replica: usize, index: u64) -> Header {
         let entry = self.simulation.runtime().timeout(TIMEOUT, self.logs[&replica].wait_for_entry(index)).await;
         entry.unwrap_or_else(|_| panic!("replica {replica} lacks entry {index}")).block.header.clone()

@@ -237,14 +237,25 @@ fn a_replica_that_returns_just_before_its_view_causes_no_timeout() {
         for outage_ms in (800..960).step_by(5) {
             simulation.kill_process(HOSTS[0]);
             simulation.sleep(Duration::from_millis(outage_ms)).await;
-            let mut previous = cluster.read_header(1, cluster.logs[&1].get_tip_index()).await;
             cluster.start_replica(0).await;
-            for _ in 0..8 {
-                let header = cluster.read_header(1, previous.log_index + 1).await;
-                let interval_ms = header.timestamp_ms - previous.timestamp_ms;
-                assert!(interval_ms < 100, "block interval of {interval_ms} ms after an outage of {outage_ms} ms");
-                previous = header;
-            }
+            let interval_ms = cluster.measure_max_interval_ms(1).await;
+            assert!(interval_ms < 100, "block interval of {interval_ms} ms after an outage of {outage_ms} ms");
         }
+    });
+}
+
+#[test]
+fn a_proposal_that_reaches_two_replicas_too_late_costs_only_the_leader_timeout() {
+    Simulation::run(1, |simulation| async move {
+        let cluster = Cluster::start(simulation.clone()).await;
+        let mut proposer = cluster.proposer.subscribe();
+        proposer.changed().await.unwrap();
+        let index = *proposer.borrow();
+        for offset in [2, 3] {
+            let link = LinkConfig { latency: Duration::from_millis(170), ..LinkConfig::default() };
+            simulation.set_link(HOSTS[index], HOSTS[(index + offset) % 4], link);
+        }
+        let interval_ms = cluster.measure_max_interval_ms((index + 1) % 4).await;
+        assert!((200..300).contains(&interval_ms), "block interval of {interval_ms} ms");
     });
 }
