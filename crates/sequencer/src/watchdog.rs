@@ -74,8 +74,9 @@ impl Watchdog {
         }
 
         let silence_limit = count_silence_blocks(sequencer) + self.empty_epoch_count;
-        let is_censoring = is_due && self.check_censorship(sequencer, &order_book);
-        let active_height = head.epoch.last_active_height.max(*self.start_height.get_or_insert(head.height));
+        let start_height = *self.start_height.get_or_insert(head.height);
+        let is_censoring = is_due && self.check_censorship(sequencer, &order_book, start_height);
+        let active_height = head.epoch.last_active_height.max(start_height);
         let is_silent = head.height >= active_height + silence_limit;
         let reasons =
             [(is_silent, "silence"), (is_censoring, "censorship"), (order_book.has_new_leader_key(), "new_key")];
@@ -100,11 +101,17 @@ impl Watchdog {
     ///
     /// At each half of the timeout its certificate goes to all leaders again, so that neither a lost notification nor a
     /// batcher that omits the leader ends an epoch.
-    fn check_censorship(&mut self, sequencer: &Sequencer, order_book: &OrderBook) -> bool {
+    fn check_censorship(&mut self, sequencer: &Sequencer, order_book: &OrderBook, start_height: Height) -> bool {
         let limit = count_blocks(sequencer, sequencer.config.censorship_timeout_ms).max(4);
         let previous = std::mem::take(&mut self.waiting_blocks);
         let mut overdue = BTreeMap::new();
         for (key, pooled) in order_book.select_batches() {
+            // This sequencer's previous process may have ordered an older batch, in a slot that nobody sends again.
+            if pooled.certificate.manifest.expiry_height
+                <= start_height.saturating_add(sequencer.parameters().certificate_lifetime)
+            {
+                continue;
+            }
             let block_count = previous.get(&key).map_or(1, |count| count + 1);
             self.waiting_blocks.insert(key, block_count);
             if block_count.is_multiple_of(limit / 2) {

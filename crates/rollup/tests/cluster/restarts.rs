@@ -9,14 +9,19 @@ use interlane_wire::base::PostChange;
 
 use crate::harness::*;
 
+fn run_with_batchers(batchers: [u16; 3], test: impl AsyncFnOnce(Cluster)) {
+    let configure = |config: &mut interlane_rollup::Config| {
+        let genesis = Arc::make_mut(&mut config.genesis);
+        genesis.parameters = Default::default();
+        genesis.registry.chains[1..].iter_mut().for_each(|spec| spec.batchers = batchers.into());
+    };
+    run_configured_cluster(configure, test);
+}
+
 /// Applies `change` during traffic, in the view of each validator. No payment may take over one block longer.
 fn assert_no_delay(batchers: [u16; 3], change: impl AsyncFn(&mut Cluster)) {
     for delay_ms in [39, 78, 130, 182] {
-        let configure = |config: &mut interlane_rollup::Config| {
-            let rollups = &mut Arc::make_mut(&mut config.genesis).registry.chains[1..];
-            rollups.iter_mut().for_each(|spec| spec.batchers = batchers.into());
-        };
-        run_configured_cluster(configure, async |mut cluster| {
+        run_with_batchers(batchers, async |mut cluster| {
             for index in [0, 1] {
                 let config = interlane_relayer::Config { index, count: 2, ..Default::default() };
                 cluster.start_relayer(&cluster.connect_relayer(index), config);
@@ -70,6 +75,18 @@ fn a_batcher_restarts() {
 fn a_leading_batcher_restarts_at_once() {
     assert_no_delay([0, 1, 2], async |cluster| {
         restart_host(cluster, SEQUENCERS[0], &cluster.keys.sequencers[0], 20);
+    });
+}
+
+#[test]
+fn two_leaders_that_have_restarted_do_not_outvote_the_third() {
+    run_with_batchers([2, 1, 0], async |mut cluster| {
+        cluster.start_default_relayer();
+        for index in [0, 1] {
+            let key = cluster.keys.sequencers[index].clone();
+            cluster.run_traffic(async |cluster| restart_host(cluster, SEQUENCERS[index], &key, 40)).await;
+        }
+        assert_eq!(cluster.get_base_head().epoch.number, 2);
     });
 }
 
