@@ -107,10 +107,10 @@ export class Load {
       void submitMissing();
     }
     await this.recorder.waitUntil(`the end of the overload of chain ${chainId}`, submitMissing);
-    await this.recorder.waitForTask(
-      `the backlog of chain ${chainId}`,
-      this.waitForReceipts(chainId, submissions, random),
-    );
+    // A node that restarts from now on loses hundreds, and `waitForReceipts` alone resends one per finality wait.
+    let hasReceipts = false;
+    void this.waitForReceipts(chainId, submissions, random).then(() => (hasReceipts = true));
+    await this.recorder.waitUntil(`the backlog of chain ${chainId}`, () => submitMissing().then(() => hasReceipts));
   }
 
   private signScenarioCalls(chainId: number, calls: Call[]): Promise<Submission[]> {
