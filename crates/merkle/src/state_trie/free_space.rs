@@ -45,6 +45,7 @@ impl FreeSpace {
         Extent::new(self.current_run.start - line_count, line_count)
     }
 
+    #[inline]
     pub fn insert_extent(&mut self, extent: Extent) {
         self.free_lists[extent.line_count()].push(extent);
     }

@@ -10,7 +10,7 @@ use super::node::Entry;
 use super::page_store::PageRange;
 
 /// Entries in one page. An update rehashes a whole page, and each page takes 82 bytes of the branches in memory.
-pub const MAX_PAGE_ENTRIES: usize = 64;
+pub const MAX_PAGE_ENTRIES: usize = 32;
 /// Takes the position of the line count in the extent of a page. Above it are the page's length and its offset.
 const PAGE_TAG: u8 = u8::MAX;
 const LENGTH_BITS: u32 = 13;
@@ -44,6 +44,7 @@ impl Page {
 
 impl Extent {
     /// Returns whether the node is a page, which has no lines in the arena.
+    #[inline]
     pub fn is_page(self) -> bool {
         self.0 as u8 == PAGE_TAG
     }
@@ -73,6 +74,7 @@ impl Arena {
     }
 
     /// Returns the content of `page`. It blocks on the disk, and panics if the page is unreadable or corrupt.
+    #[cold]
     pub fn read_page(&self, page: Extent) -> Page {
         let range = page.to_page_range();
         let content = self.get_page_store().read_page(&range).unwrap_or_else(|error| {

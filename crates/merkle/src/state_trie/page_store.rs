@@ -154,9 +154,9 @@ impl PageStore {
         Ok(bytes)
     }
 
-    /// Returns whether less than half of the segment of `page` is in use.
+    /// Returns whether less than a quarter of the segment of `page` is in use.
     pub(super) fn is_in_sparse_segment(&self, page: &PageRange) -> bool {
-        self.table.read().segments[get_segment_index(page)].reserved_bytes < SEGMENT_BYTES / 2
+        self.table.read().segments[get_segment_index(page)].reserved_bytes < SEGMENT_BYTES / 4
     }
 
     pub(super) fn free_page(&self, page: &PageRange) {

@@ -84,13 +84,13 @@ fn assert_read_fails(trie: &StateTrie, expected_cause: &str) {
 /// Growth by a factor of 8 takes the buckets through every size.
 #[test]
 fn memory_stays_at_the_budget_while_the_state_grows() {
-    let budget = MemoryFile::default().create_budget(4 * MIB);
+    let budget = MemoryFile::default().create_budget(6 * MIB);
     let idle_trie = load_trie(&budget, 10_000, 2);
     let entries = build_entries(250_000, 1);
-    let trie = apply_blocks(StateTrie::new(Some(budget.clone())), &budget, &entries[..15_000]);
+    let trie = apply_blocks(StateTrie::new(Some(budget.clone())), &budget, &entries[..30_000]);
     assert_eq!(budget.pages().get_statistics().file_bytes, 0);
-    let trie = apply_blocks(trie, &budget, &entries[15_000..]);
-    assert!(budget.get_used_bytes() <= 4 * MIB + MIB / 4, "{} bytes", budget.get_used_bytes());
+    let trie = apply_blocks(trie, &budget, &entries[30_000..]);
+    assert!(budget.get_used_bytes() <= 6 * MIB + MIB / 4, "{} bytes", budget.get_used_bytes());
     assert_eq!(trie.root(), StateTrie::from_entries(entries).root());
     assert_entries(&trie, 250_000, 1);
     assert_entries(&idle_trie, 10_000, 2);
