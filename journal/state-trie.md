@@ -78,3 +78,5 @@ size, so a growing trie leaves some unused; that overhead was not measured.
 
 Updates used rayon from 512 keys, then from 4,096, and now from 16,384. At 4,096 and 75,000 tx/s, an average of 13 rayon threads
 were waiting for a core, to do 0.6 cores of work. At 16,384 they do not wake.
+
+A trie can now exceed memory, and its chunks no longer waste a fifth of theirs: [state-on-disk.md](state-on-disk.md).
