@@ -101,3 +101,30 @@ full run:
   quiet p99, and no second's p99 is above 1 s.
 
 Clients resend after 2 s, so a window whose slowest operation took less had no retry, and no refusal that mattered.
+
+Shortened rehearsals, with windows of 4 s and more, found the causes. Each column is one run; the figure is the uninvolved
+rollups' p99 in ms.
+
+| Event | `ca4328a` | With clients that return | `41babed` | `7f6f330`, one node per machine |
+|---|---|---|---|---|
+| None | 683 | 613 | 626 | 621 |
+| Restart the busier relayer | 822 | 797 | 642 | 637 |
+| Restart the leader, then its successor | 849, 887 | 877, 965 | 628, 735 | 636, 730 |
+| Restart a validator | 801, 760 | 819, 742 | 857, 632 | 637 to 692 |
+| Restart a verifier | 709 | 707 | 690 | 647 |
+| Restart an operator | 659, 760 | 698, 639 | 1,054, 719 | 602, 634 |
+| Replace a sequencer's key | 857 | 936 | 630 | 629 |
+| Replace a verifier's key | 648 | 645 | 639 | 645 |
+| Move the busiest rollup's operator, then its verifiers | 628, 645 | 617, 601 | 633, 643 | 620, 634 |
+| Retries in the run, on any rollup | 7,243 | 7,159 | 2,260 | 0 |
+
+- **Peers waited for timeouts** although the connection had closed. `41babed` reacts to the closure.
+- **A node that lost a rollup dropped acknowledged transactions.** The batcher refused it as soon as the change was in the
+  head block, 200 ms before the node itself stopped. It is now served until the change is final, and refuses what still waits.
+- **Clients never returned to an operator.** They now do. I had blamed that for the late rows of run 5, but the first column,
+  with two of three operators restarted and two I/O threads, does not show the effect. So this change has no measured gain.
+- **The test networks' verifier change delay** is 60 s instead of 5 s, because a new verifier needs 23 to 35 s.
+- **An operator's restart stalled the validator and sequencer beside it**, 2 s after the exit and with the CPU idle. I suspected
+  the key-value store's recovery. But TCP retransmissions rose at the same moment, and a script that only allocates 3 GiB and exits
+  has the same effect: the machine receives no packet for three times 40 ms, 2, 4 and 6 s later. That is the period of the guest
+  kernel's free page reporting to the hypervisor. The last column therefore gives each node its own virtual machine.

@@ -92,7 +92,7 @@ first 38 s and then ended by itself.
 Over three regions at 150,000 tx/s, 150 ms blocks gave window p99s of 2.6 to 3.1 s, and 200 ms blocks 2.7 to 2.8 s. The shorter
 block gains nothing in milliseconds, and its ratio is about 1.8: relayers began to time out.
 
-## A million transactions per second: failed
+## A million transactions per second: the first attempt failed
 
 100 machines and 14 clients, 400 rollups, 120 million wallets, 24 storage groups, 72 sequencers and 50 ms blocks (shortly before `d152717`).
 The rate rose from 300,000 to 1,000,000 tx/s in 15 s.
@@ -105,4 +105,23 @@ The rate rose from 300,000 to 1,000,000 tx/s in 15 s.
 
 Followers also logged 152 headers of correct validators as not linked, while views were being skipped.
 [final-review.md](final-review.md#the-base-feed) has the cause.
-Longer blocks, slots split by batcher, and a backoff are the things to try. We made no second run.
+Longer blocks, slots split by batcher, and a backoff were the things to try.
+
+## A million transactions per second
+
+114 machines are expensive, so two rehearsals on 16 separated the costs that the first attempt had mixed. Both used `ca4328a`, 400
+rollups, 200 ms blocks with one batch each, and four machines for the validators and the leading sequencers alone.
+
+| Rehearsal | Load | Result |
+|---|---|---|
+| The full number of processes: 96 operators, 96 verifiers, and 32 each of batchers, storage nodes and relayers | 80,000 tx/s | Blocks on schedule. Building one took 39 ms and verifying it 35 ms, which 50 ms blocks cannot hold |
+| Half the full rate of messages, most of them alone in their proof | 48,000 tx/s, none local | Blocks every 211 ms. A relayer took 0.4 cores, and a message about 1.7 kB of storage on each node of its group |
+
+So the block time was the first attempt's main error: the log's cost is per block and busy rollup, and hardly follows the transactions.
+
+The second attempt (`51d5674`) rose from 400,000 to 1,000,000 tx/s in 6 s and held that for 30 s. All 35.4 million operations were
+served without a retry, and the audit was clean. The p50 was 2,376 ms against a floor of 2,000. The p99 was 4,472 ms, and 3,229 ms at
+the full rate. Building and verifying a block now took 17 and 10 ms, and the machines used 4.4 of their 8 cores.
+
+The tail came from skipped views during the ramp. The three leading sequencers had also been given rollups to batch, so each sent
+70 to 100 MB/s beside a validator. Placement now spares the leaders of a large network.
