@@ -51,3 +51,25 @@ context switches.
 
 The cost is 300 lines of our own on the path that guards against double votes. A record that is damaged after its sync
 looks like an older journal, which the vote mark catches ([validator-rejoin.md](validator-rejoin.md)).
+
+## Large blocks
+
+At 1,000,000 tx/s on VMs, the log paused about every 6.5 s, once for 1.3 s. I first blamed the full links of three validators.
+But the fourth had the same pauses, and each coincided with 40 to 50 MB of extra writes: the image of marshal's block cache,
+which was written whenever the file had doubled, however full the cache was.
+
+The cache is pruned in sections of 16 views, which are part of its stored format. So the image is now written when the file holds
+twice the *current* state, which first happens just after a section is pruned, and less is kept at that moment. Sizes of the images
+in MB, over 400 simulated blocks of 700 kB:
+
+| Variant | Mean | Largest | Total |
+|---|---|---|---|
+| Before | 17.6 | 25.9 | 264 |
+| Only the new timing | 13.7 | 14.7 | 178 |
+| Only a retention of 1 view instead of 16 | 8.8 | 14.7 | 230 |
+| Both | 3.4 | 3.5 | 89 |
+| Both, with one validator down | 6.4 | 9.8 | 117 |
+| The same, acknowledging 4 entries at a time instead of 16 | 4.1 | 4.2 | 140 |
+
+The last change gains nothing while no view is skipped, because acknowledgements and sections then stay aligned. Writing the
+image in the background would remove the pause entirely, but adds a second writer to the code that guards the votes.

@@ -85,7 +85,6 @@ blocks. The others replace it, and if they cannot, it leads after all. Slowest p
 
 ## Limits
 
-- A batcher's outage of 60 ms or less still delays payments to 1.2 s, probably because no request fails in it, so that
-  only a timeout shows what it lost.
 - With one of three sequencers left there is no majority, and recovery takes up to two `leader_timeout`s.
-- Every sequencer receives every slot, so the leader's traffic grows with the square of the number of batchers.
+- Two earlier limits are gone. A batcher's outage of 60 ms or less delayed payments to 1.2 s, because no request failed in it
+  ([planned-restarts.md](planned-restarts.md)). And every sequencer received every slot ([busy-rollups.md](busy-rollups.md)).

@@ -69,9 +69,9 @@ fn shut_down_sockets() {
     let descriptors = entries.filter_map(|entry| entry.file_name().to_str()?.parse::<RawFd>().ok());
     // The standard streams can be sockets that other processes share.
     for descriptor in descriptors.filter(|&descriptor| descriptor > 2) {
-        // SAFETY: the descriptor is never closed here, and both calls fail on one that is not an open IP socket.
+        // SAFETY: the descriptor is never closed here, and both calls fail on one that is not a connected IP socket.
         let socket = ManuallyDrop::new(unsafe { TcpStream::from_raw_fd(descriptor) });
-        socket.local_addr().and_then(|_| socket.shutdown(Shutdown::Both)).ok();
+        socket.peer_addr().and_then(|_| socket.shutdown(Shutdown::Both)).ok();
     }
 }
 

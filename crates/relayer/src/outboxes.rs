@@ -55,6 +55,8 @@ pub(crate) enum FollowError {
     Stale(u64),
     #[error("the node did not prove a committed range")]
     NoProof,
+    #[error("the registry no longer assigns the chain to the node")]
+    Removed,
 }
 
 /// The blocks of a view under which a chain has one outbox root.

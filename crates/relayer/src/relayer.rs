@@ -243,7 +243,10 @@ impl Relayer {
         self.chains
             .retain(|&id, chain| registry.chains.get(usize::from(chain.index.0)).is_some_and(|spec| spec.id == id));
         for (index, spec) in registry.iter_chains().filter(|(_, spec)| self.config.includes_chain(spec.id)) {
-            self.chains.entry(spec.id).or_insert_with(|| Chain::new(index, self.config.get_rank(index)));
+            let chain = self.chains.entry(spec.id).or_insert_with(|| Chain::new(index, self.config.get_rank(index)));
+            if chain.source.is_some_and(|(node, _)| !registry.is_chain_node(spec, node)) {
+                chain.abandon_node(&FollowError::Removed);
+            }
         }
     }
 

@@ -160,6 +160,15 @@ fn a_backup_relayer_is_idle_until_the_preferred_one_dies() {
 }
 
 #[test]
+fn a_backup_relayer_takes_over_from_one_that_falls_silent() {
+    run_cluster(async |mut cluster| {
+        let _relayers = [1, 2].map(|index| start_sharded_relayer(&cluster, index));
+        let report = cluster.run_traffic(async |cluster| cluster.simulation.set_isolated("relayer-1", true)).await;
+        assert!(report.max_stall < Duration::from_millis(500), "{report:?}");
+    });
+}
+
+#[test]
 fn f31_moves_on_from_endpoints_that_are_silent_or_lie() {
     run_cluster(async |mut cluster| {
         let network = cluster.connect_relayer(0);
