@@ -63,6 +63,10 @@ impl LocalNetwork {
         let previous =
             genesis_path.exists().then(|| NetworkFile::read(&genesis_path)).transpose()?.map(|file| file.genesis);
         let timestamp_ms = previous.as_ref().map_or_else(crate::get_unix_time_ms, |genesis| genesis.timestamp_ms);
+        // Earlier releases chose another delay.
+        if let Some(genesis) = &previous {
+            topology.verifier_change_delay = Some(genesis.parameters.verifier_change_delay);
+        }
         let chain_geneses = allocations.iter().map(|allocation| allocation.genesis.clone()).collect();
         let network_file = assemble_network(&topology, &public_keys, chain_geneses, timestamp_ms)?;
         require!(
