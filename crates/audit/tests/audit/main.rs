@@ -143,7 +143,7 @@ fn reports_balance_invented_by_all_verifiers() {
     let mut scenario = run_scenario();
     scenario.send_message(ROLLUP_A, ROLLUP_B, 1, None, 0);
     let entry = (derive_account_key(Address::repeat_byte(6)), Account { balance: 1, ..Account::default() }.encode());
-    scenario.states[1] = scenario.states[1].restore([entry], &scenario.states[1].encode_checkpoint()).unwrap();
+    scenario.states[1] = scenario.states[1].clone().restore([entry], &scenario.states[1].encode_checkpoint()).unwrap();
     scenario.append_block(None);
     let violation = find_log_violation(&scenario);
     assert_eq!((violation.promise, violation.height), (Promise::CorrectCommitment, scenario.log.blocks.len() as u64));

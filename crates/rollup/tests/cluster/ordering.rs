@@ -350,14 +350,17 @@ fn with_slow_blocks_lost_slot_notifications_replace_no_leader() {
 
 #[test]
 fn with_slow_blocks_the_next_block_replaces_a_killed_or_silent_leader() {
-for is_killed in [true, false] {
-    run_configured_cluster(use_slow_blocks, async |cluster| {
-        let height = cluster.get_base_head().height + 3;
-        cluster.simulation.wait_until(TIMEOUT, || cluster.get_base_head().height == height).await;
-        assert_eq!(cluster.get_base_head().epoch.number, 0);
-        match is_killed { true => cluster.simulation.kill_process(SEQUENCERS[0]), false => cluster.simulation.set_isolated(SEQUENCERS[0], true) }
-        cluster.simulation.wait_until(TIMEOUT, || cluster.get_base_head().height > height).await;
-        assert_eq!(cluster.get_base_head().epoch.number, 1);
-    });
-}
+    for is_killed in [true, false] {
+        run_configured_cluster(use_slow_blocks, async |cluster| {
+            let height = cluster.get_base_head().height + 3;
+            cluster.simulation.wait_until(TIMEOUT, || cluster.get_base_head().height == height).await;
+            assert_eq!(cluster.get_base_head().epoch.number, 0);
+            match is_killed {
+                true => cluster.simulation.kill_process(SEQUENCERS[0]),
+                false => cluster.simulation.set_isolated(SEQUENCERS[0], true),
+            }
+            cluster.simulation.wait_until(TIMEOUT, || cluster.get_base_head().height > height).await;
+            assert_eq!(cluster.get_base_head().epoch.number, 1);
+        });
+    }
 }
