@@ -108,6 +108,11 @@ documents resolve. One statement was false: a priority fee does matter on an ove
 
 The upgrade test had only the files of 0.1.0, and now has those of 0.2.0 too. Their state is too small for a snapshot to
 have groups of changes. Those have the same encoding as the other groups, and a unit test covers their precedence.
+The test then caught a new devnet default that made every existing devnet directory count as another network.
+
+`scripts/test.sh` now runs the promise checker. Its overload scenario timed out on two busy cores, with every transaction
+executed in the end, so the short run does not reach it. `scripts/check-packaging.sh` has still not run whole; all 29
+package archives pass `cargo check` outside the checkout.
 
 ### The base feed
 
