@@ -53,11 +53,12 @@ pub fn run_node_with(
         };
         let node = Box::leak(Box::new(Box::pin(node)));
         tokio::select! {
-                   result = node => result,
-                   () = termination => {
-        shut_down_sockets();
-        Ok(()) }
-               }
+            result = node => result,
+            () = termination => {
+                shut_down_sockets();
+                Ok(())
+            }
+        }
     })
 }
 

@@ -104,8 +104,8 @@ impl ChainHandle {
         self.is_overloaded() || self.chain.progress.read().backlog.was_recently_slow(self.node.runtime.now())
     }
 
-    /// Starts `job`, which checks signatures and takes no lock. An overloaded chain gets only the CPU time that the
-    /// others leave.
+    /// Starts `job`, which checks signatures and must not take the chain's locks. An overloaded chain gets only the
+    /// CPU time that the others leave.
     pub(crate) fn start_signature_job<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
     where
         T: Send + 'static,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use interlane_network::Network;
 use interlane_primitives::{ApprovedChange, Hashable, NodeKey, RegistryChange, RegistryOperation};
+use interlane_rollup::{AdmissionError, NotReady};
 use interlane_wire::base::PostChange;
 
 use crate::harness::*;
@@ -112,6 +113,32 @@ fn replace_sequencer(cluster: &Cluster, index: usize) {
         RegistryOperation::SetAddress { node: new_key.id(), address: "sequencer-3:1".into() },
         RegistryOperation::ReplaceSequencer { old: keys.sequencers[index].id(), new: new_key.id() },
     ];
+    schedule_change(cluster, operations);
+}
+
+#[test]
+fn a_replaced_operator_refuses_the_transactions_that_it_still_awaits() {
+    run_cluster(async |mut cluster| {
+        let operator = NodeKey::from_secret([99; 32]).id();
+        let operations = vec![
+            RegistryOperation::SetAddress { node: operator, address: "new-operator:1".into() },
+            RegistryOperation::SetOperators { chain: SOURCE, operators: vec![operator] },
+        ];
+        schedule_change(&cluster, operations);
+        let [_, gapped] = [(); 2].map(|()| cluster.sign_payment(SOURCE, SOURCE));
+        let handle = cluster.get_chain(OPERATOR, SOURCE);
+        let mut results = handle.submit_transactions(vec![gapped]).await;
+        handle.wait_for_execution(&mut results).await;
+        assert!(results[0].is_ok());
+        cluster.sleep_ms(2_000).await;
+        handle.wait_for_execution(&mut results).await;
+        assert!(matches!(results[0], Err(AdmissionError::NotReady(NotReady::Halted { .. }))), "{results:?}");
+    });
+}
+
+/// Posts the first registry change after 500 ms.
+fn schedule_change(cluster: &Cluster, operations: Vec<RegistryOperation>) {
+    let keys = &cluster.keys;
     let change = RegistryChange { sequence: 0, operations };
     let signatures = keys.governors.iter().map(|key| key.sign_hash(keys.id(), change.compute_hash())).collect();
     let (client, validators) = (cluster.client.clone(), keys.genesis.validators.clone());
