@@ -115,7 +115,8 @@ impl Schedule {
             link_latency_us: choose(rng, &[100, 1_000, 10_000]),
             retention_ms: rng.random_ratio(1, 4).then_some(3_000),
             max_replay_ms: rng.random_ratio(1, 3).then_some(3),
-            state_memory_bytes: choose(rng, &[0, usize::MAX]),
+            // A draw of its own would change the client traffic of the regression seeds.
+            state_memory_bytes: if faults[0].0.start.is_multiple_of(2) { 0 } else { usize::MAX },
             faults,
             lost_hosts,
         }

@@ -20,7 +20,7 @@ fn run_with_batchers(batchers: [u16; 3], test: impl AsyncFnOnce(Cluster)) {
 }
 
 /// Applies `change` during traffic, in the view of each validator. No payment may take over one block longer.
-fn assert_no_delay(batchers: [u16; 3], change: impl AsyncFn(&mut Cluster)) {
+fn assert_no_delay(batchers: [u16; 3], registry_change_count: u64, change: impl AsyncFn(&mut Cluster)) {
     for delay_ms in [39, 78, 130, 182] {
         run_with_batchers(batchers, async |mut cluster| {
             for index in [0, 1] {
@@ -30,6 +30,7 @@ fn assert_no_delay(batchers: [u16; 3], change: impl AsyncFn(&mut Cluster)) {
             cluster.sleep_ms(1000 + delay_ms).await;
             let report = cluster.run_traffic(&change).await;
             assert!(report.max_latency < Duration::from_millis(625), "delay of {delay_ms} ms: {report:?}");
+            assert_eq!(cluster.nodes[OPERATOR].get_registry().change_count, registry_change_count);
         });
     }
 }
@@ -53,28 +54,28 @@ fn restart_host(cluster: &Cluster, host: &'static str, key: &NodeKey, outage_ms:
 
 #[test]
 fn a_validator_restarts() {
-    assert_no_delay([2, 1, 0], async |cluster| {
+    assert_no_delay([2, 1, 0], 0, async |cluster| {
         restart_host(cluster, VALIDATORS[1], &cluster.keys.validators[1], 700);
     });
 }
 
 #[test]
 fn the_leader_restarts() {
-    assert_no_delay([2, 1, 0], async |cluster| {
+    assert_no_delay([2, 1, 0], 0, async |cluster| {
         restart_host(cluster, SEQUENCERS[0], &cluster.keys.sequencers[0], 200);
     });
 }
 
 #[test]
 fn a_batcher_restarts() {
-    assert_no_delay([2, 1, 0], async |cluster| {
+    assert_no_delay([2, 1, 0], 0, async |cluster| {
         restart_host(cluster, SEQUENCERS[2], &cluster.keys.sequencers[2], 200);
     });
 }
 
 #[test]
 fn a_leading_batcher_restarts_at_once() {
-    assert_no_delay([0, 1, 2], async |cluster| {
+    assert_no_delay([0, 1, 2], 0, async |cluster| {
         restart_host(cluster, SEQUENCERS[0], &cluster.keys.sequencers[0], 20);
     });
 }
@@ -93,17 +94,17 @@ fn two_leaders_that_have_restarted_do_not_outvote_the_third() {
 
 #[test]
 fn a_relayer_exits() {
-    assert_no_delay([2, 1, 0], async |cluster| cluster.simulation.kill_process("relayer-1"));
+    assert_no_delay([2, 1, 0], 0, async |cluster| cluster.simulation.kill_process("relayer-1"));
 }
 
 #[test]
 fn the_key_of_a_batcher_is_replaced() {
-    assert_no_delay([2, 1, 0], async |cluster| replace_sequencer(cluster, 2));
+    assert_no_delay([2, 1, 0], 1, async |cluster| replace_sequencer(cluster, 2));
 }
 
 #[test]
 fn the_key_of_the_leader_is_replaced() {
-    assert_no_delay([2, 1, 0], async |cluster| replace_sequencer(cluster, 0));
+    assert_no_delay([2, 1, 0], 1, async |cluster| replace_sequencer(cluster, 0));
 }
 
 fn replace_sequencer(cluster: &Cluster, index: usize) {

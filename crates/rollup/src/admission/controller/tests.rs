@@ -106,6 +106,18 @@ fn f27_overloaded_recovery_stays_at_its_capacity_with_a_short_wait() {
 }
 
 #[test]
+fn moderate_wait_refuses_nothing_even_after_an_overload() {
+    let get_offered = |step| match step {
+        0..300 | 800..810 => 300,
+        810.. => 100,
+        _ => 50,
+    };
+    let steps = simulate_recovery(get_offered, 0);
+    assert!(steps[299].0 < 0.5 && steps[999].1 >= Duration::from_millis(200));
+    assert!(steps[400..].iter().all(|&(share, _)| share == 1.0));
+}
+
+#[test]
 fn burst_is_admitted_unless_it_is_mostly_gapped() {
     let has_refusal = |gapped_percent| {
         let steps = simulate_recovery(|step| if (100..115).contains(&step) { 300 } else { 50 }, gapped_percent);
