@@ -109,7 +109,7 @@ times as many submissions. The machine changed between rows, so small difference
 
 The wrong guess was that the controller's constants mattered: a whole series tuned them. The gapped-share rule also has no figure of its own.
 
-## What still misses
+## What 0.2.0 missed
 
 | Case, at `10919ed` or `a89b6fe` | Result |
 |---|---|
@@ -126,3 +126,69 @@ The wrong guess was that the controller's constants mattered: a whole series tun
 - The other rollups slow down most from 3 s into the flood, when retries reach the verifiers. Pool insertion, timers and the sender
   cache run on a verifier's two I/O threads, which all its chains share; the run with four suggests that as the cause. Moving that work
   to a job for each chain is the next step.
+
+## Why a flood slowed the other rollups
+
+The last guess above was wrong. We logged every task poll, job and wait for a thread that took over 15 ms, during
+`overload.toml --rate-scale 0.5`. Pool work was under a tenth of the I/O threads' samples, but single polls took up to 885 ms.
+
+- **A lock convoy.** Eight preparation jobs each took the pool's read lock once for each transaction. Every insertion then had to wait
+  until all of them had been scheduled again. It did so on an I/O thread, and so did the task that submits for all chains.
+- **Blocked job threads.** The same jobs ran at normal priority whenever the pool was large, and other chains' executions waited up to 100 ms for a thread.
+
+A batch now looks up its transactions once, at normal priority, and signature jobs do not touch the pool. The lock is a mutex. Large
+insertions run on a job thread, and timers and removals are done in bounded steps. An overloaded chain's signature jobs
+have the idle scheduling policy. These changes and the controller below were built together and have no separate figures.
+
+The others' p99 on an idle 32-core machine, with the flooded rollup's share of the CPU varied. It is 564 ms before the flood.
+Each figure is one run of 20 s, of which 15 s are the flood:
+
+| Variant | Others' p99 (ms) | Finalized tx/s, whole run |
+|---|---|---|
+| Chosen | 624, 623 | 48,100, 54,800 |
+| 4 I/O threads | 622 | 53,500 |
+| The overloaded chain's execution at low priority, and every chain's first admission job at normal priority | 612 | 48,700 |
+| 3 idle-priority threads in a process instead of 16 | 589 | 41,400 |
+| The three together, with 4 such threads | 585 | 48,200 |
+| Preparation stays at nice 19, with 6 idle-priority threads and half the tolerated delay | 653 | 53,700 |
+| No overload: 50,000 tx/s into that rollup | 584 | 44,100 |
+
+So what remains, about one base block, comes from a machine with no idle core. Capping the flood removes it, but would also cap a
+rollup that has its machines to itself. We kept the throughput.
+
+## One controller, which limits a rate
+
+The admitted share of 0.2.0 halved with each 40 ms of wait for recovery, so it changed severalfold from one request to the next. With
+Zipf senders the nonce threshold is exponential in that share. Every dip blocked most busy senders, and every peak recovered their
+unexecutable successors.
+
+Each queue now limits the node to a rate: its throughput, times the tolerated delay over the actual one. That does not depend on how much
+is offered, so a wave of retries does not disturb it, and a node with few clients refuses nothing. The recovery queue takes the cube
+root of that ratio. The threshold comes from 8,192 samples instead of 1,024. Admission now recovers about 1.25 senders for each executed
+transaction, instead of about 2.
+
+Each of these showed in a trace of the controller:
+
+| Observation | Change |
+|---|---|
+| Each verifier granted a new 1.8 s burst when the first retries reached it, and the delay swung between 0.6 and 2.7 s | The burst counts from the start of the backlog, which all nodes see |
+| The operator's wait passed 1 s before it refused anything, and clients timed out | The overload begins at 400 ms, or at 100 ms if most transactions are gapped |
+| A flood filled the base layer's cap on uncommitted input before the delay reached 1.8 s. Batchers then refused, and nodes resubmitted their pools | The tolerated backlog is at most 40% of that cap |
+| The first estimate of a flood's delay was 6 s, because the throughput was still that of an idle chain | It is at most four times the backlog's age |
+| Some runs fell to 55,000 tx/s with half a million repeats, and the nodes' arrivals always added up to 400,000/s | That was the load generator's one task for each chain. Retries now have their own |
+
+### The limit for a single rollup
+
+With the whole machine, one rollup with Zipf senders sustains 95,000 tx/s at a p99 of 593 ms, and peaks at about 105,000. Offered twice
+the first rate, it finalizes about 80,000. None of these helped, in one run each at 180,000 to 190,000 tx/s:
+
+| Variant | Finalized tx/s, with a 6 s ramp | The chosen design on a machine of the same kind |
+|---|---|---|
+| 4 idle-priority threads | 71,400 | 79,400 |
+| 6, with half the tolerated delay | 75,600; 79,600 if preparation stays at nice 19 | 79,400 |
+| Verifiers admit 15% of the operator's limit, which approximates one threshold for the chain | 68,100 | 75,200 |
+| The limit falls with the square of the gapped share | 74,400 | 75,200 |
+
+The machine is full. Retries raise the submissions to five times the capacity, and refusing them takes about 3 cores and the load
+generator 2. Wasted recoveries take only 1.4. The admitted senders are also the rare ones, which share no trie paths and no terms
+of a signature check. A cheaper refusal would need a JSON-RPC server of our own: jsonrpsee scans each request three times.

@@ -136,3 +136,8 @@ three seeds in rotation.
 
 The second plain run met 15 cores of other work and served only 78% of the load. A fourth seed replaced it.
 Hints save 3.7 cores, and SIMD would save 2.6 more.
+
+## Newer instructions
+
+Compiling for x86-64-v3 gains nothing. In three simultaneous pairs of runs, admission took 50 to 64 µs against 45 to 49 for the
+default target, and a check of 340 hints 17 to 18 µs against 18 to 23.
