@@ -16,9 +16,9 @@ pub enum ErrorCode {
     NotFound = -32001,
     /// The node has not caught up with the finalized head. Ask another node, or retry.
     NotReady = -32002,
-    /// The node or chain is overloaded. Retry.
+    /// The node or chain is overloaded, or a block that is not final has used the nonce. Retry.
     Overloaded = -32005,
-    /// The sender has already used the transaction's nonce.
+    /// A finalized block has used the transaction's nonce.
     NonceTooLow = -32021,
     InvalidParameters = -32602,
     Internal = -32603,

@@ -80,6 +80,9 @@ pub enum AdmissionError {
     UnknownRollup(ChainId),
     #[error("nonce too low: expected at least {expected}, actual {actual}")]
     NonceTooLow { expected: u64, actual: u64 },
+    /// The block that has used the nonce can still be rolled back.
+    #[error("nonce too low: nonce {0} is used by a block that is not final yet; retry unless a receipt follows")]
+    NonceUsedSpeculatively(u64),
     #[error("nonce too high: expected at most {expected}, actual {actual}")]
     NonceTooHigh { expected: u64, actual: u64 },
     #[error("replacement transaction underpriced: nonce {nonce} of {sender} has already been sent to a sequencer")]
@@ -89,9 +92,9 @@ pub enum AdmissionError {
 }
 
 impl AdmissionError {
-    /// Returns whether the refusal is about the node, so that the same bytes can succeed later or elsewhere.
+    /// Returns whether the same bytes can succeed later or elsewhere.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::NotReady(_) | Self::Overloaded(_))
+        matches!(self, Self::NotReady(_) | Self::Overloaded(_) | Self::NonceUsedSpeculatively(_))
     }
 }
 

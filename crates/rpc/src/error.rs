@@ -67,7 +67,7 @@ impl From<AdmissionError> for RpcError {
     fn from(error: AdmissionError) -> Self {
         let code = match error {
             AdmissionError::NotReady(_) => ErrorCode::NotReady,
-            AdmissionError::Overloaded(_) => ErrorCode::Overloaded,
+            AdmissionError::Overloaded(_) | AdmissionError::NonceUsedSpeculatively(_) => ErrorCode::Overloaded,
             AdmissionError::NonceTooLow { .. } => ErrorCode::NonceTooLow,
             _ => ErrorCode::InvalidInput,
         };

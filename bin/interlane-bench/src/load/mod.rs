@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use dispatcher::Dispatcher;
 use endpoints::ChainEndpoints;
-use interlane_api::{BlockOutcomes, ErrorCode, InterlaneApiClient, OutcomeFilter};
+use interlane_api::{BlockOutcomes, InterlaneApiClient, OutcomeFilter};
 use interlane_primitives::ChainIndex;
 use jsonrpsee::types::ErrorObjectOwned;
 use tokio::sync::mpsc;
@@ -127,7 +127,7 @@ pub async fn apply_load(
 
 /// Returns whether `error` says that the node already has, or has executed, a transaction with this nonce.
 fn is_repeat_refusal(error: &ErrorObjectOwned) -> bool {
-    matches!(ErrorCode::from_code(error.code()), Some(ErrorCode::NonceTooLow))
+    error.message().starts_with("nonce too low")
 }
 
 fn handle_event(dispatcher: &mut Dispatcher, event: Event) {

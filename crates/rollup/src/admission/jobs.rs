@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use interlane_execution::{Account, Transaction, UnrecoveredTransaction};
+use interlane_execution::{Account, ChainState, Transaction, UnrecoveredTransaction};
 use interlane_primitives::{Bytes, ChainIndex};
 use rayon::prelude::*;
 
@@ -18,8 +18,23 @@ use crate::{AdmissionError, ChainHandle};
 /// A larger job's transactions are added to the pool on a compute thread, because all chains share the I/O threads.
 const MAX_INLINE_INSERTIONS: usize = 128;
 
-/// A transaction with its sender's account.
-type RecoveryResult = Result<(Arc<Transaction>, Account), AdmissionError>;
+struct Recovered {
+    transaction: Arc<Transaction>,
+    /// The sender's, in the pending state.
+    account: Account,
+    /// Whether only the pending state has used the nonce.
+    is_nonce_speculative: bool,
+}
+
+impl Recovered {
+    fn new(transaction: Arc<Transaction>, account: Account, finalized_state: &ChainState) -> Self {
+        let Transaction { sender, nonce, .. } = *transaction;
+        let is_nonce_speculative = nonce < account.nonce && nonce >= finalized_state.get_account(sender).nonce;
+        Self { transaction, account, is_nonce_speculative }
+    }
+}
+
+type RecoveryResult = Result<Recovered, AdmissionError>;
 
 impl ChainHandle {
     /// Works off the chain's admission queue.
@@ -76,9 +91,11 @@ impl ChainHandle {
         for Request { transactions, reply, .. } in requests {
             let results = self.update_mempool(|mempool| {
                 let insert = |result: RecoveryResult| {
-                    let (transaction, account) = result?;
+                    let Recovered { transaction, account, is_nonce_speculative } = result?;
                     let Transaction { hash, sender, nonce, .. } = *transaction;
-                    mempool.insert(transaction, account, now)?;
+                    mempool.insert(transaction, account, now).map_err(|error| {
+                        if is_nonce_speculative { AdmissionError::NonceUsedSpeculatively(nonce) } else { error }
+                    })?;
                     gapped_count +=
                         usize::from(nonce > account.nonce && mempool.get_next_nonce(&sender) <= Some(nonce));
                     Ok(hash)
@@ -112,12 +129,12 @@ fn recover_chunk(handle: &ChainHandle, items: &[(&Request, &Bytes)]) -> Vec<Reco
         if let Some(transaction) = outcome? {
             handle.check_ledger_rules(&transaction)?;
             let account = newest_request.state.get_account(transaction.sender);
-            return Ok((transaction, account));
+            return Ok(Recovered::new(transaction, account, &newest_request.finalized_state));
         }
         let transaction = recovered.next().expect("recover_all returns one result for each transaction")?;
         let account = accounts.next().expect("get_accounts returns one account for each sender");
         handle.check_ledger_rules(&transaction)?;
-        Ok((Arc::new(transaction), account))
+        Ok(Recovered::new(Arc::new(transaction), account, &newest_request.finalized_state))
     });
     results.collect()
 }

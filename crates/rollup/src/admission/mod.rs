@@ -65,12 +65,14 @@ impl ChainHandle {
     }
 
     /// Waits briefly until the admitted transactions among `results` are executed, and so are on the storage group and
-    /// outlive this node and its batcher. An overloaded chain does not wait, nor does a retryable refusal.
+    /// outlive this node and its batcher. An overloaded chain does not wait, nor do refusals that open a nonce gap.
     ///
     /// If the chain stops meanwhile, its pool is lost, and every result becomes that refusal.
     pub async fn wait_for_execution(&self, results: &mut [Result<Hash, AdmissionError>]) {
-        let has_refusal = results.iter().any(|result| result.as_ref().is_err_and(AdmissionError::is_retryable));
-        if has_refusal || self.is_overloaded() {
+        let opens_gap = |error: &AdmissionError| {
+            error.is_retryable() && !matches!(error, AdmissionError::NonceUsedSpeculatively(_))
+        };
+        if results.iter().any(|result| result.as_ref().is_err_and(opens_gap)) || self.is_overloaded() {
             return;
         }
         let Ok(_permit) = self.chain.execution_waiters.try_acquire() else { return };
@@ -146,12 +148,19 @@ impl ChainHandle {
         &self,
         transactions: Vec<Bytes>,
     ) -> Result<oneshot::Receiver<Vec<AdmissionResult>>, AdmissionError> {
-        let state = self.get_pending_state()?;
+        let (finalized_state, state) = (self.get_finalized_state()?, self.get_pending_state()?);
         let received_at = self.node.runtime.now();
         self.check_load(received_at)?;
         let ((reply, receiver), expects_retries) = (oneshot::channel(), self.expects_retries());
         let admission = &self.chain.admission;
-        admission.queue.lock().push_request(Request { state, transactions, received_at, expects_retries, reply })?;
+        admission.queue.lock().push_request(Request {
+            state,
+            finalized_state,
+            transactions,
+            received_at,
+            expects_retries,
+            reply,
+        })?;
         admission.pushed.notify_one();
         Ok(receiver)
     }

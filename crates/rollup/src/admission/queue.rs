@@ -19,6 +19,7 @@ pub(super) const MAX_JOB_SIZE: usize = 256;
 
 pub(super) struct Request {
     pub state: ChainState,
+    pub finalized_state: ChainState,
     pub transactions: Vec<Bytes>,
     pub received_at: Instant,
     pub expects_retries: bool,

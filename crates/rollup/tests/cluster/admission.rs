@@ -80,6 +80,22 @@ fn f27_finality_stall_is_a_retryable_refusal() {
 }
 
 #[test]
+fn nonce_of_a_block_that_is_not_final_is_a_retryable_refusal() {
+    run_cluster(async |mut cluster| {
+        let (transaction, verifier) = (cluster.sign_payment(SOURCE, SOURCE), cluster.get_chain(VERIFIERS[0], SOURCE));
+        VERIFIERS[1..].iter().for_each(|host| cluster.simulation.kill_process(host));
+        cluster.get_chain(OPERATOR, SOURCE).submit_transactions(vec![transaction.clone()]).await.remove(0).unwrap();
+        cluster.sleep_ms(500).await;
+        let refusal = verifier.submit_transactions(vec![transaction.clone()]).await.remove(0).unwrap_err();
+        assert_eq!((&refusal, refusal.is_retryable()), (&AdmissionError::NonceUsedSpeculatively(0), true));
+        cluster.start_host(VERIFIERS[1]).await;
+        cluster.wait_for_balance(&VERIFIERS[..1], SOURCE, 1).await;
+        let refusal = verifier.submit_transactions(vec![transaction]).await.remove(0).unwrap_err();
+        assert_eq!(refusal, AdmissionError::NonceTooLow { expected: 1, actual: 0 });
+    });
+}
+
+#[test]
 fn f27_missing_verifiers_are_a_retryable_refusal() {
     run_cluster(async |mut cluster| {
         VERIFIERS[1..].iter().for_each(|host| cluster.simulation.kill_process(host));
