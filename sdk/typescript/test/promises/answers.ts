@@ -59,8 +59,10 @@ export class AnswerCheck {
           chain.blocks.findIndex((block) => block?.header?.hash === params[0]),
         );
       case "eth_getStorageValues":
-        return Object.keys(params[0]).forEach((contract) =>
-          this.checkValue(`${contract}/calls`, params[1], BigInt(result[contract][0])),
+        return Object.entries<Hex[]>(params[0]).forEach(([contract, slots]) =>
+          slots.forEach((slot, index) =>
+            this.checkValue(`${contract}/slot-${Number(slot)}`, params[1], BigInt(result[contract][index])),
+          ),
         );
       case "eth_coinbase":
         return this.checkEquality(result, chain.blocks[1].header.miner);
@@ -88,16 +90,10 @@ export class AnswerCheck {
       case "interlane_getMessageStatus":
         return this.checkStatus(result, this.model.messages.get(params[0]));
       case "interlane_getMessageByNonce":
-        return this.checkStatus(
-          result,
-          this.findSentMessage(({ args }) => Number(args.nonce) === params[1] && Number(args.peer) === params[0]),
-        );
+        return this.checkStatus(result, this.findSentMessage(`nonce/${params[0]}/${params[1]}`));
       case "interlane_getMessagesByTransaction":
         if (!result) return this.checkAbsence("the transaction", receipt?.blockNumber);
-        return this.checkStatus(
-          result[0],
-          this.findSentMessage((event) => event.transactionHash === params[0]),
-        );
+        return this.checkStatus(result[0], this.findSentMessage(`hash/${params[0]}`));
       case "interlane_getMessagesByWallet":
         return this.checkWalletPage(params[0], result);
       case "interlane_subscribeOutcomes":
@@ -105,8 +101,8 @@ export class AnswerCheck {
     }
   }
 
-  private findSentMessage(isMatch: (event: ChainModel["events"][number]) => boolean): Message | undefined {
-    const event = this.chain.events.find((event) => event.eventName === "MessageQueued" && isMatch(event));
+  private findSentMessage(eventKey: string): Message | undefined {
+    const event = this.chain.findEvents(eventKey).find(({ eventName }) => eventName === "MessageQueued");
     return event && this.model.messages.get(event.args.id);
   }
 
@@ -161,11 +157,13 @@ export class AnswerCheck {
   }
 
   private checkLogs({ fromBlock, toBlock, topics }: any, logs: any[]) {
-    const [first, last] = [BigInt(fromBlock), isHex(toBlock) ? BigInt(toBlock) : Infinity];
-    const events = this.chain.events.filter(
-      ({ args, blockNumber }) =>
-        (!topics || args.id === topics[1]) && Number(blockNumber) >= first && Number(blockNumber) <= last,
-    );
+    const [first, last] = [Number(fromBlock), isHex(toBlock) ? Number(toBlock) : this.chain.blocks.length];
+    const keys = topics
+      ? [`id/${topics[1]}`]
+      : Array.from({ length: last - first + 1 }, (_, index) => `block/${first + index}`);
+    const events = keys
+      .flatMap((key) => this.chain.findEvents(key))
+      .filter(({ blockNumber }) => Number(blockNumber) >= first && Number(blockNumber) <= last);
     const hashes = [...new Set(events.map((event) => event.transactionHash))];
     const expected = hashes
       .flatMap((hash) => this.chain.receipts.get(hash).logs)
@@ -208,13 +206,14 @@ export class AnswerCheck {
   private checkWalletPage(wallet: Hex, { messages, nextCursor, earliestBlock = 1 }: any) {
     for (const answer of messages) this.checkStatus(answer, this.model.messages.get(answer.id));
     if (nextCursor) return;
-    const missing = this.findSentMessage(
-      ({ args, blockNumber }) =>
+    const missing = this.chain.events.find(
+      ({ eventName, args, blockNumber }) =>
+        eventName === "MessageQueued" &&
         Number(blockNumber) >= earliestBlock &&
         this.model.messages.get(args.id)?.sender === wallet &&
         !messages.some(({ id }: any) => id === args.id),
     );
-    this.checkAbsence("a message", missing?.queued.blockNumber);
+    this.checkAbsence("a message", missing?.blockNumber);
   }
 
   private checkOutcomes(item: any, expectedNumber: number) {

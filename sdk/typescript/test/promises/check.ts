@@ -1,9 +1,10 @@
 /** Checks a record against every promise. A pure function of the record. */
 
+import { keccak256 } from "viem";
 import { AnswerCheck } from "./answers.js";
 import { Freshness } from "./freshness.js";
 import { Model, parseStateRead, type CHECKS, type Report } from "./model.js";
-import { ERROR_CODES, type Action, type Entry, type Exchange, type Setup } from "./record.js";
+import { ERROR_CODES, PRIORITY_REFUSAL, type Action, type Entry, type Exchange, type Setup } from "./record.js";
 
 export type Violation = { check: keyof typeof CHECKS; detail: string; exchange?: Exchange };
 
@@ -60,6 +61,27 @@ function checkStatusOrder(exchanges: Exchange[], report: Report) {
   }
 }
 
+/** Within one batch, nothing that is refused for its priority outranks what passed. Returns the number of such batches. */
+function checkPriorities(model: Model, exchanges: Exchange[], report: Report): number {
+  const batches = new Map<string, { refused: number[]; passed: number[]; exchange: Exchange }>();
+  for (const exchange of exchanges.filter(({ method }) => method === "eth_sendRawTransaction")) {
+    const { node, chainId, startMs, params, error } = exchange;
+    const key = `${node}/${chainId}/${startMs}`;
+    if (!batches.has(key)) batches.set(key, { refused: [], passed: [], exchange });
+    const { maxPriorityFeePerGas = 0n, nonce = 0 } = model.transactions.get(keccak256(params[0]))!;
+    const rank = Number(maxPriorityFeePerGas) * 1_000_000 - nonce;
+    if (!error || error.code === ERROR_CODES.nonceTooLow) batches.get(key)!.passed.push(rank);
+    else if (error.message?.includes(PRIORITY_REFUSAL)) batches.get(key)!.refused.push(rank);
+  }
+  const splitBatches = [...batches.values()].filter(({ refused, passed }) => refused.length > 0 && passed.length > 0);
+  for (const { refused, passed, exchange } of splitBatches) {
+    const [refusedRank, passedRank] = [Math.max(...refused), Math.min(...passed)];
+    if (refusedRank > passedRank)
+      report("priority", `rank ${refusedRank} was refused, and rank ${passedRank} passed`, exchange);
+  }
+  return splitBatches.length;
+}
+
 function countOutcomes({ chainIds: [baseChainId] }: Setup, model: Model): Record<string, number> {
   const messages = [...model.messages.values()];
   const executed = messages.filter(({ delivered }) => delivered?.status === "executed");
@@ -98,6 +120,7 @@ export function checkRecord(entries: Entry[]) {
   checkSupply(setup, exchanges, finalExchanges, report);
   checkStatusOrder(exchanges, report);
   checkDurability(model, finalExchanges, report);
+  const splitBatches = checkPriorities(model, exchanges, report);
 
   const counts = { exchanges: exchanges.length, ...countOutcomes(setup, model) };
   for (const [name, count] of Object.entries(counts)) if (count === 0) report("coverage", `the count of ${name} is 0`);
@@ -106,9 +129,19 @@ export function checkRecord(entries: Entry[]) {
   for (const subject of new Set(exchanges.flatMap(listSubjects))) {
     if (!answered.has(subject)) report("coverage", `every request for ${subject} failed`);
   }
+  const statistics = entries.filter((entry) => entry.type === "statistics");
+  for (const { node, stateMemoryLimitBytes, scratchReadCount } of statistics) {
+    if (stateMemoryLimitBytes === 0 && scratchReadCount === 0)
+      report("coverage", `${node} never read its scratch file`);
+  }
   const countEvents = (expected: Action) => events.filter(({ action }) => action === expected).length;
   const faultCounts = {
     restarts: countEvents("start"),
+    terminations: countEvents("terminate"),
+    registryChanges: countEvents("change"),
+    snapshotImports: statistics.reduce((sum, { snapshotImportCount }) => sum + snapshotImportCount, 0),
+    scratchReads: statistics.reduce((sum, { scratchReadCount }) => sum + scratchReadCount, 0),
+    splitBatches,
     orderedBatches: countEvents("ordered"),
     overloadRefusals: exchanges.filter(
       ({ method, error }) => method === "eth_sendRawTransaction" && error?.code === ERROR_CODES.overloaded,

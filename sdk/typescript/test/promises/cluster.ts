@@ -7,7 +7,7 @@ import { rm } from "node:fs/promises";
 import { join } from "node:path";
 import { promisify } from "node:util";
 import type { Hex } from "viem";
-import type { Endpoint } from "./record.js";
+import type { Action, Endpoint } from "./record.js";
 import type { Recorder } from "./recorder.js";
 
 export type Node = { name: string; role: string; pid: number; dataDir: string; command: string[]; metricsUrl: string };
@@ -34,6 +34,11 @@ function readThreadStates(pid: number): string[] {
 
 const isRunning = ({ pid }: Node) => readThreadStates(pid).length > 0;
 
+export const isReady = ({ metricsUrl }: Node) =>
+  fetch(`${metricsUrl}/ready`, { signal: AbortSignal.timeout(2_000) })
+    .then((response) => response.text().then(() => response.ok))
+    .catch(() => false);
+
 function spawnLogged([program, ...commandArguments]: string[], logPath: string) {
   const log = openSync(logPath, "a");
   const child = spawn(program, commandArguments, { stdio: ["ignore", log, log] });
@@ -47,13 +52,15 @@ async function copyDirectory(source: string, target: string) {
 }
 
 export class Cluster {
-  readonly endpoints: Endpoint[];
+  endpoints: Endpoint[];
+  onEndpointAdded?: (endpoint: Endpoint) => void;
   readonly chainIds: number[];
+  private readonly poolLossCounts = new Map<string, number>();
 
   private constructor(
     readonly network: NetworkFile,
-    private readonly directory: string,
-    private readonly recorder: Recorder,
+    readonly directory: string,
+    readonly recorder: Recorder,
   ) {
     const chains = [network.base, ...network.rollups];
     const findNode = (url: string) =>
@@ -89,8 +96,47 @@ export class Cluster {
     return this.endpoints.filter((endpoint) => endpoint.chainId === chainId);
   }
 
-  async killNode(node: Node) {
-    this.signalNode(node, "kill", "SIGKILL");
+  /** Returns how often an endpoint has lost its transaction pool, by a restart or a change of the registry. */
+  countPoolLosses({ node, chainId }: Omit<Endpoint, "url">): number {
+    return this.poolLossCounts.get(`${node}/${chainId}`) ?? 0;
+  }
+
+  recordPoolLoss(node: string, chainIds = this.chainIds) {
+    for (const chainId of chainIds)
+      this.poolLossCounts.set(`${node}/${chainId}`, this.countPoolLosses({ node, chainId }) + 1);
+  }
+
+  countSnapshotImports(node: Node): number {
+    return readFileSync(this.getLogPath(node), "utf8").split("loaded a snapshot").length - 1;
+  }
+
+  private getLogPath({ name }: Node): string {
+    return join(this.directory, "logs", `${name}.log`);
+  }
+
+  async recordStatistics() {
+    for (const node of this.getNodes("operator", "verifier")) {
+      const metrics = await (await fetch(`${node.metricsUrl}/metrics`)).text();
+      const readMetric = (name: string) => Number(metrics.match(new RegExp(`^${name}\\b.* (\\S+)$`, "m"))![1]);
+      this.recorder.addEntry({
+        type: "statistics",
+        node: node.name,
+        stateMemoryLimitBytes: readMetric("interlane_state_memory_limit_bytes"),
+        scratchReadCount: readMetric("interlane_state_scratch_reads_total"),
+        snapshotImportCount: this.countSnapshotImports(node),
+      });
+    }
+  }
+
+  async removeNode(node: Node) {
+    await this.killNode(node, "SIGTERM");
+    this.network.nodes.splice(this.network.nodes.indexOf(node), 1);
+    this.endpoints = this.endpoints.filter((endpoint) => endpoint.node !== node.name);
+    this.recordPoolLoss(node.name);
+  }
+
+  async killNode(node: Node, signal: NodeJS.Signals = "SIGKILL") {
+    this.signalNode(node, signal === "SIGTERM" ? "terminate" : "kill", signal);
     await this.recorder.waitUntil(`the exit of ${node.name}`, () => !isRunning(node));
   }
 
@@ -103,10 +149,11 @@ export class Cluster {
     if (disk === "old") await copyDirectory(`${node.dataDir}.backup`, node.dataDir);
     if (disk !== "current") this.recorder.addEvent(disk === "old" ? "restore" : "wipe", node.name);
     this.recorder.addEvent("start", node.name);
-    node.pid = spawnLogged(node.command, join(this.directory, "logs", `${node.name}.log`)).pid!;
+    this.recordPoolLoss(node.name);
+    node.pid = spawnLogged(node.command, this.getLogPath(node)).pid!;
   }
 
-  signalNode(node: Node, action: "kill" | "pause" | "resume", signal: NodeJS.Signals) {
+  signalNode(node: Node, action: Action, signal: NodeJS.Signals) {
     if (!isRunning(node)) return this.recorder.addEvent("exit", node.name);
     this.recorder.addEvent(action, node.name);
     process.kill(node.pid, signal);
@@ -125,11 +172,7 @@ export class Cluster {
   /** Returns false if a node has exited or stays unready. Both are recorded. */
   async waitUntilReady(): Promise<boolean> {
     for (const node of this.network.nodes) {
-      const isReady = () =>
-        fetch(`${node.metricsUrl}/ready`, { signal: AbortSignal.timeout(2_000) })
-          .then((response) => response.text().then(() => response.ok))
-          .catch(() => false);
-      if (!(await this.recorder.waitUntil(`readiness of ${node.name}`, () => !isRunning(node) || isReady())))
+      if (!(await this.recorder.waitUntil(`readiness of ${node.name}`, () => !isRunning(node) || isReady(node))))
         return false;
       if (!isRunning(node)) {
         this.recorder.addEvent("exit", node.name);

@@ -1,7 +1,8 @@
 /** The fault schedule: every scenario in a seeded order, repeated until the time is over. */
 
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Cluster, Disk, Node } from "./cluster.js";
+import { addRollup, moveRollup, replaceNode } from "./changes.js";
+import { isReady, type Cluster, type Disk, type Node } from "./cluster.js";
 import type { Load } from "./load.js";
 import type { Random } from "./random.js";
 import { getTimeMs } from "./record.js";
@@ -9,15 +10,22 @@ import { getTimeMs } from "./record.js";
 const ROLES = ["base", "sequencer", "operator", "verifier", "relayer"];
 
 function createScenarios(cluster: Cluster, load: Load, random: Random): Record<string, () => Promise<unknown>> {
-  const pickOnePerRole = () => ROLES.map((role) => random.pickItem(cluster.getNodes(role)));
+  const pickNode = (role: string) => random.pickItem(cluster.getNodes(role));
+  const pickOnePerRole = () => ROLES.map(pickNode);
   const pickRollup = () => random.pickItem(cluster.chainIds.slice(1));
-  const restartNodes = async (nodes: Node[], disk: Disk = "current", downtimeMs = random.drawInteger(0, 3_000)) => {
-    await Promise.all(nodes.map((node) => cluster.killNode(node)));
+  const restartNodes = async (
+    nodes: Node[],
+    disk: Disk = "current",
+    downtimeMs = random.drawInteger(0, 3_000),
+    signal?: NodeJS.Signals,
+  ) => {
+    await Promise.all(nodes.map((node) => cluster.killNode(node, signal)));
     await sleep(downtimeMs);
     await Promise.all(
       nodes.map((node) => sleep(random.drawInteger(0, 1_000)).then(() => cluster.startNode(node, disk))),
     );
   };
+  const terminateNodes = (nodes: Node[]) => restartNodes(nodes, "current", 0, "SIGTERM");
   const pauseNodes = async (nodes: Node[], durationMs = random.drawInteger(500, 9_000)) => {
     nodes.forEach((node) => cluster.signalNode(node, "pause", "SIGSTOP"));
     await sleep(durationMs);
@@ -28,17 +36,51 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
     const node = cluster.network.nodes.find(({ name }) => name === endpoint.node)!;
     return load.sendBatchBeforeFault(endpoint, random.forkStream(), () => restartNodes([...otherNodes, node]));
   };
+  const runDuringOverload = async (runTask: (chainId: number) => Promise<void>) => {
+    const chainId = pickRollup();
+    await Promise.all([load.overloadChain(chainId, random.forkStream()), runTask(chainId)]);
+    // A chain counts as overloaded for about 2 s longer, and meanwhile answers batches at admission.
+    await sleep(3_000);
+  };
   return {
     "kill-node-after-batch-answer": () => killAfterBatchAnswer([]),
     "kill-node-and-sequencers-after-batch-answer": () => killAfterBatchAnswer(cluster.getNodes("sequencer")),
-    "wipe-one-per-role-during-overload": async () => {
-      await Promise.all([
-        load.overloadChain(pickRollup(), random.forkStream()),
-        sleep(4_000).then(() => restartNodes(pickOnePerRole(), "empty")),
-      ]);
-      // A chain counts as overloaded for about 2 s longer, and meanwhile answers batches at admission.
-      await sleep(3_000);
+    "wipe-one-per-role-during-overload": () =>
+      runDuringOverload(() => sleep(4_000).then(() => restartNodes(pickOnePerRole(), "empty"))),
+    "flood-during-overload": () =>
+      runDuringOverload((chainId) =>
+        load.floodEndpoint(random.pickItem(cluster.getEndpoints(chainId)), random.forkStream()),
+      ),
+    "terminate-each-node": async () => {
+      for (const node of random.shuffleItems(cluster.network.nodes)) {
+        await terminateNodes([node]);
+        if (!(await cluster.waitUntilReady())) return;
+      }
     },
+    "terminate-one-per-role": () => terminateNodes(pickOnePerRole()),
+    "terminate-all": () => terminateNodes(cluster.network.nodes),
+    // The kill comes before, during or after the first checkpoint of the imported state.
+    "kill-after-snapshot-import": () =>
+      Promise.all(
+        ["operator", "verifier"].map(async (role) => {
+          const node = pickNode(role);
+          for (const disk of ["old", "empty"] as const) {
+            const importCount = cluster.countSnapshotImports(node);
+            await restartNodes([node], disk, 0);
+            await cluster.recorder.waitUntil(
+              `the recovery of ${node.name}`,
+              () => cluster.countSnapshotImports(node) > importCount || isReady(node),
+            );
+            await sleep(random.drawInteger(0, random.pickItem([20, 3_000])));
+            await restartNodes([node], "current", 0);
+            await cluster.recorder.waitUntil(`readiness of ${node.name}`, () => isReady(node));
+          }
+        }),
+      ),
+    "add-rollup": () => addRollup(cluster, pickNode("operator")),
+    "move-rollup": () => moveRollup(cluster, pickRollup(), random),
+    "replace-sequencer": () => replaceNode(cluster, pickNode("sequencer")),
+    "replace-verifier": () => replaceNode(cluster, pickNode("verifier")),
     "kill-one-per-role": () => restartNodes(pickOnePerRole()),
     "pause-one-per-role": () => pauseNodes(pickOnePerRole()),
     "wipe-one-per-role": () => restartNodes(pickOnePerRole(), "empty"),

@@ -14,7 +14,7 @@ import {
 import { privateKeyToAccount, type PrivateKeyAccount } from "viem/accounts";
 import type { Cluster } from "./cluster.js";
 import { Random } from "./random.js";
-import { ERROR_CODES, GATEWAY, GATEWAY_ABI, type Endpoint } from "./record.js";
+import { ERROR_CODES, FILLED_SLOT_COUNT, GATEWAY, GATEWAY_ABI, type Endpoint } from "./record.js";
 import type { Recorder } from "./recorder.js";
 
 const SENDERS_PER_CHAIN = 6;
@@ -25,15 +25,22 @@ const BATCH_TIMEOUT_MS = 250;
 const EXPENSIVE_CALL: Call = { data: `0x5b60205f20505f56${"00".repeat(3_000)}`, gas: 5_000_000n };
 // Both recipients increment storage slot 0. The first then returns the call's selector, and the second reverts.
 const RECIPIENT_CODES = ["5f546001015f5560045f5f3760205ff3", "5f546001015f555f5ffd000000000000"];
+const FILL_STORAGE_CODE = `61${FILLED_SLOT_COUNT.toString(16).padStart(4, "0")}5b808055600190038060035750`;
 /** Returns the creation code for 16 bytes of runtime code. */
-const createInitCode = (code: string): Hex => `0x6f${code}5f5260106010f3`;
+const createInitCode = (code: string): Hex => `0x${FILL_STORAGE_CODE}6f${code}5f5260106010f3`;
 
-type Call = { to?: Hex; value?: bigint; data?: Hex; gas?: bigint };
-/** The transactions that compete for one nonce, and the process that accepted the first of them. */
-type Submission = { variants: Hex[]; acceptor?: { node: string; pid: number }; isOrdered?: boolean };
+type Call = { to?: Hex; value?: bigint; data?: Hex; gas?: bigint; maxPriorityFeePerGas?: bigint };
+/** The transactions that compete for one nonce, and the pool that accepted the first of them. */
+type Submission = { variants: Hex[]; acceptor?: { endpoint: Endpoint; poolLossCount: number }; isOrdered?: boolean };
 
 const signCall = (account: PrivateKeyAccount, chainId: number, nonce: number, call: Call) =>
-  account.signTransaction({ chainId, nonce, gas: 300_000n, maxFeePerGas: 1n, ...call });
+  account.signTransaction({
+    chainId,
+    nonce,
+    gas: 300_000n,
+    maxFeePerGas: 1n + (call.maxPriorityFeePerGas ?? 0n),
+    ...call,
+  });
 
 export class Load {
   isStopping = false;
@@ -62,7 +69,7 @@ export class Load {
         const raw = await account.signTransaction({
           chainId,
           nonce,
-          gas: 200_000n,
+          gas: 12_000_000n,
           maxFeePerGas: 1n,
           data: createInitCode(code),
         });
@@ -113,6 +120,15 @@ export class Load {
     await this.recorder.waitUntil(`the backlog of chain ${chainId}`, () => submitMissing().then(() => hasReceipts));
   }
 
+  /** Sends 1,000 old transactions a second for 8 s. A node refuses by priority only above 200 a second. */
+  async floodEndpoint(endpoint: Endpoint, random: Random) {
+    const confirmed = this.confirmed.get(endpoint.chainId)!;
+    for (let batchIndex = 0; batchIndex < 80; batchIndex++, await sleep(100)) {
+      const copies = Array.from({ length: 100 }, () => ({ variants: [random.pickItem(confirmed).raw] }));
+      void this.submitBatch(endpoint, copies);
+    }
+  }
+
   private signScenarioCalls(chainId: number, calls: Call[]): Promise<Submission[]> {
     const account = privateKeyToAccount(this.cluster.network.accounts[SCENARIO_ACCOUNT_INDEX].privateKey);
     const firstNonce = this.scenarioNonces.get(chainId) ?? 0;
@@ -160,7 +176,11 @@ export class Load {
     const account = privateKeyToAccount(this.cluster.network.accounts[accountIndex].privateKey);
     const pickEndpoint = () => random.pickItem(this.cluster.getEndpoints(chainId));
     const sendCopy = (raw: Hex) => void this.recorder.sendRequest(pickEndpoint(), "eth_sendRawTransaction", raw);
-    const signNonce = (nonce: number) => signCall(account, chainId, nonce, this.createCall(chainId, random));
+    const signNonce = (nonce: number) =>
+      signCall(account, chainId, nonce, {
+        ...this.createCall(chainId, random),
+        maxPriorityFeePerGas: random.pickItem([0n, 0n, 1n, 2n]),
+      });
     for (let nonce = 0; !this.isStopping; await sleep(random.drawInteger(0, 600))) {
       const submissions: Submission[] = [];
       const endpoint = pickEndpoint();
@@ -189,19 +209,15 @@ export class Load {
     }
   }
 
-  private getPid(name: string): number {
-    return this.cluster.network.nodes.find((node) => node.name === name)!.pid;
-  }
-
   private async submitTransaction(endpoint: Endpoint, submission: Submission): Promise<boolean> {
-    const acceptor = { node: endpoint.node, pid: this.getPid(endpoint.node) };
+    const acceptor = { endpoint, poolLossCount: this.cluster.countPoolLosses(endpoint) };
     const { error } = await this.recorder.sendRequest(endpoint, "eth_sendRawTransaction", submission.variants[0]);
     if (!error) submission.acceptor = acceptor;
     return !error;
   }
 
   private async submitBatch(endpoint: Endpoint, submissions: Submission[]) {
-    const acceptor = { node: endpoint.node, pid: this.getPid(endpoint.node) };
+    const acceptor = { endpoint, poolLossCount: this.cluster.countPoolLosses(endpoint) };
     const exchanges = await this.recorder.sendBatch(
       endpoint,
       submissions.map(({ variants }) => ["eth_sendRawTransaction", variants[0]]),
@@ -212,9 +228,9 @@ export class Load {
     return exchanges;
   }
 
-  /** Only a restart of the accepting process needs a resend, so a transaction that a live node drops never resolves. */
+  /** Only the loss of the accepting pool needs a resend, so a transaction that a live node drops never resolves. */
   private needsSubmission({ acceptor, isOrdered }: Submission): boolean {
-    return !isOrdered && (!acceptor || acceptor.pid !== this.getPid(acceptor.node));
+    return !isOrdered && (!acceptor || acceptor.poolLossCount !== this.cluster.countPoolLosses(acceptor.endpoint));
   }
 
   private async waitForReceipts(chainId: number, submissions: Submission[], random: Random) {

@@ -75,11 +75,10 @@ async function recordRun(seed: number, durationMs: number, outputDirectory: stri
   ];
   const setup: Setup = { type: "setup", seed, chainIds, assets: network.assets.map(({ address }) => address), holders };
   recorder.addEntry(setup);
-  const readers = chainIds.map(
-    (chainId) => new ChainReader(chainId, cluster.getEndpoints(chainId), recorder, setup, load),
-  );
+  const readers = chainIds.map((chainId) => new ChainReader(chainId, cluster, recorder, setup, load));
   await Promise.all(readers.map((reader) => reader.readBalances()));
-  readers.forEach((reader) => reader.startReaders());
+  cluster.onEndpointAdded = (endpoint) => readers[chainIds.indexOf(endpoint.chainId)].startReaders(endpoint);
+  cluster.endpoints.forEach(cluster.onEndpointAdded);
   await recorder.waitForTask("the deployment of the recipients", load.deployRecipients());
 
   const clients = load.runClients();
@@ -91,7 +90,7 @@ async function recordRun(seed: number, durationMs: number, outputDirectory: stri
   readers.forEach((reader) => (reader.isStopping = true));
   recorder.addEvent("final-read", "every endpoint");
   await Promise.all(readers.map((reader) => reader.readBalances().then(() => reader.readHistory())));
-  await cluster.waitUntilReady();
+  if (await cluster.waitUntilReady()) await cluster.recordStatistics();
   await recorder.closeFile();
   await cluster.stopNodes();
   return recordPath;

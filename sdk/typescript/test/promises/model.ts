@@ -13,7 +13,7 @@ import {
   zeroAddress,
   type Hex,
 } from "viem";
-import { GATEWAY, GATEWAY_ABI, type Exchange, type Setup } from "./record.js";
+import { FILLED_SLOT_COUNT, GATEWAY, GATEWAY_ABI, type Exchange, type Setup } from "./record.js";
 
 export const MAX_CLOCK_SKEW_MS = 500;
 const SEND_SELECTOR = toFunctionSelector(GATEWAY_ABI[0]);
@@ -26,12 +26,13 @@ export const CHECKS = {
   outcome: "P4: a message executes or is refunded, never both",
   deadline: "P4: a message executes before its deadline, and expires only after it",
   supply: "P5: real balances add up to the initial supply",
-  balance: "P5: each balance, nonce and call count equals the replay",
+  balance: "P5: each balance, nonce and storage value equals the replay",
   finality: "P6: a final answer never changes",
   omission: "P6: a final item is never answered with null or left out",
   durability: "P6: in the end every endpoint serves every final block",
   freshness: "P6: no answer is stale",
   refusal: "an error is documented, and a permanent one is true",
+  priority: "an overloaded chain prefers higher gas prices, then lower nonces",
   coverage: "the run exercised every outcome and endpoint",
 };
 export type Report = (check: keyof typeof CHECKS, detail: string, exchange?: Exchange) => void;
@@ -55,7 +56,7 @@ export function parseStateRead({ method, params }: Exchange): { key: string; blo
   if (method === "eth_getBalance") return { key: `${params[0]}/${zeroAddress}`, block };
   if (method === "eth_call") return { key: `0x${params[0].data.slice(-40)}/${params[0].to}`, block };
   if (method === "eth_getTransactionCount") return { key: `${params[0]}/nonce`, block };
-  if (method === "eth_getStorageAt") return { key: `${params[0]}/calls`, block };
+  if (method === "eth_getStorageAt") return { key: `${params[0]}/slot-0`, block };
 }
 
 export const parseGatewayEvents = (logs: any[]) =>
@@ -76,9 +77,26 @@ export class ChainModel {
   readonly receipts = new Map<Hex, any>();
   readonly events: GatewayEvent[] = [];
   acceptingContract?: Hex;
+  private readonly eventIndex = new Map<string, GatewayEvent[]>();
   private readonly versions = new Map<string, { blockNumber: number; value: bigint }[]>();
 
   constructor(readonly chainId: number) {}
+
+  addEvent(event: GatewayEvent) {
+    const { args, blockNumber, transactionHash } = event;
+    this.events.push(event);
+    for (const key of [
+      `id/${args.id}`,
+      `block/${Number(blockNumber)}`,
+      `hash/${transactionHash}`,
+      `nonce/${args.peer}/${args.nonce}`,
+    ])
+      this.eventIndex.set(key, [...this.findEvents(key), event]);
+  }
+
+  findEvents(key: string): GatewayEvent[] {
+    return this.eventIndex.get(key) ?? [];
+  }
 
   /** Adds `amount` to the value of `key`, and returns the previous value. */
   addValue(key: string, blockNumber: number, amount: bigint): bigint {
@@ -170,7 +188,7 @@ export class Model {
         if (chain.receipts.has(hash)) this.report("once", `transaction ${hash} executes again in ${subject}`);
         chain.receipts.set(hash, receipt);
         const events = parseGatewayEvents(receipt.logs);
-        chain.events.push(...events);
+        events.forEach((event) => chain.addEvent(event));
         this.indexMessage(
           chain.chainId,
           receipt,
@@ -217,7 +235,7 @@ export class Model {
     const transaction = this.transactions.get(hash);
     if (transaction?.chainId !== chain.chainId)
       return this.report("origin", `no wallet signed ${hash} for chain ${chain.chainId}`);
-    const { nonce = 0, to, value = 0n, data } = transaction;
+    const { nonce = 0, to, value = 0n, data, maxPriorityFeePerGas = 0n } = transaction;
     const expectedNonce = Number(chain.addValue(`${from}/nonce`, number, 1n));
     if (nonce !== expectedNonce)
       this.report("order", `transaction ${hash} has nonce ${nonce}, expected ${expectedNonce}`);
@@ -225,10 +243,17 @@ export class Model {
       chain.addBalance(from, asset, number, -amount);
       chain.addBalance(recipient, asset, number, amount);
     };
-    transferValue(chain.blocks[number].header.miner, zeroAddress, BigInt(receipt.gasUsed));
+    transferValue(
+      chain.blocks[number].header.miner,
+      zeroAddress,
+      BigInt(receipt.gasUsed) * (1n + maxPriorityFeePerGas),
+    );
     if (receipt.status !== "0x1" || to === GATEWAY) return;
-    if (!to) chain.acceptingContract ??= receipt.contractAddress;
-    else if (!data) transferValue(to, zeroAddress, value);
+    if (!to) {
+      chain.acceptingContract ??= receipt.contractAddress;
+      for (let slot = 1n; slot <= FILLED_SLOT_COUNT; slot++)
+        chain.addValue(`${receipt.contractAddress}/slot-${slot}`, number, slot);
+    } else if (!data) transferValue(to, zeroAddress, value);
     else {
       const [recipient, amount] = decodeFunctionData({ abi: erc20Abi, data }).args as [Hex, bigint];
       transferValue(recipient, to, amount);
@@ -261,7 +286,7 @@ export class Model {
       this.report("outcome", `${subject} is ${status}, expected ${expectedStatus}`);
     if (status !== "executed") return;
     chain.addBalance(recipient, asset, blockNumber, amount);
-    if (isCall) chain.addValue(`${recipient}/calls`, blockNumber, 1n);
+    if (isCall) chain.addValue(`${recipient}/slot-0`, blockNumber, 1n);
   }
 
   private checkDeadline({ id, deadlineMs, source, queued }: Message, block: Block, status: string) {

@@ -1,8 +1,8 @@
 /** Shows that every check can fail: each mutation alters a real record, and its check must report more violations. */
 
-import { encodeEventTopics, pad, toHex, zeroHash } from "viem";
+import { encodeEventTopics, pad, parseTransaction, toHex, zeroHash } from "viem";
 import { checkRecord, type Violation } from "./check.js";
-import { GATEWAY_ABI, type Entry, type Exchange } from "./record.js";
+import { ERROR_CODES, GATEWAY_ABI, PRIORITY_REFUSAL, type Entry, type Exchange } from "./record.js";
 
 type EventName = Extract<(typeof GATEWAY_ABI)[number], { type: "event" }>["name"];
 const getTopic = (eventName: EventName) => encodeEventTopics({ abi: GATEWAY_ABI, eventName })[0];
@@ -117,6 +117,25 @@ const MUTATIONS: [Violation["check"], string, (record: RecordCopy) => unknown][]
     "refusal",
     "a read gets an internal error",
     (record) => (record.selectLast("eth_getLogs").error = { code: -32603, message: "internal error" }),
+  ],
+  [
+    "priority",
+    "the highest gas price is refused",
+    (record) =>
+      record
+        .selectExchanges(
+          "eth_sendRawTransaction",
+          ({ params }) => parseTransaction(params[0]).maxPriorityFeePerGas === 2n,
+        )
+        .forEach((exchange) => (exchange.error = { code: ERROR_CODES.overloaded, message: PRIORITY_REFUSAL })),
+  ],
+  [
+    "balance",
+    "a value from a constructor changes",
+    (record) =>
+      record
+        .selectExchanges("eth_getStorageValues")
+        .forEach(({ result }) => (Object.values<string[]>(result)[0][1] = "0xffffff")),
   ],
   [
     "coverage",

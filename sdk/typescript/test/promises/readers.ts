@@ -3,9 +3,18 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { encodeFunctionData, erc20Abi, toHex, zeroAddress, zeroHash, type Hex } from "viem";
 import WebSocket from "ws";
+import type { Cluster } from "./cluster.js";
 import type { Load } from "./load.js";
 import { Random } from "./random.js";
-import { ERROR_CODES, GATEWAY, getTimeMs, type Endpoint, type Exchange, type Setup } from "./record.js";
+import {
+  ERROR_CODES,
+  FILLED_SLOT_COUNT,
+  GATEWAY,
+  getTimeMs,
+  type Endpoint,
+  type Exchange,
+  type Setup,
+} from "./record.js";
 import type { Recorder, Request } from "./recorder.js";
 
 const BATCH_SIZE = 100;
@@ -45,19 +54,21 @@ export class ChainReader {
 
   constructor(
     readonly chainId: number,
-    private readonly endpoints: Endpoint[],
+    private readonly cluster: Cluster,
     private readonly recorder: Recorder,
     private readonly setup: Setup,
     private readonly load: Load,
   ) {}
 
-  startReaders() {
-    for (const endpoint of this.endpoints) {
-      void this.followBlocks(endpoint);
-      void this.followOutcomes(endpoint);
-      void this.followReceipts(endpoint);
-      void this.sampleAnswers(endpoint);
-    }
+  private get endpoints(): Endpoint[] {
+    return this.cluster.getEndpoints(this.chainId);
+  }
+
+  startReaders(endpoint: Endpoint) {
+    void this.followBlocks(endpoint);
+    void this.followOutcomes(endpoint);
+    void this.followReceipts(endpoint);
+    void this.sampleAnswers(endpoint);
   }
 
   async readBalances() {
@@ -104,7 +115,7 @@ export class ChainReader {
 
   /** Polls often, to get the first answers of a restarted node. */
   private async followBlocks(endpoint: Endpoint) {
-    for (; !this.isStopping; await sleep(80)) {
+    for (; !this.isStopping && this.endpoints.includes(endpoint); await sleep(80)) {
       const latestNumber = Number((await this.recorder.sendRequest(endpoint, "eth_blockNumber")).result ?? 0);
       const length = Math.min(latestNumber - this.recordedNumber, BATCH_SIZE / 2);
       if (length <= 0) continue;
@@ -154,9 +165,9 @@ export class ChainReader {
     await new Promise((resolve) => socket.on("close", resolve));
   }
 
-  /** Records each item with the block number that it must start at. Runs until the process exits. */
+  /** Records each item with the block number that it must start at. */
   private async followOutcomes(endpoint: Endpoint) {
-    for (const cursor = { fromBlock: 1 }; ; await sleep(300)) {
+    for (const cursor = { fromBlock: 1 }; this.endpoints.includes(endpoint); await sleep(300)) {
       await this.recordSubscription(endpoint, ["interlane_subscribeOutcomes", cursor], cursor, ({ result, error }) => {
         if (result?.length) cursor.fromBlock = result.at(-1).number + 1;
         if (error?.code === ERROR_CODES.pruned) cursor.fromBlock = Math.max(cursor.fromBlock, this.recordedNumber);
@@ -166,7 +177,7 @@ export class ChainReader {
 
   /** Records each item with the block number that follows the previous item of its connection. */
   private async followReceipts(endpoint: Endpoint) {
-    for (; ; await sleep(300)) {
+    for (; this.endpoints.includes(endpoint); await sleep(300)) {
       const cursor: { fromBlock?: number } = {};
       await this.recordSubscription(endpoint, ["eth_subscribe", "transactionReceipts"], cursor, ({ result }) => {
         if (result?.length) cursor.fromBlock = Number(result.at(-1).blockNumber) + 1;
@@ -178,10 +189,11 @@ export class ChainReader {
     const random = new Random(`${this.setup.seed}/reader/${this.chainId}/${endpoint.node}`);
     const pickOldOrRecent = <T>(items: T[]) => random.pickItem(random.drawBoolean(50) ? items : items.slice(-10));
     const confirmed = this.load.confirmed.get(this.chainId)!;
-    for (; !this.isStopping; await sleep(300)) {
+    for (; !this.isStopping && this.endpoints.includes(endpoint); await sleep(300)) {
       if (confirmed.length === 0 || this.messageIds.length === 0) continue;
       const number = random.drawInteger(1, this.recordedNumber + 1);
       const wallet = random.pickItem(this.load.wallets);
+      const slot = toHex(random.drawInteger(1, FILLED_SLOT_COUNT + 50), { size: 32 });
       const { hash } = pickOldOrRecent(confirmed);
       const id = pickOldOrRecent(this.messageIds);
       const [{ result: latestBlock }] = await this.recorder.sendBatch(endpoint, [
@@ -209,7 +221,7 @@ export class ChainReader {
         ["eth_getHeaderByHash", pickOldOrRecent(this.blockHashes)],
         [
           "eth_getStorageValues",
-          Object.fromEntries(this.load.contracts.map((contract) => [contract, [zeroHash]])),
+          Object.fromEntries(this.load.contracts.map((contract) => [contract, [zeroHash, slot]])),
           "latest",
         ],
         [random.pickItem(["eth_coinbase", "eth_baseFee"])],

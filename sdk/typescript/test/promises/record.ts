@@ -23,6 +23,10 @@ export const ERROR_CODES = {
   nonceTooLow: -32021,
 };
 
+export const PRIORITY_REFUSAL = "prefers higher gas prices";
+/** A recipient's constructor sets the storage slots from 1 to this one to their own numbers. Slot 0 counts calls. */
+export const FILLED_SLOT_COUNT = 512;
+
 export type Endpoint = { node: string; chainId: number; url: string };
 
 /** One request with its reply, or one subscription item. */
@@ -45,9 +49,28 @@ export type Setup = { type: "setup"; seed: number; chainIds: number[]; assets: H
  * last fault and the last transaction.
  */
 export type Action =
-  "kill" | "start" | "pause" | "resume" | "wipe" | "restore" | "exit" | "timeout" | "ordered" | "final-read";
+  | "kill"
+  | "terminate"
+  | "change"
+  | "start"
+  | "pause"
+  | "resume"
+  | "wipe"
+  | "restore"
+  | "exit"
+  | "timeout"
+  | "ordered"
+  | "final-read";
 export type RunEvent = { type: "event"; action: Action; subject: string; timeMs: number };
-export type Entry = Setup | Exchange | RunEvent;
+/** Shows which mechanisms a rollup node has used. `scratchReadCount` covers only its last process. */
+export type Statistics = {
+  type: "statistics";
+  node: string;
+  stateMemoryLimitBytes: number;
+  scratchReadCount: number;
+  snapshotImportCount: number;
+};
+export type Entry = Setup | Exchange | RunEvent | Statistics;
 
 /** Unix time from a monotonic clock. */
 export const getTimeMs = () => performance.timeOrigin + performance.now();

@@ -1,0 +1,91 @@
+/** Changes the registry of a devnet with the commands of `docs/operations.md`. */
+
+import { execFile } from "node:child_process";
+import { mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import { interlaneBinary } from "../support/devnet.js";
+import type { Cluster, Node } from "./cluster.js";
+import type { Random } from "./random.js";
+
+const getMetricsPort = ({ metricsUrl }: Node) => Number(new URL(metricsUrl).port);
+
+async function runCommand({ directory }: Cluster, command: string): Promise<string> {
+  return (await promisify(execFile)(interlaneBinary, command.split(" "), { cwd: directory })).stdout;
+}
+
+const readRegistry = async (cluster: Cluster) =>
+  JSON.parse(await runCommand(cluster, "registry --network network.json"));
+
+/** Returns the public keys of `nodes`, separated by spaces. Generates a key that does not exist. */
+async function readKeys(cluster: Cluster, ...nodes: Node[]): Promise<string> {
+  const outputs = await Promise.all(nodes.map(({ name }) => runCommand(cluster, `keygen --key keys/${name}/node.key`)));
+  return outputs.map((output) => output.trim()).join(" ");
+}
+
+async function applyChange(cluster: Cluster, operation: string) {
+  for (const step of [operation, "sign --key keys/governor.key", "submit"])
+    await runCommand(cluster, `change --network network.json ${step}`);
+  rmSync(join(cluster.directory, "change.json"), { force: true });
+  cluster.recorder.addEvent("change", operation);
+}
+
+/** The new rollup gets no traffic, but the readiness of its nodes depends on it from now on. */
+export async function addRollup(cluster: Cluster, operator: Node) {
+  const { id, feeAccount } = (await readRegistry(cluster)).chains.at(-1);
+  const verifiers = await readKeys(cluster, ...cluster.getNodes("verifier"));
+  const nodes = `--operators ${await readKeys(cluster, operator)} --verifiers ${verifiers}`;
+  await applyChange(
+    cluster,
+    `add-rollup --name added-${id + 1} --chain-id ${id + 1} --fee-account ${feeAccount} ${nodes}`,
+  );
+}
+
+/** Moves a rollup to another operator, and then assigns it to its former operators too. */
+export async function moveRollup(cluster: Cluster, chainId: number, random: Random) {
+  const operators = cluster.getNodes("operator");
+  const former = operators.filter(({ name }) => cluster.getEndpoints(chainId).some(({ node }) => node === name));
+  const target = random.pickItem(operators.filter((node) => node !== former[0]));
+  const removed = former.filter((node) => node !== target);
+  const setOperators = async (...nodes: Node[]) =>
+    applyChange(cluster, `set-operators --rollup ${chainId} --operators ${await readKeys(cluster, ...nodes)}`);
+  if (!former.includes(target)) addEndpoint(cluster, target, chainId);
+  await setOperators(target);
+  await sleep(random.drawInteger(3_000, 9_000));
+  for (const { name } of removed) cluster.recordPoolLoss(name, [chainId]);
+  await setOperators(target, ...removed);
+}
+
+/** Replaces a sequencer or verifier by a new node, and stops `oldNode` once the change has taken effect. */
+export async function replaceNode(cluster: Cluster, oldNode: Node) {
+  const { nodes } = cluster.network;
+  const [oldPort, port] = [getMetricsPort(oldNode), Math.max(...nodes.map(getMetricsPort)) + 3];
+  const renameNode = (text: string) =>
+    text
+      .replaceAll(oldNode.name, `${oldNode.role}-${port}`)
+      .replace(
+        /(?<=(?:(?:peer|rpc|metrics) = "|http:\/\/)127\.0\.0\.1:)\d+/g,
+        (old) => `${Number(old) - oldPort + port}`,
+      );
+  const node: Node = JSON.parse(renameNode(JSON.stringify(oldNode)));
+  writeFileSync(node.command.at(-1)!, renameNode(readFileSync(oldNode.command.at(-1)!, "utf8")));
+  mkdirSync(join(cluster.directory, "keys", node.name));
+  const keys = `--old ${await readKeys(cluster, oldNode)} --new ${await readKeys(cluster, node)}@127.0.0.1:${port - 2}`;
+  await cluster.startNode(node, "empty");
+  nodes.push(node);
+  for (const { chainId } of cluster.endpoints.filter((endpoint) => endpoint.node === oldNode.name))
+    addEndpoint(cluster, node, chainId);
+  await applyChange(cluster, `replace-${node.role} ${keys}`);
+  await cluster.recorder.waitUntil(`the replacement of ${oldNode.name}`, async () => {
+    await sleep(1_000);
+    return (await readRegistry(cluster)).scheduled.length === 0;
+  });
+  await cluster.removeNode(oldNode);
+}
+
+function addEndpoint(cluster: Cluster, node: Node, chainId: number) {
+  const endpoint = { node: node.name, chainId, url: `http://127.0.0.1:${getMetricsPort(node) - 1}/${chainId}` };
+  cluster.endpoints.push(endpoint);
+  cluster.onEndpointAdded?.(endpoint);
+}
