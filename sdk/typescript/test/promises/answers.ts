@@ -249,6 +249,7 @@ export class AnswerCheck {
       const { header, outcomes } = this.chain.blocks[Number(receipt.blockNumber)];
       if (
         code === nonceTooLow &&
+        Number(receipt.blockNumber) <= this.maximumNumber &&
         (outcomes?.timestampMs ?? Number(header.timestamp) * 1000) <= endMs + MAX_CLOCK_SKEW_MS
       )
         return;

@@ -70,7 +70,7 @@ function checkPriorities(model: Model, exchanges: Exchange[], report: Report): n
     if (!batches.has(key)) batches.set(key, { refused: [], passed: [], exchange });
     const { maxPriorityFeePerGas = 0n, nonce = 0 } = model.transactions.get(keccak256(params[0]))!;
     const rank = Number(maxPriorityFeePerGas) * 1_000_000 - nonce;
-    if (!error || error.code === ERROR_CODES.nonceTooLow) batches.get(key)!.passed.push(rank);
+    if (!error || error.message?.startsWith("nonce too low")) batches.get(key)!.passed.push(rank);
     else if (error.message?.includes(PRIORITY_REFUSAL)) batches.get(key)!.refused.push(rank);
   }
   const splitBatches = [...batches.values()].filter(({ refused, passed }) => refused.length > 0 && passed.length > 0);
