@@ -91,7 +91,7 @@ After the fix of 11, seeds 103 (70 s), 106 and 107 (60 s each) passed with `snap
 race is rare, and the shorter run of 103 ends before the point of its failure. `a_query_that_spans_the_end_of_a_backfill_reports_the_blocks_that_it_missed`
 in `crates/rpc` now reproduces that order of events directly.
 
-Judging scans all events for each log or status query, so it is quadratic: a 330 s record took about 5 minutes.
+Judging scanned all events for each log or status query, so it was quadratic: a 330 s record took about 5 minutes.
 
 ## The check of the changes after 0.1.0
 
@@ -131,16 +131,85 @@ Two observations are not violations:
   took 2 to 16 s with no overload before them. Executing the expensive blocks again is the likely cause, but that was not
   confirmed.
 
+One more run, with seed 211 and `snapshots.toml`, checked `a89b6fe`. All 14 checks passed, over 632,136 replies and 298 restarts.
+
+## The check of the changes after 0.2.0
+
+A further model instance, which wrote none of the product, added 9 scenarios, a check and a settings file.
+
+| Source | New promise or mechanism | How it is exercised | Check |
+|---|---|---|---|
+| `operations.md` | A state on disk gives the same answers | `state-on-disk.toml` sets the memory limit to 0. Each rollup gets 1,024 storage slots, which the readers sample | `balance`, `finality`; `coverage` needs scratch reads on every node |
+| P6 | An imported snapshot survives a kill | A node with an old, then an empty disk is killed 0 to 3 s after its import | `balance`, `durability`, `freshness` |
+| `operations.md` | SIGTERM is as safe as SIGKILL | A rolling restart of all nodes; one of each role at once; all at once | All |
+| `operations.md` | The registry changes without a restart | Add a rollup, move one to another operator and back, replace a sequencer and a verifier. New endpoints get load and readers before the change | All |
+| `rpc.md` | An overloaded chain prefers higher gas prices, then lower nonces | 1,000 old transactions a second go to one endpoint of an overloaded chain | `priority` |
+| `rpc.md` | A priority fee is charged | Wallets pay three gas prices | `balance`, `supply` |
+
+The threshold of refusals moves with the load, so `priority` compares only within a batch. A batch that is refused in
+part is called split below. A wallet now also resends when the registry takes the rollup from the node that accepted its
+transaction. `--mutate` detected 25 of 25 alterations of seed 293. An index of events cut the time to judge 412,756 replies
+from 82 s, under a profiler, to 28 s (one run each).
+
+### Finding 12: a permanent refusal that was not true
+
+In seed 294, a verifier answered a copy of a transaction with -32021, "nonce too low", which says not to retry. Only a
+speculative block had used that nonce. Every node got SIGTERM 9 to 35 ms later, and the block was lost. After 1.3 s the same
+verifier accepted the same bytes. A wallet that obeyed the error would have left its payment unsent and its later nonces
+behind a gap. Release 0.2.0 has the same comparison. Since `3c6b567`, such a nonce gets the retryable -32005.
+
+It was 1 of 1,482,516 replies, and seeds 301 to 306 then passed without the fix: the rule noticed the refusal only if the
+block was lost. So passing runs would have said nothing about the fix. The rule now also requires that the endpoint has
+finalized the block. Without the fix, that fails 22 times in a run of 15 s.
+
+### Runs
+
+Up to four ran at a time, on a busy machine. Seeds 291 to 293, which passed, served to develop the scenarios.
+
+| Program | Seed | Settings | `--duration` | Replies | Restarts | Registry changes | Snapshot imports | Split batches | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| Before `c2baeea` | 294 | state on disk | 420 | 1,482,516 | 366 | 5 | 184 | 55 | **Failed**: finding 12 |
+| `c2baeea` | 301 | state on disk | 200 | 610,115 | 47 | 0 | 33 | 35 | Passed |
+| | 302 | snapshots | 200 | 699,246 | 271 | 5 | 99 | 0 | Passed |
+| | 303 | default | 200 | 659,502 | 302 | 2 | 7 | 40 | Passed |
+| | 304 | default | 100 | 395,306 | 47 | 6 | 1 | 30 | Passed |
+| | 305 | state on disk | 100 | 330,265 | 104 | 4 | 95 | 0 | Passed |
+| | 306 | snapshots | 90 | 372,115 | 7 | 4 | 4 | 0 | Passed |
+| `c2baeea`, stricter rule | 307 | default | 15 | 69,036 | 20 | 0 | 0 | 0 | **Failed** 22 times, as intended |
+| `3c6b567`, stricter rule | 294 | state on disk | 420 | 1,332,873 | 101 | 5 | 59 | 65 | Passed |
+| | 311 | state on disk | 200 | 598,212 | 55 | 3 | 29 | 7 | Passed |
+| | 312 | snapshots | 200 | 587,917 | 59 | 3 | 34 | 0 | Passed |
+| | 313 | default | 200 | 637,494 | 96 | 2 | 8 | 0 | Passed |
+| | 314 | state on disk | 100 | 299,392 | 98 | 4 | 82 | 0 | Passed |
+| | 315 | default | 100 | 366,172 | 40 | 4 | 1 | 49 | Passed |
+| | 316 | state on disk | 45 | 131,806 | 400 | 0 | 103 | 0 | Passed |
+| | 1 | default | 40 | 289,518 | 10 | 2 | 0 | 0 | Passed |
+
+Seeds 304 to 307 and 314 to 316 ran selected scenarios. Each of the 28 ran at least once on `3c6b567`. The second run of seed 294
+was slower, and ended before the scenario of its failure, which seed 315 ran.
+
+As before, scenarios that wipe or restore a rollup node took up to 57 s after an overload. The cause is still not confirmed.
+
+### Changes to existing tests
+
+The same instance read the changes to the tests from `ca4328a` to `3c6b567`. `264a6a8` corrects the three that had become weaker or
+could pass without their subject:
+
+- A new random draw in the simulation's schedule changed the client traffic of a regression seed.
+- The rewritten overload tests no longer asserted that a moderate wait, or a second burst, refuses nothing.
+- The tests that replace a sequencer's key passed even if the change was refused.
+
+The test that a node with gapped transactions admits less was removed with its mechanism. The load generator now returns to
+an operator that is ready again, so a comparison of two releases must use one generator.
+
 ## Not covered
 
 - Lies, reorgs, partitions and power loss. SIGKILL keeps unsynced writes.
 - Scale. The load is closed-loop, about 50 transactions per second on 3 rollups, on a busy machine. No latency is judged.
 - The finality of a root at the moment of delivery. The check sees that the source's final chain has the message.
 - That a gap delays no other channel, and progress during a fault. Resolution is required only after the faults.
-- Retention, registry changes, return callbacks and messages that contracts send.
-- The order in which an overloaded chain refuses, and that it refuses only the excess. Every transaction has one gas price.
+- Retention, traffic on an added rollup, added assets, moved nodes, return callbacks and messages that contracts send.
+- That an overloaded chain refuses only the excess, and the order of its refusals across batches.
 - `interlane_getBalancesProof`, `rpc.max_buffered_bytes`, disk scans, the forced rejoin and upgrades.
-- Snapshots and tries of a large state: the load has a few dozen accounts at most.
+- Snapshots and tries of a large state: a rollup has about 1,300 changed keys. A failing scratch file.
 - The scenarios after a batch answer were not run on 0.1.0, where they should fail.
-
-One more run, with seed 211 and `snapshots.toml`, checked `a89b6fe`. All 14 checks passed, over 632,136 replies and 298 restarts.
