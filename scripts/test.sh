@@ -17,4 +17,5 @@ npm ci --ignore-scripts --engine-strict
 python3 -m venv .venv
 .venv/bin/pip install --quiet --requirement test/tools/requirements.txt
 npm test
-npm run check-promises -- --seed 1 --duration 40
+npm run check-promises -- --seed 1 --duration 40 --settings test/promises/state-on-disk.toml \
+  --scenario={kill,wipe,restore,terminate}-one-per-role --scenario=kill-all
