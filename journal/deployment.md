@@ -128,3 +128,15 @@ rollups' p99 in ms.
   the key-value store's recovery. But TCP retransmissions rose at the same moment, and a script that only allocates 3 GiB and exits
   has the same effect: the machine receives no packet for three times 40 ms, 2, 4 and 6 s later. That is the period of the guest
   kernel's free page reporting to the hypervisor. The last column therefore gives each node its own virtual machine.
+
+The full script then ran once in each layout at `c2baeea`; [docs/scale.md](../docs/scale.md#changes-under-load) has both. Both meet the
+criterion, and no operation of any rollup was retried.
+
+| Layout | Quiet p99 | Worst event | Worst second |
+|---|---|---|---|
+| One node per machine | 589 ms | 630 ms, 7% more | 961 ms |
+| Six shared machines | 596 ms | 678 ms, 14% more | 809 ms |
+
+The margins are thin. At the end of the 14% window, the hypervisor took 1.4 cores from each of two validators' machines. The 961 ms
+came 13 s before the new verifiers took effect, and I did not find its cause. A quiet period also had a second of 838 ms. The
+shared layout was spared the stall that cost 1,054 ms in a rehearsal, and nothing prevents it.

@@ -111,3 +111,33 @@ many minutes to fill them. The cache's minimum is now 16 MiB instead of 64. Smal
 frequent, so they stay.
 
 The pause of both load generators in run 2 was [their own](scaling-out.md#the-pauses-were-the-load-generators).
+
+## With a limit on the state's memory
+
+[State on disk](state-on-disk.md) lets memory level off although the state grows. Each row is one run of `lanvale.toml` on six machines.
+
+| Commit | Minutes | Verifiers' limit | p99 | Result |
+|---|---|---|---|---|
+| `41babed` | 10 | 512 MiB | 6,693 ms | Verifiers took 3.4 to 4.7 cores. One fell behind, and wiping a second one then delayed payments by up to 16 s |
+| `41babed` | 10 | 2.5 GiB | 632 ms | Verifiers at 5.0 GiB |
+| `7f6f330` | 30 | 2.5 GiB | 679 ms | One verifier levelled off at 4.3 GiB. **Another fell behind at minute 19, and took 13 GiB** |
+| `c2baeea` | 30 | 2.5 GiB | 666 ms | Below, and in [docs/scale.md](../docs/scale.md#thirty-minutes) |
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+|---|---|---|---|---|---|---|
+| Median of the 2-second p99s, ms | 634 | 652 | 627 | 632 | 637 | 657 |
+| Verifier beside a validator: memory, MiB | 3,745 | 4,268 | 4,480 | 4,596 | 4,727 | 4,753 |
+| Its states, MiB | 2,350 | 2,562 | 2,566 | 2,656 | 2,724 | 2,724 |
+| Second verifier: memory, MiB | 3,717 | 4,127 | 4,282 | 4,371 | 4,383 | 4,454 |
+| Busiest operator: memory, MiB | 828 | 1,046 | 1,047 | 1,045 | 1,038 | 1,046 |
+| Bounded, verifier: memory, MiB | 971 | 1,098 | 1,144 | 1,162 | 1,172 | 1,201 |
+
+Over the last three columns, verifiers gained 8 and 16 MiB a minute, against 84 without the limit. I did not find what still grows
+outside the states. A rejoining verifier no longer takes 12 GiB: the last minute's mean was 5.0 GiB. But at minute 28 it needed 126 s,
+against 54 s without the limit.
+
+**Falling behind feeds itself.** In the third run, the hypervisor took 1.3 cores from one verifier's machine. Within 30 s its
+execution stage went from 19 ms to 1.3 s, and within three minutes its states from 2.5 to 8.3 GiB and its scratch file from 1.2 to 7.2 GiB.
+It loaded five snapshots, was ready again after six minutes, and kept 10.5 GiB. The first run shows the same pattern. My reading is
+that the versions of blocks which are executed but not yet finalized locally fill the limit, so that frequently changed keys are
+evicted, which slows execution further. `c2baeea` makes eviction cheaper, and its run did not show this, but one run does not show that it cannot happen.

@@ -123,5 +123,17 @@ The second attempt (`51d5674`) rose from 400,000 to 1,000,000 tx/s in 6 s and he
 served without a retry, and the audit was clean. The p50 was 2,376 ms against a floor of 2,000. The p99 was 4,472 ms, and 3,229 ms at
 the full rate. Building and verifying a block now took 17 and 10 ms, and the machines used 4.4 of their 8 cores.
 
-The tail came from skipped views during the ramp. The three leading sequencers had also been given rollups to batch, so each sent
-70 to 100 MB/s beside a validator. Placement now spares the leaders of a large network.
+The tail came from skipped views during the ramp. The three leading sequencers had also been given rollups to batch, so their
+machines, which also had validators, sent about 100 MB/s each. Placement now spares the leaders of a large network.
+
+The third run (`c2baeea`, another seed) is in [docs/scale.md](../docs/scale.md#a-million-transactions-per-second). No view was skipped, and
+the local p99 fell from 3,162 to 1,585 ms. The [log's changes](busy-rollups.md) and the placement landed together, so neither has a
+gain of its own here. The leaders' machines sent 22 to 50 MB/s, against 89 to 118.
+
+The cross-rollup p99 hardly moved: 4,246 ms. About 12 s after the load began, the 32 relayers went from 10 cores to 31, which is
+all of their single threads. The relay stage went from 14 ms to over 400, and 17,676 takeovers followed. That is the interval of the
+relayers' sample of all channel records, and the second run shows the same rise at the same time. Samples become rarer once a relayer
+has seen many records, so it did not recur within the run, but a longer run would meet it again. A second I/O thread for relayers, or
+a sample that is spread over its interval, are the things to try.
+
+At `3c6b567`, 24 machines carried 300,000 tx/s with a p99 of 742 ms. Of 21 million operations, 1,171 were refused at first.
