@@ -192,3 +192,19 @@ the first rate, it finalizes about 80,000. None of these helped, in one run each
 The machine is full. Retries raise the submissions to five times the capacity, and refusing them takes about 3 cores and the load
 generator 2. Wasted recoveries take only 1.4. The admitted senders are also the rare ones, which share no trie paths and no terms
 of a signature check. A cheaper refusal would need a JSON-RPC server of our own: jsonrpsee scans each request three times.
+
+## Against 0.2.0
+
+`ca4328a` and `c2baeea` alternately on one idle machine, three seeds, both with the new load generator:
+
+| Load | Measure | 0.2.0 | Now |
+|---|---|---|---|
+| `overload.toml --rate-scale 0.5` | Others' p99, ms | 715, 768, 705 | 611, 598, 615 |
+| | Finalized tx/s | 52,700, 50,300, 57,300 | 57,000, 60,300, 61,500 |
+| `lanvale.toml` at 150,000 tx/s | Finalized tx/s | 79,200, 77,800, 88,700 | 78,400, 78,200, 87,100 |
+| | Unanswered requests, millions | 4.8, 4.8, 0 | 0, 0, 0 |
+| | Peak GiB | 33.5, 32.2, 30.8 | 26.9, 26.2, 27.6 |
+| One rollup at 190,000 tx/s | Finalized tx/s | 73,800, 80,900, 76,000 | 80,600, 86,600, 84,300 |
+
+The reference mix gains no throughput. 0.2.0 also does far better here than the 1,033 ms above, so part of that figure
+came from the machine or the load generator.

@@ -72,9 +72,9 @@ a refusal for very old uncommitted input. We did not separate their effect from 
 `lanvale.toml` at that commit, on the same machine, had a p99 of 829 ms against 583 to 623 at `e17d46d` on another one. The sync was not the cause: switched
 on and off over three seeds, it did not move the p99. The 829 ms remain unexplained.
 
-## The current figures
+## The figures of 0.2.0
 
-`docs/performance.md` is from these runs. `a89b6fe` differs from `10919ed` by four lines that run only when a node gains a rollup.
+That release's `docs/performance.md` was from these runs. `a89b6fe` differs from `10919ed` by four lines that run only when a node gains a rollup.
 
 | Commit | Machine | Runs and seeds |
 |---|---|---|
@@ -88,3 +88,20 @@ on and off over three seeds, it did not move the p99. The 829 ms remain unexplai
 Short runs overstate the highest rate. 90,000 tx/s held for 25 s at a p99 of 917 ms. Over 60 s, the p99 was 1.3 to 1.9 s for the first
 34 s, then passed the clients' 2 s retry interval and kept growing. At 75,000 tx/s, 8 s gave 795 ms and 60 s gave 1,156 ms. In one series the host
 made the vCPUs wait for 194 s in all, and 81,000 and 75,000 tx/s finalized only 66,200 and 69,400.
+
+## The current figures
+
+`3c6b567` differs from `c2baeea` only in the error for a speculatively used nonce.
+
+| Commit | Machine | Runs and seeds |
+|---|---|---|
+| `3c6b567` | The development machine | The four workloads with their own seeds and 8401 to 8404 (the plot and the tables are from 8401); query floods (8300); saturation and overload of the reference mix (8601 to 8603); a busy sender and a moving hot spot (8610) |
+| `3c6b567` | A fresh one | The other shapes (8501, 8503). `mass-expiry` and the audited `overload` at half its rate passed too (8505) |
+| `c2baeea` | A fresh one for each series | The baseline and the highest rates (8200 to 8202); the flooded rollup and the single rollup's overload (8100 to 8102) |
+
+The series of the other shapes lost 3 to 7 cores to the host. Two shapes failed there, and passed on the development machine. Three
+pairs of 90,000 and 144,000 tx/s finalized only 23,000 to 66,000, far less than the lost cores explain, and two runs left almost 5 million requests unanswered.
+We did not run 0.2.0 under such contention, so idle-priority signature jobs may have made this worse.
+
+90,000 tx/s held for 28 s at a p99 of 944 ms in one run of three. A wiped verifier needed 17 to 20 s, against 7 to 8 s for 0.2.0 on
+another machine. A snapshot load now builds the genesis state again, but we did not separate that from the machine.
