@@ -10,7 +10,7 @@ use super::page::MAX_PAGE_ENTRIES;
 use super::versions::VersionId;
 
 /// What passing a page costs of a sweep's quota. It bounds the work in a trie that has little left to evict.
-const SKIPPED_PAGE_LINES: usize = 4;
+const SKIPPED_PAGE_LINES: usize = 1;
 
 /// The child indexes from the root to the subtree at which a sweep continues.
 pub type Cursor = Vec<usize>;

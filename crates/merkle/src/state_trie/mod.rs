@@ -25,7 +25,7 @@ use std::sync::Arc;
 use interlane_primitives::Hash;
 use parking_lot::Mutex;
 
-use self::arena::Arena;
+use self::arena::{Arena, Extent};
 pub use self::budget::MemoryBudget;
 use self::eviction::{Cursor, Evictor};
 use self::node::{BRANCH_BITS, NodeRef, Subtree};
@@ -37,9 +37,11 @@ use self::versions::{VersionId, VersionTree};
 
 /// Entries that a load sorts and applies at a time.
 const LOAD_BATCH_ENTRIES: usize = 1 << 18;
-/// Lines that an update evicts for each line that it allocates, when the arena has no reserve. The rate falls to zero
-/// as the reserve fills.
+/// Lines that an update evicts for each line by which it grows the trie, when the arena has no reserve. The rate falls to
+/// zero as the reserve fills. Replaced lines do not count: they are freed with the old versions, as evicted ones are.
 const MAX_EVICTION_RATIO: f64 = 4.0;
+/// The growth counts as at least one in this many allocated lines, because fragmentation uses up the reserve too.
+const ALLOCATED_LINES_PER_MIN_GROWTH: usize = 16;
 
 /// One immutable version of a key-value map. A zero value means that the key is absent.
 ///
@@ -139,7 +141,10 @@ impl StateTrie {
         let deficit = arena.compute_reserve_deficit(MemoryBudget::is_exhausted_for_updates);
         if kind == UpdateKind::Block && deficit > 0.0 {
             let allocated_line_count = arena.get_cumulative_line_count() - initial_line_count;
-            let line_count = (MAX_EVICTION_RATIO * deficit * allocated_line_count as f64).ceil() as usize;
+            let replaced = superseded.iter().map(|node| node.extent).filter(|extent| !extent.is_page());
+            let growth = allocated_line_count.saturating_sub(replaced.map(Extent::line_count).sum());
+            let growth = growth.max(allocated_line_count.div_ceil(ALLOCATED_LINES_PER_MIN_GROWTH));
+            let line_count = (MAX_EVICTION_RATIO * deficit * growth as f64).ceil() as usize;
             arena.merge_free_extents(line_count);
             root.node =
                 Evictor::new(arena, id, &mut superseded).sweep_trie(root.node, &mut sweep_cursor.lock(), line_count);

@@ -66,10 +66,19 @@ fn assert_entries(trie: &StateTrie, key_count: u64, value: u64) {
 
 /// Applies `changes` in blocks of 20, with 4 unfinalized versions.
 fn apply_blocks(trie: StateTrie, budget: &MemoryBudget, changes: &[(Hash, Hash)]) -> StateTrie {
+    apply_retained_blocks(trie, budget, changes, 4)
+}
+
+fn apply_retained_blocks(
+    trie: StateTrie,
+    budget: &MemoryBudget,
+    changes: &[(Hash, Hash)],
+    retained_count: usize,
+) -> StateTrie {
     let mut versions = VecDeque::from([trie]);
     for block in changes.chunks(20) {
         versions.push_front(versions[0].update(block.to_vec()));
-        versions.truncate(5);
+        versions.truncate(retained_count.saturating_add(1));
         budget.pages().flush().unwrap();
     }
     versions[0].clone()
@@ -94,6 +103,23 @@ fn memory_stays_at_the_budget_while_the_state_grows() {
     assert_eq!(trie.root(), StateTrie::from_entries(entries).root());
     assert_entries(&trie, 250_000, 1);
     assert_entries(&idle_trie, 10_000, 2);
+}
+
+/// Eviction frees nothing while old versions are held, and its writes would slow a lagging node down further.
+#[test]
+fn held_versions_raise_the_writes_by_a_bounded_factor_and_only_meanwhile() {
+    let (budget, entries) = (MemoryFile::default().create_budget(12 * MIB), build_entries(200_000, 1));
+    let mut trie = apply_blocks(StateTrie::new(Some(budget.clone())), &budget, &entries);
+    let mut intervals =
+        entries.chunks(2_000).map(|entries| Vec::from_iter(entries.iter().map(|&(key, _)| (key, entries[0].1))));
+    let mut measure_written_bytes = |retained_count| {
+        let initial_bytes = budget.pages().get_statistics().written_bytes;
+        trie = apply_retained_blocks(std::mem::take(&mut trie), &budget, &intervals.next().unwrap(), retained_count);
+        budget.pages().get_statistics().written_bytes - initial_bytes
+    };
+    let [before, during] = [4, usize::MAX].map(&mut measure_written_bytes);
+    let after = [4; 10].map(measure_written_bytes)[9];
+    assert!(during < 5 * before && after < before * 5 / 4, "{before}, {during} and {after} bytes");
 }
 
 #[test]
