@@ -8,7 +8,7 @@ use interlane_primitives::Hash;
 use crate::StateChanges;
 
 /// With this many unhashed blocks, execution hashes them itself, which bounds the cost of a read.
-const MAX_UNHASHED_LAYERS: usize = 16;
+pub const MAX_UNHASHED_BLOCKS: usize = 16;
 
 struct Layer {
     changes: Arc<StateChanges>,
@@ -44,7 +44,7 @@ impl LayeredTrie {
 
     /// Returns the version after `changes`.
     pub fn with_changes(&self, changes: Arc<StateChanges>) -> Self {
-        if self.count_unhashed_layers() >= MAX_UNHASHED_LAYERS {
+        if self.count_unhashed_layers() >= MAX_UNHASHED_BLOCKS {
             self.compute_trie();
         }
         let (base, layers) = self.split_unhashed();

@@ -37,6 +37,7 @@ pub use call::*;
 pub use error::*;
 pub use executor::{BaseView, ExecutedBlock};
 pub use forced::*;
+pub use layered_trie::MAX_UNHASHED_BLOCKS;
 pub use layout::{Account, decode_balance, derive_account_key, derive_balance_key, derive_storage_key};
 pub use prepare::*;
 pub use proof::*;

@@ -1,4 +1,7 @@
-//! A verifier's commitments: which executed blocks it hashes and attests to.
+//! Which executed blocks a node hashes, and which a verifier attests to.
+//!
+//! Every node checks every commitment, so committed blocks come first and in order: hashing a newer block before them
+//! would hash their changes twice.
 //!
 //! The base layer needs k attestations to one block, so verifiers must choose the same blocks without talking to each
 //! other. One that keeps up attests to every block. One that lags skips to round numbers, which the faster ones have
@@ -7,8 +10,6 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
-
-use interlane_primitives::CommitmentReport;
 
 use super::{PendingBlock, Progress};
 use crate::ChainHandle;
@@ -30,25 +31,19 @@ fn select_number(last_number: u64, tip_number: u64) -> Option<u64> {
     Some(tip_number >> shift << shift)
 }
 
-fn find_unreported_block(progress: &Progress) -> Option<Arc<PendingBlock>> {
+/// Returns the executed blocks to hash next, oldest first: the committed ones, then one for a verifier to attest to.
+fn list_blocks_to_hash(progress: &Progress, is_verifier: bool) -> Vec<Arc<PendingBlock>> {
     let reported = progress.pending.iter().rfind(|block| block.report.get().is_some());
     let reported_number = reported.map_or(progress.get_finalized_number(), |block| block.number());
-    let number = select_number(reported_number, progress.get_tip_number())?;
-    progress.get_pending_block(number).cloned()
+    let selected = select_number(reported_number.max(progress.get_committed_number()), progress.get_tip_number());
+    let numbers = progress.iter_unhashed_commitments().chain(selected.filter(|_| is_verifier));
+    numbers.map_while(|number| progress.get_pending_block(number)).cloned().collect()
 }
 
 /// Returns the newest executed block that the base layer could commit now.
 fn find_uncommitted_block(progress: &Progress) -> Option<Arc<PendingBlock>> {
     let number = progress.inputs.get_confirmed_tip().number.min(progress.get_tip_number());
     progress.get_pending_block(number).filter(|_| number > progress.get_committed_number()).cloned()
-}
-
-/// Returns the block of the oldest unfinalized commitment that is not hashed, as on an operator. Every commitment is
-/// checked, so hashing a newer one first would hash the older one's changes twice.
-fn find_unhashed_commitment(progress: &Progress) -> Option<Arc<PendingBlock>> {
-    let numbers = progress.records.iter().skip(1).rev().map(|record| record.chain.record.commitment.block_number);
-    let blocks = numbers.filter_map(|number| progress.get_pending_block(number));
-    blocks.take_while(|block| block.report.get().is_none()).last().cloned()
 }
 
 impl ChainHandle {
@@ -59,42 +54,45 @@ impl ChainHandle {
         spec.is_some_and(|spec| spec.verifiers.contains(&self.node.network.node_id()))
     }
 
-    /// Attests to new blocks, and repeats an attestation that was lost or dropped by a reorg.
+    /// Hashes and attests to new blocks, and repeats an attestation that was lost or dropped by a reorg.
     pub(super) async fn report_commitments(&self) -> Infallible {
+        let find_new_blocks = |progress: &Progress| {
+            Some(list_blocks_to_hash(progress, self.is_verifier())).filter(|blocks| !blocks.is_empty())
+        };
+        let find_repeat = |progress: &Progress| find_uncommitted_block(progress).filter(|_| self.is_verifier());
         loop {
-            let wait_for_block = |find: fn(&Progress) -> Option<Arc<PendingBlock>>| {
-                self.chain.wait_until(move |progress| if self.is_verifier() { find(progress) } else { None })
-            };
             let wait_for_repeat = async {
-                wait_for_block(find_uncommitted_block).await;
+                self.chain.wait_until(find_repeat).await;
                 self.node.runtime.sleep(REPEAT_INTERVAL).await;
-                find_uncommitted_block(&self.chain.progress.read())
+                Vec::from_iter(find_repeat(&self.chain.progress.read()))
             };
-            let (block, is_new) = tokio::select! {
+            let (blocks, is_new) = tokio::select! {
                 biased;
-                block = wait_for_block(find_unreported_block) => (Some(block), true),
-                // Hashing during the finality wait takes it off the latency path.
-                block = self.chain.wait_until(find_unhashed_commitment) => {
-                    self.compute_report(&block).await;
-                    continue;
-                }
-                block = wait_for_repeat => (block, false),
+                blocks = self.chain.wait_until(find_new_blocks) => (blocks, true),
+                blocks = wait_for_repeat => (blocks, false),
             };
-            let Some(block) = block else { continue };
-            self.node.reports.push_report(self.compute_report(&block).await.clone());
-            if is_new {
-                record_stage("attestation", self.node.runtime.now() - block.executed_at);
+            let Some(last) = blocks.last().cloned() else { continue };
+            self.hash_blocks(blocks).await;
+            if self.is_verifier() {
+                self.node.reports.push_report(last.compute_report().clone());
+                if is_new {
+                    record_stage("attestation", self.node.runtime.now() - last.executed_at);
+                }
             }
         }
     }
 
-    async fn compute_report<'a>(&self, block: &'a PendingBlock) -> &'a CommitmentReport {
-        let state = block.executed.state.clone();
-        let report = match state.count_unhashed_blocks() {
-            0 => state.compute_report(),
-            _ => self.node.runtime.compute(move || state.compute_report()).await,
+    /// Sets the report of each of `blocks`. They share a job, so that a chain that is behind queues for a thread once.
+    pub(super) async fn hash_blocks(&self, blocks: Vec<Arc<PendingBlock>>) {
+        let is_hashed = blocks.iter().all(|block| block.executed.state.count_unhashed_blocks() == 0);
+        let chain = self.chain.clone();
+        let job = move || {
+            for block in blocks {
+                block.compute_report();
+                chain.progress_changed.notify_waiters();
+            }
         };
-        block.report.get_or_init(|| report)
+        if is_hashed { job() } else { self.node.runtime.compute(job).await }
     }
 }
 

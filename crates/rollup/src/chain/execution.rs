@@ -140,8 +140,8 @@ impl ChainHandle {
         let (last_number, mut gas_used) = (first.number() + PREFETCHED_BLOCKS - 1, 0);
         let execute_next = |parent: &Arc<PendingBlock>| {
             gas_used += parent.executed.block.header.gas_used;
-            let input = self.chain.progress.read().inputs.get_input(parent.number() + 1)?.clone();
-            if gas_used >= MAX_JOB_GAS || parent.number() >= last_number || !self.node.batches.is_obtainable(&input) {
+            let input = find_next_input(&self.chain.progress.read(), &parent.executed.state, &self.node.batches)?;
+            if gas_used >= MAX_JOB_GAS || parent.number() >= last_number {
                 return None;
             }
             let batches: Option<Vec<_>> =
@@ -200,8 +200,14 @@ fn find_next_step(progress: &Progress, batches: &BatchCache) -> Option<Step> {
     if last_number < progress.get_tip_number() {
         return Some(Step::RollBack { last_number });
     }
-    let input = progress.inputs.get_input(last_number + 1).filter(|input| batches.is_obtainable(input))?.clone();
-    Some(Step::Execute { parent: progress.get_tip_state()?.clone(), input })
+    let parent = progress.get_tip_state()?;
+    Some(Step::Execute { input: find_next_input(progress, parent, batches)?, parent: parent.clone() })
+}
+
+/// Returns the input after `parent`, if it can be executed now.
+fn find_next_input(progress: &Progress, parent: &ChainState, batches: &BatchCache) -> Option<Arc<ChainInput>> {
+    let input = progress.inputs.get_input(parent.header().number + 1)?;
+    (batches.is_obtainable(input) && !progress.must_wait_for_hashing(parent)).then(|| input.clone())
 }
 
 /// Returns the sender and nonce of each executed transaction.

@@ -15,17 +15,20 @@ const MAX_REMOVALS_PER_LOCK: usize = 512;
 
 impl ChainHandle {
     pub(super) async fn finalize_blocks(&self) -> Result<Infallible, Halt> {
-        let find_executed = |progress: &Progress| {
+        let find_hashed = |progress: &Progress| {
             let oldest = *progress.unchecked.front()?;
-            if oldest.commitment.block_number < progress.get_finalized_number() {
+            let number = oldest.commitment.block_number;
+            if number < progress.get_finalized_number() {
                 return Some((oldest, None));
             }
-            Some((oldest, Some(progress.find_committed_state(&oldest.commitment)?.clone())))
+            let state = progress.find_committed_state(&oldest.commitment)?;
+            let is_hashed = progress.get_pending_block(number).is_none_or(|block| block.report.get().is_some());
+            is_hashed.then(|| (oldest, Some(state.clone())))
         };
         loop {
-            let (oldest, state) = self.chain.wait_until(find_executed).await;
+            let (oldest, state) = self.chain.wait_until(find_hashed).await;
             if let Some(state) = state {
-                self.finalize_state(state, oldest.commitment, oldest.commit_height).await?;
+                self.finalize_state(state, oldest.commitment, oldest.commit_height)?;
             }
             self.chain.update_progress_if(|progress| {
                 progress.unchecked.pop_front();
@@ -34,8 +37,9 @@ impl ChainHandle {
         }
     }
 
-    /// Checks `state`, which is the finalized or a pending one, against `expected`, and finalizes the blocks up to it.
-    pub(super) async fn finalize_state(
+    /// Checks `state`, which is the finalized or a hashed pending one, against `expected`, and finalizes the blocks
+    /// up to it.
+    pub(super) fn finalize_state(
         &self,
         state: ChainState,
         expected: Commitment,
@@ -44,13 +48,8 @@ impl ChainHandle {
         let number = expected.block_number;
         let blocks: Vec<_> =
             self.chain.progress.read().pending.iter().take_while(|block| block.number() <= number).cloned().collect();
-        let actual = match blocks.last().and_then(|block| block.report.get()) {
-            Some(report) => report.commitment,
-            None => {
-                let state = state.clone();
-                self.node.runtime.compute(move || state.compute_report().commitment).await
-            }
-        };
+        let actual =
+            blocks.last().map_or_else(|| state.compute_report().commitment, |last| last.compute_report().commitment);
         if actual != expected {
             return Err(Halt::Divergence { expected: expected.into(), actual: actual.into() });
         }

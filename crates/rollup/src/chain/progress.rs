@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
-use interlane_execution::{ChainState, ExecutedBlock, StateChanges};
+use interlane_execution::{ChainState, ExecutedBlock, MAX_UNHASHED_BLOCKS, StateChanges};
 use interlane_follower::BaseEvent;
 use interlane_primitives::{
     BlockRef, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, Height, Inclusion, InputCursor,
     Parameters,
 };
 use interlane_runtime::Instant;
+use itertools::Itertools;
 
 use super::MAX_CHAIN_LAG;
 use crate::NotReady;
@@ -28,6 +29,13 @@ pub(crate) struct PendingBlock {
 impl PendingBlock {
     pub fn number(&self) -> u64 {
         self.input.cursor.number
+    }
+
+    /// Sets and returns `report`. It hashes the state unless that has been done.
+    pub fn compute_report(&self) -> &CommitmentReport {
+        // Hashing inside `get_or_init` could deadlock: while it waits for rayon, its thread runs other tasks.
+        self.executed.state.compute_state_root();
+        self.report.get_or_init(|| self.executed.state.compute_report())
     }
 }
 
@@ -215,6 +223,24 @@ impl Progress {
     /// Returns the block number of the newest commitment on the base layer, finalized or not.
     pub fn get_committed_number(&self) -> u64 {
         self.records.back().map_or(0, |record| record.chain.record.commitment.block_number)
+    }
+
+    /// Returns, in increasing order, the committed blocks that have no report yet. They need not be executed.
+    pub fn iter_unhashed_commitments(&self) -> impl Iterator<Item = u64> {
+        let finalized = self.unchecked.iter().map(|unchecked| unchecked.commitment.block_number);
+        let unfinalized = self.records.iter().skip(1).map(|record| record.chain.record.commitment.block_number);
+        finalized.chain(unfinalized).dedup().filter(|&number| {
+            number > self.get_finalized_number()
+                && self.get_pending_block(number).is_none_or(|block| block.report.get().is_none())
+        })
+    }
+
+    /// Returns whether execution must pause after `state` until the committed blocks up to it are hashed.
+    ///
+    /// Each block stays in memory until then. Continuing would also hash their changes together, and so twice.
+    pub fn must_wait_for_hashing(&self, state: &ChainState) -> bool {
+        state.count_unhashed_blocks() >= MAX_UNHASHED_BLOCKS
+            && self.iter_unhashed_commitments().next().is_some_and(|number| number <= state.header().number)
     }
 
     /// Returns the record as of base block `height`, or the finalized record if that is newer.

@@ -194,7 +194,9 @@ impl ChainHandle {
             for (commitment, height) in span.commitments {
                 let committed = self.chain.progress.read().find_committed_state(&commitment).cloned();
                 if let Some(committed) = committed {
-                    self.finalize_state(committed, commitment, height).await?;
+                    let block = self.chain.progress.read().get_pending_block(commitment.block_number).cloned();
+                    self.hash_blocks(Vec::from_iter(block)).await;
+                    self.finalize_state(committed, commitment, height)?;
                 }
             }
             self.wait_for_disk().await;

@@ -155,8 +155,12 @@ impl Replay {
         batches: PreparedBatches,
     ) -> Result<Span<PendingBlock>, Halt> {
         let node = &self.handle.node;
+        // The last blocks of a span are committed in the next ones.
+        let known_commitments =
+            commitments.iter().chain(self.prefetched.iter().flat_map(|next| &next.span.commitments));
+        let committed_numbers = known_commitments.map(|(commitment, _)| commitment.block_number).collect();
         let output = Span { blocks: Vec::new(), commitments };
-        let mut job = SpanJob { state: self.state.clone(), inputs, batches, output };
+        let mut job = SpanJob { state: self.state.clone(), inputs, batches, committed_numbers, output };
         loop {
             let view = ExecutionView { headers: self.headers.clone(), registry: node.get_registry() };
             let result;
@@ -177,6 +181,7 @@ struct SpanJob {
     inputs: Vec<Arc<ChainInput>>,
     /// Those of the inputs that are not executed yet.
     batches: PreparedBatches,
+    committed_numbers: Vec<u64>,
     output: Span<PendingBlock>,
 }
 
@@ -188,11 +193,15 @@ impl SpanJob {
             let executed = self.state.execute_block(&input.input, &self.batches[..batch_count], view)?;
             self.batches.drain(..batch_count);
             self.state = executed.state.clone();
-            let report = OnceLock::new();
-            if self.output.commitments.iter().any(|(commitment, _)| commitment.block_number == input.cursor.number) {
-                report.get_or_init(|| self.state.compute_report());
+            let block = PendingBlock {
+                input: input.clone(),
+                executed,
+                executed_at: input.received_at,
+                report: OnceLock::new(),
+            };
+            if self.committed_numbers.contains(&block.number()) {
+                block.compute_report();
             }
-            let block = PendingBlock { input: input.clone(), executed, executed_at: input.received_at, report };
             self.output.blocks.push(Arc::new(block));
         }
         Ok(())

@@ -7,6 +7,7 @@ mod outbox;
 mod recovery;
 mod relaying;
 mod restarts;
+mod slow_node;
 mod snapshots;
 mod speculation;
 mod traffic;

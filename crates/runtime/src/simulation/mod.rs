@@ -44,6 +44,8 @@ const SCHEDULING_CYCLE: Duration = Duration::from_micros(10);
 struct Environment {
     links: link::Links,
     rng: Mutex<StdRng>,
+    /// By host.
+    job_delays: Mutex<BTreeMap<String, Duration>>,
 }
 
 #[derive(Default)]
@@ -72,8 +74,8 @@ impl Simulation {
             .with_cycle(SCHEDULING_CYCLE)
             .with_start_time(UNIX_EPOCH + Duration::from_millis(START_TIME_MS));
         deterministic::Runner::new(config).start(|context| {
-            let environment =
-                Arc::new(Environment { links: link::Links::default(), rng: Mutex::new(StdRng::seed_from_u64(seed)) });
+            let (links, job_delays) = Default::default();
+            let environment = Arc::new(Environment { links, rng: Mutex::new(StdRng::seed_from_u64(seed)), job_delays });
             let (process, _) = Process::start(&context, environment.clone(), "driver");
             let runtime = Runtime::from_parts(Executor::Simulated(process), Some(Disk::default().open_storage()));
             let simulation = Self(Arc::new(Inner { context, environment, hosts: Mutex::default(), runtime }));
@@ -167,6 +169,11 @@ impl Simulation {
     /// While `is_full` is set, writes to the data directory of `host` fail with `StorageFull`.
     pub fn set_disk_full(&self, host: &str, is_full: bool) {
         self.update_host(host, |state| state.disk.set_full(is_full));
+    }
+
+    /// Makes each job that `host` starts from now on take `delay` longer, as in the queue of a saturated thread pool.
+    pub fn set_job_delay(&self, host: &str, delay: Duration) {
+        self.0.environment.job_delays.lock().insert(host.to_owned(), delay);
     }
 
     /// Configures every link that has no configuration of its own.

@@ -99,7 +99,8 @@ impl Process {
 
     pub fn start_job(&self, job: impl FnOnce() + Send + 'static) {
         let duration = self.environment.rng.lock().random_range(Duration::ZERO..MAX_JOB_DURATION);
-        self.spawn(self.sleep(duration).map(|()| job()).boxed());
+        let delay = self.environment.job_delays.lock().get(&self.host).copied().unwrap_or_default();
+        self.spawn(self.sleep(delay + duration).map(|()| job()).boxed());
     }
 
     pub fn create_rng(&self) -> StdRng {
