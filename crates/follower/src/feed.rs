@@ -149,7 +149,8 @@ impl BaseFeed {
             source.timer = self.client.runtime().sleep(silence_timeout);
             let is_head = update.is_head;
             let event = is_new.then(|| self.view.apply(update)).transpose()?;
-            if is_head && !self.reached_validators.insert(validator) && self.reached_validators.len() < source_count {
+            self.reached_validators.extend(is_head.then_some(validator));
+            if is_head && self.reached_validators.len() < source_count {
                 // The other sources may never report their heads, so this one moves on to a further validator.
                 *source = Source::new(self.client.runtime().sleep(Duration::ZERO));
                 self.idle_validators.push_back(validator);

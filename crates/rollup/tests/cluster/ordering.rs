@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use interlane_network::{Direction, Network};
 use interlane_primitives::{Batch, BatchInfo, Fault, Hash, Hashable, Manifest, Parameters, Slot, Usage};
-use interlane_wire::base::{PostEpochVote, PostSlots};
+use interlane_wire::base::{ChainFilter, PostEpochVote, PostSlots, SubscribeBase};
 use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareSlot, ShareSlotPart, SubmitTransactions};
 use interlane_wire::storage::UploadBatches;
 
@@ -334,6 +334,20 @@ fn a_batcher_that_never_leads_needs_only_its_part_of_each_slot() {
 
 fn use_slow_blocks(config: &mut interlane_rollup::Config) {
     Arc::make_mut(&mut config.genesis).parameters = Parameters::new(6_000, 1);
+}
+
+#[test]
+fn with_slow_blocks_a_silent_validator_delays_no_start_until_the_next_block() {
+    run_configured_cluster(use_slow_blocks, async |cluster| {
+        cluster.sleep_ms(30_000).await;
+        cluster.networks[VALIDATORS[0]].intercept_responses::<SubscribeBase>(Direction::Outgoing, |_, _| None);
+        let client = cluster.nodes[OPERATOR].base_client();
+        // Each feed subscribes to two random validators of four.
+        for _ in 0..20 {
+            let start = client.watch_latest(ChainFilter::All);
+            assert!(cluster.simulation.runtime().timeout(Duration::from_millis(100), start).await.is_ok());
+        }
+    });
 }
 
 #[test]
