@@ -197,12 +197,15 @@ impl ChainHandle {
     pub(crate) async fn fetch_batches(&self, digests: &[Hash]) -> Result<Vec<Batch>, interlane_storage::FetchError> {
         let runtime = &self.node.runtime;
         let deadline = runtime.now() + FETCH_TIMEOUT;
-        metrics::counter!("interlane_rollup_fetched_batches_total").increment(digests.len() as u64);
         loop {
             let permit = self.node.batches.fetch_permits.acquire().await;
             match interlane_storage::fetch_batches(&self.node.network, &self.get_storage_group(), digests).await {
                 Err(_) if runtime.now() < deadline => drop(permit),
-                result => return result,
+                Err(error) => return Err(error),
+                Ok(batches) => {
+                    metrics::counter!("interlane_rollup_fetched_batches_total").increment(batches.len() as u64);
+                    return Ok(batches);
+                }
             }
             runtime.sleep(4 * RETRY_DELAY).await;
         }

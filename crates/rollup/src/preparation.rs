@@ -9,9 +9,7 @@ use std::sync::Arc;
 
 use alloy_primitives::keccak256;
 use futures::future::join_all;
-use interlane_execution::{
-    HINTED_ITEMS_PER_TASK, PreparedBatch, PreparedItem, Transaction, UnpreparedBatch, prepare_batches,
-};
+use interlane_execution::{HINTED_ITEMS_PER_TASK, PreparedBatch, Transaction, UnpreparedBatch, prepare_batches};
 use interlane_primitives::{ChainId, Item, NetworkId};
 use interlane_wire::sequencer::{AnnouncedBatch, SignerHint};
 use parking_lot::Mutex;
@@ -40,15 +38,18 @@ impl Preparation {
         Self { handle, items: batch.decode_items().unwrap_or_default(), signer_hints, admitted: Vec::new(), output }
     }
 
+    fn may_have_admitted(&self) -> bool {
+        self.handle.chain.mempool.lock().get_transaction_count() > 0
+    }
+
     /// Fills `admitted`. It takes the pool's lock, so it must not run on a low-priority thread.
     fn look_up_admitted(mut self) -> Self {
-        let mempool = &self.handle.chain.mempool;
-        if mempool.lock().get_transaction_count() > 0 {
+        if self.may_have_admitted() {
             let hashes = Vec::from_iter(self.items.iter().map(|item| match item {
                 Item::Transaction(raw) => Some(keccak256(raw)),
                 Item::Delivery(_) => None,
             }));
-            let mempool = mempool.lock();
+            let mempool = self.handle.chain.mempool.lock();
             self.admitted = hashes.into_iter().map(|hash| mempool.get_transaction(&hash?).cloned()).collect();
         }
         self
@@ -100,13 +101,14 @@ impl Preparer {
             }
         }
         for (group, _) in groups {
-            node.runtime.spawn(node.runtime.compute(move || prepare_small_batches(network_id, group)));
+            node.runtime.spawn(node.runtime.compute(move || {
+                prepare_whole_batches(network_id, group.into_iter().map(Preparation::look_up_admitted).collect())
+            }));
         }
     }
 }
 
-fn prepare_small_batches(network_id: NetworkId, preparations: Vec<Preparation>) {
-    let preparations = Vec::from_iter(preparations.into_iter().map(Preparation::look_up_admitted));
+fn prepare_whole_batches(network_id: NetworkId, preparations: Vec<Preparation>) {
     let batches = preparations.iter().map(|preparation| preparation.get_range(0..preparation.items.len()));
     let batches = prepare_batches(network_id, &Vec::from_iter(batches));
     for (preparation, batch) in preparations.into_iter().zip(batches) {
@@ -115,18 +117,20 @@ fn prepare_small_batches(network_id: NetworkId, preparations: Vec<Preparation>) 
 }
 
 async fn prepare_large_batch(network_id: NetworkId, preparation: Preparation, permits: Arc<Semaphore>) {
-    let runtime = preparation.handle.node.runtime.clone();
-    let lookup = move || {
-        let preparation = preparation.look_up_admitted();
+    let (runtime, may_have_admitted) = (preparation.handle.node.runtime.clone(), preparation.may_have_admitted());
+    let split = move |preparation: Preparation| {
         let ranges = preparation.split_into_jobs();
-        if !ranges.is_empty() {
-            return Some((Arc::new(preparation), ranges));
+        if ranges.is_empty() {
+            prepare_whole_batches(network_id, vec![preparation]);
+            return None;
         }
-        let items = preparation.admitted.into_iter().flatten().map(PreparedItem::Transaction).collect();
-        preparation.output.send(Arc::new(PreparedBatch { items })).ok();
-        None
+        Some((Arc::new(preparation), ranges))
     };
-    let Some((preparation, ranges)) = runtime.compute(lookup).await else { return };
+    let remainder = match may_have_admitted {
+        true => runtime.compute(move || split(preparation.look_up_admitted())).await,
+        false => split(preparation),
+    };
+    let Some((preparation, ranges)) = remainder else { return };
     let mut jobs = Vec::with_capacity(ranges.len());
     for range in ranges {
         let (permit, shared) = (permits.clone().acquire_owned().await, preparation.clone());

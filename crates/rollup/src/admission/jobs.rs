@@ -7,34 +7,19 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use interlane_execution::{Account, ChainState, Transaction, UnrecoveredTransaction};
+use interlane_execution::{Transaction, UnrecoveredTransaction};
 use interlane_primitives::{Bytes, ChainIndex};
 use rayon::prelude::*;
 
 use super::queue::{MAX_JOB_SIZE, Request};
+use crate::mempool::Candidate;
 use crate::node::record_stage;
 use crate::{AdmissionError, ChainHandle};
 
 /// A larger job's transactions are added to the pool on a compute thread, because all chains share the I/O threads.
 const MAX_INLINE_INSERTIONS: usize = 128;
 
-struct Recovered {
-    transaction: Arc<Transaction>,
-    /// The sender's, in the pending state.
-    account: Account,
-    /// Whether only the pending state has used the nonce.
-    is_nonce_speculative: bool,
-}
-
-impl Recovered {
-    fn new(transaction: Arc<Transaction>, account: Account, finalized_state: &ChainState) -> Self {
-        let Transaction { sender, nonce, .. } = *transaction;
-        let is_nonce_speculative = nonce < account.nonce && nonce >= finalized_state.get_account(sender).nonce;
-        Self { transaction, account, is_nonce_speculative }
-    }
-}
-
-type RecoveryResult = Result<Recovered, AdmissionError>;
+type RecoveryResult = Result<Candidate, AdmissionError>;
 
 impl ChainHandle {
     /// Works off the chain's admission queue.
@@ -91,11 +76,10 @@ impl ChainHandle {
         for Request { transactions, reply, .. } in requests {
             let results = self.update_mempool(|mempool| {
                 let insert = |result: RecoveryResult| {
-                    let Recovered { transaction, account, is_nonce_speculative } = result?;
-                    let Transaction { hash, sender, nonce, .. } = *transaction;
-                    mempool.insert(transaction, account, now).map_err(|error| {
-                        if is_nonce_speculative { AdmissionError::NonceUsedSpeculatively(nonce) } else { error }
-                    })?;
+                    let candidate = result?;
+                    let (&Transaction { hash, sender, nonce, .. }, account) =
+                        (&*candidate.transaction, candidate.account);
+                    mempool.insert(candidate, now)?;
                     gapped_count +=
                         usize::from(nonce > account.nonce && mempool.get_next_nonce(&sender) <= Some(nonce));
                     Ok(hash)
@@ -110,31 +94,33 @@ impl ChainHandle {
 }
 
 fn recover_chunk(handle: &ChainHandle, items: &[(&Request, &Bytes)]) -> Vec<RecoveryResult> {
-    let mut decoded = Vec::with_capacity(items.len());
-    let expects_retries = items.last().is_some_and(|(request, _)| request.expects_retries);
+    let Some((Request { state, finalized_state, expects_retries, .. }, _)) = items.last() else { return Vec::new() };
+    let mut unrecovered = Vec::with_capacity(items.len());
     let decode = |&(_, raw): &(&Request, &Bytes)| -> Result<_, AdmissionError> {
         let transaction = UnrecoveredTransaction::decode(raw.clone(), handle.id())?;
-        if expects_retries && let Some(sender) = handle.node.senders.find_sender(raw) {
+        if *expects_retries && let Some(sender) = handle.node.senders.find_sender(raw) {
             return Ok(Some(Arc::new(transaction.with_sender(sender))));
         }
-        decoded.push(transaction);
+        unrecovered.push(transaction);
         Ok(None)
     };
     let outcomes: Vec<_> = items.iter().map(decode).collect();
-    let recovered = Vec::from_iter(UnrecoveredTransaction::recover_all(decoded));
-    let Some((newest_request, _)) = items.last() else { return Vec::new() };
-    let accounts = newest_request.state.get_accounts(recovered.iter().flatten().map(|transaction| transaction.sender));
-    let (mut recovered, mut accounts) = (recovered.into_iter(), accounts.into_iter());
-    let results = outcomes.into_iter().map(|outcome| {
-        if let Some(transaction) = outcome? {
-            handle.check_ledger_rules(&transaction)?;
-            let account = newest_request.state.get_account(transaction.sender);
-            return Ok(Recovered::new(transaction, account, &newest_request.finalized_state));
-        }
-        let transaction = recovered.next().expect("recover_all returns one result for each transaction")?;
+    let mut recovered = UnrecoveredTransaction::recover_all(unrecovered);
+    let transactions = Vec::from_iter(outcomes.into_iter().map(|outcome| {
+        let transaction = match outcome? {
+            Some(transaction) => transaction,
+            None => Arc::new(recovered.next().expect("recover_all returns one result for each transaction")?),
+        };
+        handle.check_ledger_rules(&transaction).map(|()| transaction)
+    }));
+    let mut accounts =
+        state.get_accounts(transactions.iter().flatten().map(|transaction| transaction.sender)).into_iter();
+    let mut create_candidate = |transaction: Arc<Transaction>| {
         let account = accounts.next().expect("get_accounts returns one account for each sender");
-        handle.check_ledger_rules(&transaction)?;
-        Ok(Recovered::new(Arc::new(transaction), account, &newest_request.finalized_state))
-    });
-    results.collect()
+        let Transaction { sender, nonce, .. } = *transaction;
+        // The first comparison spares nearly every transaction the second read.
+        let is_nonce_finalized = nonce < account.nonce && nonce < finalized_state.get_account(sender).nonce;
+        Candidate { transaction, account, is_nonce_finalized }
+    };
+    transactions.into_iter().map(|result| result.map(&mut create_candidate)).collect()
 }

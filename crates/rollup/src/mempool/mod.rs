@@ -39,6 +39,15 @@ pub(crate) struct PoolLimits {
     pub gap_timeout: Duration,
 }
 
+/// A transaction for the pool, with what the chain's states say of its sender.
+pub(crate) struct Candidate {
+    pub transaction: Arc<Transaction>,
+    /// The sender's, in the pending state.
+    pub account: Account,
+    /// Whether the finalized state has used the transaction's nonce.
+    pub is_nonce_finalized: bool,
+}
+
 struct SenderQueue {
     /// By nonce.
     transactions: BTreeMap<u64, Arc<Transaction>>,
@@ -126,17 +135,13 @@ impl Mempool {
     }
 
     /// Adds a transaction. Adding the same one again succeeds and changes nothing.
-    pub fn insert(
-        &mut self,
-        transaction: Arc<Transaction>,
-        state: Account,
-        now: Instant,
-    ) -> Result<(), AdmissionError> {
-        let Transaction { hash, sender, nonce, .. } = *transaction;
+    pub fn insert(&mut self, candidate: Candidate, now: Instant) -> Result<(), AdmissionError> {
+        let Transaction { hash, sender, nonce, .. } = *candidate.transaction;
         if self.by_hash.contains_key(&hash) {
             return Ok(());
         }
-        self.check_insertion(&transaction, state)?;
+        self.check_insertion(&candidate)?;
+        let Candidate { transaction, account: state, .. } = candidate;
         self.remove_transaction(sender, nonce);
         let is_new_sender = !self.senders.contains_key(&sender);
         let queue = self.senders.entry(sender).or_insert_with(|| SenderQueue::new(state.nonce, now));
@@ -158,10 +163,13 @@ impl Mempool {
         Ok(())
     }
 
-    fn check_insertion(&mut self, transaction: &Transaction, state: Account) -> Result<(), AdmissionError> {
-        let &Transaction { sender, nonce, .. } = transaction;
-        if nonce < state.nonce {
+    fn check_insertion(&mut self, candidate: &Candidate) -> Result<(), AdmissionError> {
+        let Candidate { ref transaction, account: state, is_nonce_finalized } = *candidate;
+        let Transaction { sender, nonce, .. } = **transaction;
+        if is_nonce_finalized {
             return Err(AdmissionError::NonceTooLow { expected: state.nonce, actual: nonce });
+        } else if nonce < state.nonce {
+            return Err(AdmissionError::NonceUsedSpeculatively(nonce));
         }
         let mut next_nonce = state.nonce;
         let mut total_cost = transaction.compute_max_cost();

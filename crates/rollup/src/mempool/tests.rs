@@ -37,8 +37,14 @@ fn create_state(nonce: u64) -> Account {
     Account { nonce, balance: 100, has_code: false }
 }
 
+/// The last used nonce is not finalized.
+fn create_candidate(nonce: u64, max_cost: Amount, state_nonce: u64) -> Candidate {
+    let (transaction, account) = (create_transaction(nonce, max_cost), create_state(state_nonce));
+    Candidate { transaction, account, is_nonce_finalized: nonce < state_nonce.saturating_sub(1) }
+}
+
 fn insert_nonces(pool: &mut Mempool, nonces: impl IntoIterator<Item = u64>) -> Result<(), AdmissionError> {
-    let mut insert = |nonce| pool.insert(create_transaction(nonce, 1), create_state(0), Instant::default());
+    let mut insert = |nonce| pool.insert(create_candidate(nonce, 1, 0), Instant::default());
     nonces.into_iter().try_for_each(&mut insert)
 }
 
@@ -72,19 +78,20 @@ fn execution_through_another_node_closes_a_gap() {
 #[test]
 fn refuses_used_nonces_and_overdrafts() {
     let mut pool = create_pool();
-    let mut insert = |nonce, cost| pool.insert(create_transaction(nonce, cost), create_state(5), Instant::default());
-    assert_eq!(insert(4, 1), Err(AdmissionError::NonceTooLow { expected: 5, actual: 4 }));
+    let mut insert = |nonce, cost| pool.insert(create_candidate(nonce, cost, 5), Instant::default());
+    assert_eq!(insert(3, 1), Err(AdmissionError::NonceTooLow { expected: 5, actual: 3 }));
+    assert_eq!(insert(4, 1), Err(AdmissionError::NonceUsedSpeculatively(4)));
     assert!(matches!(insert(u64::MAX, 1), Err(AdmissionError::NonceTooHigh { .. })));
     assert_eq!(insert(5, 60), Ok(()));
     assert_eq!(insert(5, 2), Err(AdmissionError::NonceInUse { sender: SENDER, nonce: 5 }));
     assert_eq!(insert(6, 60), Err(AdmissionError::InsufficientFunds { expected: 120, actual: 100 }));
-    assert_eq!(pool.insert(create_transaction(6, 60), create_state(6), Instant::default()), Ok(()));
+    assert_eq!(pool.insert(create_candidate(6, 60, 6), Instant::default()), Ok(()));
 }
 
 #[test]
 fn funds_are_reserved_in_any_order_of_nonces() {
     let mut pool = create_pool();
-    let mut insert = |nonce, cost| pool.insert(create_transaction(nonce, cost), create_state(0), Instant::default());
+    let mut insert = |nonce, cost| pool.insert(create_candidate(nonce, cost, 0), Instant::default());
     assert_eq!(insert(3, 60), Ok(()));
     assert_eq!(insert(2, 60), Err(AdmissionError::InsufficientFunds { expected: 120, actual: 100 }));
     assert_eq!(insert(3, 70), Ok(()));
@@ -95,7 +102,7 @@ fn funds_are_reserved_in_any_order_of_nonces() {
 fn gapped_transaction_can_be_replaced() {
     let mut pool = create_pool();
     insert_nonces(&mut pool, [1]).unwrap();
-    pool.insert(create_transaction(1, 2), create_state(0), Instant::default()).unwrap();
+    pool.insert(create_candidate(1, 2, 0), Instant::default()).unwrap();
     assert_eq!(pool.get_transaction(&create_transaction(1, 1).hash), None);
     assert_eq!((pool.get_transaction_count(), pool.gapped_bytes), (1, FOOTPRINT));
 }
