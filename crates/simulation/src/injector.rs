@@ -101,14 +101,16 @@ impl<'a> Injector<'a> {
                 self.liars.extend(cluster.processes[host].liar.clone());
             }
             let Some(process) = cluster.processes.get(host) else { continue };
-            let (mut lies, mut clock_offset_ms) = (Vec::new(), 0);
+            let (mut lies, mut clock_offset_ms, mut job_delay_ms) = (Vec::new(), 0, 0);
             for fault in &active {
                 match fault {
                     Fault::Lie { hosts, lie } if hosts.contains(&host) => lies.push(*lie),
                     Fault::SkewClock { host: skewed, offset_ms } if *skewed == host => clock_offset_ms = *offset_ms,
+                    Fault::DelayJobs { hosts, delay_ms } if hosts.contains(&host) => job_delay_ms = *delay_ms,
                     _ => {}
                 }
             }
+            cluster.simulation.set_job_delay(host, Duration::from_millis(job_delay_ms));
             process.runtime.set_clock_offset_ms(clock_offset_ms);
             if let Some(liar) = &process.liar {
                 liar.set_lies(lies);

@@ -42,6 +42,11 @@ pub enum Fault {
         host: Host,
         offset_ms: i64,
     },
+    /// Each job of `hosts` waits for a thread.
+    DelayJobs {
+        hosts: Vec<Host>,
+        delay_ms: u64,
+    },
     FillDisk {
         host: Host,
     },
@@ -110,6 +115,8 @@ impl Schedule {
             1 => vec![members.validator, members.verifier, OPERATOR, choose(rng, &SEQUENCERS), choose(rng, &RELAYERS)],
             _ => Vec::new(),
         };
+        // Drawing from a copy keeps the client traffic of the regression seeds.
+        faults.extend(generate_job_delay(&mut StdRng::from_rng(&mut rng.clone())));
         Self {
             parameters,
             link_latency_us: choose(rng, &[100, 1_000, 10_000]),
@@ -168,6 +175,12 @@ fn generate_fault(rng: &mut StdRng, parameters: &Parameters, members: &FaultyMem
         13 => Fault::Base(BaseFault::StallFinality { duration_ms }),
         _ => generate_lie(rng, members),
     }
+}
+
+fn generate_job_delay(rng: &mut StdRng) -> Option<(Range<u64>, Fault)> {
+    let period = rng.random_range(0..LOAD_DURATION_MS)..LOAD_DURATION_MS;
+    let fault = Fault::DelayJobs { hosts: generate_hosts(rng), delay_ms: choose(rng, &[20, 200, 1_000]) };
+    rng.random_ratio(1, 3).then_some((period, fault))
 }
 
 fn generate_lie(rng: &mut StdRng, members: &FaultyMembers) -> Fault {
