@@ -9,6 +9,7 @@ use tracing::{info, warn};
 
 use super::replay::{FeedPosition, Replay, ReplayError};
 use super::{FinalizedBlock, Halt, MAX_CHAIN_LAG, Progress};
+use crate::snapshot::ChainPosition;
 use crate::{ChainHandle, StorageError};
 
 /// Pause after every source of a chain's state has failed.
@@ -124,9 +125,11 @@ impl ChainHandle {
     pub(super) async fn catch_up(&self, recovery: Recovery) -> Result<(), Halt> {
         let (mut has_tried_snapshot, mut min_resume_height, mut missing_since) = (false, 0, None);
         while let Some(mut start) = self.find_replay_start().await {
+            let number = start.state.header().number;
+            info!(chain = %self.id(), number, missing_count = self.count_missing_blocks(), "catching up");
             start.resume_height = start.resume_height.max(std::mem::take(&mut min_resume_height));
             let permit = self.node.recovery_permits.acquire().await;
-            let prefers_replay = start.state.header().number > 0 && (start.state.is_ledger() || !self.is_verifier());
+            let prefers_replay = number > 0 && (start.state.is_ledger() || !self.is_verifier());
             let limit = self.node.config.max_replay_duration * if prefers_replay { OPERATOR_REPLAY_FACTOR } else { 1 };
             let failure = tokio::select! {
                 biased;
@@ -173,9 +176,26 @@ impl ChainHandle {
         recovery: &Recovery,
     ) -> Result<bool, Halt> {
         let is_complete = self.get_history().is_ok_and(|history| history.get_earliest_number() == 1);
-        let has_loaded = self.load_snapshot(&current, is_last_resort, self.get_recovery_priority(recovery)).await?;
-        if has_loaded && is_complete && self.node.config.retention.is_none() {
-            self.chain.progress.write().backfill_start = Some(current);
+        let (priority, number) = (self.get_recovery_priority(recovery), current.state.header().number);
+        let FinalizedBlock { commit_height, resume_height, .. } = current;
+        let position = ChainPosition { number, resume_height };
+        if number > 0 {
+            let has_loaded = self.load_snapshot(position, &mut None, is_last_resort, priority).await?;
+            if has_loaded && is_complete && self.node.config.retention.is_none() {
+                self.chain.progress.write().backfill_start = Some(current);
+            }
+            return Ok(has_loaded);
+        }
+        // A snapshot is applied to a genesis, which takes most of its time to build. So the chain gives up its own.
+        self.chain.progress.write().finalized = None;
+        let mut genesis = Some(current.state);
+        let has_loaded = self.load_snapshot(position, &mut genesis, is_last_resort, priority).await?;
+        if !has_loaded {
+            let state = match genesis {
+                Some(state) => state,
+                None => self.load_genesis_state(priority).await?,
+            };
+            self.reset_state(FinalizedBlock { state, commit_height, resume_height });
         }
         Ok(has_loaded)
     }
@@ -214,7 +234,6 @@ impl ChainHandle {
         }
         self.chain.progress.write().has_caught_up = false;
         self.roll_back(number);
-        info!(chain = %self.id(), number, missing_count = self.count_missing_blocks(), "catching up");
         Some(start)
     }
 

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use interlane_execution::ChainState;
 use interlane_network::NetworkError;
-use interlane_primitives::{Bytes, ChainIndex, Hash, NodeId};
+use interlane_primitives::{Bytes, ChainIndex, Hash, Height, NodeId};
 use interlane_runtime::Priority;
 use interlane_wire::rollup::SubscribeSnapshot;
 use tracing::{info, warn};
@@ -18,6 +19,13 @@ use crate::consumption::list_queues;
 /// Time for a peer to make a snapshot, and then to send each further chunk.
 const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The number and the [`FinalizedBlock::resume_height`] of the block that a snapshot is to replace.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ChainPosition {
+    pub number: u64,
+    pub resume_height: Height,
+}
 
 enum Source {
     Peer(NodeId),
@@ -45,9 +53,12 @@ impl ChainHandle {
     ///
     /// While a consumer is unreachable, nothing proves that the entries that a snapshot omits were consumed. Such a
     /// snapshot is taken only if `is_last_resort` is set and no source has a complete one.
+    ///
+    /// The first downloaded snapshot consumes `genesis`, which must have no clone. Any other builds its own.
     pub(crate) async fn load_snapshot(
         &self,
-        current: &FinalizedBlock,
+        current: ChainPosition,
+        genesis: &mut Option<ChainState>,
         is_last_resort: bool,
         priority: Priority,
     ) -> Result<bool, Halt> {
@@ -65,7 +76,7 @@ impl ChainHandle {
             let Some(source) = sources.pop() else {
                 break unproved.filter(|_| is_last_resort).map(|(_, verified)| verified);
             };
-            match self.fetch_snapshot(source, current, priority).await {
+            match self.fetch_snapshot(source, current, genesis, priority).await {
                 Ok(verified) => match self.count_unproved_entries(&verified.snapshot).await {
                     0 => break Some(verified),
                     entry_count => {
@@ -119,25 +130,33 @@ impl ChainHandle {
     async fn fetch_snapshot(
         &self,
         source: Source,
-        current: &FinalizedBlock,
+        current: ChainPosition,
+        genesis: &mut Option<ChainState>,
         priority: Priority,
     ) -> Result<VerifiedSnapshot, SnapshotError> {
         let bytes = Bytes::from(self.download_snapshot(source).await?);
         let _permit = self.node.load_permits.acquire().await;
-        let (handle, current) = (self.clone(), current.clone());
-        self.node.runtime.run_bulk_job(priority, move || handle.verify_snapshot(&bytes, &current)).await
+        let (handle, genesis) = (self.clone(), genesis.take());
+        self.node.runtime.run_bulk_job(priority, move || handle.verify_snapshot(&bytes, current, genesis)).await
     }
 
-    fn verify_snapshot(&self, bytes: &Bytes, current: &FinalizedBlock) -> Result<VerifiedSnapshot, SnapshotError> {
+    fn verify_snapshot(
+        &self,
+        bytes: &Bytes,
+        current: ChainPosition,
+        genesis: Option<ChainState>,
+    ) -> Result<VerifiedSnapshot, SnapshotError> {
         let (snapshot, entries) = Snapshot::decode(bytes)?;
         self.node.base_client.light_client().verify_finality(&snapshot.finality)?.verify_record(&snapshot.record)?;
-        let (number, current_number) = (snapshot.record.record.commitment.block_number, current.state.header().number);
+        let number = snapshot.record.record.commitment.block_number;
         // The resume height is not proved. A wrong one fails the replay, and another snapshot then corrects it.
-        if number < current_number || (number, snapshot.head.resume_height) == (current_number, current.resume_height) {
+        if number < current.number || current == (ChainPosition { number, resume_height: snapshot.head.resume_height })
+        {
             return Err(SnapshotError::Outdated { number });
         }
-        // A genesis of its own shares no arena with `current`, so whichever state is dropped returns all its memory.
-        let block = snapshot.head.restore_block(self.build_genesis_state()?, entries.iter())?;
+        // It shares no arena with the chain's state, so whichever is dropped returns all its memory.
+        let genesis = genesis.map_or_else(|| self.build_genesis_state(), Ok)?;
+        let block = snapshot.head.restore_block(genesis, entries.iter())?;
         let header = block.state.header();
         if block.state.compute_report().commitment != snapshot.record.record.commitment
             || (header.number > 0 && snapshot.receipts.compute_root() != header.receipts_root)
