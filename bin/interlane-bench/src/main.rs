@@ -30,7 +30,7 @@ use interlane_node::{ProcessSettings, listen_for_termination, monitoring};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: interlane_node::Allocator = interlane_node::Allocator;
 
 /// Load, faults and audits for Interlane networks.
 ///
@@ -77,7 +77,6 @@ fn run_until_interrupted(command: impl Future<Output = Result<bool>>) -> Result<
         log_filter: "error,interlane_bench=warn".into(),
         ..ProcessSettings::default()
     })?;
-    interlane_node::delay_memory_purges();
     // A client holds three connections per rollup.
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();

@@ -16,7 +16,7 @@ use std::{path::PathBuf, process::ExitCode};
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: interlane_node::Allocator = interlane_node::Allocator;
 
 /// Proof-checked payments and contract calls between EVM rollups.
 #[derive(Parser)]

@@ -8,6 +8,7 @@
 mod error;
 
 mod allocation;
+mod allocator;
 mod config;
 pub mod files;
 mod genesis;
@@ -24,13 +25,14 @@ pub mod topology;
 pub use allocation::{
     AllocationFile, AllocationLoader, create_allocation_loader, get_allocation_path, read_allocation,
 };
+pub use allocator::Allocator;
 pub use config::{
     CONFIG_VERSION, ListenConfig, LogFormat, NodeConfig, ProcessSettings, RollupSettings, Settings, has_chains,
 };
 pub use error::NodeError;
 pub use genesis::{PublicKeys, assemble_network, create_network_file, import_allocations};
 pub use host::{HostDirectory, PreparedNode};
-pub use process::{delay_memory_purges, listen_for_termination, run_node, run_node_with};
+pub use process::{listen_for_termination, run_node, run_node_with};
 pub use services::{NodeSetup, Services};
 pub use supervisor::{LogTarget, NodeProcess, supervise_nodes};
 

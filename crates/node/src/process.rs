@@ -43,7 +43,6 @@ pub fn run_node_with(
     }));
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum }).ok();
-    delay_memory_purges();
     let executor = start_threads(&config)?;
     executor.block_on(async {
         let termination = listen_for_termination()?;
@@ -98,18 +97,6 @@ fn start_executor(name: &str, thread_count: usize) -> Result<&'static tokio::run
     let executor =
         tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).thread_name(name).enable_all().build();
     Ok(Box::leak(Box::new(executor.map_err(NodeError::for_component("the I/O threads"))?)))
-}
-
-/// Makes mimalloc keep freed memory for two minutes, unless `MIMALLOC_PURGE_DELAY` is set. With its default of one
-/// second, the buffers of every checkpoint are faulted in again, and huge pages are split (`journal/rollup-node-cpu.md`).
-///
-/// Call it before any thread is started.
-#[allow(unsafe_code, reason = "mimalloc's options have no safe binding")]
-pub fn delay_memory_purges() {
-    /// `mi_option_purge_delay` of `mimalloc.h`, which the binding does not name.
-    const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
-    // SAFETY: the call stores one integer, and the programs make it before they start threads.
-    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, 120_000) };
 }
 
 /// Returns the numbers of I/O threads and of compute threads. Idle threads cost CPU, because each wake-up spins.
