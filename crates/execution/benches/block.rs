@@ -15,7 +15,7 @@ use interlane_primitives::*;
 use rand::prelude::*;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const WALLET_COUNT: usize = 300_000;
 const TRANSACTION_COUNT: usize = 30_000;

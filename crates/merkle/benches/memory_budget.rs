@@ -16,7 +16,7 @@ use interlane_primitives::{Bytes, Hash};
 use rand::prelude::*;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const NEW_KEYS_PER_BLOCK: usize = 100;
 const RETAINED_VERSIONS: usize = 30;

@@ -11,7 +11,7 @@ use interlane_primitives::Hash;
 use rand::prelude::*;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const OPERATION_COUNT: usize = 200_000;
 /// About one finality wait of 10 ms blocks.

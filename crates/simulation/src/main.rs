@@ -23,7 +23,7 @@ use crate::run::{RunSummary, run_seed};
 use crate::schedule::Schedule;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: interlane_node::Allocator = interlane_node::Allocator;
 
 /// Deterministic simulation of an Interlane network.
 #[derive(Parser)]

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use interlane_runtime::{Runtime, RuntimeConfig};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Runs `job` in a process-like runtime on `directory`, whose store is closed when this returns.
 fn run_with_runtime<T>(directory: &Path, job: impl FnOnce(&Runtime) -> T) -> T {

@@ -16,13 +16,15 @@ use super::page_store::{PageRange, PageStore};
 pub const MAX_EXTENT_LINES: usize = 9;
 /// The difference between the line indexes of consecutive chunks.
 const CHUNK_STRIDE: usize = 2048;
-/// Lines in one allocation. mimalloc adds a line for alignment, and would round anything above 128 KiB up to 160 KiB.
-/// The gap in the indexes also keeps the extents of different chunks from being adjacent.
+/// Lines in one allocation. The gap in the indexes keeps the extents of different chunks from being adjacent.
 pub const CHUNK_LINES: usize = CHUNK_STRIDE - 1;
 const CHUNK_BYTES: usize = CHUNK_STRIDE * size_of::<Line>();
 /// An arena that must not grow tries to keep one line in this many free. That covers the updates of the time for which
 /// older versions still hold the evicted nodes.
 const LINES_PER_RESERVE_LINE: usize = 16;
+/// Each chunk that an arena adds beyond the budget shows that its reserve was too small, and raises it by this many
+/// chunks, up to half of the arena.
+const RESERVE_CHUNKS_PER_EXCESS_CHUNK: usize = 4;
 /// A free list has a surplus above one extent for this many lines of the arena.
 const LINES_PER_RETAINED_EXTENT: usize = 1024;
 
@@ -93,7 +95,6 @@ pub struct Arena {
     chunks: boxcar::Vec<Box<[StoredLine; CHUNK_LINES]>>,
     allocator: Mutex<Allocator>,
     budget: Option<Arc<MemoryBudget>>,
-    /// The chunks beyond the budget. They show that the reserve was too small, so they are added to it.
     excess_chunk_count: AtomicUsize,
     /// The unused end of the segment that receives new pages. `None` until the first page.
     open_segment: Mutex<Option<PageRange>>,
@@ -165,7 +166,7 @@ impl Arena {
             return 0.0;
         }
         let line_count = self.count_lines();
-        let added_lines = self.excess_chunk_count.load(Relaxed) * CHUNK_LINES;
+        let added_lines = self.excess_chunk_count.load(Relaxed) * RESERVE_CHUNKS_PER_EXCESS_CHUNK * CHUNK_LINES;
         let target_lines = (line_count / LINES_PER_RESERVE_LINE + added_lines).min(line_count / 2).max(CHUNK_LINES);
         target_lines.saturating_sub(self.allocator.lock().free_space.count_reserve_lines()) as f64 / target_lines as f64
     }
