@@ -96,6 +96,8 @@ impl ChainState {
         }
         // The hash of block 0 does not cover its header.
         let header = if header.number == 0 { genesis.header } else { header };
+        // Code that another descendant of the genesis has deployed must not hide a missing entry.
+        let context = genesis.context.without_deployed_codes();
         let mut code_hashes = BTreeSet::new();
         let mut channels: Vec<_> =
             genesis.channels.iter_channels().map(|(index, channel)| (index, channel.clone())).collect();
@@ -107,7 +109,7 @@ impl ChainState {
             } else if let Some(channel) = decode_channel_entry(key, value) {
                 channels.push(channel?);
             } else if key.len() != size_of::<CodeKey>()
-                || genesis.context.insert_code(Bytes::copy_from_slice(value)) != key[..32]
+                || context.insert_code(Bytes::copy_from_slice(value)) != key[..32]
             {
                 return Err(RestoreError::MalformedEntry { key_length: key.len(), value_length: value.len() });
             }
@@ -116,11 +118,11 @@ impl ChainState {
         let trie = genesis.trie.compute_trie().clone();
         drop(genesis.trie);
         let trie = itertools::process_results(trie_entries, |entries| trie.load_entries(entries.flatten()))?;
-        if let Some(hash) = code_hashes.into_iter().find(|hash| genesis.context.get_code(hash).is_none()) {
+        if let Some(hash) = code_hashes.into_iter().find(|hash| context.get_code(hash).is_none()) {
             return Err(RestoreError::MissingCode(hash));
         }
         Ok(Self(Arc::new(StateVersion {
-            context: genesis.context,
+            context: Arc::new(context),
             registry: genesis.registry,
             header,
             block_hash: header.compute_hash(),

@@ -24,11 +24,25 @@ use crate::{Allocation, BlockHeader, GenesisError};
 pub(crate) struct ChainContext {
     pub index: ChainIndex,
     pub fee_account: Address,
+    allocated_codes: Vec<Bytes>,
     /// Analyzed bytecode by hash. It only grows: an entry of a dropped block is unreachable, and so harmless.
     codes: RwLock<HashMap<Hash, Bytecode>>,
 }
 
 impl ChainContext {
+    fn new(index: ChainIndex, fee_account: Address, allocated_codes: Vec<Bytes>) -> Self {
+        let context = Self { index, fee_account, allocated_codes, codes: RwLock::default() };
+        for code in &context.allocated_codes {
+            context.insert_code(code.clone());
+        }
+        context
+    }
+
+    /// Returns the context as it was at the genesis.
+    pub fn without_deployed_codes(&self) -> Self {
+        Self::new(self.index, self.fee_account, self.allocated_codes.clone())
+    }
+
     /// Stores `code` and returns its hash.
     pub fn insert_code(&self, code: Bytes) -> Hash {
         let hash = keccak256(&code);
@@ -89,10 +103,8 @@ impl ChainState {
                 actual: actual.into(),
             });
         }
-        let context = ChainContext { index, fee_account: spec.fee_account, codes: RwLock::default() };
-        for group in allocation.groups.iter().filter(|group| !group.code.is_empty()) {
-            context.insert_code(group.code.clone());
-        }
+        let codes = allocation.groups.iter().map(|group| group.code.clone()).filter(|code| !code.is_empty());
+        let context = ChainContext::new(index, spec.fee_account, codes.collect());
         let input_hash = ChainRecord::from_genesis(network_id, spec).input.hash;
         Ok(Self(Arc::new(StateVersion {
             context: Arc::new(context),
@@ -147,9 +159,9 @@ impl ChainState {
         layout::decode_balance(&self.0.trie.get(&layout::derive_balance_key(asset, holder)))
     }
 
-    /// Returns the bytecode at `address`. The gateway and the tokens have one invalid instruction.
-    pub fn get_code(&self, address: Address) -> Bytes {
-        if self.0.registry.is_precompile(address) {
+    /// Returns the bytecode at `address`. The gateway and the tokens of `registry` have one invalid instruction.
+    pub fn get_code(&self, address: Address, registry: &Registry) -> Bytes {
+        if self.get_registry_view(registry, registry.chains.len(), registry.assets.len()).is_precompile(address) {
             return PRECOMPILE_CODE.original_bytes().0;
         }
         let hash = self.0.trie.get(&layout::derive_code_hash_key(address));

@@ -70,8 +70,9 @@ fn receipts_do_not_depend_on_block_boundaries() {
     let merged = genesis.execute_block(&input, &[], &network).unwrap();
     assert!(merged.block.receipts.iter().eq(blocks.iter().flat_map(|block| &block.executed.block.receipts)));
     let runner = merged.block.receipts[0].get_contract_address().unwrap();
-    let read_runner =
-        |state: &ChainState| (state.get_account(runner), state.get_code(runner), state.get_storage(runner, U256::ZERO));
+    let read_runner = |state: &ChainState| {
+        (state.get_account(runner), state.get_code(runner, &network.registry), state.get_storage(runner, U256::ZERO))
+    };
     assert_eq!(read_runner(&merged.state), read_runner(&blocks.last().unwrap().executed.state));
 }
 
@@ -114,6 +115,26 @@ fn incomplete_or_altered_snapshot_is_detected() {
         altered[index] ^= 1;
         assert!(!is_accepted(&entries, &altered), "byte {index} of the checkpoint is not bound");
     }
+}
+
+#[test]
+fn code_of_an_abandoned_replay_does_not_complete_a_snapshot() {
+    let (network, blocks) = create_history();
+    let (genesis, mut entries) = (load_genesis(&network), Entries::new());
+    let deployment = network.execute_input(&genesis, &blocks[0].input, &blocks[0].batch).unwrap();
+    store_changes(&mut entries, &deployment);
+    entries.retain(|key, _| key.len() <= size_of::<Hash>());
+    let result = genesis.restore(&entries, &deployment.state.encode_checkpoint());
+    assert!(matches!(result, Err(RestoreError::MissingCode(_))), "{result:?}");
+}
+
+#[test]
+fn added_token_has_code_in_a_state_that_was_built_without_it() {
+    let mut network = Network::new();
+    let (state, asset) = (load_genesis(&network), create_asset(9, "NEW", 6));
+    assert!(state.get_code(asset.address, &network.registry).is_empty());
+    network.registry.assets.push(asset.clone());
+    assert!(!state.get_code(asset.address, &network.registry).is_empty());
 }
 
 #[test]
