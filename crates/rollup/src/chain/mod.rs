@@ -23,7 +23,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tracing::error;
 
 pub(crate) use self::progress::{BaseRecord, FinalizedBlock, PendingBlock, Progress};
-use self::recovery::Recovery;
+pub(crate) use self::recovery::Recovery;
 use crate::admission::Admission;
 use crate::mempool::{Mempool, PoolLimits};
 use crate::node::{Node, wait_until};

@@ -9,7 +9,7 @@ use tracing::{info, warn};
 
 use super::replay::{FeedPosition, Replay, ReplayError};
 use super::{FinalizedBlock, Halt, MAX_CHAIN_LAG, Progress};
-use crate::snapshot::ChainPosition;
+use crate::snapshot::SnapshotImport;
 use crate::{ChainHandle, StorageError};
 
 /// Pause after every source of a chain's state has failed.
@@ -30,7 +30,7 @@ const MIN_BACKGROUND_BLOCKS: u64 = 128;
 const MAX_BACKGROUND_DURATION: Duration = Duration::from_secs(20);
 
 /// One passage from an old state to the live feed.
-pub(super) struct Recovery {
+pub(crate) struct Recovery {
     started_at: Instant,
 }
 
@@ -68,7 +68,7 @@ impl ChainHandle {
     }
 
     /// A recovery yields to live work while the chain's other nodes keep committing its blocks.
-    fn get_recovery_priority(&self, recovery: &Recovery) -> Priority {
+    pub(crate) fn get_recovery_priority(&self, recovery: &Recovery) -> Priority {
         let now = self.node.runtime.now();
         let is_stalled = {
             let progress = self.chain.progress.read();
@@ -175,29 +175,28 @@ impl ChainHandle {
         is_last_resort: bool,
         recovery: &Recovery,
     ) -> Result<bool, Halt> {
-        let is_complete = self.get_history().is_ok_and(|history| history.get_earliest_number() == 1);
-        let (priority, number) = (self.get_recovery_priority(recovery), current.state.header().number);
         let FinalizedBlock { commit_height, resume_height, .. } = current;
-        let position = ChainPosition { number, resume_height };
+        let number = current.state.header().number;
+        let mut import = SnapshotImport { number, resume_height, genesis: None, recovery };
         if number > 0 {
-            let has_loaded = self.load_snapshot(position, &mut None, is_last_resort, priority).await?;
+            let is_complete = self.get_history().is_ok_and(|history| history.get_earliest_number() == 1);
+            let has_loaded = self.load_snapshot(&mut import, is_last_resort).await?;
             if has_loaded && is_complete && self.node.config.retention.is_none() {
                 self.chain.progress.write().backfill_start = Some(current);
             }
             return Ok(has_loaded);
         }
-        // A snapshot is applied to a genesis, which takes most of its time to build. So the chain gives up its own.
+        // Building the genesis can be most of an import's work, so the chain gives up its own.
         self.chain.progress.write().finalized = None;
-        let mut genesis = Some(current.state);
-        let has_loaded = self.load_snapshot(position, &mut genesis, is_last_resort, priority).await?;
-        if !has_loaded {
-            let state = match genesis {
-                Some(state) => state,
-                None => self.load_genesis_state(priority).await?,
-            };
-            self.reset_state(FinalizedBlock { state, commit_height, resume_height });
+        import.genesis = Some(current.state);
+        if self.load_snapshot(&mut import, is_last_resort).await? {
+            return Ok(true);
         }
-        Ok(has_loaded)
+        match import.genesis {
+            Some(state) => self.reset_state(FinalizedBlock { state, commit_height, resume_height }),
+            None => self.load_stored_state(recovery).await?,
+        }
+        Ok(false)
     }
 
     /// Executes and finalizes the blocks after `start`, until live execution can take over.

@@ -6,25 +6,29 @@ use std::time::Duration;
 use interlane_execution::ChainState;
 use interlane_network::NetworkError;
 use interlane_primitives::{Bytes, ChainIndex, Hash, Height, NodeId};
-use interlane_runtime::Priority;
 use interlane_wire::rollup::SubscribeSnapshot;
 use tracing::{info, warn};
 
 use super::entries::SnapshotEntries;
 use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, Snapshot, SnapshotError};
 use crate::ChainHandle;
-use crate::chain::{FinalizedBlock, Halt, MAX_CHAIN_LAG, RETRY_DELAY};
+use crate::chain::{FinalizedBlock, Halt, MAX_CHAIN_LAG, RETRY_DELAY, Recovery};
 use crate::consumption::list_queues;
 
 /// Time for a peer to make a snapshot, and then to send each further chunk.
 const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The number and the [`FinalizedBlock::resume_height`] of the block that a snapshot is to replace.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct ChainPosition {
+/// One attempt to replace a chain's finalized block by a snapshot.
+pub(crate) struct SnapshotImport<'a> {
+    /// The number of that block.
     pub number: u64,
+    /// Its [`FinalizedBlock::resume_height`].
     pub resume_height: Height,
+    /// The first snapshot that is restored consumes it, and any other builds its own. It must share no arena with a
+    /// state that the chain keeps, so that whichever is dropped returns all its memory.
+    pub genesis: Option<ChainState>,
+    pub recovery: &'a Recovery,
 }
 
 enum Source {
@@ -49,18 +53,14 @@ fn append_chunk(bytes: &mut Vec<u8>, chunk: &[u8]) -> Result<(), SnapshotError> 
 }
 
 impl ChainHandle {
-    /// Tries the chain's other nodes, then the storage group. Returns whether a snapshot has replaced `current`.
+    /// Tries the chain's other nodes, then the storage group. Returns whether a snapshot was loaded.
     ///
     /// While a consumer is unreachable, nothing proves that the entries that a snapshot omits were consumed. Such a
     /// snapshot is taken only if `is_last_resort` is set and no source has a complete one.
-    ///
-    /// The first downloaded snapshot consumes `genesis`, which must have no clone. Any other builds its own.
     pub(crate) async fn load_snapshot(
         &self,
-        current: ChainPosition,
-        genesis: &mut Option<ChainState>,
+        import: &mut SnapshotImport<'_>,
         is_last_resort: bool,
-        priority: Priority,
     ) -> Result<bool, Halt> {
         let peers = self.node.shuffle_chain_nodes(self.id()).into_iter();
         let mut sources: Vec<_> = peers.filter(|&peer| peer != self.node.network.node_id()).map(Source::Peer).collect();
@@ -76,7 +76,7 @@ impl ChainHandle {
             let Some(source) = sources.pop() else {
                 break unproved.filter(|_| is_last_resort).map(|(_, verified)| verified);
             };
-            match self.fetch_snapshot(source, current, genesis, priority).await {
+            match self.fetch_snapshot(source, import).await {
                 Ok(verified) => match self.count_unproved_entries(&verified.snapshot).await {
                     0 => break Some(verified),
                     entry_count => {
@@ -130,31 +130,29 @@ impl ChainHandle {
     async fn fetch_snapshot(
         &self,
         source: Source,
-        current: ChainPosition,
-        genesis: &mut Option<ChainState>,
-        priority: Priority,
+        import: &mut SnapshotImport<'_>,
     ) -> Result<VerifiedSnapshot, SnapshotError> {
         let bytes = Bytes::from(self.download_snapshot(source).await?);
         let _permit = self.node.load_permits.acquire().await;
-        let (handle, genesis) = (self.clone(), genesis.take());
-        self.node.runtime.run_bulk_job(priority, move || handle.verify_snapshot(&bytes, current, genesis)).await
-    }
-
-    fn verify_snapshot(
-        &self,
-        bytes: &Bytes,
-        current: ChainPosition,
-        genesis: Option<ChainState>,
-    ) -> Result<VerifiedSnapshot, SnapshotError> {
-        let (snapshot, entries) = Snapshot::decode(bytes)?;
+        let (runtime, priority) = (&self.node.runtime, self.get_recovery_priority(import.recovery));
+        let (snapshot, entries) = runtime.run_bulk_job(priority, move || Snapshot::decode(&bytes)).await?;
         self.node.base_client.light_client().verify_finality(&snapshot.finality)?.verify_record(&snapshot.record)?;
         let number = snapshot.record.record.commitment.block_number;
         // The resume height is not proved. A wrong one fails the replay, and another snapshot then corrects it.
-        if number < current.number || current == (ChainPosition { number, resume_height: snapshot.head.resume_height })
-        {
+        if number < import.number || (number, snapshot.head.resume_height) == (import.number, import.resume_height) {
             return Err(SnapshotError::Outdated { number });
         }
-        // It shares no arena with the chain's state, so whichever is dropped returns all its memory.
+        let (handle, genesis) = (self.clone(), import.genesis.take());
+        runtime.run_bulk_job(priority, move || handle.verify_snapshot(snapshot, entries, genesis)).await
+    }
+
+    /// Restores the state of `snapshot`, and checks it and the queues against the snapshot's verified record.
+    fn verify_snapshot(
+        &self,
+        snapshot: Snapshot,
+        entries: SnapshotEntries,
+        genesis: Option<ChainState>,
+    ) -> Result<VerifiedSnapshot, SnapshotError> {
         let genesis = genesis.map_or_else(|| self.build_genesis_state(), Ok)?;
         let block = snapshot.head.restore_block(genesis, entries.iter())?;
         let header = block.state.header();

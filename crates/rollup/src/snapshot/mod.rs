@@ -19,7 +19,7 @@ use interlane_wire::Refusal;
 
 pub(crate) use self::change_log::ChangeLog;
 pub(crate) use self::export::publish_snapshot;
-pub(crate) use self::import::ChainPosition;
+pub(crate) use self::import::SnapshotImport;
 pub(crate) use self::upload::upload_snapshots;
 use crate::StorageError;
 use crate::chain::Halt;
