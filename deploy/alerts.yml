@@ -7,7 +7,7 @@ groups:
         expr: interlane_rollup_halted > 0
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} disagrees with a finalized commitment of chain {{ $labels.chain }}"
+          summary: "{{ $labels.instance }} has halted chain {{ $labels.chain }}; its log names the cause"
       - alert: InterlaneValidatorHalted
         expr: interlane_base_halted > 0
         labels: { severity: critical }
