@@ -202,14 +202,64 @@ could pass without their subject:
 The test that a node with gapped transactions admits less was removed with its mechanism. The load generator now returns to
 an operator that is ready again, so a comparison of two releases must use one generator.
 
+## The check of the changes after 0.3.0
+
+A further model instance, which wrote none of the product, read the changes and added 9 scenarios.
+
+| Source | Promise or mechanism | How it is exercised | Check |
+|---|---|---|---|
+| L2 | k verifiers commit, even slow ones | One is killed. One and then both others get repeated SIGSTOP and SIGCONT, until each rollup has finalized 30 blocks | `resolution` |
+| P6, `rpc.md` | A node that hashes late gives no stale or unchecked answer | All operators and a verifier are throttled likewise, also while a rollup gains 256,000 keys | `freshness`, `balance`, `refusal` |
+| P6, `operations.md` | A wiped node recovers unaided | At its first `catching up`, it is killed or paused, or loses its peers, with or without the validators. It is also throttled from its start | All |
+| `limits.md` | One silent validator stops nobody | One node of each other role must become ready beside a paused one | `resolution` |
+
+### Findings
+
+All three came from reading. No scenario reaches 13 or 14.
+
+| | Finding | Fix |
+|---|---|---|
+| 13 | A first snapshot reused the genesis, whose code table an abandoned replay had filled. A snapshot without that code passed, and the stored state would not load after a restart | `599991b` |
+| 14 | A restored state kept the registry of its genesis, so `eth_getCode` of an added token could be empty until the next block | `599991b` |
+| 15 | A truncated or outdated snapshot consumed the genesis, which was rebuilt without a load permit. One priority applied to all sources | `afa63c2` |
+
+### Runs
+
+Three ran at a time on 14 cores. Seeds 391 to 396, which passed on an earlier build, served to develop the scenarios.
+
+| Program | Seed | Settings | `--duration` | Scenarios | Replies | Restarts | Snapshot imports | Result |
+|---|---|---|---|---|---|---|---|---|
+| `a7c9744` | 401 | snapshots | 620 | 22 | 1,454,902 | 309 | 92 | Passed |
+| | 402 | state on disk | 620 | 26 | 1,448,052 | 327 | 85 | Passed |
+| | 403 | default | 620 | 29 | 1,696,832 | 330 | 40 | **Failed**: a defect of the check |
+| `a7c9744`, corrected check | 403 | default | 320 | 28 | 1,198,224 | 130 | 20 | Passed |
+| | 404 | snapshots | 200 | 17 | 637,425 | 65 | 53 | Passed |
+| | 405 | state on disk | 200 | 15 | 623,791 | 106 | 73 | Passed |
+| | 406 | default | 200 | 18 | 702,046 | 98 | 11 | Passed |
+| | 407 | state on disk | 260 | The new 9 | 807,854 | 73 | 74 | Passed |
+| | 408 | snapshots, `--mutate` | 20 | 2 | 188,434 | 1 | 3 | Passed, 25 of 25 detected |
+
+Each of the 37 scenarios passed at least once on `a7c9744`.
+
+Seed 403 timed out on the receipts of 500 transactions. Its record had all 500 after 9.3 s, from the readers, but the sender
+polled them one at a time at about 195 ms each. It now polls in 10 groups, with the same limit of 90 s. A second model instance
+checked that change.
+
+At first the fault came up to 30 ms after `catching up`, and in 9 of 14 wipes a snapshot had been loaded by then. Without
+that delay it was 4 of 22, in seeds 401, 402, 404, 405 and 407.
+
+Wiping every rollup node took 83 s in seed 401, near the limit. No consumer was running to prove what the snapshots omit, so the
+nodes refused them and replayed from block 0, through two overloads.
+
 ## Not covered
 
 - Lies, reorgs, partitions and power loss. SIGKILL keeps unsynced writes.
 - Scale. The load is closed-loop, about 50 transactions per second on 3 rollups, on a busy machine. No latency is judged.
 - The finality of a root at the moment of delivery. The check sees that the source's final chain has the message.
-- That a gap delays no other channel, and progress during a fault. Resolution is required only after the faults.
+- That a gap delays no other channel, and progress during most faults. Resolution is required only after the faults.
 - Retention, traffic on an added rollup, added assets, moved nodes, return callbacks and messages that contracts send.
 - That an overloaded chain refuses only the excess, and the order of its refusals across batches.
 - `interlane_getBalancesProof`, `rpc.max_buffered_bytes`, disk scans, the forced rejoin and upgrades.
-- Snapshots and tries of a large state: a rollup has about 1,300 changed keys. A failing scratch file.
+- Snapshots and tries of a large state: the readers sample about 1,300 keys of a rollup, and only state roots cover the 256,000 added ones. A failing scratch file.
 - The scenarios after a batch answer were not run on 0.1.0, where they should fail.
+- Compute threads that starve while the I/O threads run. SIGSTOP stops both, and the record does not show whether execution waited for hashing.

@@ -107,7 +107,11 @@ export class Cluster {
   }
 
   countSnapshotImports(node: Node): number {
-    return readFileSync(this.getLogPath(node), "utf8").split("loaded a snapshot").length - 1;
+    return this.countLogMessages(node, "loaded a snapshot");
+  }
+
+  countLogMessages(node: Node, message: string): number {
+    return readFileSync(this.getLogPath(node), "utf8").split(message).length - 1;
   }
 
   private getLogPath({ name }: Node): string {

@@ -3,7 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { addRollup, moveRollup, replaceNode } from "./changes.js";
 import { isReady, type Cluster, type Disk, type Node } from "./cluster.js";
-import type { Load } from "./load.js";
+import { EXPENSIVE_CALL, STORAGE_CALL, type Load } from "./load.js";
 import type { Random } from "./random.js";
 import { getTimeMs } from "./record.js";
 
@@ -36,13 +36,102 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
     const node = cluster.network.nodes.find(({ name }) => name === endpoint.node)!;
     return load.sendBatchBeforeFault(endpoint, random.forkStream(), () => restartNodes([...otherNodes, node]));
   };
-  const runDuringOverload = async (runTask: (chainId: number) => Promise<void>) => {
+  const runDuringOverload = async (runTask: (chainId: number) => Promise<void>, call = EXPENSIVE_CALL) => {
     const chainId = pickRollup();
-    await Promise.all([load.overloadChain(chainId, random.forkStream()), runTask(chainId)]);
+    await Promise.all([load.overloadChain(chainId, call, random.forkStream()), runTask(chainId)]);
     // A chain counts as overloaded for about 2 s longer, and meanwhile answers batches at admission.
     await sleep(3_000);
   };
+  const pickRollupNodes = () => ["operator", "verifier"].map(pickNode);
+  const waitForReadiness = (node: Node) => cluster.recorder.waitUntil(`readiness of ${node.name}`, () => isReady(node));
+  /** Lets each node run for 10 to 60 ms between pauses of up to `maxPauseMs`, until `task` is done. */
+  const throttleNodes = async (nodes: Node[], maxPauseMs: number, task: Promise<unknown>) => {
+    let isDone = false;
+    const throttleNode = async (node: Node) => {
+      for (const stream = random.forkStream(); !isDone; await sleep(stream.drawInteger(10, 60)))
+        await pauseNodes([node], stream.drawInteger(0, maxPauseMs));
+    };
+    await Promise.all([task.finally(() => (isDone = true)), ...nodes.map(throttleNode)]);
+  };
+  /** Records a timeout unless every rollup finalizes `blockCount` further blocks. */
+  const waitForBlocks = (blockCount: number) =>
+    Promise.all(
+      cluster.chainIds.slice(1).map((chainId) => {
+        let firstNumber: number | undefined;
+        return cluster.recorder.waitUntil(`${blockCount} blocks of chain ${chainId}`, async () => {
+          const exchanges = await Promise.all(
+            cluster.getEndpoints(chainId).map((endpoint) => cluster.recorder.sendRequest(endpoint, "eth_blockNumber")),
+          );
+          const number = Math.max(...exchanges.map(({ result }) => Number(result ?? 0)));
+          return number > 0 && number >= (firstNumber ??= number) + blockCount;
+        });
+      }),
+    );
+  /** Returns as soon as the first chain of the wiped `node` starts its snapshot download or replay. */
+  const wipeUntilCatchUp = async (node: Node) => {
+    await cluster.killNode(node);
+    const countCatchUps = () => cluster.countLogMessages(node, "catching up chain=");
+    const initialCount = countCatchUps();
+    await cluster.startNode(node, "empty");
+    await cluster.recorder.waitUntil(`the catch-up of ${node.name}`, () => countCatchUps() > initialCount, 1);
+  };
+  const getRollupPeers = (node: Node) => cluster.getNodes("operator", "verifier").filter((peer) => peer !== node);
   return {
+    // Two throttled verifiers make progress only if they attest to the same blocks.
+    "throttle-verifiers-of-quorum": async () => {
+      const [killed, ...others] = random.shuffleItems(cluster.getNodes("verifier"));
+      const killVerifier = () => cluster.killNode(killed).then(() => waitForBlocks(30));
+      await throttleNodes([others[0]], 1_500, sleep(3_000).then(killVerifier));
+      await throttleNodes(others, 500, waitForBlocks(30));
+      await cluster.startNode(killed, "current");
+    },
+    // A pause of 2 s leaves more blocks than a node executes before it waits for their hashes.
+    "throttle-operators-and-verifier": () =>
+      throttleNodes([...cluster.getNodes("operator"), pickNode("verifier")], 2_000, sleep(12_000)),
+    "throttle-during-state-growth": () =>
+      runDuringOverload(
+        () => throttleNodes([...cluster.getNodes("operator"), pickNode("verifier")], 1_000, sleep(10_000)),
+        STORAGE_CALL,
+      ),
+    "throttle-during-recovery": async () => {
+      const nodes = pickRollupNodes();
+      await restartNodes(nodes, "empty", 0);
+      await throttleNodes(nodes, 500, sleep(8_000));
+    },
+    "kill-during-snapshot-load": async () => {
+      for (const node of pickRollupNodes()) {
+        await wipeUntilCatchUp(node);
+        await restartNodes([node], "current", 0);
+      }
+    },
+    // The head reports that the node has received are older than the freshness limit when it continues.
+    "pause-during-snapshot-load": async () => {
+      const node = random.pickItem(pickRollupNodes());
+      await wipeUntilCatchUp(node);
+      await pauseNodes([node], 10_000);
+    },
+    // The peers never answer, so the node must use the storage group, with no consumer to prove what a snapshot omits.
+    "kill-peers-during-snapshot-load": async () => {
+      const node = random.pickItem(pickRollupNodes());
+      const peers = getRollupPeers(node);
+      peers.forEach((peer) => cluster.signalNode(peer, "pause", "SIGSTOP"));
+      await wipeUntilCatchUp(node);
+      await Promise.all(peers.map((peer) => cluster.killNode(peer)));
+      await waitForReadiness(node);
+      await Promise.all(peers.map((peer) => cluster.startNode(peer, "current")));
+    },
+    "kill-peers-and-validators-during-snapshot-load": async () => {
+      const node = random.pickItem(pickRollupNodes());
+      await wipeUntilCatchUp(node);
+      await restartNodes([...getRollupPeers(node), ...cluster.getNodes("base")], "current", 3_000);
+    },
+    "restart-beside-paused-validator": async () => {
+      const [validator, ...others] = pickOnePerRole();
+      cluster.signalNode(validator, "pause", "SIGSTOP");
+      await restartNodes(others, "current", 0);
+      await Promise.all(others.map(waitForReadiness));
+      cluster.signalNode(validator, "resume", "SIGCONT");
+    },
     "kill-node-after-batch-answer": () => killAfterBatchAnswer([]),
     "kill-node-and-sequencers-after-batch-answer": () => killAfterBatchAnswer(cluster.getNodes("sequencer")),
     "wipe-one-per-role-during-overload": () =>
@@ -73,7 +162,7 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
             );
             await sleep(random.drawInteger(0, random.pickItem([20, 3_000])));
             await restartNodes([node], "current", 0);
-            await cluster.recorder.waitUntil(`readiness of ${node.name}`, () => isReady(node));
+            await waitForReadiness(node);
           }
         }),
       ),

@@ -22,12 +22,14 @@ const SCENARIO_ACCOUNT_INDEX = SENDERS_PER_CHAIN + 1;
 /** A batch that is accepted within this time is ordered, unless the chain is overloaded (`docs/rpc.md`). */
 const BATCH_TIMEOUT_MS = 250;
 /** Creation code of 3 kB that hashes until it is out of gas, so a few hundred transactions overload a chain. */
-const EXPENSIVE_CALL: Call = { data: `0x5b60205f20505f56${"00".repeat(3_000)}`, gas: 5_000_000n };
+export const EXPENSIVE_CALL: Call = { data: `0x5b60205f20505f56${"00".repeat(3_000)}`, gas: 5_000_000n };
 // Both recipients increment storage slot 0. The first then returns the call's selector, and the second reverts.
 const RECIPIENT_CODES = ["5f546001015f5560045f5f3760205ff3", "5f546001015f555f5ffd000000000000"];
 const FILL_STORAGE_CODE = `61${FILLED_SLOT_COUNT.toString(16).padStart(4, "0")}5b808055600190038060035750`;
 /** Returns the creation code for 16 bytes of runtime code. */
 const createInitCode = (code: string): Hex => `0x${FILL_STORAGE_CODE}6f${code}5f5260106010f3`;
+/** Adds 512 keys to the state, so hashing and snapshots take long although execution does not. */
+export const STORAGE_CALL: Call = { data: createInitCode(RECIPIENT_CODES[0]), gas: 12_000_000n };
 
 type Call = { to?: Hex; value?: bigint; data?: Hex; gas?: bigint; maxPriorityFeePerGas?: bigint };
 /** The transactions that compete for one nonce, and the pool that accepted the first of them. */
@@ -101,8 +103,8 @@ export class Load {
     await this.recorder.waitForTask(subject, this.waitForReceipts(chainId, submissions, random));
   }
 
-  /** Offers a rollup more than it can execute, and repeats refused transactions until each has a receipt. */
-  async overloadChain(chainId: number, random: Random) {
+  /** Sends `call` 500 times in 5 s, and repeats refused transactions until each has a receipt. */
+  async overloadChain(chainId: number, call: Call, random: Random) {
     const submissions: Submission[] = [];
     const submitMissing = async () => {
       const missing = submissions.filter((submission) => this.needsSubmission(submission)).slice(0, 40);
@@ -110,13 +112,16 @@ export class Load {
       return missing.length === 0;
     };
     for (; submissions.length < 500; await sleep(100)) {
-      submissions.push(...(await this.signScenarioCalls(chainId, Array(10).fill(EXPENSIVE_CALL))));
+      submissions.push(...(await this.signScenarioCalls(chainId, Array(10).fill(call))));
       void submitMissing();
     }
     await this.recorder.waitUntil(`the end of the overload of chain ${chainId}`, submitMissing);
     // A node that restarts from now on loses hundreds, and `waitForReceipts` alone resends one per finality wait.
     let hasReceipts = false;
-    void this.waitForReceipts(chainId, submissions, random).then(() => (hasReceipts = true));
+    // On a busy machine, 500 consecutive requests alone take longer than the timeout.
+    const groups = Array.from({ length: 10 }, (_, index) => submissions.slice(50 * index, 50 * (index + 1)));
+    const receipts = groups.map((group) => this.waitForReceipts(chainId, group, random));
+    void Promise.all(receipts).then(() => (hasReceipts = true));
     await this.recorder.waitUntil(`the backlog of chain ${chainId}`, () => submitMissing().then(() => hasReceipts));
   }
 

@@ -60,8 +60,8 @@ export class Recorder {
   }
 
   /** Polls `isDone`. After `PROGRESS_TIMEOUT_MS` it records a timeout, which is a violation, and returns false. */
-  async waitUntil(subject: string, isDone: () => boolean | Promise<boolean>): Promise<boolean> {
-    for (const deadlineMs = getTimeMs() + PROGRESS_TIMEOUT_MS; getTimeMs() < deadlineMs; await sleep(100)) {
+  async waitUntil(subject: string, isDone: () => boolean | Promise<boolean>, intervalMs = 100): Promise<boolean> {
+    for (const deadlineMs = getTimeMs() + PROGRESS_TIMEOUT_MS; getTimeMs() < deadlineMs; await sleep(intervalMs)) {
       if (await isDone()) return true;
     }
     console.log(`timed out waiting for ${subject}`);
