@@ -211,6 +211,10 @@ impl ChainHistory {
 
     /// Returns block `number`, or `None` past the newest block.
     pub fn get_block(&self, number: u64) -> Result<Option<Arc<ChainBlock>>> {
+        self.read_block(number, true)
+    }
+
+    fn read_block(&self, number: u64, should_cache: bool) -> Result<Option<Arc<ChainBlock>>> {
         let (storage, cache_key) = (&self.0.storage, (self.chain_id(), number));
         if let Some(block) = storage.block_cache.get(&cache_key) {
             return Ok(Some(block));
@@ -229,13 +233,16 @@ impl ChainHistory {
             _ => return Err(self.describe_pruned_block(number)),
         };
         let block = Arc::new(ChainBlock { header, hash: header.compute_hash(), receipts, skipped: Vec::new() });
-        storage.block_cache.insert(cache_key, block.clone());
+        if should_cache {
+            storage.block_cache.insert(cache_key, block.clone());
+        }
         Ok(Some(block))
     }
 
     /// Returns the hashed receipts of block `number`. Those of the newest block are never pruned.
     pub fn get_hashed_receipts(&self, number: u64) -> Result<HashedReceipts> {
-        let receipts = match self.get_block(number) {
+        // Each snapshot reads another block once, which would slowly fill the cache.
+        let receipts = match self.read_block(number, false) {
             Err(HistoryError::BlockPruned { .. }) => {
                 HashedReceipts::read(&self.0.storage.tables, self.chain_id(), number)?
             }
