@@ -6,11 +6,11 @@ pub use tikv_jemallocator::Jemalloc as Allocator;
 
 /// | Option | Reason |
 /// |---|---|
-/// | `thp` | Huge pages save page faults, and TLB misses in the state |
+/// | `thp` | The kernel would merge freed pages into huge ones, and so make them resident again |
 /// | `narenas`, `oversize_threshold` | Few arenas, and none for large buffers, let any thread reuse freed memory |
-/// | `dirty_decay_ms` | Freed memory is kept for the buffers of the next checkpoint and snapshot |
+/// | `dirty_decay_ms` | Freed memory is returned gradually, so that the next checkpoint reuses it |
 /// | `background_thread` | No request waits while memory is returned to the system |
-const OPTIONS: &CStr = c"thp:always,narenas:4,oversize_threshold:0,dirty_decay_ms:120000,background_thread:true";
+const OPTIONS: &CStr = c"thp:never,narenas:4,oversize_threshold:0,dirty_decay_ms:20000,background_thread:true";
 
 /// The environment variable `_RJEM_MALLOC_CONF` overrides single options.
 // SAFETY: jemalloc declares the symbol as a weak pointer to a string that ends in a zero byte.

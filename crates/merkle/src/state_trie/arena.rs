@@ -11,14 +11,17 @@ use parking_lot::Mutex;
 use super::budget::MemoryBudget;
 use super::free_space::FreeSpace;
 use super::page_store::{PageRange, PageStore};
+use super::region::{REGION_LINES, Region};
 
 /// Lines in the largest extent.
 pub const MAX_EXTENT_LINES: usize = 9;
 /// The difference between the line indexes of consecutive chunks.
 const CHUNK_STRIDE: usize = 2048;
-/// Lines in one allocation. The gap in the indexes keeps the extents of different chunks from being adjacent.
+/// Lines by which an arena grows. The gap in the indexes keeps the extents of different chunks from being adjacent.
 pub const CHUNK_LINES: usize = CHUNK_STRIDE - 1;
 const CHUNK_BYTES: usize = CHUNK_STRIDE * size_of::<Line>();
+/// The start of an arena has no huge pages, so that a small trie takes little memory.
+const SMALL_PAGE_BYTES: usize = 2 << 20;
 /// An arena that must not grow tries to keep one line in this many free. That covers the updates of the time for which
 /// older versions still hold the evicted nodes.
 const LINES_PER_RESERVE_LINE: usize = 16;
@@ -39,8 +42,7 @@ pub fn pack_words(words: [u64; 8]) -> Line {
 }
 
 /// A [`Line`] in the arena.
-#[derive(Default)]
-#[repr(align(64))]
+#[repr(C, align(64))]
 pub struct StoredLine([AtomicU64; 8]);
 
 impl StoredLine {
@@ -92,7 +94,8 @@ impl Extent {
 
 /// The nodes of all related versions. Freed extents are reused, and memory is released when the arena is dropped.
 pub struct Arena {
-    chunks: boxcar::Vec<Box<[StoredLine; CHUNK_LINES]>>,
+    regions: boxcar::Vec<Region>,
+    chunk_count: AtomicUsize,
     allocator: Mutex<Allocator>,
     budget: Option<Arc<MemoryBudget>>,
     excess_chunk_count: AtomicUsize,
@@ -110,8 +113,8 @@ struct Allocator {
 
 impl Arena {
     pub fn new(budget: Option<Arc<MemoryBudget>>) -> Self {
-        let (chunks, allocator, excess_chunk_count, open_segment) = Default::default();
-        Self { chunks, allocator, budget, excess_chunk_count, open_segment }
+        let (regions, chunk_count, allocator, excess_chunk_count, open_segment) = Default::default();
+        Self { regions, chunk_count, allocator, budget, excess_chunk_count, open_segment }
     }
 
     /// Returns the lines of `extent`, which is not a page.
@@ -120,7 +123,8 @@ impl Arena {
         if extent.line_count() == 0 {
             return &[];
         }
-        &self.chunks[extent.first_line() / CHUNK_STRIDE][extent.first_line() % CHUNK_STRIDE..][..extent.line_count()]
+        let lines = self.regions[extent.first_line() / REGION_LINES].lines();
+        &lines[extent.first_line() % REGION_LINES..][..extent.line_count()]
     }
 
     /// Replaces each of `extents` by an unused extent with the same line count.
@@ -191,29 +195,28 @@ impl Arena {
     }
 
     fn count_lines(&self) -> usize {
-        self.chunks.count() * CHUNK_LINES
+        self.chunk_count.load(Relaxed) * CHUNK_LINES
     }
 
-    /// Returns the first line of a new chunk.
+    /// Returns the first line of a new chunk. The caller holds the lock of `allocator`.
     fn add_chunk(&self) -> usize {
         if let Some(budget) = &self.budget {
             self.excess_chunk_count.fetch_add(budget.is_exhausted_for_updates().into(), Relaxed);
             budget.used_bytes.fetch_add(CHUNK_BYTES, Relaxed);
         }
-        self.chunks.push(create_chunk()) * CHUNK_STRIDE
+        let first_line = self.chunk_count.fetch_add(1, Relaxed) * CHUNK_STRIDE;
+        if first_line.is_multiple_of(REGION_LINES) {
+            self.regions.push(Region::new(if first_line == 0 { SMALL_PAGE_BYTES } else { 0 }));
+        }
+        first_line
     }
 }
 
 impl Drop for Arena {
     fn drop(&mut self) {
         if let Some(budget) = &self.budget {
-            budget.used_bytes.fetch_sub(self.chunks.count() * CHUNK_BYTES, Relaxed);
+            budget.used_bytes.fetch_sub(self.chunk_count.load(Relaxed) * CHUNK_BYTES, Relaxed);
             budget.pages().close_segment(self.open_segment.get_mut().get_or_insert_default());
         }
     }
-}
-
-fn create_chunk() -> Box<[StoredLine; CHUNK_LINES]> {
-    let lines: Box<[_]> = (0..CHUNK_LINES).map(|_| StoredLine::default()).collect();
-    lines.try_into().ok().expect("the slice has CHUNK_LINES elements")
 }

@@ -17,6 +17,7 @@ mod node;
 mod page;
 mod page_store;
 mod proof;
+mod region;
 mod update;
 mod versions;
 
