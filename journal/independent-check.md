@@ -225,7 +225,7 @@ All three came from reading. No scenario reaches 13 or 14.
 
 ### Runs
 
-Three ran at a time on 14 cores. Seeds 391 to 396, which passed on an earlier build, served to develop the scenarios.
+Up to three ran at a time on 14 cores. Seeds 391 to 396, which passed on an earlier build, served to develop the scenarios.
 
 | Program | Seed | Settings | `--duration` | Scenarios | Replies | Restarts | Snapshot imports | Result |
 |---|---|---|---|---|---|---|---|---|
@@ -238,8 +238,13 @@ Three ran at a time on 14 cores. Seeds 391 to 396, which passed on an earlier bu
 | | 406 | default | 200 | 18 | 702,046 | 98 | 11 | Passed |
 | | 407 | state on disk | 260 | The new 9 | 807,854 | 73 | 74 | Passed |
 | | 408 | snapshots, `--mutate` | 20 | 2 | 188,434 | 1 | 3 | Passed, 25 of 25 detected |
+| `61b796a` | 411 | snapshots | 200 | 11 | 718,055 | 47 | 37 | Passed |
+| | 412 | state on disk | 200 | 16 | 658,680 | 277 | 59 | Passed |
+| | 413 | default | 200 | 15 | 752,347 | 52 | 20 | Passed |
+| | 414 | state on disk | 200 | 9 | 753,807 | 49 | 34 | Passed |
+| | 415 | snapshots | 120 | The 8 that 411 to 414 missed | 482,072 | 68 | 20 | Passed |
 
-Each of the 37 scenarios passed at least once on `a7c9744`.
+Each of the 37 scenarios passed at least once on each program. `61b796a` maps the trie's memory apart from the heap.
 
 Seed 403 timed out on the receipts of 500 transactions. Its record had all 500 after 9.3 s, from the readers, but the sender
 polled them one at a time at about 195 ms each. It now polls in 10 groups, with the same limit of 90 s. A second model instance
