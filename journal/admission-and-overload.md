@@ -208,3 +208,6 @@ of a signature check. A cheaper refusal would need a JSON-RPC server of our own:
 
 The reference mix gains no throughput. 0.2.0 also does far better here than the 1,033 ms above, so part of that figure
 came from the machine or the load generator.
+
+Refunds continue under overload. One run at `3c6b567`, in which a fifth of the deadlines were 1.5 s, finalized 80,100 of
+156,000 tx/s. Its four windows of 6 s had 292, 103, 73 and 55 refunds.

@@ -147,5 +147,5 @@ feed a wrong view; it does not reproduce the cause.
   the operator has to rebuild the node.
 - More than f lost validator disks halt the log until its operators force a rejoin.
 - A validator that is restored with its key directory can vote twice if the peers that saw its later votes restart too.
-- A node that falls behind exceeds the limit on its state's memory ([retention.md](retention.md)).
+- A finality stall takes a node beyond the limit on its state's memory ([falling-behind.md](falling-behind.md)).
 - With 160,000 channels, a relayer's periodic sample of all of them delays its deliveries for seconds.

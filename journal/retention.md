@@ -141,3 +141,52 @@ execution stage went from 19 ms to 1.3 s, and within three minutes its states fr
 It loaded five snapshots, was ready again after six minutes, and kept 10.5 GiB. The first run shows the same pattern. My reading is
 that the versions of blocks which are executed but not yet finalized locally fill the limit, so that frequently changed keys are
 evicted, which slows execution further. `c2baeea` makes eviction cheaper, and its run did not show this, but one run does not show that it cannot happen.
+It could, and [falling-behind.md](falling-behind.md) has the cause and the fix.
+
+## The rest of the growth was the allocator
+
+We profiled a verifier's heap under the full load, with the limit of 2.5 GiB. In six equal parts of 24 minutes it averaged 2,742, 2,969, 3,005, 3,010,
+3,023 and 3,018 MiB. So 470 MiB were in use outside the states, while mimalloc kept 1,900 resident. One call site did grow, by 1 MiB a minute: each
+snapshot left a block in the history's cache of 64 MiB. It no longer does.
+
+Verifiers of one network get the same input, so each ran another allocator. Mean resident MiB, one verifier for each row:
+
+| Minutes | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+|---|---|---|---|---|---|
+| mimalloc 3, purge after 120 s (the second verifier above) | 4,127 | 4,282 | 4,371 | 4,383 | 4,454 |
+| mimalloc 3, purge after 10 s | 3,842 | 3,890 | 3,945 | 3,984 | |
+| mimalloc 2, purge after 120 s | 4,249 | 4,528 | 4,661 | 4,708 | 4,668 |
+| jemalloc, no huge pages, decay over 20 s, profiled | 3,420 | 3,457 | 3,490 | 3,487 | |
+| jemalloc, 4 arenas, huge pages, decay over 120 s (`a7c9744`) | 3,551 | 3,609 | 3,718 | 3,818 | 3,802 |
+| **jemalloc, 4 arenas, huge pages only for the states, decay over 20 s** (`61b796a`) | 3,345 | 3,361 | 3,385 | 3,398 | 3,412 |
+| Bounded state, `a7c9744` | 697 | 763 | 807 | 838 | 900 |
+| Bounded state, `61b796a` | 520 | 531 | 541 | 539 | 549 |
+
+**Huge pages for the whole heap were a wrong guess.** The allocator returns a few pages, and khugepaged merges them back into a huge page, which
+the allocator never learns. A verifier had 145 to 240 MiB of resident pages that held only zeros, and with a bounded state only a quarter of its memory was in huge pages
+anyway. Without any, and with the shorter decay, the nodes took 15.3 cores instead of 14.6 at 30,000 tx/s, and 24.6 instead of 24.1 at 72,000 (one run each, on a contended
+host). So the tries now map their own regions, which they never free in part. The last step changed the decay and the cache too.
+
+What jemalloc costs elsewhere, in alternating runs on one machine:
+
+| Load | Measure | mimalloc | jemalloc |
+|---|---|---|---|
+| 150,000 tx/s, only the allocator differs | Finalized tx/s | 79,700, 81,200 | 84,600, 91,700 |
+| | Peak GiB | 28.6, 28.4 | 21.2, 21.8 |
+| A flooded rollup for 20 s, likewise | Others' p99 during it, ms | 653, 655, 669, 620 | 672, 712, 646, 631 |
+| 30,000 tx/s for 30 s, 0.3.0 against `a7c9744` | p99, ms | 591, 648, 574 | 578, 575, 572 |
+| | Cores | 12.4, 13.1, 11.4 | 12.2, 11.9, 10.8 |
+| | Peak GiB | 18.2, 18.1, 17.7 | 12.8, 12.8, 12.8 |
+| 78,000 tx/s for 24 s, likewise | p99, ms | 30,685, 2,586, 30,627 | 1,039, 30,718, 859 |
+| 78,000 tx/s for 60 s, 0.3.0 against `61b796a` | p90, ms | 1,726, 7,031, 5,095 | 877, 871, 1,175 |
+| | Peak GiB | 27.2, 27.0, 27.6 | 16.4, 16.3, 17.0 |
+
+The host was contended in most of these runs, and more in those of 0.3.0 against `a7c9744`, so only the memory is a clear gain. We feared that an
+idle-priority thread would hold the lock of one of four arenas. With 64 the flooded runs gave 632 and 623 ms, which is within the noise, for 5 GiB more.
+
+## Why total disk cannot be flat
+
+The reference load writes 760,000 new keys a minute, out of 164 million slots and as many possible token balances. Retention must keep what rebuilds the
+current state, so those keys stay. Preallocating files would make the curve flat, and hide that. We therefore measure history and state separately, and the
+total with a bounded state. Equal chunks from all verifiers would cut a storage node's share to a third
+([incremental-snapshots.md](incremental-snapshots.md)); that is not built.
