@@ -121,7 +121,7 @@ The pause of both load generators in run 2 was [their own](scaling-out.md#the-pa
 | `41babed` | 10 | 512 MiB | 6,693 ms | Verifiers took 3.4 to 4.7 cores. One fell behind, and wiping a second one then delayed payments by up to 16 s |
 | `41babed` | 10 | 2.5 GiB | 632 ms | Verifiers at 5.0 GiB |
 | `7f6f330` | 30 | 2.5 GiB | 679 ms | One verifier levelled off at 4.3 GiB. **Another fell behind at minute 19, and took 13 GiB** |
-| `c2baeea` | 30 | 2.5 GiB | 666 ms | Below, and in [docs/scale.md](../docs/scale.md#thirty-minutes) |
+| `c2baeea` | 30 | 2.5 GiB | 666 ms | Below |
 
 | Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
 |---|---|---|---|---|---|---|
