@@ -89,13 +89,13 @@ Short runs overstate the highest rate. 90,000 tx/s held for 25 s at a p99 of 917
 34 s, then passed the clients' 2 s retry interval and kept growing. At 75,000 tx/s, 8 s gave 795 ms and 60 s gave 1,156 ms. In one series the host
 made the vCPUs wait for 194 s in all, and 81,000 and 75,000 tx/s finalized only 66,200 and 69,400.
 
-## The current figures
+## Release 0.3.0 and later
 
 `3c6b567` differs from `c2baeea` only in the error for a speculatively used nonce.
 
 | Commit | Machine | Runs and seeds |
 |---|---|---|
-| `3c6b567` | The development machine | The four workloads with their own seeds and 8401 to 8404 (the plot and the tables are from 8401); query floods (8300); saturation and overload of the reference mix (8601 to 8603); a busy sender and a moving hot spot (8610) |
+| `3c6b567` | The development machine | The four workloads with their own seeds and 8401 to 8404; query floods (8300); saturation and overload of the reference mix (8601 to 8603); a busy sender and a moving hot spot (8610) |
 | `3c6b567` | A fresh one | The other shapes (8501, 8503). `mass-expiry` and the audited `overload` at half its rate passed too (8505) |
 | `c2baeea` | A fresh one for each series | The baseline and the highest rates (8200 to 8202); the flooded rollup and the single rollup's overload (8100 to 8102) |
 
@@ -105,3 +105,6 @@ We did not run 0.2.0 under such contention, so idle-priority signature jobs may 
 
 90,000 tx/s held for 28 s at a p99 of 944 ms in one run of three. A wiped verifier needed 17 to 20 s, against 7 to 8 s for 0.2.0 on
 another machine. A snapshot load now builds the genesis state again, but we did not separate that from the machine.
+
+`61b796a` has since replaced the figures of the four workloads and of 78,000 tx/s. Their own seeds, 8901 and 8902 ran on a fresh machine; 8902 to 8904 and
+8911 to 8914 on the development machine. The plot and the tables are from 8914. With one genesis instead of two, the wiped verifier needs 6 to 8 s again.
