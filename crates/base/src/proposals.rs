@@ -48,7 +48,8 @@ impl Validator {
         }
         let started_at = runtime.now();
         let timestamp_ms = runtime.get_unix_time_ms().max(earliest_ms);
-        let transition = self.pools.build_block(&parent, timestamp_ms, started_at, &self.signatures).ok()?;
+        let transition =
+            self.pools.build_block(&parent, timestamp_ms, started_at, self.network.key(), &self.signatures).ok()?;
         let (branch, block) = self.extend_branch(&parent, transition);
         self.insert_proposal(branch);
         metrics::histogram!("interlane_base_build_seconds").record(runtime.now() - started_at);

@@ -71,7 +71,7 @@ impl ChainState {
         if request.to.is_none() && self.is_ledger() {
             return Err(TransactionError::CreationOnLedger.into());
         }
-        let registry = self.get_registry_view(registry, registry.chains.len(), registry.assets.len());
+        let registry = self.get_current_registry_view(registry);
         let mut machine = Machine::new(self, registry, request.timestamp_ms.max(self.header().timestamp_ms));
         machine.enable_simulation();
         machine.issue_new_assets(self);

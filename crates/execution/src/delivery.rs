@@ -19,8 +19,7 @@ impl BlockExecutor<'_> {
     /// Consumes the entries of `proven` that are next in their queue and fit `available_gas`.
     pub fn execute_delivery(&mut self, proven: &ProvenDelivery, mut available_gas: u64) -> Result<(), ExecutionError> {
         let delivery = proven.delivery();
-        let (height, anchor_height, window) =
-            (delivery.header.height, self.input.anchor.height, self.base.get_proof_window());
+        let (height, anchor_height, window) = (delivery.header.height, self.input.anchor.height, self.proof_window);
         if check_proof_window(height, anchor_height, window).is_err() {
             return Ok(());
         }

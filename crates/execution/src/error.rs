@@ -2,7 +2,7 @@
 
 use interlane_channel::PeerIndexError;
 use interlane_primitives::codec::DecodeError;
-use interlane_primitives::{Address, AssetIndex, BlockRef, ChainGenesis, ChainId, Hash, Height};
+use interlane_primitives::{Address, AssetIndex, BlockRef, ChainGenesis, ChainId, Hash, Height, UnsupportedRules};
 
 use crate::AllocationError;
 
@@ -19,6 +19,8 @@ pub enum ExecutionError {
     WrongAnchor { expected: Hash, actual: BlockRef },
     #[error("the registry is older than the anchor, which counts {chain_count} chains and {asset_count} assets")]
     StaleRegistry { chain_count: usize, asset_count: usize },
+    #[error(transparent)]
+    UnsupportedRules(#[from] UnsupportedRules),
     #[error("balances of asset {asset} changed by {actual}, but credits minus debits are {expected}")]
     SupplyMismatch { asset: AssetIndex, expected: i128, actual: i128 },
     #[error("the balance of {0} does not fit 128 bits")]

@@ -27,7 +27,7 @@ pub trait BaseView {
     /// Returns the registry of any finalized block at or after the anchor.
     fn get_registry(&self) -> &Registry;
 
-    /// Returns the `proof_window` parameter of the genesis.
+    /// Returns the `proof_window` parameter of the genesis. An anchor's header states a raised one.
     fn get_proof_window(&self) -> u64;
 }
 
@@ -76,6 +76,8 @@ pub(crate) struct BlockExecutor<'a> {
     parent: &'a ChainState,
     pub input: &'a BlockInput,
     pub base: &'a dyn BaseView,
+    /// The one in effect at the anchor.
+    pub proof_window: u64,
     pub machine: Machine,
     pub receipts: Vec<Receipt>,
     skipped: Vec<SkippedTransaction>,
@@ -98,10 +100,21 @@ impl<'a> BlockExecutor<'a> {
         if registry.chains.len() < chain_count || registry.assets.len() < asset_count {
             return Err(ExecutionError::StaleRegistry { chain_count, asset_count });
         }
-        let mut machine =
-            Machine::new(parent, parent.get_registry_view(registry, chain_count, asset_count), input.timestamp_ms);
+        anchor.rules.version.check_supported()?;
+        let registry = parent.get_registry_view(registry, chain_count, asset_count, anchor.rules.version);
+        let proof_window = anchor.rules.limits.map_or(base.get_proof_window(), |limits| limits.proof_window);
+        let mut machine = Machine::new(parent, registry, input.timestamp_ms);
         let expected_supply_changes = machine.issue_new_assets(parent);
-        Ok(Self { parent, input, base, machine, receipts: Vec::new(), skipped: Vec::new(), expected_supply_changes })
+        Ok(Self {
+            parent,
+            input,
+            base,
+            proof_window,
+            machine,
+            receipts: Vec::new(),
+            skipped: Vec::new(),
+            expected_supply_changes,
+        })
     }
 
     fn execute_batch(&mut self, batch: &PreparedBatch, mut remaining_gas: u64) -> Result<(), ExecutionError> {

@@ -1,11 +1,15 @@
 //! The chains and assets that a block may use, indexed for lookup.
 
 use foldhash::HashMap;
-use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, ChainId, ChainIndex, GATEWAY_ADDRESS, Registry};
+use interlane_primitives::{
+    Address, Amount, AssetIndex, AssetSpec, ChainId, ChainIndex, GATEWAY_ADDRESS, Registry, RulesVersion,
+};
 
 /// A prefix of the append-only registry, as one chain sees it.
 #[derive(Debug)]
 pub(crate) struct RegistryView {
+    /// The rules of the block, which are those of its anchor.
+    pub rules_version: RulesVersion,
     pub assets: Vec<AssetSpec>,
     /// How much of each asset came into being on this chain.
     pub issued_amounts: Vec<Amount>,
@@ -15,9 +19,16 @@ pub(crate) struct RegistryView {
 
 impl RegistryView {
     /// Takes the first `chain_count` chains and `asset_count` assets of `registry`.
-    pub fn new(registry: &Registry, own_index: ChainIndex, chain_count: usize, asset_count: usize) -> Self {
+    pub fn new(
+        registry: &Registry,
+        own_index: ChainIndex,
+        chain_count: usize,
+        asset_count: usize,
+        rules_version: RulesVersion,
+    ) -> Self {
         let assets = (0..=u16::MAX).map(AssetIndex).zip(&registry.assets).take(asset_count);
         Self {
+            rules_version,
             assets: assets.clone().map(|(_, spec)| spec.clone()).collect(),
             issued_amounts: assets.clone().map(|(asset, _)| registry.get_issued_amount(own_index, asset)).collect(),
             chain_indexes: registry.iter_chains().take(chain_count).map(|(index, spec)| (spec.id, index)).collect(),

@@ -9,7 +9,7 @@ use interlane_channel::Channels;
 use interlane_merkle::{MemoryBudget, StateProof};
 use interlane_primitives::{
     Address, Amount, AssetIndex, AssetTotals, Bytes, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport,
-    Hash, NetworkId, Registry, hash_totals,
+    Hash, NetworkId, Registry, RulesVersion, hash_totals,
 };
 use parking_lot::RwLock;
 use revm::state::Bytecode;
@@ -108,7 +108,13 @@ impl ChainState {
         let input_hash = ChainRecord::from_genesis(network_id, spec).input.hash;
         Ok(Self(Arc::new(StateVersion {
             context: Arc::new(context),
-            registry: Arc::new(RegistryView::new(registry, index, registry.chains.len(), registry.assets.len())),
+            registry: Arc::new(RegistryView::new(
+                registry,
+                index,
+                registry.chains.len(),
+                registry.assets.len(),
+                registry.rules.get_current_version(),
+            )),
             header: BlockHeader { chain, input_hash, ..BlockHeader::default() },
             block_hash: input_hash,
             trie: LayeredTrie::new(trie),
@@ -161,7 +167,7 @@ impl ChainState {
 
     /// Returns the bytecode at `address`. The gateway and the tokens of `registry` have one invalid instruction.
     pub fn get_code(&self, address: Address, registry: &Registry) -> Bytes {
-        if self.get_registry_view(registry, registry.chains.len(), registry.assets.len()).is_precompile(address) {
+        if self.get_current_registry_view(registry).is_precompile(address) {
             return PRECOMPILE_CODE.original_bytes().0;
         }
         let hash = self.0.trie.get(&layout::derive_code_hash_key(address));
@@ -215,17 +221,24 @@ impl ChainState {
         sums
     }
 
-    /// Returns the view of a prefix of `registry`, which is this state's own unless the prefix has another length.
+    /// Returns the view of a block that is anchored at the base block of `registry`.
+    pub(crate) fn get_current_registry_view(&self, registry: &Registry) -> Arc<RegistryView> {
+        let rules_version = registry.rules.get_current_version();
+        self.get_registry_view(registry, registry.chains.len(), registry.assets.len(), rules_version)
+    }
+
+    /// Returns the view of a prefix of `registry` under `rules_version`. It reuses this state's own if that is equal.
     pub(crate) fn get_registry_view(
         &self,
         registry: &Registry,
         chain_count: usize,
         asset_count: usize,
+        rules_version: RulesVersion,
     ) -> Arc<RegistryView> {
-        if self.0.registry.has_counts(chain_count, asset_count) {
+        if self.0.registry.has_counts(chain_count, asset_count) && self.0.registry.rules_version == rules_version {
             return self.0.registry.clone();
         }
-        Arc::new(RegistryView::new(registry, self.0.context.index, chain_count, asset_count))
+        Arc::new(RegistryView::new(registry, self.0.context.index, chain_count, asset_count, rules_version))
     }
 }
 

@@ -7,7 +7,8 @@ use std::{
 
 use interlane_api::{AssetEntry, ChainEntry, NETWORK_FILE_VERSION, NetworkFile, format_rpc_url};
 use interlane_primitives::{
-    ChainGenesis, ChainSpec, GATEWAY_ADDRESS, Genesis, NodeId, Registry, codec::PROTOCOL_VERSION, get_fault_tolerance,
+    ChainGenesis, ChainSpec, GATEWAY_ADDRESS, Genesis, NodeId, Registry, RulesSchedule, RulesVersion,
+    codec::PROTOCOL_VERSION, get_fault_tolerance,
 };
 
 use crate::{
@@ -20,12 +21,25 @@ use crate::{
 /// Public keys by node name.
 pub type PublicKeys = BTreeMap<String, NodeId>;
 
-/// Returns the network file, with a validated genesis. `chain_geneses` follows [`Topology::iter_chains`].
+/// Returns the network file, with a validated genesis on the newest rules.
+///
+/// `chain_geneses` follows [`Topology::iter_chains`].
 pub fn assemble_network(
     topology: &Topology,
     public_keys: &PublicKeys,
     chain_geneses: Vec<ChainGenesis>,
     timestamp_ms: u64,
+) -> Result<NetworkFile, NodeError> {
+    assemble_network_with_rules(topology, public_keys, chain_geneses, timestamp_ms, RulesVersion::NEWEST)
+}
+
+/// Like [`assemble_network`], for a network that starts on `rules_version`.
+pub(crate) fn assemble_network_with_rules(
+    topology: &Topology,
+    public_keys: &PublicKeys,
+    chain_geneses: Vec<ChainGenesis>,
+    timestamp_ms: u64,
+    rules_version: RulesVersion,
 ) -> Result<NetworkFile, NodeError> {
     let placement = topology.compute_placement()?;
     let chain_count = topology.iter_chains().count();
@@ -79,6 +93,7 @@ pub fn assemble_network(
                 .governor_threshold
                 .unwrap_or((governor_count * 2 / 3 + 1).min(governor_count) as u16),
             addresses: addresses.collect(),
+            rules: RulesSchedule::from_genesis_version(rules_version),
             ..Registry::default()
         },
     };

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::extension::implement_extended_borsh;
 use crate::{
     ApprovedChange, Attestation, BlockRef, Bytes, ChainIndex, CommitmentReport, Epoch, EpochEnd, ForcedBatch, Hash,
-    Hashable, Height, Signed, Slot, SlotTip,
+    Hashable, Height, NodeSignature, Rules, Signed, Slot, SlotTip,
 };
 
 /// The header of a base block. Its hash is the digest that the log certifies.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Header {
     /// Position in the log. It exceeds `height` by the number of blocks that reorgs have dropped.
     pub log_index: u64,
@@ -31,6 +32,15 @@ pub struct Header {
     pub registry_hash: Hash,
     pub chain_count: u16,
     pub asset_count: u16,
+    pub rules: Rules,
+}
+
+implement_extended_borsh! {
+    Header {
+        log_index, log_parent_hash, height, parent_hash, timestamp_ms, body_hash, chains_root, changed_chains,
+        finalized, epoch, slot_tip, registry_hash, chain_count, asset_count
+    }
+    extension: rules
 }
 
 impl Hashable for Header {
@@ -78,7 +88,7 @@ impl FromIterator<ChainIndex> for ChainSet {
 }
 
 /// The operations of a base block, applied in field order. One invalid operation makes the block invalid.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Body {
     pub fault: Option<Signed<FaultRequest>>,
     pub slots: Vec<Arc<Slot>>,
@@ -89,6 +99,13 @@ pub struct Body {
     pub commitments: Vec<CommitmentReport>,
     pub epoch_end: Option<EpochEnd>,
     pub changes: Vec<ApprovedChange>,
+    /// A validator's signature on [`crate::PendingActivation::compute_signal_hash`].
+    pub rules_signal: Option<NodeSignature>,
+}
+
+implement_extended_borsh! {
+    Body { fault, slots, forced, attestations, commitments, epoch_end, changes }
+    extension: rules_signal
 }
 
 impl Hashable for Body {

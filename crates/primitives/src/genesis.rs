@@ -5,12 +5,14 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Header, NetworkId, NodeId, Registry, Usage, hash_value};
+use crate::{Header, Limits, NetworkId, NodeId, Registry, Usage, hash_value};
 
 /// Input per second for which the default cap on one chain's uncommitted work is sized.
 const CHAIN_INPUT_PER_SECOND: Usage = Usage { bytes: 32 * 1024 * 1024, gas: 10_000_000_000 };
 
 /// Protocol parameters. Durations are counts of base blocks unless their name has a unit.
+///
+/// An activation can raise the [`Limits`] among them, so read those through [`Self::get_effective`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct Parameters {
@@ -59,6 +61,37 @@ impl Parameters {
                 bytes: CHAIN_INPUT_PER_SECOND.bytes.saturating_mul(buffered_seconds),
                 gas: CHAIN_INPUT_PER_SECOND.gas.saturating_mul(buffered_seconds),
             },
+        }
+    }
+
+    /// Returns the parameters in effect at `header`, given those of the genesis.
+    pub fn get_effective(&self, header: &Header) -> Self {
+        header.rules.limits.map_or(*self, |limits| self.with_limits(limits))
+    }
+
+    /// Returns the parameters that an activation can raise.
+    pub fn to_limits(&self) -> Limits {
+        Limits {
+            max_anchor_lag: self.max_anchor_lag,
+            proof_window: self.proof_window,
+            leader_timeout: self.leader_timeout,
+            certificate_lifetime: self.certificate_lifetime,
+            max_unfinalized_blocks: self.max_unfinalized_blocks,
+            verifier_change_delay: self.verifier_change_delay,
+            max_uncommitted: self.max_uncommitted,
+        }
+    }
+
+    fn with_limits(&self, limits: Limits) -> Self {
+        Self {
+            max_anchor_lag: limits.max_anchor_lag,
+            proof_window: limits.proof_window,
+            leader_timeout: limits.leader_timeout,
+            certificate_lifetime: limits.certificate_lifetime,
+            max_unfinalized_blocks: limits.max_unfinalized_blocks,
+            verifier_change_delay: limits.verifier_change_delay,
+            max_uncommitted: limits.max_uncommitted,
+            ..*self
         }
     }
 

@@ -3,11 +3,13 @@
 //! Every type here is plain data with one canonical borsh encoding. The rules that judge the data are in the
 //! `channel`, `settlement` and `execution` crates.
 
+mod address;
 mod batch;
 mod block;
 pub mod codec;
 mod commitment;
 mod delivery;
+mod extension;
 mod genesis;
 mod hash;
 mod identifiers;
@@ -17,8 +19,10 @@ pub mod limits;
 mod log_certificate;
 mod message;
 mod registry;
+mod rules;
 mod slot;
 
+pub use address::*;
 pub use alloy_primitives::Address;
 pub use batch::*;
 pub use block::*;
@@ -33,4 +37,5 @@ pub use keys::*;
 pub use log_certificate::*;
 pub use message::*;
 pub use registry::*;
+pub use rules::*;
 pub use slot::*;

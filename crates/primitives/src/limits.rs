@@ -12,6 +12,10 @@ pub const MAX_SUPPLY: u128 = 1 << 120;
 pub const MAX_NAME_BYTES: usize = 260;
 /// Blocks that must follow a block before it is finalized.
 pub const MAX_FINALITY_DEPTH: u64 = 4096;
+/// The largest chain id, height or limit that a change can name. JavaScript holds larger integers only approximately.
+pub const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
+/// The most blocks to which an activation can raise a limit that bounds the blocks in a node's memory.
+pub const MAX_WINDOW_BLOCKS: u64 = 1 << 16;
 
 /// Payload of one message.
 pub const MAX_PAYLOAD_BYTES: usize = 120 * 1024;

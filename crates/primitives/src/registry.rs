@@ -6,7 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::{Address, Amount, AssetIndex, ChainId, ChainIndex, Hash, Hashable, Height, NodeId, NodeSignature};
+use crate::extension::{implement_extended_borsh, is_default};
+use crate::{
+    Address, Amount, AssetIndex, ChainId, ChainIndex, Hash, Hashable, Height, NodeId, NodeSignature, RulesActivation,
+    RulesSchedule,
+};
 
 /// A chain's state at block 0.
 #[serde_as]
@@ -29,6 +33,7 @@ pub struct ChainSpec {
     pub name: String,
     pub genesis: ChainGenesis,
     /// Receives the chain's gas fees.
+    #[serde(deserialize_with = "crate::deserialize_checked_address")]
     pub fee_account: Address,
     pub operators: Vec<NodeId>,
     /// For the ledger, the base validators.
@@ -53,7 +58,7 @@ pub struct AssetSpec {
     pub address: Address,
     /// For an asset added after the genesis: the ledger credits `issued_amount` to `issuer` in its first block whose
     /// anchor counts the asset. An asset of the genesis is issued by the allocations, and has amount 0 here.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "crate::deserialize_checked_address")]
     pub issuer: Address,
     #[serde(default)]
     #[serde_as(as = "DisplayFromStr")]
@@ -61,7 +66,7 @@ pub struct AssetSpec {
 }
 
 /// Who takes part in a network. Chains and assets are only ever appended.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct Registry {
     /// How many changes have been approved. The next one carries this sequence number.
@@ -73,7 +78,7 @@ pub struct Registry {
     /// The first `leader_count` sequencers lead and vote. The others only cut batches.
     pub leader_count: u16,
     pub storage_groups: Vec<Vec<NodeId>>,
-    /// The keys that approve changes. With none, the registry is fixed.
+    /// The keys that approve changes. With none, only the rules can change, by a quorum of validators.
     pub governors: Vec<NodeId>,
     pub governor_threshold: u16,
     /// The `host:port` at which each node, validators included, accepts requests.
@@ -81,6 +86,16 @@ pub struct Registry {
     /// Approved operations that take effect at a later height, earliest first.
     #[serde(default)]
     pub scheduled: Vec<(Height, RegistryOperation)>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub rules: RulesSchedule,
+}
+
+implement_extended_borsh! {
+    Registry {
+        change_count, chains, assets, sequencers, leader_count, storage_groups, governors, governor_threshold,
+        addresses, scheduled
+    }
+    extension: rules
 }
 
 impl Hashable for Registry {
@@ -112,6 +127,28 @@ impl Registry {
         spec.operators.contains(&node) || spec.verifiers.contains(&node) || self.scheduled.iter().any(is_scheduled)
     }
 
+    /// Returns the chains that exist, and then those that are scheduled.
+    pub fn iter_future_chains(&self) -> impl Iterator<Item = &ChainSpec> {
+        self.chains.iter().chain(self.scheduled.iter().filter_map(|(_, operation)| match operation {
+            RegistryOperation::AddChain(spec) => Some(spec),
+            _ => None,
+        }))
+    }
+
+    /// Returns the base validators, which verify the ledger.
+    pub fn validators(&self) -> &[NodeId] {
+        self.chains.first().map_or(&[], |ledger| &ledger.verifiers)
+    }
+
+    /// Returns the keys that approve changes, and how many must sign. Validators may only activate rules.
+    pub fn get_approvers(&self) -> (&[NodeId], usize) {
+        if self.governors.is_empty() {
+            (self.validators(), crate::get_quorum(self.validators().len()))
+        } else {
+            (&self.governors, usize::from(self.governor_threshold).max(1))
+        }
+    }
+
     /// Returns the sequencers that lead and vote.
     pub fn leaders(&self) -> &[NodeId] {
         &self.sequencers[..self.sequencers.len().min(self.leader_count.into())]
@@ -135,7 +172,7 @@ pub enum RegistryOperation {
         node: NodeId,
         address: String,
     },
-    /// Adds a rollup, whose genesis must hold no funds.
+    /// Adds a rollup, whose genesis must hold no funds. From rules version 2, it waits like `SetVerifiers`.
     AddChain(ChainSpec),
     AddAsset(AssetSpec),
     SetOperators {
@@ -152,6 +189,9 @@ pub enum RegistryOperation {
         old: NodeId,
         new: NodeId,
     },
+    /// Replaces the pending activation, if any. It takes effect at its height, but no sooner than `proof_window` blocks
+    /// after a quorum of validators has signalled support.
+    ActivateRules(RulesActivation),
 }
 
 /// Operations that the governors approve together.

@@ -19,6 +19,7 @@ pub(crate) enum Phase {
     Commitments,
     EpochEnd,
     Changes,
+    RulesSignal,
 }
 
 /// A block under construction.
@@ -53,9 +54,9 @@ impl<'a> BlockBuilder<'a> {
         timestamp_ms: u64,
         fault: Option<Signed<FaultRequest>>,
         verifier: &'a dyn SignatureVerifier,
-    ) -> Self {
+    ) -> Result<Self, SettlementError> {
         let body = Body { fault, ..Body::default() };
-        Self {
+        let mut builder = Self {
             state: parent.state().clone(),
             body_bytes: codec::get_encoded_length(&body),
             parent,
@@ -65,7 +66,9 @@ impl<'a> BlockBuilder<'a> {
             inputs: BTreeMap::new(),
             attesters: HashMap::new(),
             phase: Phase::Slots,
-        }
+        };
+        builder.apply_due_activation()?;
+        Ok(builder)
     }
 
     /// Returns the height of the block.

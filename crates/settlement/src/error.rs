@@ -1,6 +1,8 @@
 //! Why the base layer refuses a block or an operation.
 
-use interlane_primitives::{Amount, AssetIndex, BlockRef, ChainId, Hash, Height, NodeId, SignatureError, Usage};
+use interlane_primitives::{
+    Amount, AssetIndex, BlockRef, ChainId, Hash, Height, NodeId, SignatureError, UnsupportedRules, Usage,
+};
 
 use crate::ConfigurationError;
 
@@ -11,6 +13,8 @@ pub enum SettlementError {
     Signature(#[from] SignatureError),
     #[error(transparent)]
     Configuration(#[from] ConfigurationError),
+    #[error(transparent)]
+    UnsupportedRules(#[from] UnsupportedRules),
 
     #[error("block timestamp {actual_ms} ms is before the next block interval at {earliest_ms} ms")]
     EarlyBlock { earliest_ms: u64, actual_ms: u64 },
@@ -78,4 +82,8 @@ pub enum SettlementError {
     ChangeSequence { expected: u64, actual: u64 },
     #[error("node {0} is not a sequencer")]
     UnknownSequencer(NodeId),
+    #[error("the network has no governors, so a change can only activate rules")]
+    NoGovernors,
+    #[error("no activation is pending, or validator {0} has already signalled support for it")]
+    RedundantSignal(NodeId),
 }

@@ -2,6 +2,7 @@
 
 use interlane_primitives::{ApprovedChange, ChainId, ChainSpec, Hashable, Registry, RegistryOperation};
 
+use crate::activation::schedule_activation;
 use crate::builder::Phase;
 use crate::validation::validate_registry;
 use crate::{BlockBuilder, ConfigurationError, SettlementError};
@@ -18,8 +19,13 @@ impl BlockBuilder<'_> {
                     actual: change.sequence,
                 });
             }
-            let threshold = usize::from(current.governor_threshold).max(1);
-            builder.verifier.verify_quorum(change.compute_hash(), signatures, &current.governors, threshold)?;
+            let is_activation = |operation| matches!(operation, &RegistryOperation::ActivateRules(_));
+            let only_activates = !change.operations.is_empty() && change.operations.iter().all(is_activation);
+            if current.governors.is_empty() && !only_activates {
+                return Err(SettlementError::NoGovernors);
+            }
+            let (approvers, threshold) = current.get_approvers();
+            builder.verifier.verify_quorum(change.compute_hash(), signatures, approvers, threshold)?;
 
             let mut registry = Registry::clone(current);
             registry.change_count += 1;
@@ -28,6 +34,10 @@ impl BlockBuilder<'_> {
                 match operation {
                     RegistryOperation::SetVerifiers { .. } => {
                         registry.scheduled.push((effective_height, operation.clone()));
+                    }
+                    &RegistryOperation::ActivateRules(activation) => {
+                        let genesis = builder.parent.genesis_parameters();
+                        schedule_activation(&mut registry.rules, genesis, change.sequence, activation)?;
                     }
                     _ => apply_operation(&mut registry, operation.clone())?,
                 }
@@ -83,6 +93,7 @@ fn apply_operation(registry: &mut Registry, operation: RegistryOperation) -> Res
             let sequencer = registry.sequencers.iter_mut().find(|sequencer| **sequencer == old);
             *sequencer.ok_or(SettlementError::UnknownSequencer(old))? = new;
         }
+        RegistryOperation::ActivateRules(_) => unreachable!("an activation is kept in the rules schedule"),
     }
     Ok(())
 }

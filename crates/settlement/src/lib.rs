@@ -1,9 +1,10 @@
-//! The base layer's state transition: slots, epochs, forced items, commitments, supply and reorgs.
+//! The base layer's state transition: slots, epochs, forced items, commitments, supply, rules and reorgs.
 //!
 //! A [`Settlement`] is the state after one log entry. A proposer extends it with a [`BlockBuilder`], and
 //! [`Settlement::apply`] checks a block by feeding its body to the same builder, so each rule exists once.
 //! Nothing here performs I/O or reads a clock.
 
+mod activation;
 mod builder;
 mod commitments;
 mod epochs;

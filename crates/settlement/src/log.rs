@@ -11,6 +11,7 @@ use interlane_primitives::{
     Header, Height, Inclusion, NetworkId, NodeId, Parameters, Registry, SignatureVerifier, Signed,
 };
 
+use crate::activation::compute_rules;
 use crate::epochs::open_epoch;
 use crate::state::BlockState;
 use crate::{BlockBuilder, ConfigurationError, SettlementError, Transition, validate_genesis};
@@ -28,6 +29,9 @@ pub(crate) struct BlockSummary {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Settlement {
     network_id: NetworkId,
+    genesis_parameters: Parameters,
+    /// Those in effect at `header`.
+    #[borsh(skip)]
     parameters: Parameters,
     fault_key: Option<NodeId>,
     header: Header,
@@ -48,11 +52,17 @@ impl Settlement {
         let mut state = BlockState::default();
         state.set_registry(network_id, genesis.registry.clone());
         state.epoch = open_epoch(0, network_id.0, genesis.registry.sequencers[0], 0);
-        let links = Header { log_parent_hash: network_id.0, timestamp_ms: genesis.timestamp_ms, ..Header::default() };
+        let links = Header {
+            log_parent_hash: network_id.0,
+            timestamp_ms: genesis.timestamp_ms,
+            rules: compute_rules(&genesis.registry.rules, &genesis.parameters, 0, 0),
+            ..Header::default()
+        };
         let header = seal_header(links, &Body::default(), &mut state, &BlockState::default());
         let head = header.compute_ref();
         Ok(Self {
             network_id,
+            genesis_parameters: genesis.parameters,
             parameters: genesis.parameters,
             fault_key: genesis.fault_key,
             summaries: [BlockSummary { hash: head.hash, timestamp_ms: header.timestamp_ms }].into(),
@@ -80,12 +90,13 @@ impl Settlement {
             verifier.verify_quorum(request.value.compute_hash(), &[request.signature], self.fault_key.as_slice(), 1)?;
             parent.apply_fault(request.value, timestamp_ms)?;
         }
-        Ok(BlockBuilder::new(parent, timestamp_ms, fault, verifier))
+        BlockBuilder::new(parent, timestamp_ms, fault, verifier)
     }
 
     /// Checks that `block` is a valid next log entry, and returns its effects.
     pub fn apply(&self, block: &Block, verifier: &dyn SignatureVerifier) -> Result<Transition, SettlementError> {
-        let Body { fault, slots, forced, attestations, commitments, epoch_end, changes } = block.body.clone();
+        let Body { fault, slots, forced, attestations, commitments, epoch_end, changes, rules_signal } =
+            block.body.clone();
         let mut builder = self.begin_block(block.header.timestamp_ms, fault, verifier)?;
         slots.into_iter().try_for_each(|slot| builder.add_slot(slot))?;
         forced.into_iter().try_for_each(|batch| builder.add_forced(batch))?;
@@ -93,6 +104,7 @@ impl Settlement {
         commitments.into_iter().try_for_each(|report| builder.add_commitment(report))?;
         epoch_end.into_iter().try_for_each(|grounds| builder.end_epoch(grounds))?;
         changes.into_iter().try_for_each(|change| builder.add_change(change))?;
+        rules_signal.into_iter().try_for_each(|signal| builder.add_rules_signal(signal))?;
         let transition = builder.finish();
         if transition.block.header != block.header {
             let (expected, actual) = (transition.settlement.head.hash, block.header.compute_hash());
@@ -126,17 +138,20 @@ impl Settlement {
 
     /// Makes the block with `body`, which produced `state`, the head.
     pub(crate) fn append_block(&mut self, timestamp_ms: u64, body: &Body, mut state: BlockState) {
+        let (height, finalized_height) = (self.head.height + 1, self.compute_next_finalized_height(timestamp_ms));
         let links = Header {
             log_index: self.header.log_index + 1,
             log_parent_hash: self.header.compute_hash(),
-            height: self.head.height + 1,
+            height,
             parent_hash: self.head.hash,
             timestamp_ms,
-            finalized: self.get_ancestor(self.compute_next_finalized_height(timestamp_ms)),
+            finalized: self.get_ancestor(finalized_height),
+            rules: compute_rules(&state.registry.rules, &self.genesis_parameters, height, finalized_height),
             ..Header::default()
         };
         self.header = seal_header(links, body, &mut state, self.state());
         self.head = self.header.compute_ref();
+        self.parameters = self.genesis_parameters.get_effective(&self.header);
 
         self.states.push_back(Arc::new(state));
         retain_newest(&mut self.states, self.parameters.finality_depth + 1);
@@ -183,7 +198,11 @@ impl Settlement {
         self.network_id
     }
 
-    /// Returns the protocol parameters.
+    pub(crate) fn genesis_parameters(&self) -> &Parameters {
+        &self.genesis_parameters
+    }
+
+    /// Returns the parameters in effect at the head, by which the next log entry is checked.
     pub fn parameters(&self) -> &Parameters {
         &self.parameters
     }
@@ -246,6 +265,7 @@ impl Settlement {
     /// Decodes a snapshot that the caller trusts: its own, or one on whose hash f+1 validators agree.
     pub fn decode_snapshot(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut settlement: Self = codec::decode_versioned(SNAPSHOT_VERSION, bytes)?;
+        settlement.parameters = settlement.genesis_parameters.get_effective(&settlement.header);
         for state in &mut settlement.states {
             Arc::make_mut(state).update_chain_tree(&[]);
         }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use interlane_primitives::codec::PROTOCOL_VERSION;
 use interlane_primitives::{
-    AssetSpec, AvailabilityCertificate, BatchInfo, ChainGenesis, ChainId, ChainSpec, Genesis, Hashable, Height,
-    Manifest, NetworkId, NodeId, NodeKey, Parameters, Registry, SlotEntry,
+    Address, AssetSpec, AvailabilityCertificate, BatchInfo, ChainGenesis, ChainId, ChainSpec, Genesis, Hashable,
+    Height, Manifest, NetworkId, NodeId, NodeKey, Parameters, Registry, RulesSchedule, RulesVersion, SlotEntry,
 };
 
 /// A genesis and all of its keys. Validators are also the storage group. A node's address is `<role>-<index>:1`.
@@ -25,7 +25,7 @@ impl TestNetwork {
     /// Each chain's genesis supply of the only asset.
     pub const CHAIN_SUPPLY: u128 = 1_000;
 
-    /// Creates a network of `rollup_count` rollups with the default parameters.
+    /// Creates a network of `rollup_count` rollups with the default parameters and the newest rules.
     pub fn new(rollup_count: u64) -> Self {
         let mut registry = Registry { leader_count: 3, governor_threshold: 2, ..Registry::default() };
         let mut create_keys = |role: &str, count: usize| -> Vec<NodeKey> {
@@ -48,6 +48,7 @@ impl TestNetwork {
             id: Self::LEDGER,
             name: "base".into(),
             genesis: ChainGenesis { supplies: vec![Self::CHAIN_SUPPLY], ..ChainGenesis::default() },
+            fee_account: Address::repeat_byte(0xfe),
             verifiers: list_ids(&validators),
             threshold: 2,
             ..ChainSpec::default()
@@ -63,6 +64,7 @@ impl TestNetwork {
         }));
         registry.assets.push(AssetSpec { symbol: "ETH".into(), decimals: 18, ..AssetSpec::default() });
         registry.sequencers = list_ids(&sequencers);
+        registry.rules = RulesSchedule::from_genesis_version(RulesVersion::NEWEST);
         registry.governors = list_ids(&governors);
         registry.storage_groups.push(list_ids(&validators));
         let genesis = Genesis {

@@ -5,10 +5,12 @@ use std::fmt::Display;
 
 use interlane_primitives::codec::PROTOCOL_VERSION;
 use interlane_primitives::limits::{
-    MAX_ASSETS, MAX_BATCH_USAGE, MAX_CHAINS, MAX_FINALITY_DEPTH, MAX_NAME_BYTES, MAX_SUPPLY,
+    MAX_ASSETS, MAX_BATCH_USAGE, MAX_CHAINS, MAX_FINALITY_DEPTH, MAX_NAME_BYTES, MAX_SAFE_INTEGER, MAX_SUPPLY,
+    MAX_WINDOW_BLOCKS,
 };
 use interlane_primitives::{
-    AssetIndex, ChainIndex, ChainSpec, Genesis, NodeId, Parameters, Registry, derive_asset_address, get_fault_tolerance,
+    AssetIndex, ChainIndex, ChainSpec, Genesis, Limits, NodeId, Parameters, Registry, RulesActivation, RulesSchedule,
+    RulesVersion, derive_asset_address, get_fault_tolerance,
 };
 
 /// What is wrong with a genesis or a registry.
@@ -33,6 +35,12 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), ConfigurationError> {
     );
     validate_parameters(&genesis.parameters)?;
     let registry = &genesis.registry;
+    let rules_version = registry.rules.get_current_version();
+    rules_version.check_supported().map_err(|error| ConfigurationError(error.to_string()))?;
+    require!(
+        registry.rules == RulesSchedule::from_genesis_version(rules_version),
+        "the rules of a genesis must be one activation at height 0, without limits"
+    );
     validate_registry(registry)?;
     require!(registry.scheduled.is_empty(), "a genesis must have no scheduled operations");
     for asset in &registry.assets {
@@ -77,6 +85,36 @@ fn validate_parameters(parameters: &Parameters) -> Result<(), ConfigurationError
         MAX_BATCH_USAGE.fits_within(cap),
         "max_uncommitted is {cap:?}, expected at least one batch of {MAX_BATCH_USAGE:?}"
     );
+    Ok(())
+}
+
+/// Checks that `activation` may follow `version` and `limits`.
+///
+/// No limit falls, because that would void work in flight, or shorten the notice that users were promised.
+pub(crate) fn validate_activation(
+    activation: &RulesActivation,
+    version: RulesVersion,
+    limits: &Limits,
+) -> Result<(), ConfigurationError> {
+    let minimum = version.max(RulesVersion::V2);
+    require!(activation.version >= minimum, "rules version is {}, expected at least {minimum}", activation.version);
+    let height = activation.height;
+    require!(height <= MAX_SAFE_INTEGER, "activation height is {height}, expected at most {MAX_SAFE_INTEGER}");
+    let Some(raised) = &activation.limits else { return Ok(()) };
+    for ((name, actual), (_, current)) in raised.list_values().into_iter().zip(limits.list_values()) {
+        require!(actual >= current, "{name} is {actual}, expected at least the current {current}");
+        require!(actual <= current.max(MAX_SAFE_INTEGER), "{name} is {actual}, expected at most {MAX_SAFE_INTEGER}");
+    }
+    for (name, actual, current) in [
+        ("max_anchor_lag", raised.max_anchor_lag, limits.max_anchor_lag),
+        ("proof_window", raised.proof_window, limits.proof_window),
+        ("leader_timeout", raised.leader_timeout, limits.leader_timeout),
+        ("certificate_lifetime", raised.certificate_lifetime, limits.certificate_lifetime),
+        ("max_unfinalized_blocks", raised.max_unfinalized_blocks, limits.max_unfinalized_blocks),
+    ] {
+        let maximum = current.max(MAX_WINDOW_BLOCKS);
+        require!(actual <= maximum, "{name} is {actual}, expected at most {maximum}");
+    }
     Ok(())
 }
 

@@ -5,6 +5,8 @@ import { bytesToHex, concat, hexToBytes, sha256, stringToBytes, type Hash, type 
 import { VerificationError } from "./errors.js";
 
 export const PROTOCOL_VERSION = 1;
+/** The newest rules version whose proofs this package can check. */
+export const NEWEST_RULES_VERSION = 2;
 export const INDEX_TREE_DEPTH = 11;
 
 const { U16LE: u16, U32LE: u32, U64LE: u64, U128LE: u128, struct } = P;
@@ -20,7 +22,46 @@ const indexProof = struct({ index: u16, siblings: P.array(INDEX_TREE_DEPTH, hash
 const cursor = struct({ number: u64, hash, timestampMs: u64, anchor: blockRef });
 const queueHead = struct({ leafCount: u64, root: hash });
 
-export const headerCoder = struct({
+const EXTENSION_FLAG = 0x80;
+
+/**
+ * Adds the optional trailing field `rules` to a layout that starts with a 64-bit integer. The integer's top bit flags
+ * the field, so values without it keep their encoding.
+ */
+export function defineWithRules<T extends object, R>(
+  fields: P.CoderType<T>,
+  rules: P.CoderType<R>,
+): P.CoderType<T & { rules?: R }> {
+  return P.wrap({
+    encodeStream(writer, value) {
+      const encoding = fields.encode(value);
+      if (value.rules !== undefined) encoding[7] |= EXTENSION_FLAG;
+      writer.bytes(encoding);
+      if (value.rules !== undefined) rules.encodeStream(writer, value.rules);
+    },
+    decodeStream(reader) {
+      const encoding = Uint8Array.from(reader.bytes(reader.leftBytes, true));
+      const hasRules = (encoding[7] & EXTENSION_FLAG) !== 0;
+      encoding[7] &= ~EXTENSION_FLAG;
+      const value = fields.decode(encoding, { allowUnreadBytes: true });
+      reader.bytes(fields.encode(value).length);
+      return hasRules ? { ...value, rules: rules.decodeStream(reader) } : value;
+    },
+  });
+}
+
+export const defineLimits = <T>(integer: P.CoderType<T>) =>
+  struct({
+    maxAnchorLag: integer,
+    proofWindow: integer,
+    leaderTimeout: integer,
+    certificateLifetime: integer,
+    maxUnfinalizedBlocks: integer,
+    verifierChangeDelay: integer,
+    maxUncommitted: struct({ bytes: integer, gas: integer }),
+  });
+
+const headerFields = struct({
   logIndex: u64,
   logParentHash: hash,
   height: u64,
@@ -36,6 +77,8 @@ export const headerCoder = struct({
   chainCount: u16,
   assetCount: u16,
 });
+const headerRules = struct({ version: u16, limits: P.optional(P.bool, defineLimits(u64)), addedFields: bytes });
+export const headerCoder = defineWithRules(headerFields, headerRules);
 export const finalityProofCoder = struct({ headers: defineList(headerCoder), certificate: bytes });
 export const certificateCoder = struct({
   view: u64,

@@ -2,7 +2,15 @@
 
 import * as P from "micro-packed";
 import type { Hash } from "viem";
-import { address, defineList, finalityProofCoder, hash, hashInDomain } from "./encoding.js";
+import {
+  address,
+  defineLimits,
+  defineList,
+  defineWithRules,
+  finalityProofCoder,
+  hash,
+  hashInDomain,
+} from "./encoding.js";
 import type { Genesis } from "./network.js";
 
 const { U8: u8, U16LE: u16, struct } = P;
@@ -39,7 +47,7 @@ const operation = P.mappedTag(u8, {
   replaceSequencer: [5, struct({ old: hash, new: hash })],
 });
 
-export const registryCoder = struct({
+const registryFields = struct({
   changeCount: integer,
   chains: defineList(chainSpec),
   assets: defineList(assetSpec),
@@ -52,6 +60,12 @@ export const registryCoder = struct({
   // Empty in a genesis, so it is never read from JSON.
   scheduled: defineList(struct({ height: integer, operation })),
 });
+const activation = struct({ version: u16, height: integer, limits: P.optional(P.bool, defineLimits(integer)) });
+const rulesSchedule = struct({
+  activations: defineList(activation),
+  pending: P.optional(P.bool, struct({ sequence: integer, activation, supporters: nodeIds })),
+});
+export const registryCoder = defineWithRules(registryFields, rulesSchedule);
 export const registryProofCoder = struct({ finality: finalityProofCoder, registry: registryCoder });
 
 const genesisCoder = struct({

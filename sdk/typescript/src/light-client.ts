@@ -44,6 +44,15 @@ function deriveBalanceKey(assetIndex: number, holder: Address): Hash {
   return concat([slice(sha256(concat([TOKEN_BALANCE_KEY_KIND, asset, holder])), 0, 29), asset, TOKEN_BALANCE_KEY_KIND]);
 }
 
+/** A header that names no `version` follows version 1. */
+function checkRulesVersion(version = 1): void {
+  checkCondition(
+    version <= encoding.NEWEST_RULES_VERSION,
+    `the network has activated rules version ${version}, but this package supports versions up to ` +
+      `${encoding.NEWEST_RULES_VERSION}; install a newer release`,
+  );
+}
+
 /** Each public method takes the result of one `interlane_` proof method, and throws a `VerificationError` if it is false. */
 export class LightClient {
   readonly networkId: Hash;
@@ -164,6 +173,7 @@ export class LightClient {
     }
     checkCondition(isFinalized, "no header of the proof names the block as finalized");
     this.#verifyCertificate(hashes[hashes.length - 1], certificate);
+    checkRulesVersion(headers[0].rules?.version);
     return { header: headers[0], hash: hashes[0] };
   }
 

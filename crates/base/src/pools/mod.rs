@@ -13,7 +13,7 @@ use std::sync::Arc;
 pub(crate) use attestations::AttestationPool;
 pub(crate) use control::ControlPool;
 pub(crate) use forced::{ForcedPool, LedgerTransaction};
-use interlane_primitives::{Parameters, SignatureVerifier};
+use interlane_primitives::{NodeKey, Parameters, SignatureVerifier};
 use interlane_runtime::Instant;
 use interlane_settlement::{SettlementError, Transition};
 use parking_lot::Mutex;
@@ -40,12 +40,13 @@ impl Pools {
         }
     }
 
-    /// Builds the log entry that follows `parent`.
+    /// Builds the log entry that follows `parent`, as the validator `key`.
     pub fn build_block(
         &self,
         parent: &Branch,
         timestamp_ms: u64,
         now: Instant,
+        key: &NodeKey,
         verifier: &dyn SignatureVerifier,
     ) -> Result<Transition, SettlementError> {
         let settlement = &parent.settlement;
@@ -59,6 +60,8 @@ impl Pools {
         self.forced.lock().fill_block(&mut builder, parent);
         self.attestations.lock().fill_block(&mut builder, settlement.registry(), now, verifier);
         self.control.lock().fill_block(&mut builder, settlement.registry(), now);
+        // A full block has no room for the signal, which then waits for this validator's next proposal.
+        let _ = builder.signal_support(key);
         Ok(builder.finish())
     }
 

@@ -10,13 +10,13 @@ use std::path::{Path, PathBuf};
 pub use accounts::{create_devnet_allocation, list_devnet_accounts};
 pub use devnet::Devnet;
 use interlane_api::NetworkFile;
-use interlane_primitives::NodeKey;
+use interlane_primitives::{NodeKey, RulesVersion};
 pub use ports::PortReservation;
 pub use spec::{FEE_ACCOUNT, LEDGER_CHAIN_ID, LocalSpec, create_asset, create_chain};
 
 use crate::{
-    AllocationFile, HostDirectory, NodeError, PreparedNode, PublicKeys, assemble_network, files, keys,
-    topology::Topology,
+    AllocationFile, HostDirectory, NodeError, PreparedNode, PublicKeys, files, genesis::assemble_network_with_rules,
+    keys, topology::Topology,
 };
 
 /// A node of a local network.
@@ -68,7 +68,10 @@ impl LocalNetwork {
             topology.verifier_change_delay = Some(genesis.parameters.verifier_change_delay);
         }
         let chain_geneses = allocations.iter().map(|allocation| allocation.genesis.clone()).collect();
-        let network_file = assemble_network(&topology, &public_keys, chain_geneses, timestamp_ms)?;
+        let rules_version =
+            previous.as_ref().map_or(RulesVersion::NEWEST, |genesis| genesis.registry.rules.get_current_version());
+        let network_file =
+            assemble_network_with_rules(&topology, &public_keys, chain_geneses, timestamp_ms, rules_version)?;
         require!(
             previous.is_none_or(|genesis| genesis == network_file.genesis),
             "{} holds a network with other options or keys; repeat its options, or use another directory",

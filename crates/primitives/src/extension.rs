@@ -1,0 +1,85 @@
+//! A trailing field that leaves the bytes and hashes of released values unchanged.
+//!
+//! The field is omitted while it equals its default. The top bit of the value's first integer flags its presence.
+
+use std::io::{Error, ErrorKind, Read, Result, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A first field whose encoding starts with an integer that never has its top bit set.
+pub(crate) trait FlagCarrier: Sized {
+    fn serialize_with_flag(&self, flag: bool, writer: &mut impl Write) -> Result<()>;
+
+    fn deserialize_with_flag(reader: &mut impl Read) -> Result<(Self, bool)>;
+}
+
+impl FlagCarrier for u64 {
+    fn serialize_with_flag(&self, flag: bool, writer: &mut impl Write) -> Result<()> {
+        (self | (u64::from(flag) << 63)).serialize(writer)
+    }
+
+    fn deserialize_with_flag(reader: &mut impl Read) -> Result<(Self, bool)> {
+        let value = u64::deserialize_reader(reader)?;
+        Ok((value & (u64::MAX >> 1), value >> 63 == 1))
+    }
+}
+
+impl<T: BorshSerialize + BorshDeserialize> FlagCarrier for Option<T> {
+    fn serialize_with_flag(&self, flag: bool, writer: &mut impl Write) -> Result<()> {
+        (u8::from(self.is_some()) | (u8::from(flag) << 7)).serialize(writer)?;
+        self.iter().try_for_each(|value| value.serialize(writer))
+    }
+
+    fn deserialize_with_flag(reader: &mut impl Read) -> Result<(Self, bool)> {
+        let tag = u8::deserialize_reader(reader)?;
+        let value = match tag & (u8::MAX >> 1) {
+            0 => None,
+            1 => Some(T::deserialize_reader(reader)?),
+            _ => return Err(Error::new(ErrorKind::InvalidData, format!("invalid option tag {tag}"))),
+        };
+        Ok((value, tag >> 7 == 1))
+    }
+}
+
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// Refuses a flagged extension that equals its default, so that every value has one encoding.
+pub(crate) fn deserialize_extension<T: BorshDeserialize + Default + PartialEq>(
+    is_present: bool,
+    reader: &mut impl Read,
+) -> Result<T> {
+    let extension = if is_present { T::deserialize_reader(reader)? } else { T::default() };
+    if is_present && is_default(&extension) {
+        return Err(Error::new(ErrorKind::InvalidData, "the extension is flagged but empty"));
+    }
+    Ok(extension)
+}
+
+/// Implements borsh for a struct, given all of its fields in the order of their encoding.
+macro_rules! implement_extended_borsh {
+    ($name:ident { $first:ident, $($field:ident),+ } extension: $extension:ident) => {
+        impl borsh::BorshSerialize for $name {
+            fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+                let is_present = !$crate::extension::is_default(&self.$extension);
+                $crate::extension::FlagCarrier::serialize_with_flag(&self.$first, is_present, writer)?;
+                $(borsh::BorshSerialize::serialize(&self.$field, writer)?;)+
+                if is_present { borsh::BorshSerialize::serialize(&self.$extension, writer) } else { Ok(()) }
+            }
+        }
+
+        impl borsh::BorshDeserialize for $name {
+            fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+                let ($first, is_present) = $crate::extension::FlagCarrier::deserialize_with_flag(reader)?;
+                Ok(Self {
+                    $first,
+                    $($field: borsh::BorshDeserialize::deserialize_reader(reader)?,)+
+                    $extension: $crate::extension::deserialize_extension(is_present, reader)?,
+                })
+            }
+        }
+    };
+}
+
+pub(crate) use implement_extended_borsh;

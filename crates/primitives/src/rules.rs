@@ -1,0 +1,165 @@
+//! Versions of the protocol's rules, and the record of their activation.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use derive_more::Display;
+use serde::{Deserialize, Serialize};
+
+use crate::{Bytes, Hash, Height, NodeId, Usage, hash_value};
+
+/// Selects which base blocks are valid and what a chain's block executes.
+///
+/// A base block follows the version of its height, and a chain's block that of its anchor.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Display,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(transparent)]
+pub struct RulesVersion(pub u16);
+
+impl RulesVersion {
+    /// The rules of releases 0.1.0 to 0.4.0.
+    pub const V1: Self = Self(1);
+    /// The rules that `docs/protocol.md` lists as version 2.
+    pub const V2: Self = Self(2);
+    /// The newest version that this program implements. It also implements every earlier one.
+    pub const NEWEST: Self = Self::V2;
+
+    /// Checks that this program implements the version.
+    pub fn check_supported(self) -> Result<(), UnsupportedRules> {
+        if self <= Self::NEWEST { Ok(()) } else { Err(UnsupportedRules(self)) }
+    }
+}
+
+impl Default for RulesVersion {
+    /// The version of data that names none.
+    fn default() -> Self {
+        Self::V1
+    }
+}
+
+/// The network follows a rules version that this program lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the network has activated rules version {0}, but this program supports versions up to {newest}; install a newer release",
+    newest = RulesVersion::NEWEST
+)]
+pub struct UnsupportedRules(pub RulesVersion);
+
+/// The fields of [`crate::Parameters`] that an activation can raise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Limits {
+    pub max_anchor_lag: u64,
+    pub proof_window: u64,
+    pub leader_timeout: u64,
+    pub certificate_lifetime: u64,
+    pub max_unfinalized_blocks: u64,
+    pub verifier_change_delay: u64,
+    pub max_uncommitted: Usage,
+}
+
+impl Limits {
+    /// Returns the name and value of every limit.
+    pub fn list_values(&self) -> [(&'static str, u64); 8] {
+        [
+            ("max_anchor_lag", self.max_anchor_lag),
+            ("proof_window", self.proof_window),
+            ("leader_timeout", self.leader_timeout),
+            ("certificate_lifetime", self.certificate_lifetime),
+            ("max_unfinalized_blocks", self.max_unfinalized_blocks),
+            ("verifier_change_delay", self.verifier_change_delay),
+            ("max_uncommitted_bytes", self.max_uncommitted.bytes),
+            ("max_uncommitted_gas", self.max_uncommitted.gas),
+        ]
+    }
+}
+
+/// The rules in effect at one base block, as its header states them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rules {
+    pub version: RulesVersion,
+    /// Absent while the limits are those of the genesis.
+    pub limits: Option<Limits>,
+    /// The encoding of the header fields that later versions add; empty up to version 2. A program that lacks those
+    /// versions can therefore still authenticate their headers, and report which version it needs.
+    pub added_fields: Bytes,
+}
+
+impl Rules {
+    /// Returns the rules of `version` with the limits of the genesis.
+    pub fn new(version: RulesVersion) -> Self {
+        Self { version, ..Self::default() }
+    }
+}
+
+/// Rules, and the first height at which they apply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct RulesActivation {
+    pub version: RulesVersion,
+    pub height: Height,
+    /// Absent to keep the limits.
+    pub limits: Option<Limits>,
+}
+
+/// An approved activation that has not taken effect.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct PendingActivation {
+    /// The sequence number of the change that approved it.
+    pub sequence: u64,
+    /// Its height is a lower bound until a quorum of validators has signalled.
+    pub activation: RulesActivation,
+    /// The validators that have signalled that they implement its version.
+    pub supporters: Vec<NodeId>,
+}
+
+impl PendingActivation {
+    /// Returns the hash that a validator signs to signal support.
+    pub fn compute_signal_hash(&self) -> Hash {
+        hash_value("rules-signal", &(self.sequence, self.activation.version))
+    }
+}
+
+/// The part of the registry that records the rules. It is empty on a network that has only known version 1.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct RulesSchedule {
+    /// The activations that have taken effect, oldest first. They are only ever appended.
+    pub activations: Vec<RulesActivation>,
+    pub pending: Option<PendingActivation>,
+}
+
+impl RulesSchedule {
+    /// Returns the schedule of a network that follows `version` from its genesis.
+    pub fn from_genesis_version(version: RulesVersion) -> Self {
+        let activation = RulesActivation { version, height: 0, limits: None };
+        Self { activations: Vec::from_iter((version > RulesVersion::V1).then_some(activation)), pending: None }
+    }
+
+    /// Returns the version of the block whose registry holds this schedule.
+    pub fn get_current_version(&self) -> RulesVersion {
+        self.get_version_at(Height::MAX)
+    }
+
+    /// Returns the version at `height`, which must not be above the block whose registry holds this schedule.
+    pub fn get_version_at(&self, height: Height) -> RulesVersion {
+        let activation = self.activations.iter().rfind(|activation| activation.height <= height);
+        activation.map_or(RulesVersion::V1, |activation| activation.version)
+    }
+
+    /// Returns the limits of the newest activation that has any.
+    pub fn get_target_limits(&self) -> Option<Limits> {
+        self.activations.iter().rev().find_map(|activation| activation.limits)
+    }
+}
