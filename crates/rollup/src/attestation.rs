@@ -9,7 +9,7 @@ use interlane_wire::base::PostAttestation;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::node::Node;
+use crate::context::NodeContext;
 
 /// Least time between two signatures. The blocks of one slot finish within about this time.
 const MIN_SIGNING_INTERVAL: Duration = Duration::from_millis(2);
@@ -33,13 +33,13 @@ impl ReportQueue {
     }
 }
 
-pub(crate) async fn post_attestations(node: Arc<Node>) {
+pub(crate) async fn post_attestations(node: Arc<NodeContext>, queue: Arc<ReportQueue>) {
     let network = &node.network;
     let mut registry = node.get_registry();
     let mut interval = compute_signing_interval(&registry);
     loop {
-        node.reports.pushed.notified().await;
-        let reports = std::mem::take(&mut *node.reports.reports.lock());
+        queue.pushed.notified().await;
+        let reports = std::mem::take(&mut *queue.reports.lock());
         for reports in reports.chunks(MAX_ATTESTED_COMMITMENTS) {
             let commitment_hashes = reports.iter().map(|report| report.commitment.compute_hash()).collect();
             let attestation = Arc::new(network.key().sign(network.network_id(), Attestation { commitment_hashes }));

@@ -7,12 +7,15 @@ use std::time::Duration;
 
 use interlane_follower::{BaseBlock, BaseEvent, BaseFeed, BaseView, FeedError, LightClient};
 use interlane_primitives::Height;
-use interlane_runtime::Instant;
+use interlane_runtime::{Instant, Runtime};
 use interlane_wire::base::ChainFilter;
+use parking_lot::RwLock;
+use tokio::sync::Notify;
 use tracing::warn;
 
 use crate::ChainHandle;
 use crate::NotReady;
+use crate::context::wait_until;
 use crate::node::Node;
 
 /// The node is unready once its feed is this much, plus four block times, behind the base layer.
@@ -23,9 +26,9 @@ const RECOVERED_FEED_LAG: Duration = Duration::from_millis(200);
 const LAG_DECAY_DIVISOR: u32 = 20;
 
 /// How far the node has followed the base layer.
-pub(crate) struct BaseStatus {
-    pub head: Arc<BaseBlock>,
-    pub finalized: Arc<BaseBlock>,
+struct BaseStatus {
+    head: Arc<BaseBlock>,
+    finalized: Arc<BaseBlock>,
     has_caught_up: bool,
     /// When `head` was produced, estimated on the monotonic clock, so that a wrong wall clock has no effect.
     head_produced_at: Instant,
@@ -35,7 +38,7 @@ pub(crate) struct BaseStatus {
 }
 
 impl BaseStatus {
-    pub fn from_genesis(light_client: &LightClient) -> Self {
+    fn from_genesis(light_client: &LightClient) -> Self {
         let chains = ChainFilter::Only(Default::default());
         let view = BaseView::new(light_client.get_genesis_state(&chains), light_client.parameters(), chains, false);
         let head = view.head().clone();
@@ -63,14 +66,45 @@ impl BaseStatus {
     }
 }
 
-impl Node {
+/// Publishes how far the node has followed the base layer.
+pub(crate) struct BaseMonitor {
+    runtime: Runtime,
+    block_time: Duration,
+    status: RwLock<BaseStatus>,
+    head_changed: Notify,
+}
+
+impl BaseMonitor {
+    pub fn new(runtime: Runtime, light_client: &LightClient) -> Self {
+        let status = RwLock::new(BaseStatus::from_genesis(light_client));
+        Self { runtime, block_time: light_client.parameters().block_time(), status, head_changed: Notify::new() }
+    }
+
+    pub fn get_head(&self) -> Arc<BaseBlock> {
+        self.status.read().head.clone()
+    }
+
+    pub fn get_finalized(&self) -> Arc<BaseBlock> {
+        self.status.read().finalized.clone()
+    }
+
+    /// Waits until the head is at or above `height`.
+    pub async fn wait_for_height(&self, height: Height) {
+        wait_until(&self.head_changed, || (self.status.read().head.header.height >= height).then_some(())).await;
+    }
+
+    fn apply_view(&self, view: &BaseView, has_caught_up: bool, was_stale: bool) {
+        self.status.write().apply_view(view, has_caught_up, was_stale, self.runtime.now());
+        self.head_changed.notify_waiters();
+    }
+
     /// Checks that the feed has reached the base layer's head and keeps up with it.
-    pub fn check_base_feed(&self) -> Result<(), NotReady> {
-        let status = self.base.read();
+    pub fn check_feed(&self) -> Result<(), NotReady> {
+        let status = self.status.read();
         let lag = self.runtime.now().duration_since(status.head_produced_at);
         if !status.has_caught_up {
             Err(NotReady::Starting)
-        } else if status.is_stale || lag > MAX_FEED_LAG + 4 * self.parameters.block_time() {
+        } else if status.is_stale || lag > MAX_FEED_LAG + 4 * self.block_time {
             Err(NotReady::BaseFeedStale { lag })
         } else {
             Ok(())
@@ -89,18 +123,18 @@ impl ChainFeed {
     /// checkpoint to `receivers`.
     async fn start(node: &Node, chains: &[ChainHandle], receivers: Vec<ChainHandle>) -> Self {
         let filter = ChainFilter::Only(chains.iter().map(ChainHandle::index).collect());
-        let min_height = node.headers.get_newest_height();
-        let start = node.base_client.wait_for_state(min_height, &filter).await;
+        let min_height = node.context.headers.get_newest_height();
+        let start = node.context.base_client.wait_for_state(min_height, &filter).await;
         for handle in &receivers {
             if let Some(record) = start.chains.iter().find(|record| record.proof.index == handle.index()) {
-                handle.apply_base_checkpoint(start.header.block(), record.clone());
+                handle.tracker().apply_base_checkpoint(start.header.block(), record.clone());
             }
         }
-        Self { feed: node.base_client.follow(start, filter, true), receivers }
+        Self { feed: node.context.base_client.follow(start, filter, true), receivers }
     }
 
     fn has_receiver(&self, handle: &ChainHandle) -> bool {
-        self.receivers.iter().any(|receiver| Arc::ptr_eq(&receiver.chain, &handle.chain))
+        self.receivers.iter().any(|receiver| Arc::ptr_eq(receiver.tracker(), handle.tracker()))
     }
 
     /// Returns the head's log index and the finalized height. Feeds at one position have the same blocks.
@@ -111,10 +145,7 @@ impl ChainFeed {
 
     fn apply_event(&self, event: &BaseEvent, was_stale: bool) {
         for handle in &self.receivers {
-            handle.apply_base_event(event);
-            if was_stale {
-                handle.chain.progress.write().require_catch_up();
-            }
+            handle.tracker().apply_base_event(event, was_stale);
         }
     }
 
@@ -129,13 +160,12 @@ impl ChainFeed {
     async fn advance_node(&mut self, node: &Arc<Node>) -> Result<(), FeedError> {
         let event = self.feed.next().await?;
         for block in &event.finalized {
-            node.headers.insert(block.hash, &block.header);
+            node.context.headers.insert(block.hash, &block.header);
         }
-        let (view, was_stale) = (self.feed.view(), node.check_base_feed().is_err());
+        let (view, was_stale) = (self.feed.view(), node.context.base.check_feed().is_err());
         self.apply_event(&event, was_stale);
-        node.base.write().apply_view(view, self.feed.has_caught_up(), was_stale, node.runtime.now());
-        node.head_changed.notify_waiters();
-        if !Arc::ptr_eq(&view.finalized().registry, &node.get_registry()) {
+        node.context.base.apply_view(view, self.feed.has_caught_up(), was_stale);
+        if !Arc::ptr_eq(&view.finalized().registry, &node.context.get_registry()) {
             node.apply_registry(&view.finalized().registry);
         }
         Ok(())
@@ -192,11 +222,11 @@ async fn run_feed(node: &Arc<Node>) -> Result<Infallible, FeedError> {
     let mut current = ChainFeed::start(node, &node.list_chains(), node.list_chains()).await;
     let start = current.feed.view().finalized();
     node.apply_registry(&start.registry);
-    node.headers.insert(start.hash, &start.header);
+    node.context.headers.insert(start.hash, &start.header);
     loop {
-        let registry = node.get_registry();
+        let registry = node.context.get_registry();
         current.replace_receivers(node, node.list_chains()).await?;
-        while Arc::ptr_eq(&registry, &node.get_registry()) {
+        while Arc::ptr_eq(&registry, &node.context.get_registry()) {
             current.advance_node(node).await?;
         }
     }

@@ -15,11 +15,11 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tracing::debug;
 
-use crate::ChainHandle;
-use crate::chain::RETRY_DELAY;
+use crate::admission::Admission;
+use crate::chain::{ChainTracker, RETRY_DELAY};
+use crate::context::NodeContext;
 use crate::inputs::ChainInput;
-use crate::node::Node;
-use crate::preparation::{Preparation, Preparer};
+use crate::preparation::{Preparation, Preparer, start_preparations};
 
 /// One sequencer's announced batches that no input has named. Further ones are fetched once they are ordered.
 const MAX_UNORDERED_BYTES: usize = 32 * 1024 * 1024;
@@ -58,16 +58,11 @@ impl Entry {
 pub(crate) struct BatchCache {
     entries: Mutex<Entries>,
     fetch_permits: Semaphore,
-    preparer: Preparer,
 }
 
 impl Default for BatchCache {
     fn default() -> Self {
-        Self {
-            entries: Mutex::default(),
-            fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
-            preparer: Preparer::default(),
-        }
+        Self { entries: Mutex::default(), fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES) }
     }
 }
 
@@ -79,24 +74,6 @@ pub(crate) fn list_batches(input: &BlockInput) -> &[BatchInfo] {
 }
 
 impl BatchCache {
-    /// Returns whether the batches of `input` are known to exist. A preview can name any digest, so only the base
-    /// layer makes the node fetch a batch.
-    pub fn is_obtainable(&self, input: &ChainInput) -> bool {
-        let is_cached = |info: &BatchInfo| self.entries.lock().by_digest.contains_key(&(info.chain, info.digest));
-        input.base_height.is_some() || list_batches(&input.input).iter().all(is_cached)
-    }
-
-    pub fn remove_batches(&self, input: &BlockInput) {
-        for info in list_batches(input) {
-            let mut entries = self.entries.lock();
-            if let Some(mut entry) = entries.by_digest.remove(&(info.chain, info.digest)) {
-                entry.release_budget(&mut entries.unordered_bytes);
-                // The batch is freed outside the lock.
-                drop(entries);
-            }
-        }
-    }
-
     /// Removes the batches that were never ordered, or whose block was rolled back.
     pub fn remove_expired(&self, now: Instant, lifetime: Duration) {
         let Entries { by_digest, unordered_bytes } = &mut *self.entries.lock();
@@ -118,21 +95,61 @@ fn share_batch<E>(result: impl Future<Output = Result<Arc<PreparedBatch>, E>> + 
 }
 
 /// Starts to recover the senders of batches that have not been ordered yet.
-pub(crate) fn add_announced_batches(node: &Node, sequencer: NodeId, batches: Vec<(ChainHandle, AnnouncedBatch)>) {
-    let preparations = batches.into_iter().filter_map(|(handle, batch)| handle.cache_announced_batch(sequencer, batch));
-    node.batches.preparer.start_preparations(node, preparations);
+pub(crate) fn add_announced_batches(
+    node: &NodeContext,
+    sequencer: NodeId,
+    batches: Vec<(Arc<BatchService>, AnnouncedBatch)>,
+) {
+    let preparations =
+        batches.into_iter().filter_map(|(service, batch)| service.cache_announced_batch(sequencer, batch));
+    start_preparations(node, preparations);
 }
 
-impl ChainHandle {
+/// Provides the batches of one chain, from the process's cache or from the chain's storage group.
+pub(crate) struct BatchService {
+    node: Arc<NodeContext>,
+    chain: Arc<ChainTracker>,
+    cache: Arc<BatchCache>,
+    preparer: Arc<Preparer>,
+}
+
+impl BatchService {
+    pub fn new(
+        node: Arc<NodeContext>,
+        chain: Arc<ChainTracker>,
+        admission: Arc<Admission>,
+        cache: Arc<BatchCache>,
+    ) -> Self {
+        Self { preparer: Arc::new(Preparer::new(chain.id(), admission)), node, chain, cache }
+    }
+
+    /// Returns whether the batches of `input` are known to exist. A preview can name any digest, so only the base
+    /// layer makes the node fetch a batch.
+    pub fn is_available(&self, input: &ChainInput) -> bool {
+        let is_cached = |info: &BatchInfo| self.cache.entries.lock().by_digest.contains_key(&(info.chain, info.digest));
+        input.base_height.is_some() || list_batches(&input.input).iter().all(is_cached)
+    }
+
+    pub fn remove_batches(&self, input: &BlockInput) {
+        for info in list_batches(input) {
+            let mut entries = self.cache.entries.lock();
+            if let Some(mut entry) = entries.by_digest.remove(&(info.chain, info.digest)) {
+                entry.release_budget(&mut entries.unordered_bytes);
+                // The batch is freed outside the lock.
+                drop(entries);
+            }
+        }
+    }
+
     fn cache_announced_batch(&self, sequencer: NodeId, announced: AnnouncedBatch) -> Option<Preparation> {
-        let key = (self.id(), announced.batch.compute_hash());
+        let key = (self.chain.id(), announced.batch.compute_hash());
         let batch_bytes = announced.batch.0.len();
         let hint_bytes: usize = announced.signer_hints.iter().flatten().map(|hint| hint.len()).sum();
         let byte_count = batch_bytes + hint_bytes + ENTRY_OVERHEAD_BYTES;
         let (output, receiver) = oneshot::channel();
         let batch = share_batch(receiver);
         {
-            let Entries { by_digest, unordered_bytes } = &mut *self.node.batches.entries.lock();
+            let Entries { by_digest, unordered_bytes } = &mut *self.cache.entries.lock();
             let unordered_bytes = unordered_bytes.entry(sequencer).or_default();
             if *unordered_bytes >= MAX_UNORDERED_BYTES || batch_bytes > MAX_BATCH_BYTES || by_digest.contains_key(&key)
             {
@@ -145,17 +162,23 @@ impl ChainHandle {
             );
         }
         // The preview that names the batch can have arrived first.
-        self.chain.update_progress_if(|progress| progress.inputs.get_tip().number > progress.get_tip_number());
-        Some(Preparation::new(self.clone(), announced, output))
+        let has_unexecuted_input = {
+            let progress = self.chain.read_progress();
+            progress.inputs().get_tip().number > progress.get_tip_number()
+        };
+        if has_unexecuted_input {
+            self.chain.notify_progress();
+        }
+        Some(Preparation::new(self.preparer.clone(), announced, output))
     }
 
     /// Returns the batches of `input`, and starts to fetch those that were not announced.
-    pub(crate) fn request_batches(&self, input: &BlockInput) -> Vec<BatchFuture> {
+    pub fn request_batches(self: &Arc<Self>, input: &BlockInput) -> Vec<BatchFuture> {
         let used_at = self.node.runtime.now();
-        let Entries { by_digest, unordered_bytes } = &mut *self.node.batches.entries.lock();
+        let Entries { by_digest, unordered_bytes } = &mut *self.cache.entries.lock();
         let request_batch = |info: &BatchInfo| {
             let create_entry = || Entry { batch: self.start_fetch(info.digest), used_at, unordered: None };
-            let entry = by_digest.entry((self.id(), info.digest)).or_insert_with(create_entry);
+            let entry = by_digest.entry((self.chain.id(), info.digest)).or_insert_with(create_entry);
             entry.used_at = used_at;
             entry.release_budget(unordered_bytes);
             entry.batch.clone()
@@ -163,21 +186,14 @@ impl ChainHandle {
         list_batches(input).iter().map(request_batch).collect()
     }
 
-    /// Returns the members of the chain's storage group.
-    pub(crate) fn get_storage_group(&self) -> Vec<NodeId> {
-        let registry = self.node.get_registry();
-        let spec = &registry.chains[usize::from(self.index().0)];
-        registry.storage_groups.get(usize::from(spec.storage_group)).cloned().unwrap_or_default()
-    }
-
-    fn start_fetch(&self, digest: Hash) -> BatchFuture {
-        let handle = self.clone();
+    fn start_fetch(self: &Arc<Self>, digest: Hash) -> BatchFuture {
+        let service = self.clone();
         let fetch = async move {
             let announced =
-                AnnouncedBatch { batch: handle.fetch_ordered_batch(digest).await, signer_hints: Arc::default() };
+                AnnouncedBatch { batch: service.fetch_ordered_batch(digest).await, signer_hints: Arc::default() };
             let (output, receiver) = oneshot::channel();
-            let preparation = Preparation::new(handle.clone(), announced, output);
-            handle.node.batches.preparer.start_preparations(&handle.node, [preparation]);
+            let preparation = Preparation::new(service.preparer.clone(), announced, output);
+            start_preparations(&service.node, [preparation]);
             share_batch(receiver).await
         };
         share_batch(self.node.runtime.spawn(fetch).abort_on_drop())
@@ -188,18 +204,18 @@ impl ChainHandle {
         loop {
             match self.fetch_batches(&[digest]).await {
                 Ok(mut batches) => return batches.remove(0),
-                Err(error) => debug!(chain = %self.id(), %error, "failed to fetch a batch"),
+                Err(error) => debug!(chain = %self.chain.id(), %error, "failed to fetch a batch"),
             }
         }
     }
 
     /// Fetches the batches with `digests` from the storage group, and retries until `FETCH_TIMEOUT`.
-    pub(crate) async fn fetch_batches(&self, digests: &[Hash]) -> Result<Vec<Batch>, interlane_storage::FetchError> {
+    pub async fn fetch_batches(&self, digests: &[Hash]) -> Result<Vec<Batch>, interlane_storage::FetchError> {
         let runtime = &self.node.runtime;
         let deadline = runtime.now() + FETCH_TIMEOUT;
         loop {
-            let permit = self.node.batches.fetch_permits.acquire().await;
-            match interlane_storage::fetch_batches(&self.node.network, &self.get_storage_group(), digests).await {
+            let permit = self.cache.fetch_permits.acquire().await;
+            match interlane_storage::fetch_batches(&self.node.network, &self.chain.get_storage_group(), digests).await {
                 Err(_) if runtime.now() < deadline => drop(permit),
                 Err(error) => return Err(error),
                 Ok(batches) => {

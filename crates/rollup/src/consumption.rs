@@ -8,28 +8,20 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use interlane_follower::verify_channel_proofs;
-use interlane_primitives::{ChainId, ChannelRecord, Inclusion, NodeId, QueueHead, QueueId, QueueKind};
+use interlane_primitives::{ChainId, ChannelRecord, Inclusion, QueueHead, QueueId, QueueKind};
 use interlane_runtime::Instant;
 use interlane_wire::rollup::{ChannelProofs, GetChannels};
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
 
-use crate::node::Node;
+use crate::context::NodeContext;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_CALLS: usize = 64;
 
-#[derive(Default)]
 pub(crate) struct ConsumedCounts {
+    node: Arc<NodeContext>,
     counts: Mutex<BTreeMap<QueueId, u64>>,
     refreshed_at: tokio::sync::Mutex<BTreeMap<ChainId, Instant>>,
-}
-
-impl ConsumedCounts {
-    /// Returns a lower bound of the consumer's finalized counter.
-    pub fn get_count(&self, queue: QueueId) -> u64 {
-        self.counts.lock().get(&queue).copied().unwrap_or(0)
-    }
 }
 
 /// Returns the queues of `producer` that are not empty.
@@ -43,21 +35,21 @@ pub(crate) fn list_queues<'a>(
     queues.filter(|(_, head)| head.leaf_count > 0).collect()
 }
 
-impl Node {
-    /// Returns the operators and verifiers of `chain` in random order.
-    pub fn shuffle_chain_nodes(&self, chain: ChainId) -> Vec<NodeId> {
-        let registry = self.get_registry();
-        let mut nodes =
-            registry.find_chain(chain).map_or(Vec::new(), |(_, spec)| [&spec.verifiers[..], &spec.operators].concat());
-        nodes.shuffle(&mut self.runtime.create_rng());
-        nodes
+impl ConsumedCounts {
+    pub fn new(node: Arc<NodeContext>) -> Self {
+        Self { node, counts: Mutex::default(), refreshed_at: Default::default() }
+    }
+
+    /// Returns a lower bound of the consumer's finalized counter.
+    pub fn get_count(&self, queue: QueueId) -> u64 {
+        self.counts.lock().get(&queue).copied().unwrap_or(0)
     }
 
     /// Updates the counters that `consumers` keep for all hosted chains, unless they were requested within `max_age`.
-    pub async fn refresh_consumed_counts(self: &Arc<Self>, mut consumers: BTreeSet<ChainId>, max_age: Duration) {
-        let called_at = self.runtime.now();
-        let mut refreshed_at = self.consumed.refreshed_at.lock().await;
-        let now = self.runtime.now();
+    pub async fn refresh_counts(&self, mut consumers: BTreeSet<ChainId>, max_age: Duration) {
+        let called_at = self.node.runtime.now();
+        let mut refreshed_at = self.refreshed_at.lock().await;
+        let now = self.node.runtime.now();
         consumers.retain(|consumer| refreshed_at.get(consumer).is_none_or(|&time| called_at > time + max_age));
         let requests = futures::stream::iter(consumers.clone());
         requests.for_each_concurrent(MAX_CONCURRENT_CALLS, |consumer| self.fetch_consumed_counts(consumer)).await;
@@ -65,13 +57,12 @@ impl Node {
     }
 
     /// Asks the nodes of `consumer` until one proves its finalized counters.
-    async fn fetch_consumed_counts(self: &Arc<Self>, consumer: ChainId) {
-        let request =
-            GetChannels { chain: consumer, peers: self.list_chains().iter().map(|handle| handle.id()).collect() };
-        for peer in self.shuffle_chain_nodes(consumer) {
-            let Ok(proofs) = self.network.call(peer, &request, CALL_TIMEOUT).await else { continue };
+    async fn fetch_consumed_counts(&self, consumer: ChainId) {
+        let request = GetChannels { chain: consumer, peers: self.node.list_hosted_ids() };
+        for peer in self.node.shuffle_chain_nodes(consumer) {
+            let Ok(proofs) = self.node.network.call(peer, &request, CALL_TIMEOUT).await else { continue };
             if self.verify_channel_proofs(consumer, &proofs).await {
-                let mut counts = self.consumed.counts.lock();
+                let mut counts = self.counts.lock();
                 for Inclusion { record, .. } in proofs.channels {
                     for kind in QueueKind::ALL {
                         let count = counts.entry(QueueId { producer: record.peer, consumer, kind }).or_default();
@@ -85,8 +76,8 @@ impl Node {
 
     async fn verify_channel_proofs(&self, consumer: ChainId, proofs: &ChannelProofs) -> bool {
         // If this fails, the header is missing below.
-        drop(self.runtime.timeout(CALL_TIMEOUT, self.headers.load_header(proofs.header.height)).await);
-        let header = self.headers.get_header(proofs.header.height);
+        drop(self.node.runtime.timeout(CALL_TIMEOUT, self.node.headers.load_header(proofs.header.height)).await);
+        let header = self.node.headers.get_header(proofs.header.height);
         header.is_some_and(|(_, header)| verify_channel_proofs(proofs, consumer, header.chains_root))
     }
 }

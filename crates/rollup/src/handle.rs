@@ -6,12 +6,17 @@ use interlane_execution::{ChainBlock, ChainState, Transaction};
 use interlane_follower::{BaseBlock, BaseClient};
 use interlane_history::ChainHistory;
 use interlane_network::Network;
-use interlane_primitives::{Address, ChainId, ChainIndex, Genesis, Hash, Registry};
+use interlane_primitives::{
+    Address, BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, Delivery, FinalityProof, Genesis, Hash, Height,
+    Inclusion, Registry,
+};
+use interlane_wire::Refusal;
 use tokio::sync::watch;
 
-use crate::NotReady;
-use crate::chain::Chain;
-use crate::node::Node;
+use crate::chain::ChainTracker;
+use crate::node::{ChainServices, Node};
+use crate::pool::ChainPool;
+use crate::{AdmissionError, HeaderAge, NotReady, ProvedState, deliveries};
 
 /// A running rollup node. Clones are cheap.
 #[derive(Clone)]
@@ -30,57 +35,73 @@ impl RollupHandle {
 
     /// Checks that the node follows the base layer's head, and that every hosted chain is ready.
     pub fn check_ready(&self) -> Result<(), NotReady> {
-        self.0.check_base_feed()?;
+        self.0.context.base.check_feed()?;
         self.list_chains().iter().try_for_each(ChainHandle::check_ready)
     }
 
     /// Returns the newest base block that the node has seen.
     pub fn get_base_head(&self) -> Arc<BaseBlock> {
-        self.0.base.read().head.clone()
+        self.0.context.base.get_head()
     }
 
     /// Returns the newest finalized base block that the node has seen.
     pub fn get_base_finalized(&self) -> Arc<BaseBlock> {
-        self.0.base.read().finalized.clone()
+        self.0.context.base.get_finalized()
     }
 
     /// Returns the finalized registry.
     pub fn get_registry(&self) -> Arc<Registry> {
-        self.0.get_registry()
+        self.0.context.get_registry()
     }
 
     /// Returns the network's genesis.
     pub fn genesis(&self) -> &Arc<Genesis> {
-        &self.0.config.genesis
+        &self.0.context.config.genesis
     }
 
     /// Returns the node's client of the base validators.
     pub fn base_client(&self) -> &BaseClient {
-        &self.0.base_client
+        &self.0.context.base_client
     }
 
     /// Returns the node's endpoint.
     pub fn network(&self) -> &Network {
-        &self.0.network
+        &self.0.context.network
     }
 }
 
-/// One hosted chain. Clones are cheap.
+/// One hosted chain, as a facade of its services. Clones are cheap.
 #[derive(Clone)]
 pub struct ChainHandle {
-    pub(crate) node: Arc<Node>,
-    pub(crate) chain: Arc<Chain>,
+    node: Arc<Node>,
+    services: Arc<ChainServices>,
 }
 
 impl ChainHandle {
+    pub(crate) fn new(node: Arc<Node>, services: Arc<ChainServices>) -> Self {
+        Self { node, services }
+    }
+
+    pub(crate) fn services(&self) -> &ChainServices {
+        &self.services
+    }
+
+    pub(crate) fn tracker(&self) -> &Arc<ChainTracker> {
+        &self.services.tracker
+    }
+
+    pub(crate) fn pool(&self) -> &ChainPool {
+        &self.services.pool
+    }
+
     /// Returns the chain's id.
     pub fn id(&self) -> ChainId {
-        self.chain.id
+        self.tracker().id()
     }
 
     /// Returns the chain's index in the registry.
     pub fn index(&self) -> ChainIndex {
-        self.chain.index
+        self.tracker().index()
     }
 
     /// Returns the node that hosts the chain.
@@ -90,46 +111,82 @@ impl ChainHandle {
 
     /// Checks that the chain has caught up, and is at most one second behind a base feed that is itself current.
     pub fn check_ready(&self) -> Result<(), NotReady> {
-        self.node.check_base_feed()?;
-        self.chain.progress.read().check_ready(self.id(), self.node.runtime.now())
+        self.tracker().check_ready()
     }
 
     /// Returns the finalized blocks and outbox entries. They always reach the finalized state.
     pub fn get_history(&self) -> Result<&ChainHistory, NotReady> {
-        self.chain.history.get().ok_or(NotReady::Loading { chain: self.id() })
+        self.tracker().get_history()
     }
 
     /// Returns the state of the newest finalized commitment, if the chain is ready.
     pub fn get_finalized_state(&self) -> Result<ChainState, NotReady> {
-        self.check_ready()?;
-        let progress = self.chain.progress.read();
-        progress.finalized.as_ref().map(|block| block.state.clone()).ok_or(NotReady::Loading { chain: self.id() })
+        self.tracker().get_finalized_state()
     }
 
     /// Returns the revocable state after the newest executed block, if the chain is ready.
     pub fn get_pending_state(&self) -> Result<ChainState, NotReady> {
-        self.check_ready()?;
-        self.chain.get_tip_state().ok_or(NotReady::Loading { chain: self.id() })
+        self.tracker().get_pending_state()
     }
 
     /// Returns the revocable blocks after the finalized state, oldest first.
     pub fn list_pending_blocks(&self) -> Vec<Arc<ChainBlock>> {
-        self.chain.progress.read().pending.iter().map(|pending| pending.executed.block.clone()).collect()
+        self.tracker().read_progress().pending().iter().map(|pending| pending.executed.block.clone()).collect()
     }
 
     /// Watches the number of the finalized block.
     pub fn subscribe_finalized(&self) -> watch::Receiver<u64> {
-        self.chain.finalized_number.subscribe()
+        self.tracker().subscribe_finalized()
     }
 
     /// Returns the nonce that follows the pending state and the admitted transactions of `sender`.
     pub fn get_pending_nonce(&self, sender: Address) -> Result<u64, NotReady> {
-        let pool_nonce = self.chain.mempool.lock().get_next_nonce(&sender);
+        let pool_nonce = self.pool().lock().get_next_nonce(&sender);
         Ok(self.get_pending_state()?.get_account(sender).nonce.max(pool_nonce.unwrap_or(0)))
     }
 
     /// Returns a transaction that this node has admitted and whose nonce is not finalized.
     pub fn get_pool_transaction(&self, hash: &Hash) -> Option<Arc<Transaction>> {
-        self.chain.mempool.lock().get_transaction(hash).cloned()
+        self.pool().lock().get_transaction(hash).cloned()
+    }
+
+    /// Admits signed transactions, and returns the hash or the refusal of each.
+    ///
+    /// The node resubmits an admitted transaction until its nonce is finalized, but does not store it on disk.
+    pub async fn submit_transactions(&self, transactions: Vec<Bytes>) -> Vec<Result<Hash, AdmissionError>> {
+        self.services.admission.submit_transactions(transactions).await
+    }
+
+    /// Waits briefly until the admitted transactions among `results` are executed, and so are on the storage group and
+    /// outlive this node and its batcher. An overloaded chain does not wait, nor do refusals that open a nonce gap.
+    ///
+    /// If the chain stops meanwhile, its pool is lost, and every result becomes that refusal.
+    pub async fn wait_for_execution(&self, results: &mut [Result<Hash, AdmissionError>]) {
+        self.services.admission.wait_for_execution(results).await;
+    }
+
+    /// Returns a finalized state that is not older than [`Self::get_finalized_state`], under a header of `age`.
+    ///
+    /// It asks a validator only if the chain's record is unchanged since an older header, and caches the answer.
+    pub async fn get_proved_state(&self, age: HeaderAge) -> Result<ProvedState, Refusal> {
+        self.services.proofs.get_proved_state(age).await
+    }
+
+    /// Returns the chain's proved record in the newest finalized block, or in the one at `height` if that changed it.
+    pub async fn fetch_record(
+        &self,
+        height: Option<Height>,
+    ) -> Result<(BlockRef, Inclusion<ChainRecord>, FinalityProof), Refusal> {
+        self.services.proofs.fetch_record(height).await
+    }
+
+    /// Sends a delivery for this chain to the first batcher that takes it. For the ledger it is forced.
+    pub async fn submit_delivery(&self, delivery: Arc<Delivery>) -> Result<(), Refusal> {
+        deliveries::submit_delivery(&self.node.context, self.tracker(), delivery).await
+    }
+
+    /// Posts a delivery to every validator, bypassing the sequencers. It succeeds once one has taken it.
+    pub async fn force_delivery(&self, delivery: Arc<Delivery>) -> Result<(), Refusal> {
+        deliveries::force_delivery(&self.node.context, delivery).await
     }
 }

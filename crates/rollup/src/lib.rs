@@ -9,6 +9,10 @@
 //!    commitments to `attestation`.
 //! 4. A block becomes final, and visible to clients, when a finalized commitment matches the node's own result.
 //! 5. `persistence` writes finalized blocks in the background. What a crash loses is replayed from the base layer.
+//!
+//! `node` assembles each chain's services, which own their state and hold only the services that they call:
+//! `ChainTracker`, `ChainPool`, `Admission`, `BatchService`, `ProofService`, `SnapshotService` and `ChainDriver`.
+//! [`ChainHandle`] is their facade.
 
 mod admission;
 mod attestation;
@@ -18,6 +22,7 @@ mod batches;
 mod chain;
 mod config;
 mod consumption;
+mod context;
 mod deliveries;
 mod error;
 mod handle;
@@ -27,6 +32,7 @@ mod maintenance;
 mod mempool;
 mod node;
 mod persistence;
+mod pool;
 mod preparation;
 mod previews;
 mod proofs;

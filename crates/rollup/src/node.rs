@@ -1,64 +1,60 @@
-//! What all chains of one process share, and the start of the process-wide tasks.
+//! Assembles the services of each hosted chain, and starts the process-wide tasks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::time::Duration;
 
 use interlane_follower::BaseClient;
 use interlane_history::History;
 use interlane_network::Network;
-use interlane_primitives::{ChainId, Parameters, Registry};
-use interlane_runtime::Runtime;
+use interlane_primitives::{ChainId, ChainIndex, Registry};
 use parking_lot::RwLock;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::Semaphore;
 use tracing::info;
 
-use crate::admission::SenderCache;
+use crate::admission::{Admission, SenderCache};
 use crate::attestation::ReportQueue;
-use crate::base::BaseStatus;
-use crate::batches::BatchCache;
-use crate::chain::Chain;
+use crate::batches::{BatchCache, BatchService};
+use crate::chain::{ChainDriver, ChainTracker, DriverDependencies, RecoveryLimits};
 use crate::consumption::ConsumedCounts;
-use crate::headers::FinalizedHeaders;
+use crate::context::NodeContext;
 use crate::persistence::StateStore;
+use crate::pool::ChainPool;
+use crate::proofs::ProofService;
+use crate::snapshot::SnapshotService;
 use crate::submission::SubmissionQueue;
 use crate::{ChainHandle, Config, RollupHandle, StorageError};
 
-/// Chains that load their stored state at one time. Each load is parallel, so more would only delay the first.
-const MAX_LOADING_CHAINS: usize = 4;
-/// Chains that replay old blocks or fetch a snapshot at one time.
-const MAX_RECOVERING_CHAINS: usize = 16;
 /// Snapshots that are made at one time.
 /// Each export takes a core, at a time when the node that asks for it does not verify (`journal/retention.md`).
 const MAX_CONCURRENT_EXPORTS: usize = 1;
 
+/// The process-wide resources and the hosted chains. Only process-wide tasks hold it, and no chain's service does.
 pub(crate) struct Node {
-    pub runtime: Runtime,
-    pub network: Network,
-    pub config: Config,
-    pub parameters: Parameters,
-    pub base_client: BaseClient,
-    pub base: RwLock<BaseStatus>,
-    pub headers: Arc<FinalizedHeaders>,
-    pub batches: BatchCache,
-    pub senders: SenderCache,
-    pub submissions: SubmissionQueue,
+    pub context: Arc<NodeContext>,
+    pub batches: Arc<BatchCache>,
+    pub submissions: Arc<SubmissionQueue>,
+    pub history: Arc<History>,
+    pub store: Arc<StateStore>,
+    pub consumed: Arc<ConsumedCounts>,
+    senders: Arc<SenderCache>,
     /// The size of the transactions of all chains that wait for a lower nonce.
-    pub total_gapped_bytes: Arc<AtomicUsize>,
-    pub reports: ReportQueue,
-    pub history: History,
-    pub store: StateStore,
-    pub state_budget: Arc<interlane_merkle::MemoryBudget>,
-    pub consumed: ConsumedCounts,
-    pub load_permits: Semaphore,
-    pub recovery_permits: Semaphore,
-    pub backfill_lock: tokio::sync::Mutex<()>,
-    pub export_permits: Semaphore,
-    pub head_changed: Notify,
-    /// The finalized registry, which is published once `chains` matches it.
-    pub registry: watch::Sender<Arc<Registry>>,
-    chains: RwLock<BTreeMap<ChainId, Arc<Chain>>>,
+    total_gapped_bytes: Arc<AtomicUsize>,
+    reports: Arc<ReportQueue>,
+    recovery_limits: Arc<RecoveryLimits>,
+    export_permits: Arc<Semaphore>,
+    chains: RwLock<BTreeMap<ChainId, Arc<ChainServices>>>,
+}
+
+/// The services of one hosted chain. Each depends only on those before it.
+pub(crate) struct ChainServices {
+    pub tracker: Arc<ChainTracker>,
+    pub pool: Arc<ChainPool>,
+    pub admission: Arc<Admission>,
+    pub batches: Arc<BatchService>,
+    pub proofs: Arc<ProofService>,
+    pub snapshots: Arc<SnapshotService>,
+    driver: Arc<ChainDriver>,
 }
 
 /// Opens the node's storage, registers its handlers on `network` and starts its tasks.
@@ -66,41 +62,32 @@ pub(crate) struct Node {
 /// It returns before the chains have caught up; see [`RollupHandle::check_ready`].
 pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Result<RollupHandle, StorageError> {
     let runtime = network.runtime();
+    let (history, store) = (History::open(runtime, network.network_id())?, StateStore::open(runtime)?);
+    let context = Arc::new(NodeContext::new(network, base_client, config)?);
     let node = Arc::new(Node {
-        runtime: runtime.clone(),
-        network: network.clone(),
-        parameters: config.genesis.parameters,
-        base: RwLock::new(BaseStatus::from_genesis(base_client.light_client())),
-        headers: Arc::new(FinalizedHeaders::new(base_client.clone())),
-        base_client,
-        batches: BatchCache::default(),
-        senders: SenderCache::default(),
-        submissions: SubmissionQueue::default(),
+        batches: Arc::default(),
+        submissions: Arc::default(),
+        history: Arc::new(history),
+        store: Arc::new(store),
+        consumed: Arc::new(ConsumedCounts::new(context.clone())),
+        senders: Arc::default(),
         total_gapped_bytes: Arc::default(),
-        reports: ReportQueue::default(),
-        history: History::open(runtime, network.network_id())?,
-        store: StateStore::open(runtime)?,
-        state_budget: crate::state_memory::start_budget(runtime, config.state_memory_bytes)?,
-        load_permits: Semaphore::new(MAX_LOADING_CHAINS),
-        recovery_permits: Semaphore::new(MAX_RECOVERING_CHAINS),
-        backfill_lock: Default::default(),
-        export_permits: Semaphore::new(MAX_CONCURRENT_EXPORTS),
-        consumed: ConsumedCounts::default(),
-        head_changed: Notify::new(),
-        registry: watch::Sender::new(Arc::new(config.genesis.registry.clone())),
+        reports: Arc::default(),
+        recovery_limits: Arc::default(),
+        export_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_EXPORTS)),
         chains: RwLock::default(),
-        config,
+        context,
     });
-    node.apply_registry(&node.get_registry());
+    node.apply_registry(&node.context.get_registry());
     crate::server::register_handlers(&node);
     runtime.spawn(crate::base::follow_base(node.clone()));
     runtime.spawn(crate::previews::follow_sequencers(node.clone()));
     runtime.spawn(crate::submission::run_submission(node.clone()));
-    runtime.spawn(crate::attestation::post_attestations(node.clone()));
+    runtime.spawn(crate::attestation::post_attestations(node.context.clone(), node.reports.clone()));
     runtime.spawn(crate::persistence::write_checkpoints(node.clone()));
     runtime.spawn(crate::maintenance::update_gauges(node.clone()));
     runtime.spawn(crate::snapshot::upload_snapshots(node.clone()));
-    if let Some(retention) = node.config.retention {
+    if let Some(retention) = node.context.config.retention {
         runtime.spawn(crate::maintenance::prune_history(node.clone(), retention));
     }
     Ok(RollupHandle(node))
@@ -108,56 +95,59 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
 
 impl Node {
     pub fn get_chain(self: &Arc<Self>, id: ChainId) -> Option<ChainHandle> {
-        Some(ChainHandle { node: self.clone(), chain: self.chains.read().get(&id)?.clone() })
+        Some(ChainHandle::new(self.clone(), self.chains.read().get(&id)?.clone()))
     }
 
     pub fn list_chains(self: &Arc<Self>) -> Vec<ChainHandle> {
-        self.chains.read().values().map(|chain| ChainHandle { node: self.clone(), chain: chain.clone() }).collect()
+        self.chains.read().values().map(|services| ChainHandle::new(self.clone(), services.clone())).collect()
     }
 
-    /// Returns whether any chain is loading its state or catching up.
-    pub fn is_recovering(&self) -> bool {
-        self.load_permits.available_permits() < MAX_LOADING_CHAINS
-            || self.recovery_permits.available_permits() < MAX_RECOVERING_CHAINS
-    }
-
-    pub fn get_registry(&self) -> Arc<Registry> {
-        self.registry.borrow().clone()
+    fn create_services(&self, id: ChainId, index: ChainIndex) -> ChainServices {
+        let node = &self.context;
+        let tracker = Arc::new(ChainTracker::new(node.clone(), id, index));
+        let pool = Arc::new(ChainPool::new(node, id, self.submissions.clone(), self.total_gapped_bytes.clone()));
+        let admission = Arc::new(Admission::new(node.clone(), tracker.clone(), pool.clone(), self.senders.clone()));
+        let batches =
+            Arc::new(BatchService::new(node.clone(), tracker.clone(), admission.clone(), self.batches.clone()));
+        let proofs = Arc::new(ProofService::new(node.clone(), tracker.clone()));
+        let snapshots = Arc::new(SnapshotService::new(
+            node.clone(),
+            tracker.clone(),
+            proofs.clone(),
+            self.store.clone(),
+            self.consumed.clone(),
+            self.export_permits.clone(),
+        ));
+        let driver = Arc::new(ChainDriver::new(DriverDependencies {
+            node: node.clone(),
+            chain: tracker.clone(),
+            pool: pool.clone(),
+            admission: admission.clone(),
+            batches: batches.clone(),
+            snapshots: snapshots.clone(),
+            reports: self.reports.clone(),
+            history: self.history.clone(),
+            store: self.store.clone(),
+            limits: self.recovery_limits.clone(),
+        }));
+        ChainServices { tracker, pool, admission, batches, proofs, snapshots, driver }
     }
 
     /// Starts and stops chains, so that the node hosts those for which `registry` names its key.
-    pub fn apply_registry(self: &Arc<Self>, registry: &Arc<Registry>) {
-        let node_id = self.network.node_id();
+    pub fn apply_registry(&self, registry: &Arc<Registry>) {
+        let node_id = self.context.network.node_id();
         for (index, spec) in registry.iter_chains() {
             let is_assigned = registry.is_chain_node(spec, node_id);
             let mut chains = self.chains.write();
             if is_assigned && !chains.contains_key(&spec.id) {
-                let chain = Arc::new(Chain::new(spec.id, index, self));
-                chains.insert(spec.id, chain.clone());
-                self.runtime.spawn(ChainHandle { node: self.clone(), chain }.run_chain());
-            } else if !is_assigned && let Some(chain) = chains.remove(&spec.id) {
+                let services = self.create_services(spec.id, index);
+                self.context.runtime.spawn(services.driver.clone().run_chain());
+                chains.insert(spec.id, Arc::new(services));
+            } else if !is_assigned && let Some(services) = chains.remove(&spec.id) {
                 info!(chain = %spec.id, "the registry no longer assigns the chain to this node");
-                chain.removal.notify_one();
+                services.driver.stop_chain();
             }
         }
-        self.registry.send_replace(registry.clone());
+        self.context.publish_registry(registry.clone());
     }
-}
-
-/// Waits until `find` returns a value, and calls it again after each [`Notify::notify_waiters`] of `changed`.
-///
-/// A `watch` channel would wake its receivers in an order that a simulation's seed does not fix.
-pub(crate) async fn wait_until<T>(changed: &Notify, mut find: impl FnMut() -> Option<T>) -> T {
-    loop {
-        let notified = changed.notified();
-        if let Some(value) = find() {
-            return value;
-        }
-        notified.await;
-    }
-}
-
-/// Records the duration of one stage of a payment's path.
-pub(crate) fn record_stage(stage: &'static str, duration: Duration) {
-    metrics::histogram!("interlane_stage_seconds", "stage" => stage).record(duration);
 }

@@ -186,15 +186,16 @@ fn merge_changes(changes: &[Arc<StateChanges>]) -> Vec<(&[u8], &[u8])> {
 /// Writes the finalized blocks of all chains at a fixed interval. After a failure, the next checkpoint covers them.
 pub(crate) async fn write_checkpoints(node: Arc<Node>) {
     for checkpoint_index in 0u64.. {
-        node.runtime.sleep(node.config.checkpoint_interval).await;
+        node.context.runtime.sleep(node.context.config.checkpoint_interval).await;
         // With retention, an old resume height could fall below what the validators keep.
-        let includes_idle_chains = node.config.retention.is_some() || checkpoint_index % IDLE_CHECKPOINT_PERIOD == 0;
-        let started_at = node.runtime.now();
+        let includes_idle_chains =
+            node.context.config.retention.is_some() || checkpoint_index % IDLE_CHECKPOINT_PERIOD == 0;
+        let started_at = node.context.runtime.now();
         if let Err(error) = write_checkpoint(&node, includes_idle_chains).await {
             error!(%error, "failed to write a checkpoint");
             metrics::counter!("interlane_rollup_checkpoint_failures_total").increment(1);
         }
-        metrics::histogram!("interlane_rollup_checkpoint_seconds").record(node.runtime.now() - started_at);
+        metrics::histogram!("interlane_rollup_checkpoint_seconds").record(node.context.runtime.now() - started_at);
     }
 }
 
@@ -202,11 +203,11 @@ async fn write_checkpoint(node: &Arc<Node>, includes_idle_chains: bool) -> Resul
     let _guard = node.store.write_lock.lock().await;
     let (mut updates, mut written_counts) = (Vec::new(), Vec::new());
     for handle in node.list_chains() {
-        let progress = handle.chain.progress.read();
-        let is_due = includes_idle_chains || !progress.unpersisted.is_empty();
+        let progress = handle.tracker().read_progress();
+        let is_due = includes_idle_chains || !progress.unpersisted().is_empty();
         if let Some(block) = progress.get_resume_point().filter(|_| is_due) {
-            updates.push((handle.index(), block, progress.unpersisted.clone()));
-            written_counts.push((handle.clone(), progress.unpersisted.len()));
+            updates.push((handle.index(), block, progress.unpersisted().to_vec()));
+            written_counts.push((handle.clone(), progress.unpersisted().len()));
         }
     }
     if updates.is_empty() {
@@ -217,9 +218,9 @@ async fn write_checkpoint(node: &Arc<Node>, includes_idle_chains: bool) -> Resul
         writer.history.sync()?;
         writer.store.write_changes(&updates)?;
         for (handle, written_count) in written_counts {
-            handle.chain.progress.write().unpersisted.drain(..written_count);
+            handle.tracker().update_progress(|progress| progress.mark_persisted(written_count));
         }
         Ok(())
     };
-    node.runtime.run_blocking(write_all).await
+    node.context.runtime.run_blocking(write_all).await
 }

@@ -3,7 +3,6 @@
 //! Small batches share a job, because checking more signer hints at once costs less for each. A large batch is split,
 //! and each chain has a bounded number of such jobs.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -11,19 +10,32 @@ use alloy_primitives::keccak256;
 use futures::future::join_all;
 use interlane_execution::{HINTED_ITEMS_PER_TASK, PreparedBatch, Transaction, UnpreparedBatch, prepare_batches};
 use interlane_primitives::{ChainId, Item, NetworkId};
+use interlane_runtime::Runtime;
 use interlane_wire::sequencer::{AnnouncedBatch, SignerHint};
-use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::ChainHandle;
-use crate::node::Node;
+use crate::admission::Admission;
+use crate::context::NodeContext;
 
 /// One chain's jobs that are running or in the process's queue.
 const MAX_JOBS_PER_CHAIN: usize = 8;
 
+/// What the preparations of one chain share.
+pub(crate) struct Preparer {
+    chain: ChainId,
+    admission: Arc<Admission>,
+    job_permits: Arc<Semaphore>,
+}
+
+impl Preparer {
+    pub fn new(chain: ChainId, admission: Arc<Admission>) -> Self {
+        Self { chain, admission, job_permits: Arc::new(Semaphore::new(MAX_JOBS_PER_CHAIN)) }
+    }
+}
+
 /// A batch, and where its prepared form is awaited.
 pub(crate) struct Preparation {
-    handle: ChainHandle,
+    preparer: Arc<Preparer>,
     items: Vec<Item>,
     signer_hints: Arc<[Option<SignerHint>]>,
     /// By item index, the transactions that this node has admitted, and so has already recovered.
@@ -33,13 +45,17 @@ pub(crate) struct Preparation {
 }
 
 impl Preparation {
-    pub fn new(handle: ChainHandle, announced: AnnouncedBatch, output: oneshot::Sender<Arc<PreparedBatch>>) -> Self {
+    pub fn new(
+        preparer: Arc<Preparer>,
+        announced: AnnouncedBatch,
+        output: oneshot::Sender<Arc<PreparedBatch>>,
+    ) -> Self {
         let AnnouncedBatch { batch, signer_hints } = announced;
-        Self { handle, items: batch.decode_items().unwrap_or_default(), signer_hints, admitted: Vec::new(), output }
+        Self { preparer, items: batch.decode_items().unwrap_or_default(), signer_hints, admitted: Vec::new(), output }
     }
 
     fn may_have_admitted(&self) -> bool {
-        self.handle.chain.mempool.lock().get_transaction_count() > 0
+        self.preparer.admission.pool().lock().get_transaction_count() > 0
     }
 
     /// Fills `admitted`. It takes the pool's lock, so it must not run on a low-priority thread.
@@ -49,7 +65,7 @@ impl Preparation {
                 Item::Transaction(raw) => Some(keccak256(raw)),
                 Item::Delivery(_) => None,
             }));
-            let mempool = self.handle.chain.mempool.lock();
+            let mempool = self.preparer.admission.pool().lock();
             self.admitted = hashes.into_iter().map(|hash| mempool.get_transaction(&hash?).cloned()).collect();
         }
         self
@@ -67,7 +83,7 @@ impl Preparation {
 
     fn get_range(&self, range: Range<usize>) -> UnpreparedBatch<'_> {
         UnpreparedBatch {
-            chain: self.handle.id(),
+            chain: self.preparer.chain,
             signer_hints: self.signer_hints.get(range.start..).unwrap_or_default(),
             recovered: self.admitted.get(range.start..).unwrap_or_default(),
             items: &self.items[range],
@@ -75,36 +91,26 @@ impl Preparation {
     }
 }
 
-#[derive(Default)]
-pub(crate) struct Preparer {
-    job_permits: Mutex<BTreeMap<ChainId, Arc<Semaphore>>>,
-}
-
-impl Preparer {
-    pub fn start_preparations(&self, node: &Node, preparations: impl IntoIterator<Item = Preparation>) {
-        let network_id = node.network.network_id();
-        let mut groups = Vec::<(Vec<Preparation>, usize)>::new();
-        for preparation in preparations {
-            let item_count = preparation.items.len();
-            if item_count > HINTED_ITEMS_PER_TASK {
-                let create_permits = || Arc::new(Semaphore::new(MAX_JOBS_PER_CHAIN));
-                let permits =
-                    self.job_permits.lock().entry(preparation.handle.id()).or_insert_with(create_permits).clone();
-                node.runtime.spawn(prepare_large_batch(network_id, preparation, permits));
-            } else if let Some((group, group_item_count)) =
-                groups.last_mut().filter(|(_, count)| count + item_count <= HINTED_ITEMS_PER_TASK)
-            {
-                group.push(preparation);
-                *group_item_count += item_count;
-            } else {
-                groups.push((vec![preparation], item_count));
-            }
+pub(crate) fn start_preparations(node: &NodeContext, preparations: impl IntoIterator<Item = Preparation>) {
+    let network_id = node.network.network_id();
+    let mut groups = Vec::<(Vec<Preparation>, usize)>::new();
+    for preparation in preparations {
+        let item_count = preparation.items.len();
+        if item_count > HINTED_ITEMS_PER_TASK {
+            node.runtime.spawn(prepare_large_batch(node.runtime.clone(), network_id, preparation));
+        } else if let Some((group, group_item_count)) =
+            groups.last_mut().filter(|(_, count)| count + item_count <= HINTED_ITEMS_PER_TASK)
+        {
+            group.push(preparation);
+            *group_item_count += item_count;
+        } else {
+            groups.push((vec![preparation], item_count));
         }
-        for (group, _) in groups {
-            node.runtime.spawn(node.runtime.compute(move || {
-                prepare_whole_batches(network_id, group.into_iter().map(Preparation::look_up_admitted).collect())
-            }));
-        }
+    }
+    for (group, _) in groups {
+        node.runtime.spawn(node.runtime.compute(move || {
+            prepare_whole_batches(network_id, group.into_iter().map(Preparation::look_up_admitted).collect())
+        }));
     }
 }
 
@@ -116,8 +122,8 @@ fn prepare_whole_batches(network_id: NetworkId, preparations: Vec<Preparation>) 
     }
 }
 
-async fn prepare_large_batch(network_id: NetworkId, preparation: Preparation, permits: Arc<Semaphore>) {
-    let (runtime, may_have_admitted) = (preparation.handle.node.runtime.clone(), preparation.may_have_admitted());
+async fn prepare_large_batch(runtime: Runtime, network_id: NetworkId, preparation: Preparation) {
+    let (permits, may_have_admitted) = (preparation.preparer.job_permits.clone(), preparation.may_have_admitted());
     let split = move |preparation: Preparation| {
         let ranges = preparation.split_into_jobs();
         if ranges.is_empty() {
@@ -137,7 +143,7 @@ async fn prepare_large_batch(network_id: NetworkId, preparation: Preparation, pe
         if preparation.output.is_closed() {
             return;
         }
-        jobs.push(preparation.handle.start_signature_job(move || {
+        jobs.push(preparation.preparer.admission.start_signature_job(move || {
             let _permit = permit;
             prepare_batches(network_id, &[shared.get_range(range)])
         }));

@@ -19,22 +19,22 @@ const OVERLAP_DURATION: Duration = Duration::from_millis(500);
 
 /// Keeps one subscription to each batcher of a hosted chain.
 pub(crate) async fn follow_sequencers(node: Arc<Node>) {
-    let mut registry = node.registry.subscribe();
+    let mut registry = node.context.subscribe_registry();
     let mut tasks = BTreeMap::new();
     loop {
         let mut subscriptions = BTreeMap::<NodeId, Vec<ChainId>>::new();
         for handle in node.list_chains() {
-            for sequencer in handle.list_batchers() {
+            for sequencer in handle.tracker().list_batchers() {
                 subscriptions.entry(sequencer).or_default().push(handle.id());
             }
         }
         let is_replaced = |(sequencer, chains): &_, _: &mut _| subscriptions.get(sequencer) != Some(chains);
         let replaced: Vec<_> = tasks.extract_if(.., is_replaced).collect();
-        node.runtime.spawn(node.runtime.sleep(OVERLAP_DURATION).map(|()| drop(replaced)));
+        node.context.runtime.spawn(node.context.runtime.sleep(OVERLAP_DURATION).map(|()| drop(replaced)));
         for (sequencer, chains) in subscriptions {
             let entry = tasks.entry((sequencer, chains.clone()));
             entry.or_insert_with(|| {
-                node.runtime.spawn(follow_sequencer(node.clone(), sequencer, chains)).abort_on_drop()
+                node.context.runtime.spawn(follow_sequencer(node.clone(), sequencer, chains)).abort_on_drop()
             });
         }
         if registry.changed().await.is_err() {
@@ -46,7 +46,7 @@ pub(crate) async fn follow_sequencers(node: Arc<Node>) {
 async fn follow_sequencer(node: Arc<Node>, sequencer: NodeId, chains: Vec<ChainId>) {
     let request = SubscribeSequencer { chains };
     loop {
-        let mut subscription = node.network.subscribe(sequencer, &request);
+        let mut subscription = node.context.network.subscribe(sequencer, &request);
         let error = loop {
             match subscription.next().await {
                 Ok(update) => apply_update(&node, sequencer, update),
@@ -55,27 +55,30 @@ async fn follow_sequencer(node: Arc<Node>, sequencer: NodeId, chains: Vec<ChainI
         };
         debug!(%sequencer, %error, "sequencer subscription ended");
         if matches!(error, NetworkError::Disconnected { .. }) {
-            node.submissions.disconnected_batchers.lock().insert(sequencer);
+            node.submissions.record_disconnection(sequencer);
         }
-        node.runtime.sleep(2 * RETRY_DELAY).await;
+        node.context.runtime.sleep(2 * RETRY_DELAY).await;
     }
 }
 
 fn apply_update(node: &Arc<Node>, sequencer: NodeId, update: SequencerUpdate) {
     match update {
         SequencerUpdate::Batches(batches) => {
-            let find_chain = |chain| node.get_chain(chain).filter(|handle| handle.chain.progress.read().has_caught_up);
-            let hosted = batches.into_iter().filter_map(|(chain, batch)| Some((find_chain(chain)?, batch)));
-            add_announced_batches(node, sequencer, hosted.collect());
+            let find_chain =
+                |chain| node.get_chain(chain).filter(|handle| handle.tracker().read_progress().has_caught_up());
+            let hosted = batches
+                .into_iter()
+                .filter_map(|(chain, batch)| Some((find_chain(chain)?.services().batches.clone(), batch)));
+            add_announced_batches(&node.context, sequencer, hosted.collect());
         }
         SequencerUpdate::Slot(slots) => {
-            let is_from_leader = node.base.read().head.header.epoch.leader == sequencer;
-            let now = node.runtime.now();
+            let is_from_leader = node.context.base.get_head().header.epoch.leader == sequencer;
+            let now = node.context.runtime.now();
             for (chain, slot) in slots {
                 if let Some(handle) = node.get_chain(chain)
                     && slot.batches.iter().all(|batch| batch.chain == chain)
                 {
-                    handle.chain.update_progress_if(|progress| progress.inputs.add_preview(slot, is_from_leader, now));
+                    handle.tracker().update_progress_if(|progress| progress.add_preview(slot, is_from_leader, now));
                 }
             }
         }

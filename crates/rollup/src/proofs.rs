@@ -14,8 +14,8 @@ use interlane_wire::Refusal;
 use interlane_wire::base::{ChainFilter, Checkpoint, GetCheckpoint};
 use interlane_wire::rollup::QueueRange;
 
-use crate::ChainHandle;
-use crate::chain::{MAX_CHAIN_LAG, PendingBlock};
+use crate::chain::{ChainTracker, MAX_CHAIN_LAG, PendingBlock};
+use crate::context::NodeContext;
 
 /// A finalized state, with everything that a light client needs to check it.
 #[derive(Clone, Debug)]
@@ -45,14 +45,23 @@ pub(crate) struct CommittedOutbox {
     pending: Vec<Arc<PendingBlock>>,
 }
 
-impl ChainHandle {
-    /// Returns a finalized state that is not older than [`Self::get_finalized_state`], under a header of `age`.
-    ///
-    /// It asks a validator only if the chain's record is unchanged since an older header, and caches the answer.
+/// Builds the proofs of one chain.
+pub(crate) struct ProofService {
+    node: Arc<NodeContext>,
+    chain: Arc<ChainTracker>,
+    proved_state: tokio::sync::Mutex<Option<ProvedState>>,
+}
+
+impl ProofService {
+    pub fn new(node: Arc<NodeContext>, chain: Arc<ChainTracker>) -> Self {
+        Self { node, chain, proved_state: Default::default() }
+    }
+
+    /// See [`crate::ChainHandle::get_proved_state`].
     pub async fn get_proved_state(&self, age: HeaderAge) -> Result<ProvedState, Refusal> {
-        let min_height = if age == HeaderAge::Newest { self.node.base.read().finalized.header.height } else { 0 };
-        let number = self.get_finalized_state()?.header().number;
-        let mut cached = self.chain.proved_state.lock().await;
+        let min_height = if age == HeaderAge::Newest { self.node.base.get_finalized().header.height } else { 0 };
+        let number = self.chain.get_finalized_state()?.header().number;
+        let mut cached = self.proved_state.lock().await;
         let is_current = |proved: &ProvedState| {
             proved.state.header().number >= number
                 && proved.header.height >= min_height
@@ -66,7 +75,7 @@ impl ChainHandle {
             loop {
                 // A validator can be behind this node, or ahead of its execution.
                 let (header, chain, finality) = self.fetch_record(None).await?;
-                let state = self.chain.progress.read().find_committed_state(&chain.record.commitment).cloned();
+                let state = self.chain.read_progress().find_committed_state(&chain.record.commitment).cloned();
                 match state.map(|state| ProvedState { state, chain, header, finality: finality.into() }) {
                     Some(proved) if is_current(&proved) => return Ok::<_, Refusal>(proved),
                     _ => self.node.runtime.sleep(std::time::Duration::from_millis(2)).await,
@@ -81,15 +90,15 @@ impl ChainHandle {
     /// Proves the finalized record under the header that last changed it, with what the base feed has delivered.
     fn prove_from_feed(&self) -> Option<ProvedState> {
         let (state, header, chain) = {
-            let progress = self.chain.progress.read();
-            let record = progress.records.front()?;
+            let progress = self.chain.read_progress();
+            let record = progress.get_finalized_record()?;
             (
                 progress.find_committed_state(&record.chain.record.commitment)?.clone(),
                 record.header,
                 record.chain.clone(),
             )
         };
-        let head = self.node.base.read().head.clone();
+        let head = self.node.base.get_head();
         if !self.is_recent(header) || header.height > head.header.finalized.height {
             return None;
         }
@@ -101,8 +110,8 @@ impl ChainHandle {
     }
 
     /// Drops the cached proof once it is old. Its state keeps every trie node that later blocks have replaced.
-    pub(crate) fn expire_proved_state(&self) {
-        if let Ok(mut cached) = self.chain.proved_state.try_lock() {
+    pub fn expire_proved_state(&self) {
+        if let Ok(mut cached) = self.proved_state.try_lock() {
             cached.take_if(|proved| !self.is_recent(proved.header));
         }
     }
@@ -115,8 +124,8 @@ impl ChainHandle {
         let light_client = self.node.base_client.light_client();
         let request = GetCheckpoint {
             height,
-            chains: ChainFilter::Only([self.index()].into_iter().collect()),
-            known_registry_hash: self.node.base.read().finalized.header.registry_hash,
+            chains: ChainFilter::Only([self.chain.index()].into_iter().collect()),
+            known_registry_hash: self.node.base.get_finalized().header.registry_hash,
         };
         let verify = |Checkpoint { finality, chains, .. }| {
             let header = light_client.verify_finality(&finality)?;
@@ -124,7 +133,7 @@ impl ChainHandle {
             if let Some(expected) = request.height.filter(|&expected| expected != height) {
                 return Err(VerificationError::WrongHeight { expected, actual: height });
             }
-            let chain = chains.into_iter().find(|chain| chain.proof.index == self.index());
+            let chain = chains.into_iter().find(|chain| chain.proof.index == self.chain.index());
             let chain = chain.ok_or(VerificationError::WrongChains { height })?;
             header.verify_record(&chain)?;
             Ok((header.block(), chain, finality))
@@ -138,14 +147,14 @@ impl ChainHandle {
     }
 
     /// Returns the outbox as of `header`, or as of the finalized header if that is newer.
-    pub(crate) async fn get_committed_outbox(&self, header: Option<BlockRef>) -> Result<CommittedOutbox, Refusal> {
-        self.check_ready()?;
-        let history = self.get_history()?.clone();
+    pub async fn get_committed_outbox(&self, header: Option<BlockRef>) -> Result<CommittedOutbox, Refusal> {
+        self.chain.check_ready()?;
+        let history = self.chain.get_history()?.clone();
         let height = header.map_or(0, |header| header.height);
         let outbox = self.chain.wait_until(|progress| {
             let record = progress.find_record(height)?;
             let state = progress.find_committed_state(&record.chain.record.commitment)?.clone();
-            let pending = progress.pending.iter().filter(|block| !block.executed.outbox.is_empty());
+            let pending = progress.pending().iter().filter(|block| !block.executed.outbox.is_empty());
             let pending = pending.take_while(|block| block.number() <= state.header().number).cloned().collect();
             Some(CommittedOutbox {
                 state,
@@ -155,14 +164,15 @@ impl ChainHandle {
                 pending,
             })
         });
-        let outbox = (self.node.runtime.timeout(MAX_CHAIN_LAG, outbox).await)
-            .map_err(|_| Refusal::Unavailable(format!("chain {} has not executed its committed block", self.id())))?;
+        let outbox = (self.node.runtime.timeout(MAX_CHAIN_LAG, outbox).await).map_err(|_| {
+            Refusal::Unavailable(format!("chain {} has not executed its committed block", self.chain.id()))
+        })?;
         if self.is_recent(outbox.header) {
             return Ok(outbox);
         }
         // The feed proves a record only in the block that changes it, so that of an idle chain grows old.
         let ProvedState { state, chain, header, .. } = self.get_proved_state(HeaderAge::Recent).await?;
-        let pending = self.chain.progress.read().pending.iter().cloned().collect();
+        let pending = self.chain.read_progress().pending().iter().cloned().collect();
         Ok(CommittedOutbox { state, chain, header, history, pending })
     }
 }

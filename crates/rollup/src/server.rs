@@ -20,20 +20,22 @@ use interlane_wire::rollup::{
 
 use crate::ChainHandle;
 use crate::chain::MAX_CHAIN_LAG;
-use crate::node::{Node, wait_until};
+use crate::node::Node;
 
 /// Deliveries in one response. The remaining ranges are refused as retryable.
 const MAX_DELIVERIES_BYTES: usize = 16 * 1024 * 1024;
 
 pub(crate) fn register_handlers(node: &Arc<Node>) {
     let server = node.clone();
-    node.network.serve_subscriptions(move |_, request, publisher| publish_channels(server.clone(), request, publisher));
+    node.context
+        .network
+        .serve_subscriptions(move |_, request, publisher| publish_channels(server.clone(), request, publisher));
     let server = node.clone();
-    node.network.serve_calls(move |_, request| prove_channels(server.clone(), request));
+    node.context.network.serve_calls(move |_, request| prove_channels(server.clone(), request));
     let server = node.clone();
-    node.network.serve_calls(move |_, request| build_deliveries(server.clone(), request));
+    node.context.network.serve_calls(move |_, request| build_deliveries(server.clone(), request));
     let server = node.clone();
-    node.network.serve_subscriptions(move |peer, request, publisher| {
+    node.context.network.serve_subscriptions(move |peer, request, publisher| {
         crate::snapshot::publish_snapshot(server.clone(), peer, request, publisher)
     });
 }
@@ -69,7 +71,7 @@ async fn publish_channels(
     while !changed_indexes.is_empty() {
         let mut updates = BTreeMap::<BlockRef, Vec<ChainChannels>>::new();
         for index in changed_indexes {
-            signals.push(handles[index].chain.commitment_changed.notified().map(move |()| index));
+            signals.push(handles[index].tracker().wait_for_commitment().map(move |()| index));
             // A chain that has moved away must not end the subscription of the others.
             let Some(handle) = node.get_chain(handles[index].id()) else { continue };
             if let Some((header, update)) = find_channel_changes(&handle, &filter, &mut published[index]) {
@@ -80,7 +82,7 @@ async fn publish_channels(
             publisher.send(&ChannelsUpdate { header, chains }).await;
         }
         if request.min_interval_ms > 0 {
-            node.runtime.sleep(Duration::from_millis(request.min_interval_ms.into())).await;
+            node.context.runtime.sleep(Duration::from_millis(request.min_interval_ms.into())).await;
         }
         changed_indexes = signals.by_ref().ready_chunks(MAX_CHAINS).next().await.unwrap_or_default();
     }
@@ -93,11 +95,10 @@ fn find_channel_changes(
     filter: &ChainFilter,
     published: &mut Option<(u64, Channels)>,
 ) -> Option<(BlockRef, ChainChannels)> {
-    let progress = handle.chain.progress.read();
-    let (record, state) = (progress.records.iter().rev())
-        .find_map(|record| Some((record, progress.find_committed_state(&record.chain.record.commitment)?)))?;
+    let progress = handle.tracker().read_progress();
+    let (record, state) = progress.find_executed_record()?;
     let current = state.channels();
-    let ancestor = published.as_ref().filter(|(reorg_count, _)| *reorg_count == progress.reorg_count);
+    let ancestor = published.as_ref().filter(|(reorg_count, _)| *reorg_count == progress.reorg_count());
     let ancestor = ancestor.map(|(_, channels)| channels.outbox_tree());
     if ancestor.is_some_and(|tree| tree.root() == current.outbox_root()) {
         return None;
@@ -108,13 +109,13 @@ fn find_channel_changes(
     let leaves = subtrees.extract_if(.., |subtree| is_selected(subtree.first_index));
     let channels = leaves.filter_map(|leaf| Some((leaf.first_index, *current.get_record(leaf.first_index)?))).collect();
     let update = ChainChannels { chain: handle.id(), is_complete: ancestor.is_none(), channels, subtrees };
-    *published = Some((progress.reorg_count, current.clone()));
+    *published = Some((progress.reorg_count(), current.clone()));
     Some((record.header, update))
 }
 
 async fn prove_channels(node: Arc<Node>, request: GetChannels) -> Result<ChannelProofs, Refusal> {
     check_count("peers", request.peers.len(), MAX_CHAINS)?;
-    let outbox = node.require_chain(request.chain)?.get_committed_outbox(None).await?;
+    let outbox = node.require_chain(request.chain)?.services().proofs.get_committed_outbox(None).await?;
     let (peers, channels) = (BTreeSet::from_iter(request.peers), outbox.state.channels());
     let records = channels.iter_records().filter(|(_, record)| peers.contains(&record.peer));
     let channels = records.filter_map(|(index, _)| channels.prove_record(index)).collect();
@@ -127,17 +128,16 @@ async fn build_deliveries(
 ) -> Result<Vec<Result<Arc<Delivery>, Refusal>>, Refusal> {
     check_count("ranges", ranges.len(), MAX_REQUESTED_RANGES)?;
     // The caller's feed can be ahead of this node's.
-    let has_header = || header.is_none_or(|header| header.height <= node.base.read().head.header.height);
-    if node.runtime.timeout(MAX_CHAIN_LAG, wait_until(&node.head_changed, || has_header().then_some(()))).await.is_err()
-    {
+    let height = header.map_or(0, |header| header.height);
+    if node.context.runtime.timeout(MAX_CHAIN_LAG, node.context.base.wait_for_height(height)).await.is_err() {
         return Err(Refusal::Unavailable("this node has not reached the requested header".into()));
     }
     let producers = BTreeSet::from_iter(ranges.iter().map(|range| range.queue.producer));
     let outboxes = join_all(producers.into_iter().map(|chain| {
         let handle = node.require_chain(chain);
-        async move { (chain, async { handle?.get_committed_outbox(header).await }.await) }
+        async move { (chain, async { handle?.services().proofs.get_committed_outbox(header).await }.await) }
     }));
-    let (outboxes, registry) = (BTreeMap::from_iter(outboxes.await), node.get_registry());
+    let (outboxes, registry) = (BTreeMap::from_iter(outboxes.await), node.context.get_registry());
     let mut response_bytes = 0;
     let build_delivery = move |range: QueueRange| {
         if response_bytes > MAX_DELIVERIES_BYTES {
@@ -148,5 +148,5 @@ async fn build_deliveries(
         response_bytes += codec::get_encoded_length(&delivery);
         Ok(delivery)
     };
-    Ok(node.runtime.run_blocking(move || ranges.into_iter().map(build_delivery).collect()).await)
+    Ok(node.context.runtime.run_blocking(move || ranges.into_iter().map(build_delivery).collect()).await)
 }

@@ -22,7 +22,6 @@ use tokio::sync::Notify;
 use tracing::debug;
 
 use crate::ChainHandle;
-use crate::mempool::Mempool;
 use crate::node::Node;
 
 /// Least time between two calls to one batcher, which cuts a batch far less often.
@@ -48,24 +47,19 @@ pub(crate) struct SubmissionQueue {
     chains: Mutex<BTreeSet<ChainId>>,
     pushed: Notify,
     /// Since the last check of the timers. They may have lost what they had accepted, although no call failed.
-    pub disconnected_batchers: Mutex<BTreeSet<NodeId>>,
+    disconnected_batchers: Mutex<BTreeSet<NodeId>>,
 }
 
-impl ChainHandle {
-    /// Changes the pool, and schedules whatever that released.
-    pub(crate) fn update_mempool<T>(&self, update: impl FnOnce(&mut Mempool) -> T) -> T {
-        let mut mempool = self.chain.mempool.lock();
-        let result = update(&mut mempool);
-        if mempool.get_oldest_outgoing_time().is_some() && self.node.submissions.chains.lock().insert(self.id()) {
-            self.node.submissions.pushed.notify_one();
+impl SubmissionQueue {
+    /// Schedules the outgoing transactions of `chain`.
+    pub fn push_chain(&self, chain: ChainId) {
+        if self.chains.lock().insert(chain) {
+            self.pushed.notify_one();
         }
-        result
     }
 
-    /// Returns the chain's batchers, by preference.
-    pub(crate) fn list_batchers(&self) -> Vec<NodeId> {
-        let registry = self.node.get_registry();
-        registry.iter_batchers(&registry.chains[usize::from(self.index().0)]).collect()
+    pub fn record_disconnection(&self, batcher: NodeId) {
+        self.disconnected_batchers.lock().insert(batcher);
     }
 }
 
@@ -106,7 +100,7 @@ struct Submitter {
 }
 
 pub(crate) async fn run_submission(node: Arc<Node>) {
-    let runtime = &node.runtime;
+    let runtime = &node.context.runtime;
     let mut submitter = Submitter { node: node.clone(), routes: BTreeMap::new(), calls: FuturesUnordered::new() };
     let mut timer = runtime.sleep(TIMER_INTERVAL);
     loop {
@@ -135,17 +129,20 @@ impl Submitter {
             if !route.refused.is_empty() {
                 continue;
             }
-            let (released_at, transactions) = handle.update_mempool(|mempool| {
+            let (released_at, transactions) = handle.pool().update(|mempool| {
                 (mempool.get_oldest_outgoing_time(), mempool.take_outgoing(call_bytes.min(MAX_BATCH_BYTES)))
             });
             let Some(released_at) = released_at.filter(|_| !transactions.is_empty()) else { continue };
             call_bytes -= transactions.iter().map(|transaction| transaction.raw.len()).sum::<usize>();
             if handle.index() == ChainIndex::LEDGER {
                 let transactions = transactions.into_iter().map(|transaction| transaction.raw).collect();
-                self.node.network.broadcast(self.node.base_client.validators(), &PostLedgerTransactions(transactions));
+                self.node
+                    .context
+                    .network
+                    .broadcast(self.node.context.base_client.validators(), &PostLedgerTransactions(transactions));
                 continue;
             }
-            let batchers = handle.list_batchers();
+            let batchers = handle.tracker().list_batchers();
             if let Some(index) = route.generation.checked_rem(batchers.len()) {
                 route.outstanding_count += 1;
                 route.batcher.get_or_insert(batchers[index]);
@@ -153,19 +150,20 @@ impl Submitter {
                 calls.entry(batchers[index]).or_default().push(part);
             }
         }
-        let sent_at = self.node.runtime.now();
-        let timeout = CALL_TIMEOUT + self.node.parameters.block_time().min(Duration::from_secs(1));
+        let sent_at = self.node.context.runtime.now();
+        let timeout = CALL_TIMEOUT + self.node.context.parameters.block_time().min(Duration::from_secs(1));
         for (batcher, parts) in calls {
             let request =
                 SubmitTransactions(parts.iter().map(|part| (part.handle.id(), part.transactions.clone())).collect());
             let failure_count = parts.iter().map(|part| self.routes[&part.handle.id()].failure_count).fold(0, u32::max);
             let timeout = timeout * (1 << MAX_TIMEOUT_DOUBLINGS.min(failure_count / 2));
-            let call = self.node.network.call(batcher, &request, timeout);
+            let call = self.node.context.network.call(batcher, &request, timeout);
             self.calls.push(call.map(move |result| Answer { sent_at, parts, result }).boxed());
         }
     }
 
     fn apply_answer(&mut self, Answer { sent_at, parts, result }: Answer) {
+        let now = self.node.context.runtime.now();
         for part in parts {
             let chain = part.handle.id();
             let Some(route) = self.routes.get_mut(&chain).filter(|route| route.generation == part.generation) else {
@@ -175,7 +173,7 @@ impl Submitter {
             match result.as_ref().map(|refusals| refusals.iter().find(|(refused, _)| *refused == chain)) {
                 Ok(None) => (route.refused_since, route.failure_count) = (None, 0),
                 // The registry has replaced the batcher, in a block that need not be finalized yet.
-                Ok(Some((_, Refusal::NotFound(_)))) => route.change_batcher(&part.handle, route.generation + 1),
+                Ok(Some((_, Refusal::NotFound(_)))) => route.change_batcher(&part.handle, route.generation + 1, now),
                 Ok(Some((_, refusal))) => {
                     debug!(%chain, %refusal, "the batcher refused transactions");
                     route.refused_since.get_or_insert(sent_at);
@@ -183,27 +181,27 @@ impl Submitter {
                 }
                 Err(error) => {
                     debug!(%chain, %error, "the batcher failed");
-                    route.change_batcher(&part.handle, route.generation + 1);
+                    route.change_batcher(&part.handle, route.generation + 1, now);
                 }
             }
         }
     }
 
     fn check_timers(&mut self) {
-        let now = self.node.runtime.now();
+        let now = self.node.context.runtime.now();
         let disconnected = std::mem::take(&mut *self.node.submissions.disconnected_batchers.lock());
         for (&chain, route) in &mut self.routes {
             let Some(handle) = self.node.get_chain(chain) else { continue };
-            if handle.chain.mempool.lock().is_idle() {
+            if handle.pool().lock().is_idle() {
                 continue;
             }
             if route.outstanding_count == 0 {
                 for part in std::mem::take(&mut route.refused).into_values().rev() {
-                    handle.update_mempool(|mempool| mempool.return_outgoing(part.transactions, part.released_at));
+                    handle.pool().update(|mempool| mempool.return_outgoing(part.transactions, part.released_at));
                 }
             }
             let has_timed_out = route.refused.is_empty() && fire_timers(&handle, now);
-            let batchers = handle.list_batchers();
+            let batchers = handle.tracker().list_batchers();
             let batcher_count = batchers.len();
             if batcher_count < 2 {
                 continue;
@@ -212,12 +210,12 @@ impl Submitter {
                 || route.batcher.is_some_and(|key| disconnected.contains(&key))
                 || route.refused_since.is_some_and(|since| now > since + REFUSAL_TIMEOUT)
             {
-                route.change_batcher(&handle, route.generation + 1);
+                route.change_batcher(&handle, route.generation + 1, now);
             } else if route.batcher.is_some_and(|key| key != batchers[route.generation % batcher_count]) {
                 // The registry has replaced the batcher's key, and the former holder drops what it had accepted.
-                route.change_batcher(&handle, route.generation + batcher_count);
+                route.change_batcher(&handle, route.generation + batcher_count, now);
             } else if route.generation % batcher_count != 0 && now > route.changed_at + FALLBACK_DURATION {
-                route.change_batcher(&handle, route.generation.next_multiple_of(batcher_count));
+                route.change_batcher(&handle, route.generation.next_multiple_of(batcher_count), now);
             }
         }
     }
@@ -225,8 +223,7 @@ impl Submitter {
 
 impl Route {
     /// Sends every unexecuted transaction to the new batcher, so that each sender's nonces reach it in order.
-    fn change_batcher(&mut self, handle: &ChainHandle, generation: usize) {
-        let now = handle.node.runtime.now();
+    fn change_batcher(&mut self, handle: &ChainHandle, generation: usize, now: Instant) {
         let is_repeated = self.generation > 0 && now < self.changed_at + TIMER_INTERVAL;
         *self = Self {
             generation,
@@ -240,8 +237,8 @@ impl Route {
                 .insert(now, Part { handle: handle.clone(), generation, released_at: now, transactions: Vec::new() });
         }
         metrics::counter!("interlane_rollup_batcher_changes_total").increment(1);
-        if let Some(state) = handle.chain.get_tip_state() {
-            handle.update_mempool(|mempool| mempool.resubmit_all(now, |sender| state.get_account(sender)));
+        if let Some(state) = handle.tracker().get_tip_state() {
+            handle.pool().update(|mempool| mempool.resubmit_all(now, |sender| state.get_account(sender)));
         }
     }
 }
@@ -249,11 +246,11 @@ impl Route {
 /// Returns whether a submitted transaction has timed out. Only a node that is up to date can tell.
 fn fire_timers(handle: &ChainHandle, now: Instant) -> bool {
     let observed_until = {
-        let progress = handle.chain.progress.read();
+        let progress = handle.tracker().read_progress();
         progress.get_arrival_after(progress.get_tip_number()).unwrap_or(now)
     };
     let (Ok(state), Ok(finalized)) = (handle.get_pending_state(), handle.get_finalized_state()) else { return false };
-    let sender_count = handle.update_mempool(|mempool| {
+    let sender_count = handle.pool().update(|mempool| {
         mempool.fire_timers(
             observed_until,
             now,

@@ -11,42 +11,42 @@ use interlane_execution::{Transaction, UnrecoveredTransaction};
 use interlane_primitives::{Bytes, ChainIndex};
 use rayon::prelude::*;
 
+use super::Admission;
 use super::queue::{MAX_JOB_SIZE, Request};
+use crate::AdmissionError;
+use crate::context::record_stage;
 use crate::mempool::Candidate;
-use crate::node::record_stage;
-use crate::{AdmissionError, ChainHandle};
 
 /// A larger job's transactions are added to the pool on a compute thread, because all chains share the I/O threads.
 const MAX_INLINE_INSERTIONS: usize = 128;
 
 type RecoveryResult = Result<Candidate, AdmissionError>;
 
-impl ChainHandle {
-    /// Works off the chain's admission queue.
-    pub(crate) async fn run_admission(&self) -> Infallible {
-        let admission = &self.chain.admission;
+impl Admission {
+    /// Runs a job for each group of queued requests.
+    pub async fn run_jobs(self: Arc<Self>) -> Infallible {
         let mut jobs = FuturesUnordered::new();
         loop {
-            while let Some(requests) = admission.queue.lock().take_job(jobs.len()) {
+            while let Some(requests) = self.queue.lock().take_job(jobs.len()) {
                 jobs.push(self.run_admission_job(requests));
             }
             tokio::select! {
                 biased;
                 Some(()) = jobs.next() => {}
-                () = admission.pushed.notified() => {}
+                () = self.pushed.notified() => {}
             }
         }
     }
 
-    async fn run_admission_job(&self, requests: Vec<Request>) {
-        let handle = self.clone();
-        let recovery = move || (handle.recover_requests(&requests), requests, handle);
-        let (recovered, requests, handle) = self.start_signature_job(recovery).await;
+    async fn run_admission_job(self: &Arc<Self>, requests: Vec<Request>) {
+        let admission = self.clone();
+        let recovery = move || (admission.recover_requests(&requests), requests, admission);
+        let (recovered, requests, admission) = self.start_signature_job(recovery).await;
         if recovered.len() <= MAX_INLINE_INSERTIONS {
             self.insert_recovered(requests, recovered);
         } else {
-            let _guard = self.chain.admission.insertion_lock.lock().await;
-            self.node.runtime.compute(move || handle.insert_recovered(requests, recovered)).await;
+            let _guard = self.insertion_lock.lock().await;
+            self.node.runtime.compute(move || admission.insert_recovered(requests, recovered)).await;
         }
     }
 
@@ -58,9 +58,9 @@ impl ChainHandle {
     }
 
     fn check_ledger_rules(&self, transaction: &Transaction) -> Result<(), AdmissionError> {
-        if self.index() == ChainIndex::LEDGER
+        if self.chain.index() == ChainIndex::LEDGER
             && let Some(forced) = transaction.validate_for_ledger()?
-            && (forced.chain == self.id() || self.node.get_registry().find_chain(forced.chain).is_none())
+            && (forced.chain == self.chain.id() || self.node.get_registry().find_chain(forced.chain).is_none())
         {
             return Err(AdmissionError::UnknownRollup(forced.chain));
         }
@@ -74,7 +74,7 @@ impl ChainHandle {
         record_stage("admission", wait);
         let (transaction_count, mut gapped_count) = (recovered.len(), 0);
         for Request { transactions, reply, .. } in requests {
-            let results = self.update_mempool(|mempool| {
+            let results = self.pool.update(|mempool| {
                 let insert = |result: RecoveryResult| {
                     let candidate = result?;
                     let (&Transaction { hash, sender, nonce, .. }, account) =
@@ -89,16 +89,16 @@ impl ChainHandle {
             // The client may have disconnected.
             drop(reply.send(results));
         }
-        self.chain.admission.controller.lock().record_job(transaction_count, gapped_count, wait, now);
+        self.controller.lock().record_job(transaction_count, gapped_count, wait, now);
     }
 }
 
-fn recover_chunk(handle: &ChainHandle, items: &[(&Request, &Bytes)]) -> Vec<RecoveryResult> {
+fn recover_chunk(admission: &Admission, items: &[(&Request, &Bytes)]) -> Vec<RecoveryResult> {
     let Some((Request { state, finalized_state, expects_retries, .. }, _)) = items.last() else { return Vec::new() };
     let mut unrecovered = Vec::with_capacity(items.len());
     let decode = |&(_, raw): &(&Request, &Bytes)| -> Result<_, AdmissionError> {
-        let transaction = UnrecoveredTransaction::decode(raw.clone(), handle.id())?;
-        if *expects_retries && let Some(sender) = handle.node.senders.find_sender(raw) {
+        let transaction = UnrecoveredTransaction::decode(raw.clone(), admission.chain.id())?;
+        if *expects_retries && let Some(sender) = admission.senders.find_sender(raw) {
             return Ok(Some(Arc::new(transaction.with_sender(sender))));
         }
         unrecovered.push(transaction);
@@ -111,7 +111,7 @@ fn recover_chunk(handle: &ChainHandle, items: &[(&Request, &Bytes)]) -> Vec<Reco
             Some(transaction) => transaction,
             None => Arc::new(recovered.next().expect("recover_all returns one result for each transaction")?),
         };
-        handle.check_ledger_rules(&transaction).map(|()| transaction)
+        admission.check_ledger_rules(&transaction).map(|()| transaction)
     }));
     let mut accounts =
         state.get_accounts(transactions.iter().flatten().map(|transaction| transaction.sender)).into_iter();

@@ -9,49 +9,89 @@ mod queue;
 mod sender_cache;
 mod shedding;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use interlane_execution::UnrecoveredTransaction;
+use interlane_execution::{ChainBlock, UnrecoveredTransaction};
 use interlane_primitives::{Bytes, Hash};
 use interlane_runtime::Instant;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
 use self::controller::OverloadController;
 use self::queue::{Request, RequestQueue};
 pub(crate) use self::sender_cache::SenderCache;
 use self::shedding::{LoadShedder, Priority};
-use crate::node::wait_until;
-use crate::{AdmissionError, ChainHandle, NotReady, Overload};
+use crate::chain::ChainTracker;
+use crate::context::NodeContext;
+use crate::pool::ChainPool;
+use crate::{AdmissionError, NotReady, Overload};
 
 /// How far execution, commitments or submission may lag before all new transactions are refused.
 ///
 /// A refusal holds all later nonces of its sender until the client retries, so a brief lag is cheaper to wait out.
 const MAX_PIPELINE_LAG: Duration = Duration::from_millis(2500);
-/// The limit of [`ChainHandle::wait_for_execution`], which a nonce gap or a change of leader reaches.
+/// The limit of [`Admission::wait_for_execution`], which a nonce gap or a change of leader reaches.
 const EXECUTION_TIMEOUT: Duration = Duration::from_millis(250);
+/// Further calls of [`Admission::wait_for_execution`] return at once. A WebSocket runs 256 calls at a time, so waiting
+/// never limits a client's rate.
+const MAX_EXECUTION_WAITERS: usize = 96;
 
 type AdmissionResult = Result<Hash, AdmissionError>;
 
-/// The admission state of one chain.
-#[derive(Default)]
+/// Admits the transactions of one chain.
 pub(crate) struct Admission {
+    node: Arc<NodeContext>,
+    chain: Arc<ChainTracker>,
+    pool: Arc<ChainPool>,
+    senders: Arc<SenderCache>,
     controller: Mutex<OverloadController>,
     shedder: Mutex<LoadShedder>,
     queue: Mutex<RequestQueue>,
     pushed: Notify,
     /// Keeps all but one of the chain's jobs from blocking a compute thread on the pool's lock.
     insertion_lock: tokio::sync::Mutex<()>,
+    execution_waiters: Semaphore,
 }
 
-impl ChainHandle {
-    /// Admits signed transactions, and returns the hash or the refusal of each.
-    ///
-    /// The node resubmits an admitted transaction until its nonce is finalized, but does not store it on disk.
+impl Admission {
+    pub fn new(
+        node: Arc<NodeContext>,
+        chain: Arc<ChainTracker>,
+        pool: Arc<ChainPool>,
+        senders: Arc<SenderCache>,
+    ) -> Self {
+        Self {
+            node,
+            chain,
+            pool,
+            senders,
+            controller: Mutex::default(),
+            shedder: Mutex::default(),
+            queue: Mutex::default(),
+            pushed: Notify::new(),
+            insertion_lock: Default::default(),
+            execution_waiters: Semaphore::new(MAX_EXECUTION_WAITERS),
+        }
+    }
+
+    /// Returns the pool that holds the admitted transactions.
+    pub fn pool(&self) -> &ChainPool {
+        &self.pool
+    }
+
+    /// Keeps the senders of `block` if clients are likely to repeat its transactions.
+    pub fn record_executed(&self, block: &ChainBlock) {
+        if self.expects_retries() {
+            self.senders.insert_block(block);
+        }
+    }
+
+    /// See [`crate::ChainHandle::submit_transactions`].
     pub async fn submit_transactions(&self, transactions: Vec<Bytes>) -> Vec<Result<Hash, AdmissionError>> {
         let admitted_share = self.record_arrival(&transactions);
-        if admitted_share >= 1.0 || self.check_ready().is_err() {
+        if admitted_share >= 1.0 || self.chain.check_ready().is_err() {
             return self.admit_transactions(transactions).await;
         }
         let is_admitted = self.select_admitted(&transactions, admitted_share);
@@ -64,10 +104,7 @@ impl ChainHandle {
         is_admitted.into_iter().map(get_result).collect()
     }
 
-    /// Waits briefly until the admitted transactions among `results` are executed, and so are on the storage group and
-    /// outlive this node and its batcher. An overloaded chain does not wait, nor do refusals that open a nonce gap.
-    ///
-    /// If the chain stops meanwhile, its pool is lost, and every result becomes that refusal.
+    /// See [`crate::ChainHandle::wait_for_execution`].
     pub async fn wait_for_execution(&self, results: &mut [Result<Hash, AdmissionError>]) {
         let opens_gap = |error: &AdmissionError| {
             error.is_retryable() && !matches!(error, AdmissionError::NonceUsedSpeculatively(_))
@@ -75,40 +112,36 @@ impl ChainHandle {
         if results.iter().any(|result| result.as_ref().is_err_and(opens_gap)) || self.is_overloaded() {
             return;
         }
-        let Ok(_permit) = self.chain.execution_waiters.try_acquire() else { return };
-        let mut hashes = results.iter().flatten().peekable();
-        let execution = wait_until(&self.chain.block_executed, || {
-            let mempool = self.chain.mempool.lock();
-            while hashes.next_if(|hash| !mempool.is_unexecuted(hash)).is_some() {}
-            hashes.peek().is_none().then_some(())
-        });
+        let Ok(_permit) = self.execution_waiters.try_acquire() else { return };
+        let hashes = Vec::from_iter(results.iter().flatten().copied());
+        let execution = self.pool.wait_for_execution(&hashes);
         self.node.runtime.timeout(EXECUTION_TIMEOUT, execution).await.ok();
-        if let Err(error @ NotReady::Halted { .. }) = self.check_ready() {
+        if let Err(error @ NotReady::Halted { .. }) = self.chain.check_ready() {
             results.fill(Err(error.into()));
         }
     }
 
     /// Counts `transactions` as offered load, and returns the share of them that the chain can take.
     fn record_arrival(&self, transactions: &[Bytes]) -> f64 {
-        let (now, backlog) = (self.node.runtime.now(), self.chain.progress.read().backlog.estimate);
-        let mut controller = self.chain.admission.controller.lock();
+        let (now, backlog) = (self.node.runtime.now(), self.chain.read_progress().backlog().estimate);
+        let mut controller = self.controller.lock();
         controller.record_arrival(transactions.len(), transactions.iter().map(Bytes::len).sum(), now);
         controller.compute_admitted_share(&backlog, now)
     }
 
     fn is_overloaded(&self) -> bool {
-        let backlog = self.chain.progress.read().backlog.estimate;
-        self.chain.admission.controller.lock().detect_overload(&backlog, self.node.runtime.now())
+        let backlog = self.chain.read_progress().backlog().estimate;
+        self.controller.lock().detect_overload(&backlog, self.node.runtime.now())
     }
 
     /// Returns whether clients are likely to repeat transactions that the chain has executed.
-    pub(crate) fn expects_retries(&self) -> bool {
-        self.is_overloaded() || self.chain.progress.read().backlog.was_recently_slow(self.node.runtime.now())
+    fn expects_retries(&self) -> bool {
+        self.is_overloaded() || self.chain.read_progress().backlog().was_recently_slow(self.node.runtime.now())
     }
 
     /// Starts `job`, which checks signatures and must not take the chain's locks. An overloaded chain gets only the
     /// CPU time that the others leave.
-    pub(crate) fn start_signature_job<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
+    pub fn start_signature_job<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
@@ -122,10 +155,10 @@ impl ChainHandle {
     /// Returns which of `transactions` an overloaded chain takes. Invalid ones pass, to be refused with their cause.
     fn select_admitted(&self, transactions: &[Bytes], admitted_share: f64) -> Vec<bool> {
         let find_priority =
-            |raw: &Bytes| Some(Priority::from(&UnrecoveredTransaction::decode(raw.clone(), self.id()).ok()?));
+            |raw: &Bytes| Some(Priority::from(&UnrecoveredTransaction::decode(raw.clone(), self.chain.id()).ok()?));
         let priorities = Vec::from_iter(transactions.iter().map(find_priority));
         let valid = priorities.iter().flatten().copied();
-        let mut selection = self.chain.admission.shedder.lock().select_admitted(valid, admitted_share).into_iter();
+        let mut selection = self.shedder.lock().select_admitted(valid, admitted_share).into_iter();
         priorities.iter().map(|priority| priority.and_then(|_| selection.next()).unwrap_or(true)).collect()
     }
 
@@ -148,12 +181,11 @@ impl ChainHandle {
         &self,
         transactions: Vec<Bytes>,
     ) -> Result<oneshot::Receiver<Vec<AdmissionResult>>, AdmissionError> {
-        let (finalized_state, state) = (self.get_finalized_state()?, self.get_pending_state()?);
+        let (finalized_state, state) = (self.chain.get_finalized_state()?, self.chain.get_pending_state()?);
         let received_at = self.node.runtime.now();
         self.check_load(received_at)?;
         let ((reply, receiver), expects_retries) = (oneshot::channel(), self.expects_retries());
-        let admission = &self.chain.admission;
-        admission.queue.lock().push_request(Request {
+        self.queue.lock().push_request(Request {
             state,
             finalized_state,
             transactions,
@@ -161,13 +193,13 @@ impl ChainHandle {
             expects_retries,
             reply,
         })?;
-        admission.pushed.notify_one();
+        self.pushed.notify_one();
         Ok(receiver)
     }
 
     fn check_load(&self, now: Instant) -> Result<(), Overload> {
         let parameters = &self.node.parameters;
-        let head = self.node.base.read().head.clone();
+        let head = self.node.base.get_head();
         let finalized_height = head.header.finalized.height;
         if parameters.is_finality_stalled(&head.header) {
             return Err(Overload::FinalityStall { finalized_height });
@@ -176,10 +208,10 @@ impl ChainHandle {
             let limit = MAX_PIPELINE_LAG + block_count * parameters.block_time();
             since.map(|since| now.duration_since(since)).filter(|&lag| lag > limit)
         };
-        if let Some(lag) = find_lag(self.chain.mempool.lock().get_oldest_outgoing_time(), 1) {
+        if let Some(lag) = find_lag(self.pool.lock().get_oldest_outgoing_time(), 1) {
             return Err(Overload::SubmissionLag { lag });
         }
-        let progress = self.chain.progress.read();
+        let progress = self.chain.read_progress();
         if let Some(lag) = find_lag(progress.get_arrival_after(progress.get_tip_number()), 1) {
             return Err(Overload::ExecutionLag { lag });
         }
@@ -190,8 +222,8 @@ impl ChainHandle {
     }
 
     /// Refuses the queued requests of a chain that has stopped.
-    pub(crate) fn clear_admissions(&self) {
-        *self.chain.admission.queue.lock() = RequestQueue::default();
+    pub fn clear_requests(&self) {
+        *self.queue.lock() = RequestQueue::default();
     }
 }
 

@@ -2,14 +2,15 @@
 //!
 //! It replays from the base layer, because every peer may have skipped the same blocks.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_history::BlockCommitment;
 use tracing::{info, warn};
 
+use super::recovery::get_bulk_priority;
 use super::replay::{FeedPosition, Replay, ReplayError};
-use super::{FinalizedBlock, Halt, RETRY_DELAY};
-use crate::ChainHandle;
+use super::{ChainDriver, FinalizedBlock, Halt, RETRY_DELAY};
 
 /// Pause for each replayed receipt, which holds a backfill to about half a core.
 const PAUSE_PER_RECEIPT: Duration = Duration::from_micros(200);
@@ -18,40 +19,40 @@ const BLOCKS_PER_WRITE: usize = 128;
 /// The pause after a failed backfill doubles from the first value to the second.
 const RETRY_DELAYS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3600));
 
-impl ChainHandle {
+impl ChainDriver {
     /// Completes the history whenever it has a gap. The chains of a process take turns.
-    pub(super) async fn backfill_history(self) {
+    pub(super) async fn backfill_history(self: Arc<Self>) {
         let mut retry_delay = RETRY_DELAYS.0;
         loop {
-            let has_gap = || self.get_history().is_ok_and(|history| history.get_earliest_number() > 1);
-            self.chain.wait_until(|progress| (progress.has_caught_up && has_gap()).then_some(())).await;
-            let guard = self.node.backfill_lock.lock().await;
+            let has_gap = || self.chain.get_history().is_ok_and(|history| history.get_earliest_number() > 1);
+            self.chain.wait_until(|progress| (progress.has_caught_up() && has_gap()).then_some(())).await;
+            let guard = self.limits.backfill_lock.lock().await;
             let result = self.replay_skipped_blocks().await;
             drop(guard);
             if let Err(error) = result {
-                warn!(chain = %self.id(), %error, "failed to backfill the history");
+                warn!(chain = %self.chain.id(), %error, "failed to backfill the history");
                 self.node.runtime.sleep(retry_delay).await;
                 retry_delay = RETRY_DELAYS.1.min(2 * retry_delay);
             }
         }
     }
 
-    async fn replay_skipped_blocks(&self) -> Result<(), ReplayError> {
-        let Ok(history) = self.get_history() else { return Ok(()) };
-        let known_start = self.chain.progress.write().backfill_start.take();
+    async fn replay_skipped_blocks(self: &Arc<Self>) -> Result<(), ReplayError> {
+        let Ok(history) = self.chain.get_history() else { return Ok(()) };
+        let known_start = self.backfill_start.lock().take();
         let start = match known_start {
             Some(start) => start,
-            None => FinalizedBlock::from_genesis(self.load_genesis_state(self.get_bulk_priority()).await?),
+            None => FinalizedBlock::from_genesis(self.load_genesis_state(get_bulk_priority(&self.chain)).await?),
         };
         let mut replay = Replay::start(self, start).await?;
         let is_end = |position: FeedPosition| position.committed_number + 1 >= history.get_earliest_number();
         let (mut blocks, mut checked_count) = (Vec::new(), 0);
         while history.get_earliest_number() > 1 {
-            while self.node.is_recovering() {
+            while self.limits.is_recovering() {
                 self.node.runtime.sleep(RETRY_DELAY).await;
             }
             let missing = ReplayError::MissingInput { number: replay.state.header().number + 1 };
-            let span = replay.execute_next_span(self.get_bulk_priority(), is_end).await?.ok_or(missing)?;
+            let span = replay.execute_next_span(get_bulk_priority(&self.chain), is_end).await?.ok_or(missing)?;
             let receipt_count: u32 = span.blocks.iter().map(|block| block.executed.block.header.receipt_count).sum();
             blocks.extend(span.blocks.iter().map(|block| (block.executed.block.clone(), None)));
             // Freeing the states of a span takes too long for an I/O thread.
@@ -75,7 +76,7 @@ impl ChainHandle {
                 self.node.runtime.run_blocking(write_blocks).await.map_err(Halt::from)?;
             }
         }
-        info!(chain = %self.id(), "backfilled the history");
+        info!(chain = %self.chain.id(), "backfilled the history");
         Ok(())
     }
 }

@@ -11,9 +11,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{PendingBlock, Progress};
-use crate::ChainHandle;
-use crate::node::record_stage;
+use super::{ChainDriver, PendingBlock, Progress};
+use crate::context::record_stage;
 
 /// A verifier with at most this many unhashed blocks skips none.
 const MAX_UNSKIPPED_BACKLOG: u64 = 3;
@@ -33,7 +32,7 @@ fn select_number(last_number: u64, tip_number: u64) -> Option<u64> {
 
 /// Returns the executed blocks to hash next, oldest first: the committed ones, then one for a verifier to attest to.
 fn list_blocks_to_hash(progress: &Progress, is_verifier: bool) -> Vec<Arc<PendingBlock>> {
-    let reported = progress.pending.iter().rfind(|block| block.report.get().is_some());
+    let reported = progress.pending().iter().rfind(|block| block.report.get().is_some());
     let reported_number = reported.map_or(progress.get_finalized_number(), |block| block.number());
     let selected = select_number(reported_number.max(progress.get_committed_number()), progress.get_tip_number());
     let numbers = progress.iter_unhashed_commitments().chain(selected.filter(|_| is_verifier));
@@ -42,29 +41,22 @@ fn list_blocks_to_hash(progress: &Progress, is_verifier: bool) -> Vec<Arc<Pendin
 
 /// Returns the newest executed block that the base layer could commit now.
 fn find_uncommitted_block(progress: &Progress) -> Option<Arc<PendingBlock>> {
-    let number = progress.inputs.get_confirmed_tip().number.min(progress.get_tip_number());
+    let number = progress.inputs().get_confirmed_tip().number.min(progress.get_tip_number());
     progress.get_pending_block(number).filter(|_| number > progress.get_committed_number()).cloned()
 }
 
-impl ChainHandle {
-    /// Returns whether the registry at the base head counts this node's attestations.
-    pub(crate) fn is_verifier(&self) -> bool {
-        let status = self.node.base.read();
-        let spec = status.head.registry.chains.get(usize::from(self.index().0));
-        spec.is_some_and(|spec| spec.verifiers.contains(&self.node.network.node_id()))
-    }
-
+impl ChainDriver {
     /// Hashes and attests to new blocks, and repeats an attestation that was lost or dropped by a reorg.
     pub(super) async fn report_commitments(&self) -> Infallible {
         let find_new_blocks = |progress: &Progress| {
-            Some(list_blocks_to_hash(progress, self.is_verifier())).filter(|blocks| !blocks.is_empty())
+            Some(list_blocks_to_hash(progress, self.chain.is_verifier())).filter(|blocks| !blocks.is_empty())
         };
-        let find_repeat = |progress: &Progress| find_uncommitted_block(progress).filter(|_| self.is_verifier());
+        let find_repeat = |progress: &Progress| find_uncommitted_block(progress).filter(|_| self.chain.is_verifier());
         loop {
             let wait_for_repeat = async {
                 self.chain.wait_until(find_repeat).await;
                 self.node.runtime.sleep(REPEAT_INTERVAL).await;
-                Vec::from_iter(find_repeat(&self.chain.progress.read()))
+                Vec::from_iter(find_repeat(&self.chain.read_progress()))
             };
             let (blocks, is_new) = tokio::select! {
                 biased;
@@ -73,8 +65,8 @@ impl ChainHandle {
             };
             let Some(last) = blocks.last().cloned() else { continue };
             self.hash_blocks(blocks).await;
-            if self.is_verifier() {
-                self.node.reports.push_report(last.compute_report().clone());
+            if self.chain.is_verifier() {
+                self.reports.push_report(last.compute_report().clone());
                 if is_new {
                     record_stage("attestation", self.node.runtime.now() - last.executed_at);
                 }
@@ -89,7 +81,7 @@ impl ChainHandle {
         let job = move || {
             for block in blocks {
                 block.compute_report();
-                chain.progress_changed.notify_waiters();
+                chain.notify_progress();
             }
         };
         if is_hashed { job() } else { self.node.runtime.compute(job).await }

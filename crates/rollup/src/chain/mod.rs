@@ -10,32 +10,33 @@ mod finalization;
 mod progress;
 mod recovery;
 mod replay;
+mod tracker;
 
-use std::sync::OnceLock;
+use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_execution::{ChainState, ExecutionError, GenesisError};
-use interlane_follower::BaseEvent;
-use interlane_history::{ChainHistory, HistoryError};
-use interlane_primitives::{BlockRef, ChainId, ChainIndex, ChainRecord, Commitment, Inclusion};
-use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, Semaphore, watch};
+use interlane_execution::{ExecutionError, GenesisError};
+use interlane_history::{History, HistoryError};
+use interlane_primitives::Commitment;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tracing::error;
 
 pub(crate) use self::progress::{BaseRecord, FinalizedBlock, PendingBlock, Progress};
-pub(crate) use self::recovery::Recovery;
+pub(crate) use self::recovery::{Recovery, RecoveryLimits};
+pub(crate) use self::tracker::ChainTracker;
 use crate::admission::Admission;
-use crate::mempool::{Mempool, PoolLimits};
-use crate::node::{Node, wait_until};
-use crate::{ChainHandle, ProvedState};
+use crate::attestation::ReportQueue;
+use crate::batches::BatchService;
+use crate::context::NodeContext;
+use crate::persistence::StateStore;
+use crate::pool::ChainPool;
+use crate::snapshot::SnapshotService;
 
 /// A chain is unready once a finalized commitment has waited this long, and one block time, for the node's own result.
 pub(crate) const MAX_CHAIN_LAG: Duration = Duration::from_secs(1);
 /// Pause before a failed request to other nodes is repeated.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// Further calls of [`ChainHandle::wait_for_execution`] return at once. A WebSocket runs 256 calls at a time, so waiting
-/// never limits a client's rate.
-const MAX_EXECUTION_WAITERS: usize = 96;
 
 /// Why a chain has stopped on this node. It needs an administrator, and the process's other chains continue.
 #[derive(Debug, thiserror::Error)]
@@ -52,116 +53,83 @@ pub(crate) enum Halt {
     History(#[from] HistoryError),
 }
 
-/// Neither of the locks `progress` and `mempool` is taken while the other is held.
-pub(crate) struct Chain {
-    pub id: ChainId,
-    pub index: ChainIndex,
-    pub progress: RwLock<Progress>,
-    pub mempool: Mutex<Mempool>,
-    pub history: OnceLock<ChainHistory>,
-    pub finalized_number: watch::Sender<u64>,
-    pub proved_state: tokio::sync::Mutex<Option<ProvedState>>,
-    pub admission: Admission,
-    /// Stops the chain's task.
-    pub removal: Notify,
-    /// Signals that the newest commitment whose block is executed may have changed.
-    pub commitment_changed: Notify,
-    /// Signals that the pool has seen another executed block.
-    pub block_executed: Notify,
-    pub execution_waiters: Semaphore,
-    progress_changed: Notify,
+/// The arguments of [`ChainDriver::new`].
+pub(crate) struct DriverDependencies {
+    pub node: Arc<NodeContext>,
+    pub chain: Arc<ChainTracker>,
+    pub pool: Arc<ChainPool>,
+    pub admission: Arc<Admission>,
+    pub batches: Arc<BatchService>,
+    pub snapshots: Arc<SnapshotService>,
+    pub reports: Arc<ReportQueue>,
+    pub history: Arc<History>,
+    pub store: Arc<StateStore>,
+    pub limits: Arc<RecoveryLimits>,
 }
 
-impl Chain {
-    pub fn new(id: ChainId, index: ChainIndex, node: &Node) -> Self {
-        let parameters = node.parameters;
-        let limits = PoolLimits {
-            capacity_bytes: node.config.pool_capacity_bytes,
-            resubmit_timeout: Duration::from_millis(750) + 3 * parameters.block_time(),
-            gap_timeout: Duration::from_secs(180) + 8 * parameters.finality_wait(),
-        };
+/// Executes, attests to and finalizes the blocks of one chain.
+pub(crate) struct ChainDriver {
+    node: Arc<NodeContext>,
+    chain: Arc<ChainTracker>,
+    pool: Arc<ChainPool>,
+    admission: Arc<Admission>,
+    batches: Arc<BatchService>,
+    snapshots: Arc<SnapshotService>,
+    reports: Arc<ReportQueue>,
+    history: Arc<History>,
+    store: Arc<StateStore>,
+    limits: Arc<RecoveryLimits>,
+    /// The state that a snapshot replaced, if the history is complete up to it.
+    backfill_start: Mutex<Option<FinalizedBlock>>,
+    removal: Notify,
+}
+
+impl ChainDriver {
+    pub fn new(dependencies: DriverDependencies) -> Self {
+        let DriverDependencies { node, chain, pool, admission, batches, snapshots, reports, history, store, limits } =
+            dependencies;
         Self {
-            id,
-            index,
-            progress: RwLock::new(Progress::new(parameters)),
-            mempool: Mutex::new(Mempool::new(limits, node.total_gapped_bytes.clone())),
-            history: OnceLock::new(),
-            finalized_number: watch::Sender::new(0),
-            proved_state: Default::default(),
-            admission: Admission::default(),
+            node,
+            chain,
+            pool,
+            admission,
+            batches,
+            snapshots,
+            reports,
+            history,
+            store,
+            limits,
+            backfill_start: Mutex::default(),
             removal: Notify::new(),
-            commitment_changed: Notify::new(),
-            block_executed: Notify::new(),
-            execution_waiters: Semaphore::new(MAX_EXECUTION_WAITERS),
-            progress_changed: Notify::new(),
         }
     }
 
-    /// Returns the state after the newest executed block.
-    pub fn get_tip_state(&self) -> Option<ChainState> {
-        self.progress.read().get_tip_state().cloned()
+    /// Ends [`Self::run_chain`].
+    pub fn stop_chain(&self) {
+        self.removal.notify_one();
     }
 
-    /// Changes the progress, and wakes the callers of [`Self::wait_until`] if `update` returns true.
-    pub fn update_progress_if(&self, update: impl FnOnce(&mut Progress) -> bool) {
-        let has_changed = update(&mut self.progress.write());
-        if has_changed {
-            self.progress_changed.notify_waiters();
-        }
-    }
-
-    /// Changes the progress, and wakes the callers of [`Self::wait_until`].
-    pub fn update_progress<T>(&self, update: impl FnOnce(&mut Progress) -> T) -> T {
-        let result = update(&mut self.progress.write());
-        self.progress_changed.notify_waiters();
-        result
-    }
-
-    /// Waits until `find` returns a value.
-    pub async fn wait_until<T>(&self, mut find: impl FnMut(&Progress) -> Option<T>) -> T {
-        wait_until(&self.progress_changed, || find(&self.progress.read())).await
-    }
-}
-
-impl ChainHandle {
-    pub(crate) fn apply_base_checkpoint(&self, header: BlockRef, chain: Inclusion<ChainRecord>) {
-        let record = BaseRecord { header, chain, received_at: self.node.runtime.now() };
-        self.chain.update_progress(|progress| progress.apply_base_checkpoint(record));
-        self.chain.commitment_changed.notify_waiters();
-    }
-
-    pub(crate) fn apply_base_event(&self, event: &BaseEvent) {
-        self.chain
-            .update_progress_if(|progress| progress.apply_base_event(self.index(), event, self.node.runtime.now()));
-        if !event.dropped.is_empty() || event.block.find_chain(self.index()).is_some() {
-            self.chain.commitment_changed.notify_waiters();
-        }
-    }
-
-    pub(crate) async fn run_chain(self) {
-        let handle = self.clone();
-        let _admission = self.node.runtime.spawn(async move { handle.run_admission().await }).abort_on_drop();
+    pub async fn run_chain(self: Arc<Self>) {
+        let _admission = self.node.runtime.spawn(self.admission.clone().run_jobs()).abort_on_drop();
         // With retention the old batches are pruned, and a gap expires by itself.
         let backfill = self.node.config.retention.is_none().then(|| self.clone().backfill_history());
         let _backfill = backfill.map(|backfill| self.node.runtime.spawn(backfill).abort_on_drop());
         let reason = tokio::select! {
             biased;
-            () = self.chain.removal.notified() => "the registry no longer assigns it to this node".to_owned(),
+            () = self.removal.notified() => "the registry no longer assigns it to this node".to_owned(),
             Err(halt) = self.drive_chain() => {
-                error!(chain = %self.id(), error = %halt, "halted the chain");
-                metrics::gauge!("interlane_rollup_halted", "chain" => self.id().to_string()).set(1);
+                error!(chain = %self.chain.id(), error = %halt, "halted the chain");
+                metrics::gauge!("interlane_rollup_halted", "chain" => self.chain.id().to_string()).set(1);
                 halt.to_string()
             }
         };
         self.chain.update_progress(|progress| progress.halt(reason));
-        self.chain.commitment_changed.notify_waiters();
-        self.chain.mempool.lock().clear();
-        self.chain.block_executed.notify_waiters();
-        self.clear_admissions();
+        self.pool.clear();
+        self.admission.clear_requests();
     }
 
-    async fn drive_chain(&self) -> Result<std::convert::Infallible, Halt> {
-        let mut recovery = Recovery::new(self.node.runtime.now());
+    async fn drive_chain(self: &Arc<Self>) -> Result<std::convert::Infallible, Halt> {
+        let mut recovery = self.start_recovery();
         self.load_stored_state(&recovery).await?;
         loop {
             self.catch_up(recovery).await?;
@@ -171,7 +139,7 @@ impl ChainHandle {
                 result = self.execute_inputs() => result?,
                 never = self.report_commitments() => match never {},
             }
-            recovery = Recovery::new(self.node.runtime.now());
+            recovery = self.start_recovery();
         }
     }
 }

@@ -7,7 +7,7 @@ use interlane_execution::{ChainState, ExecutedBlock, MAX_UNHASHED_BLOCKS, StateC
 use interlane_follower::BaseEvent;
 use interlane_primitives::{
     BlockRef, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, Height, Inclusion, InputCursor,
-    Parameters,
+    Parameters, SlotInput,
 };
 use interlane_runtime::Instant;
 use itertools::Itertools;
@@ -15,8 +15,8 @@ use itertools::Itertools;
 use super::MAX_CHAIN_LAG;
 use crate::NotReady;
 use crate::backlog::{Backlog, BacklogMonitor};
+use crate::context::record_stage;
 use crate::inputs::{ChainInput, InputChain, get_window_length};
-use crate::node::record_stage;
 
 /// An executed block that is not finalized.
 pub(crate) struct PendingBlock {
@@ -73,25 +73,23 @@ pub(crate) struct UncheckedCommitment {
 
 pub(crate) struct Progress {
     parameters: Parameters,
-    pub inputs: InputChain,
-    pub backlog: BacklogMonitor,
+    inputs: InputChain,
+    backlog: BacklogMonitor,
     /// The finalized record, then each later one. Empty until the feed has started.
-    pub records: VecDeque<BaseRecord>,
-    pub unchecked: VecDeque<UncheckedCommitment>,
-    pub finalized_height: Height,
+    records: VecDeque<BaseRecord>,
+    unchecked: VecDeque<UncheckedCommitment>,
+    finalized_height: Height,
     /// How often `records` has been rewound.
-    pub reorg_count: u64,
+    reorg_count: u64,
     reorged_at: Instant,
     /// `None` until a state has been loaded.
-    pub finalized: Option<FinalizedBlock>,
+    finalized: Option<FinalizedBlock>,
     /// The consecutive blocks after `finalized`.
-    pub pending: VecDeque<Arc<PendingBlock>>,
+    pending: VecDeque<Arc<PendingBlock>>,
     /// The changes between the stored state and `finalized`, oldest first.
-    pub unpersisted: Vec<Arc<StateChanges>>,
+    unpersisted: Vec<Arc<StateChanges>>,
     /// Whether `unchecked` has been empty since the chain last fell behind the feed.
-    pub has_caught_up: bool,
-    /// The state that a snapshot replaced, if the history is complete up to it.
-    pub backfill_start: Option<FinalizedBlock>,
+    has_caught_up: bool,
     halt_reason: Option<String>,
 }
 
@@ -110,9 +108,103 @@ impl Progress {
             pending: VecDeque::new(),
             unpersisted: Vec::new(),
             has_caught_up: false,
-            backfill_start: None,
             halt_reason: None,
         }
+    }
+
+    pub fn inputs(&self) -> &InputChain {
+        &self.inputs
+    }
+
+    pub fn backlog(&self) -> &BacklogMonitor {
+        &self.backlog
+    }
+
+    pub fn finalized_height(&self) -> Height {
+        self.finalized_height
+    }
+
+    pub fn reorg_count(&self) -> u64 {
+        self.reorg_count
+    }
+
+    pub fn finalized(&self) -> Option<&FinalizedBlock> {
+        self.finalized.as_ref()
+    }
+
+    pub fn pending(&self) -> &VecDeque<Arc<PendingBlock>> {
+        &self.pending
+    }
+
+    pub fn unpersisted(&self) -> &[Arc<StateChanges>] {
+        &self.unpersisted
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up
+    }
+
+    pub fn get_finalized_record(&self) -> Option<&BaseRecord> {
+        self.records.front()
+    }
+
+    pub fn get_oldest_unchecked(&self) -> Option<UncheckedCommitment> {
+        self.unchecked.front().copied()
+    }
+
+    /// Removes the oldest unchecked commitment, and returns whether that made the chain catch up.
+    pub fn pop_unchecked(&mut self) -> bool {
+        self.unchecked.pop_front();
+        self.unchecked.is_empty() && !std::mem::replace(&mut self.has_caught_up, true)
+    }
+
+    /// Keeps the chain unready until it has checked the commitments that a recovery leaves.
+    pub fn start_recovery(&mut self) {
+        self.has_caught_up = false;
+    }
+
+    /// Replaces everything that the node has executed by `block`.
+    pub fn reset_state(&mut self, block: Option<FinalizedBlock>) {
+        self.pending.clear();
+        self.unpersisted.clear();
+        self.finalized = block;
+    }
+
+    /// See [`InputChain::add_preview`].
+    pub fn add_preview(&mut self, slot: SlotInput, is_from_leader: bool, now: Instant) -> bool {
+        self.inputs.add_preview(slot, is_from_leader, now)
+    }
+
+    pub fn push_block(&mut self, block: Arc<PendingBlock>) {
+        self.pending.push_back(block);
+    }
+
+    /// Removes and returns the pending blocks after `last_number`.
+    pub fn roll_back(&mut self, last_number: u64) -> VecDeque<Arc<PendingBlock>> {
+        self.pending.split_off(self.pending.partition_point(|block| block.number() <= last_number))
+    }
+
+    /// Finalizes the pending blocks up to `last`, and returns the previous finalized block.
+    pub fn finalize_blocks(&mut self, last: &PendingBlock, commit_height: Height) -> Option<FinalizedBlock> {
+        // A block that was executed from a preview learns its base height here.
+        let resume_height = self.inputs.get_input(last.number()).unwrap_or(&last.input).base_height;
+        let resume_height = resume_height.or(self.finalized.as_ref().map(|block| block.resume_height)).unwrap_or(1);
+        while let Some(block) = self.pending.pop_front_if(|block| block.number() <= last.number()) {
+            self.unpersisted.push(block.executed.changes.clone());
+        }
+        self.inputs.prune(last.number(), self.finalized_height);
+        self.finalized.replace(FinalizedBlock { state: last.executed.state.clone(), commit_height, resume_height })
+    }
+
+    /// Records that the first `count` elements of [`Self::unpersisted`] are on the disk.
+    pub fn mark_persisted(&mut self, count: usize) {
+        self.unpersisted.drain(..count);
+    }
+
+    /// Returns the newest record whose committed block is executed, with that block's state.
+    pub fn find_executed_record(&self) -> Option<(&BaseRecord, &ChainState)> {
+        let mut records = self.records.iter().rev();
+        records.find_map(|record| Some((record, self.find_committed_state(&record.chain.record.commitment)?)))
     }
 
     pub fn check_ready(&self, chain: ChainId, now: Instant) -> Result<(), NotReady> {

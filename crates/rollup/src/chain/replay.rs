@@ -12,8 +12,7 @@ use interlane_primitives::{Commitment, Hash, Height, InputCursor};
 use interlane_runtime::{Priority, Task};
 use interlane_wire::base::ChainFilter;
 
-use super::{FinalizedBlock, Halt, PendingBlock};
-use crate::ChainHandle;
+use super::{ChainDriver, FinalizedBlock, Halt, PendingBlock};
 use crate::batches::list_batches;
 use crate::headers::{ExecutionView, FinalizedHeaders};
 use crate::inputs::ChainInput;
@@ -63,7 +62,7 @@ pub(super) struct FeedPosition {
 }
 
 pub(super) struct Replay {
-    handle: ChainHandle,
+    driver: Arc<ChainDriver>,
     /// The state after the spans that have been returned.
     pub state: ChainState,
     feed: BaseFeed,
@@ -75,15 +74,15 @@ pub(super) struct Replay {
 }
 
 impl Replay {
-    pub async fn start(handle: &ChainHandle, start: FinalizedBlock) -> Result<Self, ReplayError> {
-        let client = &handle.node.base_client;
-        let filter = ChainFilter::Only([handle.index()].into_iter().collect());
+    pub async fn start(driver: &Arc<ChainDriver>, start: FinalizedBlock) -> Result<Self, ReplayError> {
+        let client = &driver.node.base_client;
+        let filter = ChainFilter::Only([driver.chain.index()].into_iter().collect());
         let base = client.fetch_state_at(start.resume_height.saturating_sub(1), &filter).await?;
         let headers = Arc::new(FinalizedHeaders::new(client.clone()));
         headers.insert(base.header.block().hash, base.header.header());
         let input = start.state.header().input_cursor();
         Ok(Self {
-            handle: handle.clone(),
+            driver: driver.clone(),
             state: start.state,
             feed: client.follow(base, filter, true),
             headers,
@@ -104,8 +103,8 @@ impl Replay {
         while self.prefetched.len() < PREFETCHED_SPANS && !self.has_reached_end {
             let span = self.read_span(&is_end).await?;
             let batches = span.blocks.iter().flat_map(|input| list_batches(&input.input));
-            let preparation = self.handle.clone().prepare_span(batches.map(|info| info.digest).collect(), priority);
-            let batches = self.handle.node.runtime.spawn(preparation).abort_on_drop();
+            let preparation = self.driver.clone().prepare_span(batches.map(|info| info.digest).collect(), priority);
+            let batches = self.driver.node.runtime.spawn(preparation).abort_on_drop();
             self.prefetched.push_back(PrefetchedSpan { span, batches });
         }
         let Some(PrefetchedSpan { span, batches }) = self.prefetched.pop_front() else { return Ok(None) };
@@ -122,12 +121,12 @@ impl Replay {
                 break;
             }
             // Every end is at or below the live feed's height, which can only have grown since `is_end` was called.
-            if self.headers.get_newest_height() >= self.handle.chain.progress.read().finalized_height {
+            if self.headers.get_newest_height() >= self.driver.chain.read_progress().finalized_height() {
                 return Err(ReplayError::MissingInput { number: self.position.input.number + 1 });
             }
             for block in self.feed.next().await?.finalized {
                 self.headers.insert(block.hash, &block.header);
-                let Some(update) = block.find_chain(self.handle.index()) else { continue };
+                let Some(update) = block.find_chain(self.driver.chain.index()) else { continue };
                 let known_number = self.position.input.number;
                 for input in update.inputs.iter().filter(|input| input.number > known_number) {
                     if input.parent_hash != self.position.input.hash {
@@ -135,7 +134,7 @@ impl Replay {
                     }
                     byte_count += input.content.compute_charge().bytes;
                     let input =
-                        ChainInput::new(input.clone(), Some(block.header.height), self.handle.node.runtime.now());
+                        ChainInput::new(input.clone(), Some(block.header.height), self.driver.node.runtime.now());
                     self.position.input = input.cursor;
                     span.blocks.push(input);
                 }
@@ -154,7 +153,7 @@ impl Replay {
         Span { blocks: inputs, commitments }: Span<ChainInput>,
         batches: PreparedBatches,
     ) -> Result<Span<PendingBlock>, Halt> {
-        let node = &self.handle.node;
+        let node = &self.driver.node;
         // The last blocks of a span are committed in the next ones.
         let known_commitments =
             commitments.iter().chain(self.prefetched.iter().flat_map(|next| &next.span.commitments));
@@ -167,7 +166,7 @@ impl Replay {
             (result, job) = node.runtime.run_blocking(move || (job.execute_blocks(&view), job)).await;
             match result {
                 Ok(()) => break,
-                Err(error) => self.handle.wait_for_dependency(&self.headers, error).await?,
+                Err(error) => self.driver.wait_for_dependency(&self.headers, error).await?,
             }
         }
         self.state = job.state;
@@ -208,11 +207,15 @@ impl SpanJob {
     }
 }
 
-impl ChainHandle {
+impl ChainDriver {
     /// Fetches the batches with `digests`, and recovers their senders.
-    async fn prepare_span(self, digests: Vec<Hash>, priority: Priority) -> Result<PreparedBatches, ReplayError> {
-        let batches = self.fetch_batches(&digests).await?;
-        let (network_id, chain) = (self.node.network.network_id(), self.id());
+    async fn prepare_span(
+        self: Arc<Self>,
+        digests: Vec<Hash>,
+        priority: Priority,
+    ) -> Result<PreparedBatches, ReplayError> {
+        let batches = self.batches.fetch_batches(&digests).await?;
+        let (network_id, chain) = (self.node.network.network_id(), self.chain.id());
         let prepare = move || {
             let items = Vec::from_iter(batches.iter().map(|batch| batch.decode_items().unwrap_or_default()));
             let batches = Vec::from_iter(items.iter().map(|items| UnpreparedBatch {

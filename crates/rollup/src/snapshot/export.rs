@@ -12,11 +12,11 @@ use tokio::sync::MutexGuard;
 use tracing::info;
 
 use super::format::encode_group;
-use super::{CHUNK_BYTES, Snapshot, SnapshotError};
+use super::{CHUNK_BYTES, Snapshot, SnapshotError, SnapshotService};
+use crate::StorageError;
 use crate::consumption::list_queues;
 use crate::node::Node;
 use crate::persistence::{ALL_KEYS, KeyRange, StoredHead};
-use crate::{ChainHandle, StorageError};
 
 /// Consumers are asked once for the snapshots of all chains that are made within this time.
 const MAX_COUNT_AGE: Duration = Duration::from_secs(5);
@@ -40,17 +40,18 @@ pub(crate) async fn publish_snapshot(
     SubscribeSnapshot(chain): SubscribeSnapshot,
     publisher: Publisher<Bytes>,
 ) -> Result<(), Refusal> {
-    if !node.base.read().head.registry.addresses.contains_key(&peer) {
+    if !node.context.base.get_head().registry.addresses.contains_key(&peer) {
         return Err(Refusal::Invalid(format!("node {peer} is not in the registry")));
     }
-    node.require_chain(chain)?.send_snapshot(publisher).await.map_err(|error| Refusal::Unavailable(error.to_string()))
+    let snapshots = node.require_chain(chain)?.services().snapshots.clone();
+    snapshots.send_snapshot(publisher).await.map_err(|error| Refusal::Unavailable(error.to_string()))
 }
 
-impl ChainHandle {
+impl SnapshotService {
     /// Sends the entries as they are read. Every chunk but the last has [`CHUNK_BYTES`].
     async fn send_snapshot(&self, mut publisher: Publisher<Bytes>) -> Result<(), SnapshotError> {
         let Export { prefix: mut buffer, scans, block_number, .. } =
-            self.start_export(self.node.store.write_lock.lock().await, vec![ALL_KEYS]).await?;
+            self.start_export(self.store.write_lock.lock().await, vec![ALL_KEYS]).await?;
         let entries: Entries = Box::new(scans.into_iter().flat_map(|(_, entries)| entries));
         let (mut entries, mut entry_count) = (entries.peekable(), 0_u64);
         for chunk_index in 0.. {
@@ -61,7 +62,7 @@ impl ChainHandle {
                 }
                 Ok((buffer, entries, entry_count))
             };
-            let permit = self.node.export_permits.acquire().await;
+            let permit = self.export_permits.acquire().await;
             (buffer, entries, entry_count) = self.node.runtime.run_blocking(fill_buffer).await?;
             drop(permit);
             let remainder = buffer.split_off(buffer.len().min(CHUNK_BYTES));
@@ -69,7 +70,7 @@ impl ChainHandle {
             self.node.runtime.timeout(SEND_TIMEOUT, publisher.send(&chunk)).await.map_err(NetworkError::from)?;
             if chunk.len() < CHUNK_BYTES {
                 let byte_count = chunk_index * CHUNK_BYTES + chunk.len();
-                info!(chain = %self.id(), number = block_number, entry_count, byte_count, "sent a snapshot");
+                info!(chain = %self.chain.id(), number = block_number, entry_count, byte_count, "sent a snapshot");
                 break;
             }
         }
@@ -82,28 +83,28 @@ impl ChainHandle {
         guard: MutexGuard<'_, ()>,
         ranges: Vec<KeyRange>,
     ) -> Result<Export, SnapshotError> {
-        let history = self.get_history().map_err(Refusal::from)?.clone();
+        let history = self.chain.get_history().map_err(Refusal::from)?.clone();
         // Channels are never removed, so the finalized state has every channel of the stored one.
-        let finalized = self.chain.progress.read().finalized.clone().ok_or(SnapshotError::NotStored)?;
-        let (node, index) = (self.node.clone(), self.index());
+        let finalized = self.chain.read_progress().finalized().cloned().ok_or(SnapshotError::NotStored)?;
+        let (store, index) = (self.store.clone(), self.chain.index());
         let open_scans = move || -> Result<_, SnapshotError> {
-            let head = node.store.read_head(index)?.ok_or(SnapshotError::NotStored)?;
+            let head = store.read_head(index)?.ok_or(SnapshotError::NotStored)?;
             let peers = finalized.state.channels().iter_records().map(|(peer, _)| peer);
-            let scans = ranges.into_iter().map(|range| (range.clone(), node.store.scan_entries(index, range)));
-            Ok((head, node.store.read_channel_records(index, peers)?, scans.collect()))
+            let scans = ranges.into_iter().map(|range| (range.clone(), store.scan_entries(index, range)));
+            Ok((head, store.read_channel_records(index, peers)?, scans.collect()))
         };
         let (head, channel_records, scans) = self.node.runtime.run_blocking(open_scans).await?;
         drop(guard);
 
         let (record, finality) = self.prove_head(&head).await?;
-        let queues = list_queues(self.id(), channel_records.iter());
+        let queues = list_queues(self.chain.id(), channel_records.iter());
         let consumers = queues.iter().map(|(queue, _)| queue.consumer).collect();
-        self.node.refresh_consumed_counts(consumers, MAX_COUNT_AGE).await;
+        self.consumed.refresh_counts(consumers, MAX_COUNT_AGE).await;
 
-        let node = self.node.clone();
+        let consumed = self.consumed.clone();
         let encode_prefix = move || {
             let queues = queues.into_iter().map(|(queue, head)| {
-                history.export_queue(queue, node.consumed.get_count(queue).min(head.leaf_count)..head.leaf_count)
+                history.export_queue(queue, consumed.get_count(queue).min(head.leaf_count)..head.leaf_count)
             });
             let StoredHead { block_number, resume_height, .. } = head;
             let (receipts, queues) = (history.get_hashed_receipts(block_number)?, queues.collect::<Result<_, _>>()?);
@@ -121,7 +122,7 @@ impl ChainHandle {
     /// Finds the commitment to `head` in the block that accepted it or, for an idle chain, in the newest block.
     async fn prove_head(&self, head: &StoredHead) -> Result<(Inclusion<ChainRecord>, FinalityProof), SnapshotError> {
         for height in [Some(head.commit_height), None] {
-            if let Ok((_, record, finality)) = self.fetch_record(height).await
+            if let Ok((_, record, finality)) = self.proofs.fetch_record(height).await
                 && record.record.commitment.block_number == head.block_number
             {
                 return Ok((record, finality));

@@ -1,6 +1,7 @@
 //! Fetches a snapshot from an untrusted source, checks it and makes it the chain's state.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_execution::ChainState;
@@ -10,8 +11,7 @@ use interlane_wire::rollup::SubscribeSnapshot;
 use tracing::{info, warn};
 
 use super::entries::SnapshotEntries;
-use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, Snapshot, SnapshotError};
-use crate::ChainHandle;
+use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, Snapshot, SnapshotError, SnapshotService};
 use crate::chain::{FinalizedBlock, Halt, MAX_CHAIN_LAG, RETRY_DELAY, Recovery};
 use crate::consumption::list_queues;
 
@@ -52,24 +52,28 @@ fn append_chunk(bytes: &mut Vec<u8>, chunk: &[u8]) -> Result<(), SnapshotError> 
     Ok(())
 }
 
-impl ChainHandle {
+impl SnapshotService {
     /// Tries the chain's other nodes, then the storage group. Returns whether a snapshot was loaded.
     ///
     /// While a consumer is unreachable, nothing proves that the entries that a snapshot omits were consumed. Such a
     /// snapshot is taken only if `is_last_resort` is set and no source has a complete one.
     pub(crate) async fn load_snapshot(
-        &self,
+        self: &Arc<Self>,
         import: &mut SnapshotImport<'_>,
         is_last_resort: bool,
     ) -> Result<bool, Halt> {
-        let peers = self.node.shuffle_chain_nodes(self.id()).into_iter();
+        let peers = self.node.shuffle_chain_nodes(self.chain.id()).into_iter();
         let mut sources: Vec<_> = peers.filter(|&peer| peer != self.node.network.node_id()).map(Source::Peer).collect();
-        let mut has_listed_storage = self.index() == ChainIndex::LEDGER;
+        let mut has_listed_storage = self.chain.index() == ChainIndex::LEDGER;
         let mut unproved: Option<(u64, VerifiedSnapshot)> = None;
         let verified = loop {
             if sources.is_empty() && !std::mem::replace(&mut has_listed_storage, true) {
-                let listed =
-                    interlane_storage::list_snapshots(&self.node.network, &self.get_storage_group(), self.id()).await;
+                let listed = interlane_storage::list_snapshots(
+                    &self.node.network,
+                    &self.chain.get_storage_group(),
+                    self.chain.id(),
+                )
+                .await;
                 sources
                     .extend(listed.into_iter().rev().map(|descriptor| Source::Storage(descriptor.value.chunk_hashes)));
             }
@@ -80,25 +84,25 @@ impl ChainHandle {
                 Ok(verified) => match self.count_unproved_entries(&verified.snapshot).await {
                     0 => break Some(verified),
                     entry_count => {
-                        warn!(chain = %self.id(), entry_count, "a snapshot omits entries that are not proved consumed");
+                        warn!(chain = %self.chain.id(), entry_count, "a snapshot omits entries that are not proved consumed");
                         unproved =
                             unproved.filter(|(count, _)| *count <= entry_count).or(Some((entry_count, verified)));
                     }
                 },
                 Err(SnapshotError::Halt(halt)) => return Err(halt),
-                Err(error) => warn!(chain = %self.id(), %error, "skipped a source of snapshots"),
+                Err(error) => warn!(chain = %self.chain.id(), %error, "skipped a source of snapshots"),
             }
         };
         let Some(verified) = verified else { return Ok(false) };
         let result = self.install_snapshot(verified).await;
-        Ok(result.inspect_err(|error| warn!(chain = %self.id(), %error, "failed to store a snapshot")).is_ok())
+        Ok(result.inspect_err(|error| warn!(chain = %self.chain.id(), %error, "failed to store a snapshot")).is_ok())
     }
 
     async fn download_snapshot(&self, source: Source) -> Result<Vec<u8>, SnapshotError> {
         let (network, mut bytes) = (&self.node.network, Vec::new());
         match source {
             Source::Peer(peer) => {
-                let mut chunks = network.subscribe(peer, &SubscribeSnapshot(self.id()));
+                let mut chunks = network.subscribe(peer, &SubscribeSnapshot(self.chain.id()));
                 let mut timeout = FIRST_CHUNK_TIMEOUT;
                 loop {
                     let chunk =
@@ -115,11 +119,11 @@ impl ChainHandle {
                 }
             }
             Source::Storage(hashes) => {
-                let group = self.get_storage_group();
+                let group = self.chain.get_storage_group();
                 for hash in hashes {
                     append_chunk(
                         &mut bytes,
-                        &interlane_storage::fetch_snapshot_chunk(network, &group, self.id(), hash).await?,
+                        &interlane_storage::fetch_snapshot_chunk(network, &group, self.chain.id(), hash).await?,
                     )?;
                 }
             }
@@ -128,13 +132,13 @@ impl ChainHandle {
     }
 
     async fn fetch_snapshot(
-        &self,
+        self: &Arc<Self>,
         source: Source,
         import: &mut SnapshotImport<'_>,
     ) -> Result<VerifiedSnapshot, SnapshotError> {
         let bytes = Bytes::from(self.download_snapshot(source).await?);
-        let _permit = self.node.load_permits.acquire().await;
-        let (runtime, priority) = (&self.node.runtime, self.get_recovery_priority(import.recovery));
+        let _permit = import.recovery.acquire_load_permit().await;
+        let (runtime, priority) = (&self.node.runtime, import.recovery.get_priority());
         let (snapshot, entries) = runtime.run_bulk_job(priority, move || Snapshot::decode(&bytes)).await?;
         self.node.base_client.light_client().verify_finality(&snapshot.finality)?.verify_record(&snapshot.record)?;
         let number = snapshot.record.record.commitment.block_number;
@@ -142,8 +146,8 @@ impl ChainHandle {
         if number < import.number || (number, snapshot.head.resume_height) == (import.number, import.resume_height) {
             return Err(SnapshotError::Outdated { number });
         }
-        let (handle, genesis) = (self.clone(), import.genesis.take());
-        runtime.run_bulk_job(priority, move || handle.verify_snapshot(snapshot, entries, genesis)).await
+        let (service, genesis) = (self.clone(), import.genesis.take());
+        runtime.run_bulk_job(priority, move || service.verify_snapshot(snapshot, entries, genesis)).await
     }
 
     /// Restores the state of `snapshot`, and checks it and the queues against the snapshot's verified record.
@@ -153,7 +157,7 @@ impl ChainHandle {
         entries: SnapshotEntries,
         genesis: Option<ChainState>,
     ) -> Result<VerifiedSnapshot, SnapshotError> {
-        let genesis = genesis.map_or_else(|| self.build_genesis_state(), Ok)?;
+        let genesis = genesis.map_or_else(|| self.chain.build_genesis_state(), Ok)?;
         let block = snapshot.head.restore_block(genesis, entries.iter())?;
         let header = block.state.header();
         if block.state.compute_report().commitment != snapshot.record.record.commitment
@@ -161,7 +165,7 @@ impl ChainHandle {
         {
             return Err(SnapshotError::WrongState { number: header.number });
         }
-        let heads = list_queues(self.id(), block.state.channels().iter_records().map(|(_, record)| record));
+        let heads = list_queues(self.chain.id(), block.state.channels().iter_records().map(|(_, record)| record));
         if !heads.iter().map(|(queue, _)| queue).eq(snapshot.queues.iter().map(|queue| &queue.queue)) {
             return Err(SnapshotError::WrongQueues);
         }
@@ -173,34 +177,33 @@ impl ChainHandle {
 
     /// Returns how many entries `snapshot` omits although their consumption is not proved.
     async fn count_unproved_entries(&self, snapshot: &Snapshot) -> u64 {
-        let count_unproved = |queue: &interlane_history::QueueSnapshot| {
-            queue.start.saturating_sub(self.node.consumed.get_count(queue.queue))
-        };
+        let count_unproved =
+            |queue: &interlane_history::QueueSnapshot| queue.start.saturating_sub(self.consumed.get_count(queue.queue));
         // The consumer's node that answers can be slightly behind the one that the snapshot's maker asked.
         for delay in [Duration::ZERO, RETRY_DELAY, MAX_CHAIN_LAG] {
             let unproved = snapshot.queues.iter().filter(|queue| count_unproved(queue) > 0);
             let consumers = BTreeSet::from_iter(unproved.map(|queue| queue.queue.consumer));
             if !consumers.is_empty() {
                 self.node.runtime.sleep(delay).await;
-                self.node.refresh_consumed_counts(consumers, Duration::ZERO).await;
+                self.consumed.refresh_counts(consumers, Duration::ZERO).await;
             }
         }
         snapshot.queues.iter().map(count_unproved).fold(0, u64::saturating_add)
     }
 
     async fn install_snapshot(
-        &self,
+        self: &Arc<Self>,
         VerifiedSnapshot { snapshot, entries, block }: VerifiedSnapshot,
     ) -> Result<(), SnapshotError> {
-        let history = self.get_history().map_err(interlane_wire::Refusal::from)?.clone();
-        let _guard = self.node.store.write_lock.lock().await;
-        let handle = self.clone();
+        let history = self.chain.get_history().map_err(interlane_wire::Refusal::from)?.clone();
+        let _guard = self.store.write_lock.lock().await;
+        let service = self.clone();
         let write_snapshot = move || {
             let header = *block.state.header();
             history.import_snapshot(header, block.state.compute_state_root(), &snapshot.receipts, snapshot.queues)?;
-            handle.node.store.replace_state(handle.index(), &block, entries.iter())?;
-            handle.reset_state(block);
-            info!(chain = %handle.id(), number = header.number, "loaded a snapshot");
+            service.store.replace_state(service.chain.index(), &block, entries.iter())?;
+            service.chain.reset_state(block);
+            info!(chain = %service.chain.id(), number = header.number, "loaded a snapshot");
             Ok(())
         };
         self.node.runtime.run_blocking(write_snapshot).await

@@ -11,23 +11,53 @@ mod import;
 mod layout;
 mod upload;
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_history::{HashedReceipts, QueueSnapshot};
 use interlane_primitives::codec::DecodeError;
 use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Inclusion};
 use interlane_wire::Refusal;
+use tokio::sync::Semaphore;
 
 pub(crate) use self::change_log::ChangeLog;
 pub(crate) use self::export::publish_snapshot;
 pub(crate) use self::import::SnapshotImport;
 pub(crate) use self::upload::upload_snapshots;
 use crate::StorageError;
-use crate::chain::Halt;
-use crate::persistence::StoredHead;
+use crate::chain::{ChainTracker, Halt};
+use crate::consumption::ConsumedCounts;
+use crate::context::NodeContext;
+use crate::persistence::{StateStore, StoredHead};
+use crate::proofs::ProofService;
 
 const CHUNK_BYTES: usize = 2 * 1024 * 1024;
 /// The uncompressed size of about 100 million changed state entries.
 const MAX_SNAPSHOT_BYTES: u64 = 8 << 30;
+
+/// Exports, uploads and imports the snapshots of one chain.
+pub(crate) struct SnapshotService {
+    node: Arc<NodeContext>,
+    chain: Arc<ChainTracker>,
+    proofs: Arc<ProofService>,
+    store: Arc<StateStore>,
+    consumed: Arc<ConsumedCounts>,
+    /// Shared by the chains of a process.
+    export_permits: Arc<Semaphore>,
+}
+
+impl SnapshotService {
+    pub fn new(
+        node: Arc<NodeContext>,
+        chain: Arc<ChainTracker>,
+        proofs: Arc<ProofService>,
+        store: Arc<StateStore>,
+        consumed: Arc<ConsumedCounts>,
+        export_permits: Arc<Semaphore>,
+    ) -> Self {
+        Self { node, chain, proofs, store, consumed, export_permits }
+    }
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Snapshot {

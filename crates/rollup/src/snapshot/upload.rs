@@ -8,9 +8,9 @@ use interlane_wire::storage::SnapshotDescriptor;
 use tracing::warn;
 
 use super::layout::Layout;
-use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, SnapshotError};
+use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, SnapshotError, SnapshotService};
+use crate::StorageError;
 use crate::node::Node;
-use crate::{ChainHandle, StorageError};
 
 /// Recorded changes of all chains that start the uploads before their interval has passed.
 const MAX_PENDING_BYTES: usize = 128 << 20;
@@ -18,7 +18,7 @@ const MAX_PENDING_BYTES: usize = 128 << 20;
 /// Uploads the snapshots of all rollups in turn. That of an idle rollup is repeated too, because its resume height
 /// advances.
 pub(crate) async fn upload_snapshots(node: Arc<Node>) {
-    let (config, runtime, change_log) = (&node.config, &node.runtime, &node.store.change_log);
+    let (config, runtime, change_log) = (&node.context.config, &node.context.runtime, &node.store.change_log);
     let interval =
         config.retention.map_or(config.snapshot_interval, |retention| config.snapshot_interval.min(retention / 2));
     let (mut layouts, mut started_at) = (BTreeMap::new(), runtime.now());
@@ -31,10 +31,11 @@ pub(crate) async fn upload_snapshots(node: Arc<Node>) {
         let mut previous_layouts = std::mem::take(&mut layouts);
         for handle in node.list_chains() {
             let index = handle.index();
-            if index == ChainIndex::LEDGER || !handle.is_verifier() || handle.check_ready().is_err() {
+            if index == ChainIndex::LEDGER || !handle.tracker().is_verifier() || handle.check_ready().is_err() {
                 continue;
             }
-            match handle.upload_snapshot(previous_layouts.remove(&index).unwrap_or_default()).await {
+            match handle.services().snapshots.upload_snapshot(previous_layouts.remove(&index).unwrap_or_default()).await
+            {
                 Ok(layout) => drop(layouts.insert(index, layout)),
                 Err(error) => {
                     warn!(chain = %handle.id(), %error, "failed to upload a snapshot");
@@ -48,14 +49,14 @@ pub(crate) async fn upload_snapshots(node: Arc<Node>) {
     }
 }
 
-impl ChainHandle {
+impl SnapshotService {
     /// Stores the successor of the snapshot with `layout`, and returns its layout.
     async fn upload_snapshot(&self, mut layout: Layout) -> Result<Layout, SnapshotError> {
-        let permit = self.node.export_permits.acquire().await;
-        let guard = self.node.store.write_lock.lock().await;
-        let changes = self.node.store.change_log.restart_recording(self.index());
+        let permit = self.export_permits.acquire().await;
+        let guard = self.store.write_lock.lock().await;
+        let changes = self.store.change_log.restart_recording(self.chain.index());
         let export = self.start_export(guard, layout.remove_oldest_ranges(changes.as_deref())).await?;
-        let (chain, base_height, block_number) = (self.id(), export.base_height, export.block_number);
+        let (chain, base_height, block_number) = (self.chain.id(), export.base_height, export.block_number);
         let encode_chunks = move || -> Result<_, SnapshotError> {
             let mut chunks =
                 layout.append_groups(changes.unwrap_or_default(), export.scans).map_err(StorageError::from)?;
@@ -73,7 +74,8 @@ impl ChainHandle {
         };
         let (layout, descriptor, chunks) = self.node.runtime.run_blocking(encode_chunks).await?;
         drop(permit);
-        interlane_storage::upload_snapshot(&self.node.network, &self.get_storage_group(), descriptor, &chunks).await?;
+        interlane_storage::upload_snapshot(&self.node.network, &self.chain.get_storage_group(), descriptor, &chunks)
+            .await?;
         Ok(layout)
     }
 }

@@ -1,0 +1,184 @@
+//! Shares one chain's [`Progress`] between its services, and signals every change to those that wait for one.
+
+use std::sync::{Arc, OnceLock};
+
+use interlane_execution::{ChainState, GenesisError};
+use interlane_follower::BaseEvent;
+use interlane_history::ChainHistory;
+use interlane_primitives::{BlockRef, ChainId, ChainIndex, ChainRecord, Inclusion, NodeId};
+use parking_lot::{RwLock, RwLockReadGuard};
+use tokio::sync::futures::Notified;
+use tokio::sync::{Notify, watch};
+
+use super::{BaseRecord, FinalizedBlock, Halt, Progress};
+use crate::NotReady;
+use crate::context::{NodeContext, wait_until};
+
+/// The lock of `progress` and that of the chain's pool are never held together.
+pub(crate) struct ChainTracker {
+    node: Arc<NodeContext>,
+    id: ChainId,
+    index: ChainIndex,
+    progress: RwLock<Progress>,
+    history: OnceLock<ChainHistory>,
+    finalized_number: watch::Sender<u64>,
+    progress_changed: Notify,
+    commitment_changed: Notify,
+}
+
+impl ChainTracker {
+    pub fn new(node: Arc<NodeContext>, id: ChainId, index: ChainIndex) -> Self {
+        Self {
+            progress: RwLock::new(Progress::new(node.parameters)),
+            node,
+            id,
+            index,
+            history: OnceLock::new(),
+            finalized_number: watch::Sender::new(0),
+            progress_changed: Notify::new(),
+            commitment_changed: Notify::new(),
+        }
+    }
+
+    pub fn id(&self) -> ChainId {
+        self.id
+    }
+
+    pub fn index(&self) -> ChainIndex {
+        self.index
+    }
+
+    pub fn read_progress(&self) -> RwLockReadGuard<'_, Progress> {
+        self.progress.read()
+    }
+
+    /// Changes the progress, and wakes the callers of [`Self::wait_until`] if `update` returns true.
+    pub fn update_progress_if(&self, update: impl FnOnce(&mut Progress) -> bool) {
+        if self.write_progress(update) {
+            self.notify_progress();
+        }
+    }
+
+    /// Changes the progress, and wakes the callers of [`Self::wait_until`].
+    pub fn update_progress<T>(&self, update: impl FnOnce(&mut Progress) -> T) -> T {
+        let result = self.write_progress(update);
+        self.notify_progress();
+        result
+    }
+
+    /// The only writer of `progress`, so that no change of the finalized block or of the commitment lacks its signal.
+    fn write_progress<T>(&self, update: impl FnOnce(&mut Progress) -> T) -> T {
+        let get_versions = |progress: &Progress| {
+            let executed_number = progress.find_executed_record().map(|(_, state)| state.header().number);
+            (progress.finalized().map(|block| block.state.header().number), (progress.reorg_count(), executed_number))
+        };
+        let mut progress = self.progress.write();
+        let (old_finalized, old_commitment) = get_versions(&progress);
+        let result = update(&mut progress);
+        let (finalized, commitment) = get_versions(&progress);
+        drop(progress);
+        if let Some(number) = finalized.filter(|_| finalized != old_finalized) {
+            self.finalized_number.send_replace(number);
+        }
+        if commitment != old_commitment {
+            self.commitment_changed.notify_waiters();
+        }
+        result
+    }
+
+    /// Wakes the callers of [`Self::wait_until`], whose conditions can also read block reports and cached batches.
+    pub fn notify_progress(&self) {
+        self.progress_changed.notify_waiters();
+    }
+
+    /// Waits until `find` returns a value.
+    pub async fn wait_until<T>(&self, mut find: impl FnMut(&Progress) -> Option<T>) -> T {
+        wait_until(&self.progress_changed, || find(&self.progress.read())).await
+    }
+
+    /// Completes at the next change of [`Progress::find_executed_record`], or at the next reorg.
+    pub fn wait_for_commitment(&self) -> Notified<'_> {
+        self.commitment_changed.notified()
+    }
+
+    pub fn subscribe_finalized(&self) -> watch::Receiver<u64> {
+        self.finalized_number.subscribe()
+    }
+
+    pub fn apply_base_checkpoint(&self, header: BlockRef, chain: Inclusion<ChainRecord>) {
+        let record = BaseRecord { header, chain, received_at: self.node.runtime.now() };
+        self.update_progress(|progress| progress.apply_base_checkpoint(record));
+    }
+
+    pub fn apply_base_event(&self, event: &BaseEvent, is_feed_stale: bool) {
+        self.update_progress_if(|progress| {
+            let has_changed = progress.apply_base_event(self.index, event, self.node.runtime.now());
+            if is_feed_stale {
+                progress.require_catch_up();
+            }
+            has_changed
+        });
+    }
+
+    /// Replaces everything that the node has executed by `block`, which is on the disk.
+    pub fn reset_state(&self, block: FinalizedBlock) {
+        self.update_progress(|progress| progress.reset_state(Some(block)));
+    }
+
+    pub(super) fn set_history(&self, history: ChainHistory) {
+        self.history.get_or_init(|| history);
+    }
+
+    pub fn check_ready(&self) -> Result<(), NotReady> {
+        self.node.base.check_feed()?;
+        self.progress.read().check_ready(self.id, self.node.runtime.now())
+    }
+
+    pub fn get_history(&self) -> Result<&ChainHistory, NotReady> {
+        self.history.get().ok_or(NotReady::Loading { chain: self.id })
+    }
+
+    pub fn get_finalized_state(&self) -> Result<ChainState, NotReady> {
+        self.check_ready()?;
+        self.progress.read().finalized().map(|block| block.state.clone()).ok_or(NotReady::Loading { chain: self.id })
+    }
+
+    pub fn get_pending_state(&self) -> Result<ChainState, NotReady> {
+        self.check_ready()?;
+        self.get_tip_state().ok_or(NotReady::Loading { chain: self.id })
+    }
+
+    /// Returns the state after the newest executed block, whether or not the chain is ready.
+    pub fn get_tip_state(&self) -> Option<ChainState> {
+        self.progress.read().get_tip_state().cloned()
+    }
+
+    /// Returns whether the registry at the base head counts this node's attestations.
+    pub fn is_verifier(&self) -> bool {
+        let head = self.node.base.get_head();
+        let spec = head.registry.chains.get(usize::from(self.index.0));
+        spec.is_some_and(|spec| spec.verifiers.contains(&self.node.network.node_id()))
+    }
+
+    /// Returns the chain's batchers, by preference.
+    pub fn list_batchers(&self) -> Vec<NodeId> {
+        let registry = self.node.get_registry();
+        registry.iter_batchers(&registry.chains[usize::from(self.index().0)]).collect()
+    }
+
+    /// Returns the members of the chain's storage group.
+    pub fn get_storage_group(&self) -> Vec<NodeId> {
+        let registry = self.node.get_registry();
+        let spec = &registry.chains[usize::from(self.index().0)];
+        registry.storage_groups.get(usize::from(spec.storage_group)).cloned().unwrap_or_default()
+    }
+
+    /// Builds block 0 from the allocation file. It blocks on the disk.
+    pub fn build_genesis_state(&self) -> Result<ChainState, Halt> {
+        let registry = self.node.get_registry();
+        let (_, spec) = registry.find_chain(self.id()).ok_or(GenesisError::UnknownChain(self.id()))?;
+        let allocation = (self.node.config.load_allocation)(spec).map_err(Halt::Allocation)?;
+        let (network_id, budget) = (self.node.network.network_id(), Some(self.node.state_budget.clone()));
+        Ok(ChainState::from_genesis_with_budget(network_id, &registry, self.id(), &allocation, budget)?)
+    }
+}

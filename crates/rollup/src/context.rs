@@ -1,0 +1,93 @@
+//! The environment that every service of a process reads: its settings, its peers and the base layer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_follower::BaseClient;
+use interlane_merkle::MemoryBudget;
+use interlane_network::Network;
+use interlane_primitives::{ChainId, NodeId, Parameters, Registry};
+use interlane_runtime::Runtime;
+use rand::seq::SliceRandom;
+use tokio::sync::{Notify, watch};
+
+use crate::base::BaseMonitor;
+use crate::headers::FinalizedHeaders;
+use crate::{Config, StorageError};
+
+/// It holds no chain and no service, so it gives a service no access to another one.
+pub(crate) struct NodeContext {
+    pub runtime: Runtime,
+    pub network: Network,
+    pub config: Config,
+    pub parameters: Parameters,
+    pub base_client: BaseClient,
+    pub base: BaseMonitor,
+    pub headers: Arc<FinalizedHeaders>,
+    pub state_budget: Arc<MemoryBudget>,
+    registry: watch::Sender<Arc<Registry>>,
+}
+
+impl NodeContext {
+    pub fn new(network: &Network, base_client: BaseClient, config: Config) -> Result<Self, StorageError> {
+        let runtime = network.runtime();
+        Ok(Self {
+            runtime: runtime.clone(),
+            network: network.clone(),
+            parameters: config.genesis.parameters,
+            base: BaseMonitor::new(runtime.clone(), base_client.light_client()),
+            headers: Arc::new(FinalizedHeaders::new(base_client.clone())),
+            base_client,
+            state_budget: crate::state_memory::start_budget(runtime, config.state_memory_bytes)?,
+            registry: watch::Sender::new(Arc::new(config.genesis.registry.clone())),
+            config,
+        })
+    }
+
+    /// Returns the finalized registry.
+    pub fn get_registry(&self) -> Arc<Registry> {
+        self.registry.borrow().clone()
+    }
+
+    pub fn subscribe_registry(&self) -> watch::Receiver<Arc<Registry>> {
+        self.registry.subscribe()
+    }
+
+    /// Publishes the finalized `registry`, which the hosted chains must already match.
+    pub fn publish_registry(&self, registry: Arc<Registry>) {
+        self.registry.send_replace(registry);
+    }
+
+    /// Returns the chains that the finalized registry assigns to this node.
+    pub fn list_hosted_ids(&self) -> Vec<ChainId> {
+        let (registry, node_id) = (self.get_registry(), self.network.node_id());
+        registry.chains.iter().filter(|spec| registry.is_chain_node(spec, node_id)).map(|spec| spec.id).collect()
+    }
+
+    /// Returns the operators and verifiers of `chain` in random order.
+    pub fn shuffle_chain_nodes(&self, chain: ChainId) -> Vec<NodeId> {
+        let registry = self.get_registry();
+        let mut nodes =
+            registry.find_chain(chain).map_or(Vec::new(), |(_, spec)| [&spec.verifiers[..], &spec.operators].concat());
+        nodes.shuffle(&mut self.runtime.create_rng());
+        nodes
+    }
+}
+
+/// Waits until `find` returns a value, and calls it again after each [`Notify::notify_waiters`] of `changed`.
+///
+/// A `watch` channel would wake its receivers in an order that a simulation's seed does not fix.
+pub(crate) async fn wait_until<T>(changed: &Notify, mut find: impl FnMut() -> Option<T>) -> T {
+    loop {
+        let notified = changed.notified();
+        if let Some(value) = find() {
+            return value;
+        }
+        notified.await;
+    }
+}
+
+/// Records the duration of one stage of a payment's path.
+pub(crate) fn record_stage(stage: &'static str, duration: Duration) {
+    metrics::histogram!("interlane_stage_seconds", "stage" => stage).record(duration);
+}
