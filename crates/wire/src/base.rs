@@ -20,6 +20,7 @@ crate::define_methods! {
     104: GetBlocks => Vec<Block>,
     105: ListSettlementSnapshots => Vec<SnapshotInfo>,
     106: GetSettlementSnapshot => SettlementSnapshot,
+    107: GetRegistryProof => Option<Checkpoint>,
     110: PostSlots => (),
     111: PostAttestation => (),
     112: PostEpochVote => (),
@@ -122,6 +123,14 @@ pub struct Checkpoint {
     pub registry: Option<Arc<Registry>>,
 }
 
+/// Call, which every node answers: a checkpoint without chains that proves the newest registry that the node knows.
+///
+/// The answer is `None` unless that registry has more than `known_change_count` changes.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetRegistryProof {
+    pub known_change_count: u64,
+}
+
 /// Call: the canonical headers that end in `last`, newest first. The answer may be shorter than `count`.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetHeaders {
@@ -158,7 +167,7 @@ impl SnapshotInfo {
     }
 }
 
-/// Call, from validators only: one listed snapshot, other than the oldest.
+/// Call, from validators only: one listed snapshot.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetSettlementSnapshot {
     pub height: Height,
@@ -168,7 +177,7 @@ pub struct GetSettlementSnapshot {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SettlementSnapshot {
     pub state: Bytes,
-    /// The newest certified block at or below the snapshot, from which the caller's log continues.
+    /// The newest certified log entry at or below the snapshot, from which the caller's log continues.
     pub log_floor: CertifiedHeader,
 }
 

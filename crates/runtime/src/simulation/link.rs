@@ -47,12 +47,21 @@ impl Default for LinkConfig {
     }
 }
 
+/// A host's network interface, whose bandwidth all of its connections share.
+pub(super) struct Interface {
+    pub bits_per_second: u64,
+    /// For sending and for receiving.
+    pub busy_until: [Duration; 2],
+}
+
 #[derive(Default)]
 pub(super) struct LinkState {
     pub default_config: LinkConfig,
     pub configs: BTreeMap<Route, LinkConfig>,
     pub blocked_routes: BTreeSet<Route>,
     pub isolated_hosts: BTreeSet<String>,
+    /// By host.
+    pub interfaces: BTreeMap<String, Interface>,
     /// The host and the accept queue of each address.
     listeners: BTreeMap<String, (Weak<Process>, mpsc::Sender<Socket>)>,
 }
@@ -83,6 +92,19 @@ impl Links {
             None if route.0 == route.1 => LinkConfig { latency: Duration::ZERO, ..LinkConfig::default() },
             None => state.default_config,
         }
+    }
+
+    /// Queues `byte_count` bytes on the interfaces of `route`, and returns the time until both have passed them.
+    fn reserve_bandwidth(&self, route: &Route, byte_count: usize, now: Duration) -> Duration {
+        let (mut state, mut end_time) = (self.state.lock(), now);
+        for (direction, host) in [&route.0, &route.1].into_iter().enumerate().filter(|_| route.0 != route.1) {
+            if let Some(Interface { bits_per_second, busy_until }) = state.interfaces.get_mut(host) {
+                let duration = Duration::from_secs_f64(8.0 * byte_count as f64 / *bits_per_second as f64);
+                busy_until[direction] = busy_until[direction].max(now) + duration;
+                end_time = end_time.max(busy_until[direction]);
+            }
+        }
+        end_time - now
     }
 
     fn is_blocked(&self, route: &Route) -> bool {
@@ -157,7 +179,12 @@ impl PipeWriter {
         if bytes.is_empty() {
             return Ok(());
         }
-        let config = self.process.environment.links.get_config(&self.route);
+        let links = &self.process.environment.links;
+        let transfer_time = links.reserve_bandwidth(&self.route, bytes.len(), self.process.get_elapsed_time());
+        if !transfer_time.is_zero() {
+            self.process.sleep(transfer_time).await;
+        }
+        let config = links.get_config(&self.route);
         let delay = {
             let mut rng = self.process.environment.rng.lock();
             if rng.random_bool(config.reset_ratio) {

@@ -186,6 +186,16 @@ impl Simulation {
         self.0.environment.links.update(|links| links.configs.insert((source.into(), destination.into()), config));
     }
 
+    /// Limits what `host` sends, and what it receives, to `bits_per_second`. `None` removes the limit.
+    pub fn set_bandwidth(&self, host: &str, bits_per_second: Option<u64>) {
+        self.0.environment.links.update(|links| match bits_per_second {
+            Some(bits_per_second) => links
+                .interfaces
+                .insert(host.into(), link::Interface { bits_per_second, busy_until: Default::default() }),
+            None => links.interfaces.remove(host),
+        });
+    }
+
     /// Holds back everything that `source` sends to `destination`, as TCP does during a one-way partition.
     pub fn set_link_blocked(&self, source: &str, destination: &str, is_blocked: bool) {
         let route = (source.to_owned(), destination.to_owned());
