@@ -22,7 +22,8 @@ pub(crate) async fn apply_log(validator: Arc<Validator>) {
         let Ok(entry) = validator.runtime().timeout(BACKFILL_TIMEOUT, validator.log.wait_for_entry(log_index)).await
         else {
             if validator.log.get_tip_index() >= log_index {
-                validator.import_snapshot_if_pruned(log_index).await;
+                let wait_duration = validator.runtime().now() - validator.get_head().applied_at;
+                validator.import_snapshot_if_pruned(log_index, wait_duration).await;
             }
             continue;
         };

@@ -112,6 +112,7 @@ pub async fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> 
         archive_writes,
         archive_readers: Semaphore::new(ARCHIVE_READER_COUNT),
         genesis,
+        config: config.clone(),
     });
     proposal_handler.0.get_or_init(|| validator.clone());
     server::register_handlers(&validator);

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use interlane_primitives::{ChainIndex, Height};
+use interlane_primitives::{ChainIndex, Height, Registry};
 use interlane_settlement::Settlement;
 use interlane_storage::fetch_rebuild_height;
 
@@ -14,26 +14,31 @@ use crate::validator::Validator;
 /// Prunes the blocks that are older than `retention_ms` and that no chain needs to be rebuilt.
 pub(crate) async fn enforce_retention(validator: Arc<Validator>, retention_ms: u64) {
     let parameters = validator.genesis.parameters;
-    // The newest snapshot stays above the oldest one, because a joining validator cannot use the oldest.
+    // A joining validator needs a snapshot that f+1 others hold, although each of them prunes at another time.
     let retained_count = retention_ms.div_ceil(parameters.block_time_ms).max(2 * SNAPSHOT_INTERVAL);
-    // Executing an input needs the headers that its proofs may cite.
-    let header_count = parameters.max_unfinalized_blocks + parameters.max_anchor_lag + parameters.proof_window;
     loop {
         validator.runtime().sleep(parameters.block_time() * SNAPSHOT_INTERVAL as u32).await;
         let registry = validator.chain.read().finalized.registry.clone();
-        let rollup_height = fetch_rebuild_height(&validator.network, &registry).await;
         let ledger_height =
             validator.run_blocking(Validator::find_committed_ledger_height).await.unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot read a snapshot, so nothing is pruned");
                 0
             });
-        let height = (rollup_height.min(ledger_height).saturating_sub(header_count))
+        let height = (validator.fetch_prunable_height(&registry, ledger_height).await)
             .min(validator.archive.get_archived_height().saturating_sub(retained_count));
         validator.archive_writes.send(ArchiveWrite::Prune(height - height % SNAPSHOT_INTERVAL)).await.ok();
     }
 }
 
 impl Validator {
+    /// Returns the height up to which no rollup needs blocks, nor a ledger that is rebuilt from `ledger_height`.
+    pub async fn fetch_prunable_height(&self, registry: &Registry, ledger_height: Height) -> Height {
+        let parameters = &self.genesis.parameters;
+        // Executing an input needs the headers that its proofs may cite.
+        let header_count = parameters.max_unfinalized_blocks + parameters.max_anchor_lag + parameters.proof_window;
+        fetch_rebuild_height(&self.network, registry).await.min(ledger_height).saturating_sub(header_count)
+    }
+
     /// Returns the newest snapshot's height if the ledger has committed all of its input up to there, and otherwise 0.
     ///
     /// The ledger has no snapshots in a storage group: every validator holds its committed state.

@@ -26,8 +26,13 @@ pub(crate) fn register_handlers(validator: &Arc<Validator>) {
     serve_on_thread(validator, |validator, peer, ListSettlementSnapshots| {
         validator.check_validator(peer).and_then(|()| validator.list_snapshots())
     });
-    serve_on_thread(validator, |validator, peer, request| {
-        validator.check_validator(peer).and_then(|()| validator.get_snapshot(request))
+    let shared = validator.clone();
+    validator.network.serve_calls(move |peer, request| {
+        let shared = shared.clone();
+        async move {
+            shared.check_validator(peer)?;
+            shared.get_snapshot(request).await
+        }
     });
 
     validator.runtime().spawn(verify_queued_signatures(validator.clone()));

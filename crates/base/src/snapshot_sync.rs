@@ -1,17 +1,19 @@
 //! Joining after the other validators have pruned the entries that this one lacks.
 //!
 //! A header does not commit to the whole settlement state, so a snapshot is trusted when f+1 validators list its hash.
+//! The validator starts no later than a correct one has pruned, so it holds every block that a chain still needs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use interlane_primitives::{Hashable, NodeId, get_fault_tolerance};
+use interlane_log::MAX_CERTIFICATE_DISTANCE;
+use interlane_primitives::{ChainSet, Hashable, Height, NodeId, get_fault_tolerance};
 use interlane_settlement::Settlement;
 use interlane_wire::Refusal;
 use interlane_wire::base::{
-    CertifiedHeader, GetSettlementSnapshot, ListSettlementSnapshots, SettlementSnapshot, SnapshotInfo,
+    CertifiedHeader, ChainFilter, GetSettlementSnapshot, ListSettlementSnapshots, SettlementSnapshot, SnapshotInfo,
 };
 use tokio::sync::Notify;
 
@@ -22,6 +24,8 @@ use crate::validator::{Validator, convert_read_error};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(2);
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a validator that keeps everything waits for one entry from the peers that may not have pruned it.
+const FULL_HISTORY_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_LISTED_SNAPSHOTS: usize = 65_536;
 
 impl Validator {
@@ -31,44 +35,53 @@ impl Validator {
         snapshots.next().into_iter().chain(snapshots.rev().take(MAX_LISTED_SNAPSHOTS)).collect()
     }
 
-    pub fn get_snapshot(&self, request: GetSettlementSnapshot) -> Result<SettlementSnapshot, Refusal> {
+    pub async fn get_snapshot(self: Arc<Self>, request: GetSettlementSnapshot) -> Result<SettlementSnapshot, Refusal> {
         let GetSettlementSnapshot { height } = request;
-        if !height.is_multiple_of(SNAPSHOT_INTERVAL) {
-            return Err(Refusal::Invalid(format!("height {height} is not a multiple of {SNAPSHOT_INTERVAL}")));
+        let heights = self.archive.get_pruned_height()..=self.archive.get_archived_height();
+        if !height.is_multiple_of(SNAPSHOT_INTERVAL) || !heights.contains(&height) {
+            return Err(Refusal::NotFound(format!("the validator has no snapshot at height {height}")));
         }
-        for floor_height in (0..=height).rev().take(SNAPSHOT_INTERVAL as usize) {
-            let record = self.get_header(floor_height)?;
-            if let Some(certificate) = record.certificate {
-                let state = self.archive.read_snapshot(height).map_err(convert_read_error)?.into();
-                return Ok(SettlementSnapshot {
-                    state,
-                    log_floor: CertifiedHeader { header: record.header, certificate },
-                });
-            }
-        }
-        Err(Refusal::NotFound(format!("no block shortly below height {height} has a certificate")))
+        let read_snapshot = move |validator: &Self| {
+            let state = validator.archive.read_snapshot(height)?;
+            let log_index = Settlement::decode_snapshot(&state).map_err(std::io::Error::other)?.header().log_index;
+            Ok((state, log_index))
+        };
+        let (state, log_index) = self.run_query(read_snapshot).await.map_err(convert_read_error)?;
+        let (block, certificate) = (self.log.find_certified_entry(log_index).await)
+            .ok_or_else(|| Refusal::NotFound(format!("no entry shortly below {log_index} has a certificate")))?;
+        let log_floor = CertifiedHeader { header: block.header.clone(), certificate };
+        Ok(SettlementSnapshot { state: state.into(), log_floor })
     }
 
-    /// Continues from a snapshot if f+1 validators no longer have the entry at `missing_index`.
-    ///
-    /// It takes the oldest usable one, so that replacing validators in turn does not shorten the network's history.
-    pub async fn import_snapshot_if_pruned(&self, missing_index: u64) {
-        let validators = &self.genesis.validators;
-        let threshold = get_fault_tolerance(validators.len()) + 1;
-        let calls = validators.iter().map(|&peer| self.network.call(peer, &ListSettlementSnapshots, LIST_TIMEOUT));
+    /// Continues from the oldest usable snapshot if f+1 validators no longer have the entry at `missing_index`, which
+    /// this one has awaited for `wait_duration`.
+    pub async fn import_snapshot_if_pruned(&self, missing_index: u64, wait_duration: Duration) {
+        let threshold = get_fault_tolerance(self.genesis.validators.len()) + 1;
+        let peers: Vec<_> = self.iter_peers().collect();
+        let calls = peers.iter().map(|&peer| self.network.call(peer, &ListSettlementSnapshots, LIST_TIMEOUT));
         let mut holders = BTreeMap::<SnapshotInfo, BTreeSet<NodeId>>::new();
-        let mut pruned_count = 0;
-        for (&peer, answer) in validators.iter().zip(join_all(calls).await) {
-            let Ok([oldest, later @ ..]) = answer.as_deref() else { continue };
-            pruned_count += usize::from(oldest.log_index >= missing_index);
-            for info in later.iter().take(MAX_LISTED_SNAPSHOTS).filter(|info| info.log_index >= missing_index) {
+        let mut pruned_heights = Vec::new();
+        for (&peer, answer) in peers.iter().zip(join_all(calls).await) {
+            let Ok(snapshots @ [oldest, ..]) = answer.as_deref() else { continue };
+            pruned_heights.extend((oldest.log_index >= missing_index).then_some(oldest.height));
+            for info in snapshots.iter().take(1 + MAX_LISTED_SNAPSHOTS).filter(|info| info.log_index >= missing_index) {
                 holders.entry(*info).or_default().insert(peer);
             }
         }
-        if pruned_count < threshold {
+        let may_get_full_history = pruned_heights.len() < peers.len() && wait_duration < FULL_HISTORY_TIMEOUT;
+        if pruned_heights.len() < threshold || (self.config.retention_ms.is_none() && may_get_full_history) {
             return;
         }
+        // One of the f+1 validators that have pruned most is correct, so no chain needs the blocks up to this height.
+        pruned_heights.sort_unstable();
+        let safe_height = pruned_heights[pruned_heights.len() - threshold];
         for (info, peers) in holders.into_iter().filter(|(_, peers)| peers.len() >= threshold) {
+            if info.height > safe_height && info.height > self.fetch_skippable_height().await {
+                return tracing::warn!(
+                    height = info.height,
+                    "a chain may need blocks below the oldest usable snapshot"
+                );
+            }
             for peer in peers {
                 match self.download_snapshot(peer, info).await {
                     Ok((settlement, log_floor)) => return self.install_snapshot(settlement, log_floor).await,
@@ -76,6 +89,13 @@ impl Validator {
                 }
             }
         }
+    }
+
+    /// Returns a height up to which the storage groups confirm that no rollup needs the blocks.
+    async fn fetch_skippable_height(&self) -> Height {
+        let Ok(state) = self.client.fetch_latest_state(&ChainFilter::Only(ChainSet::default())).await else { return 0 };
+        let ledger_height = state.header.block().height.saturating_sub(SNAPSHOT_INTERVAL);
+        self.fetch_prunable_height(&state.registry, ledger_height).await
     }
 
     async fn download_snapshot(
@@ -89,7 +109,7 @@ impl Validator {
         if hash != info.hash {
             return Err(format!("wrong snapshot hash: expected {}, actual {hash}", info.hash));
         }
-        if info.log_index.checked_sub(floor_index).is_none_or(|distance| distance >= SNAPSHOT_INTERVAL) {
+        if info.log_index.checked_sub(floor_index).is_none_or(|distance| distance > MAX_CERTIFICATE_DISTANCE) {
             return Err(format!("log floor {floor_index} is not shortly below log index {}", info.log_index));
         }
         (self.client.light_client().verify_certificate(log_floor.header.compute_hash(), &log_floor.certificate))

@@ -8,12 +8,13 @@ use std::time::Duration;
 use interlane_follower::BaseClient;
 use interlane_log::Log;
 use interlane_network::Network;
-use interlane_primitives::{ChainId, Genesis, Hash, Hashable, Height};
+use interlane_primitives::{ChainId, Genesis, Hash, Hashable, Height, NodeId};
 use interlane_runtime::{Instant, Runtime};
 use interlane_wire::Refusal;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore, mpsc};
 
+use crate::Config;
 use crate::archive::{Archive, HeaderRecord};
 use crate::archiver::ArchiveWrite;
 use crate::branch::Branch;
@@ -40,6 +41,7 @@ pub(crate) struct Progress {
 pub(crate) struct Validator {
     pub network: Network,
     pub genesis: Arc<Genesis>,
+    pub config: Config,
     pub client: BaseClient,
     pub log: Log,
     pub chain: RwLock<Chain>,
@@ -63,6 +65,11 @@ impl Validator {
 
     pub fn ledger_id(&self) -> ChainId {
         self.genesis.registry.chains[0].id
+    }
+
+    /// Returns the other validators.
+    pub fn iter_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.genesis.validators.iter().copied().filter(|&peer| peer != self.network.node_id())
     }
 
     pub fn get_head(&self) -> Arc<Branch> {

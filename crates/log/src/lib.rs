@@ -33,6 +33,9 @@ use crate::progress::Progress;
 /// The log is pruned in sections of this many entries. It is part of the stored format.
 pub const ENTRIES_PER_SECTION: u64 = 1024;
 
+/// How far [`Log::find_certified_entry`] searches.
+pub const MAX_CERTIFICATE_DISTANCE: u64 = 255;
+
 /// The settings of one validator's replica of the log.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -118,6 +121,16 @@ impl Log {
         Some(CommittedEntry { block: entry?.inner().block.clone(), certificate })
     }
 
+    /// Returns the newest entry at or shortly below `index` that has a certificate, to which a peer can skip.
+    pub async fn find_certified_entry(&self, index: u64) -> Option<(Arc<Block>, Bytes)> {
+        for index in (index.saturating_sub(MAX_CERTIFICATE_DISTANCE)..=index).rev() {
+            if let CommittedEntry { block, certificate: Some(certificate) } = self.get_entry(index).await? {
+                return Some((block, certificate));
+            }
+        }
+        None
+    }
+
     /// Waits for entry `index`. It never comes if every validator has pruned it.
     pub async fn wait_for_entry(&self, index: u64) -> CommittedEntry {
         let mut tip_index = self.progress.tip_index.subscribe();
@@ -150,8 +163,10 @@ impl Log {
         Ok(())
     }
 
-    /// Deletes the whole sections below `index`. The newest few entries are always kept.
+    /// Deletes the whole sections below `index`, except the newest few entries and those that
+    /// [`Self::find_certified_entry`] needs for `index`.
     pub fn prune_below(&self, index: u64) {
+        let index = index.saturating_sub(MAX_CERTIFICATE_DISTANCE);
         self.marshal.prune(Height::new(index.min(self.progress.acknowledged_index.load(Ordering::Relaxed))));
     }
 }

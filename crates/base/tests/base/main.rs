@@ -5,5 +5,6 @@ mod commitments;
 mod epochs;
 mod forced;
 mod lying_validators;
+mod rebuilds;
 mod recovery;
 mod reorgs;
