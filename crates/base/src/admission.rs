@@ -107,10 +107,10 @@ impl Validator {
 
     pub fn admit_ledger_transactions(&self, peer: NodeId, request: PostLedgerTransactions) -> Result<(), Refusal> {
         self.check_validator(peer)?;
+        let head = self.get_head();
         let admit_transaction = |raw| {
             let transaction = LedgerTransaction::decode(peer, raw, self.ledger_id()).map_err(refuse_invalid)?;
-            let is_pooled = self.pools.forced.lock().insert_transaction(transaction);
-            is_pooled.then_some(()).ok_or_else(|| Refusal::Unavailable("the ledger transaction pool is full".into()))
+            self.pools.forced.lock().insert_transaction(transaction, &head.settlement)
         };
         apply_to_all(request.0, admit_transaction)
     }

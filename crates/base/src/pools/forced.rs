@@ -6,14 +6,19 @@ use std::sync::Arc;
 use interlane_channel::DeliveryPool;
 use interlane_execution::{ForcedItem, TransactionError, UnrecoveredTransaction};
 use interlane_primitives::limits::{MAX_BODY_BYTES, MAX_FORCED_BYTES, MAX_FORCED_GAS};
-use interlane_primitives::{Address, BlockRef, Bytes, ChainId, ForcedBatch, Item, NodeId, Usage, codec};
+use interlane_primitives::{Address, BlockRef, Bytes, ChainId, ChainIndex, ForcedBatch, Item, NodeId, Usage, codec};
 use interlane_settlement::{BlockBuilder, Settlement};
+use interlane_wire::Refusal;
 
 use crate::branch::{Branch, PostedItems};
 use crate::chain::CommittedBlock;
 
-/// The transactions that one validator's ledger node has admitted.
-const MAX_ORIGIN_BYTES: usize = 16 << 20;
+/// The transactions that one validator's ledger node has admitted, and that force no item.
+const MAX_LEDGER_BYTES: usize = 16 << 20;
+/// Its transactions that force an item into one rollup. They wait for as long as that rollup does not commit.
+const MAX_ROLLUP_BYTES: usize = 4 << 20;
+/// Its transactions for all rollups. Past this, a rollup can still have one.
+const MAX_ALL_ROLLUPS_BYTES: usize = 32 << 20;
 const MAX_DELIVERY_POOL_BYTES: usize = 32 << 20;
 /// All chains' forced items in one block.
 const BLOCK_BYTES: u64 = MAX_BODY_BYTES as u64 / 4;
@@ -36,13 +41,46 @@ impl LedgerTransaction {
         let transaction = UnrecoveredTransaction::decode(raw.clone(), ledger)?.with_sender(Address::ZERO);
         Ok(Self { origin, raw, gas_limit: transaction.gas_limit, forced: transaction.validate_for_ledger()? })
     }
+
+    /// A call that names no rollup reverts on the ledger, and forces nothing.
+    fn find_forced_item(&self, settlement: &Settlement) -> Option<&ForcedItem> {
+        let is_rollup = |chain| settlement.find_chain(chain).is_some_and(|index| index != ChainIndex::LEDGER);
+        self.forced.as_ref().filter(|forced| is_rollup(forced.chain))
+    }
+}
+
+/// The bytes that one origin has in the pool, by the rollup that they force an item into.
+#[derive(Default)]
+struct OriginQuota {
+    target_bytes: BTreeMap<Option<ChainId>, usize>,
+    all_rollups_bytes: usize,
+}
+
+impl OriginQuota {
+    /// Returns `false`, and reserves nothing, if the quota of `target` is full.
+    fn reserve_bytes(&mut self, target: Option<ChainId>, byte_count: usize) -> bool {
+        let target_bytes = self.target_bytes.entry(target).or_default();
+        let rollup_bytes = target.map_or(0, |_| byte_count);
+        let has_capacity = *target_bytes + byte_count <= target.map_or(MAX_LEDGER_BYTES, |_| MAX_ROLLUP_BYTES)
+            && (target.is_none() || *target_bytes == 0 || self.all_rollups_bytes + byte_count <= MAX_ALL_ROLLUPS_BYTES);
+        if has_capacity {
+            *target_bytes += byte_count;
+            self.all_rollups_bytes += rollup_bytes;
+        }
+        has_capacity
+    }
+
+    fn release_bytes(&mut self, target: Option<ChainId>, byte_count: usize) {
+        self.target_bytes.entry(target).and_modify(|target_bytes| *target_bytes -= byte_count);
+        self.all_rollups_bytes -= target.map_or(0, |_| byte_count);
+    }
 }
 
 pub(crate) struct ForcedPool {
-    /// In order of arrival, which keeps each sender's nonces in order.
-    transactions: VecDeque<LedgerTransaction>,
+    /// In order of arrival, which keeps each sender's nonces in order. Each has the target whose quota it uses.
+    transactions: VecDeque<(LedgerTransaction, Option<ChainId>)>,
     known_transactions: HashSet<Bytes>,
-    origin_bytes: BTreeMap<NodeId, usize>,
+    quotas: BTreeMap<NodeId, OriginQuota>,
     /// Its consumed counts are finalized ones. Proposals take from a copy, so it never has a range in flight.
     pub deliveries: DeliveryPool,
 }
@@ -52,22 +90,26 @@ impl Default for ForcedPool {
         Self {
             transactions: VecDeque::new(),
             known_transactions: HashSet::new(),
-            origin_bytes: BTreeMap::new(),
+            quotas: BTreeMap::new(),
             deliveries: DeliveryPool::new(MAX_DELIVERY_POOL_BYTES, u64::MAX),
         }
     }
 }
 
 impl ForcedPool {
-    /// Returns `false` if the origin's quota is full. The ledger node then submits the transaction again.
-    pub fn insert_transaction(&mut self, transaction: LedgerTransaction) -> bool {
-        let origin_bytes = self.origin_bytes.entry(transaction.origin).or_default();
-        let has_capacity = *origin_bytes + transaction.raw.len() <= MAX_ORIGIN_BYTES;
-        if has_capacity && self.known_transactions.insert(transaction.raw.clone()) {
-            *origin_bytes += transaction.raw.len();
-            self.transactions.push_back(transaction);
+    /// Fails if the origin's quota for the transaction's target is full. The ledger node then submits it again.
+    pub fn insert_transaction(&mut self, transaction: LedgerTransaction, head: &Settlement) -> Result<(), Refusal> {
+        if self.known_transactions.contains(&transaction.raw) {
+            return Ok(());
         }
-        has_capacity
+        let target = transaction.find_forced_item(head).map(|forced| forced.chain);
+        if !self.quotas.entry(transaction.origin).or_default().reserve_bytes(target, transaction.raw.len()) {
+            let chain = target.unwrap_or(head.registry().chains[0].id);
+            return Err(Refusal::Unavailable(format!("the pool of ledger transactions for chain {chain} is full")));
+        }
+        self.known_transactions.insert(transaction.raw.clone());
+        self.transactions.push_back((transaction, target));
+        Ok(())
     }
 
     /// Adds what the branch `parent` has not posted.
@@ -121,29 +163,28 @@ impl ForcedPool {
     fn select_transactions(&self, selection: &mut Selection, parent: &Branch) {
         let ledger = parent.settlement.registry().chains[0].id;
         let posted: HashSet<_> = parent.posted.iter().flat_map(|items| &items.ledger_transactions).collect();
-        let pending = self.transactions.iter().filter(|transaction| !posted.contains(&transaction.raw));
+        let transactions = self.transactions.iter().map(|(transaction, _)| transaction);
+        // What waits for a stopped rollup is not hashed for each block, and earns its origin no share.
+        let pending: Vec<_> = transactions
+            .filter(|transaction| selection.has_target_capacity(transaction) && !posted.contains(&transaction.raw))
+            .collect();
         let mut origin_usages: BTreeMap<_, _> =
-            pending.clone().map(|transaction| (transaction.origin, Usage::default())).collect();
+            pending.iter().map(|transaction| (transaction.origin, Usage::default())).collect();
         let (capacity, origin_count) = (selection.get_capacity(ledger), origin_usages.len().max(1) as u64);
         let share = Usage { bytes: capacity.bytes / origin_count, gas: capacity.gas / origin_count };
         for transaction in pending {
             let origin_usage = origin_usages.entry(transaction.origin).or_default();
-            if !origin_usage.fits_within(share) {
+            if !origin_usage.fits_within(share) || !selection.has_target_capacity(transaction) {
                 continue;
             }
             let item = Item::Transaction(transaction.raw.clone());
-            // A call that names no rollup reverts on the ledger, and forces nothing.
-            let forced = (transaction.forced.as_ref())
-                .filter(|forced| forced.chain != ledger && parent.settlement.find_chain(forced.chain).is_some());
+            let forced = transaction.find_forced_item(&parent.settlement);
             let forced_usage = forced.map(|forced| measure_item(&forced.item, forced.declared_gas)).unwrap_or_default();
             let usage = measure_item(&item, transaction.gas_limit).saturating_add(Usage { gas: 0, ..forced_usage });
             if !usage.fits_within(selection.get_capacity(ledger)) {
                 break;
             }
             if let Some(forced) = forced {
-                if !forced_usage.fits_within(selection.get_capacity(forced.chain)) {
-                    continue;
-                }
                 selection.add_item(forced.chain, forced.item.clone(), forced.declared_gas);
             }
             selection.add_item(ledger, item, transaction.gas_limit);
@@ -157,11 +198,11 @@ impl ForcedPool {
         let heights = first.header.height..=last.header.height;
         for items in head.posted.iter().filter(|items| heights.contains(&items.height)) {
             consume_ranges(&mut self.deliveries, items);
-            self.transactions.retain(|LedgerTransaction { origin, raw, .. }| {
+            self.transactions.retain(|(LedgerTransaction { origin, raw, .. }, target)| {
                 let is_finalized = items.ledger_transactions.contains(raw);
                 if is_finalized {
                     self.known_transactions.remove(raw);
-                    self.origin_bytes.entry(*origin).and_modify(|byte_count| *byte_count -= raw.len());
+                    self.quotas.entry(*origin).or_default().release_bytes(*target, raw.len());
                 }
                 !is_finalized
             });
@@ -197,6 +238,13 @@ impl Selection<'_> {
         let used = self.batches.get(&chain).map_or(EMPTY_BATCH_USAGE, |(_, usage)| *usage);
         let capacity = limit.unwrap_or_default().saturating_sub(used);
         Usage { bytes: capacity.bytes.min(self.remaining_bytes), ..capacity }
+    }
+
+    /// Returns whether the item that `transaction` pays for, if any, fits the batch of its rollup.
+    fn has_target_capacity(&self, transaction: &LedgerTransaction) -> bool {
+        transaction.find_forced_item(self.parent).is_none_or(|forced| {
+            measure_item(&forced.item, forced.declared_gas).fits_within(self.get_capacity(forced.chain))
+        })
     }
 
     fn add_item(&mut self, chain: ChainId, item: Item, gas: u64) {

@@ -8,7 +8,7 @@ use alloy_sol_types::SolCall;
 use interlane_channel::{Channels, ChannelsUpdater, MemoryOutboxStore, build_delivery};
 use interlane_execution::abi::{GATEWAY_ADDRESS, IGateway};
 use interlane_execution::{UnsignedTransaction, Wallet};
-use interlane_follower::BaseBlock;
+use interlane_follower::{BaseBlock, BaseView};
 use interlane_primitives::{Address, Bytes, ChainId, ChainIndex, Hash, Item, Message, QueueEntries, QueueKind};
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
@@ -22,7 +22,7 @@ pub const LEDGER: ChainId = TestNetwork::LEDGER;
 const PROPAGATION_DELAY: Duration = Duration::from_millis(10);
 
 pub fn sign_transaction(chain: ChainId, nonce: u64, to: Address, input: Vec<u8>) -> Bytes {
-    let gas_limit = if chain == LEDGER { 8_000_000 } else { 21_000 };
+    let gas_limit = if chain == LEDGER { 8_000_000 } else { 21_000 + 10 * input.len() as u64 };
     let fields =
         UnsignedTransaction { chain, nonce, gas_limit, to: Some(to), input: input.into(), ..Default::default() };
     Wallet::from_private_key(Hash::repeat_byte(1)).unwrap().sign_transaction(fields)
@@ -177,4 +177,47 @@ fn flood_from_one_validator_does_not_delay_the_transactions_of_another() {
         let items = list_forced_items(&cluster, LEDGER).await;
         assert!(items.len() < 150 && items.contains(&Item::Transaction(transaction)));
     });
+}
+
+#[test]
+fn forced_transactions_for_a_stopped_rollup_delay_no_other_chain() {
+    Simulation::run(5, |simulation| async move {
+        let mut keys = TestNetwork::new(2);
+        keys.genesis.parameters.max_uncommitted.bytes = 2 << 20;
+        let mut cluster = Cluster::start_with(simulation, keys, Default::default()).await;
+        let force_transaction = |chain: ChainId, nonce: u64, byte_count: usize| {
+            let transaction = sign_transaction(chain, nonce, Address::ZERO, vec![0; byte_count]).into();
+            let call = IGateway::forceTransactionCall { chainId: chain.0, transaction };
+            sign_transaction(LEDGER, nonce, GATEWAY_ADDRESS, call.abi_encode())
+        };
+        let post_transactions = |cluster: &Cluster, transactions| {
+            cluster.validators[&0].1.broadcast(cluster.client.validators(), &PostLedgerTransactions(transactions));
+        };
+        // The rollup never commits, so its cap fills first, and then the pool.
+        for first_nonce in (0..250).step_by(25) {
+            let nonces = first_nonce..first_nonce + 25;
+            post_transactions(&cluster, nonces.map(|nonce| force_transaction(ROLLUP, nonce, 100_000)).collect());
+            cluster.finalize_blocks(3).await;
+            commit_ledger(&mut cluster).await;
+        }
+        let other_rollup = ChainId(ROLLUP.0 + 1);
+        let transfer = sign_transaction(LEDGER, 0, Address::ZERO, vec![0; 110_000]);
+        post_transactions(&cluster, vec![transfer.clone(), force_transaction(other_rollup, 1, 110_000)]);
+
+        cluster.finalize_blocks(3).await;
+        assert!(list_forced_items(&cluster, LEDGER).await.contains(&Item::Transaction(transfer)));
+        assert_eq!(list_forced_items(&cluster, other_rollup).await.len(), 1);
+        assert!((30..50).contains(&list_forced_items(&cluster, ROLLUP).await.len()));
+    });
+}
+
+/// Has the validators attest to all of the ledger's input, which frees its capacity.
+async fn commit_ledger(cluster: &mut Cluster) {
+    let record = *cluster.feed.view().get_record(ChainIndex::LEDGER).unwrap();
+    let mut report = cluster.create_report(Hash::ZERO);
+    (report.commitment.chain, report.commitment.block_number) = (LEDGER, record.input.number);
+    report.commitment.input_hash = record.input.hash;
+    cluster.keys.validators.iter().for_each(|key| cluster.broadcast(&cluster.attest_report(key, &report)));
+    let get_committed_number = |view: &BaseView| view.get_record(ChainIndex::LEDGER).unwrap().commitment.block_number;
+    cluster.wait_until(|view| get_committed_number(view) == record.input.number).await;
 }
