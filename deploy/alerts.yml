@@ -44,6 +44,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: No monitored relayer is running
+      - alert: InterlaneCommitmentsStalled
+        expr: max by (chain) (interlane_base_uncommitted_input_age_seconds) > 15
+        labels: { severity: critical }
+        annotations:
+          summary: "Input of chain {{ $labels.chain }} has waited {{ $value }} s for a commitment; check its verifiers"
       - alert: InterlaneCommitmentsLag
         expr: min by (chain) (interlane_rollup_uncommitted_blocks) > 100
         for: 1m
@@ -71,6 +76,17 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is down or not ready; /ready gives the reason"
+      - alert: InterlaneValidatorClockBehind
+        expr: interlane_base_clock_prevents_votes > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} keeps it from voting; correct it before stopping another validator"
+      - alert: InterlaneValidatorClockOffset
+        expr: abs(interlane_base_clock_offset_seconds) > 1
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from block time by {{ $value }} s"
       - alert: InterlaneNodeRestarts
         expr: changes(interlane_node_start_time_seconds[15m]) > 2
         labels: { severity: warning }

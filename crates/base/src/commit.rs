@@ -74,6 +74,7 @@ impl Validator {
         progress.live_entry_count += u64::from(is_live);
         progress.last_commit_at = now;
         drop(progress);
+        self.clock.lock().observe_committed_block(block.header.timestamp_ms);
         self.head_signal.notify_waiters();
         self.proposals.lock().retain(|&(index, _), _| index > log_index);
         for registry in finalized.iter().filter_map(|block| block.registry.as_ref()) {
@@ -81,6 +82,9 @@ impl Validator {
         }
         if is_live {
             metrics::histogram!("interlane_base_consensus_seconds").record(now - head.applied_at);
+            let arrival_ms = self.runtime().get_unix_time_ms() as f64 - (now - head.applied_at).as_millis() as f64;
+            metrics::gauge!("interlane_base_clock_offset_seconds")
+                .set((arrival_ms - block.header.timestamp_ms as f64) / 1000.0);
             self.record_block_metrics(parent.settlement.header(), &block, &finalized);
         }
         Ok(finalized)

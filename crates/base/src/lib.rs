@@ -9,7 +9,9 @@ mod archive;
 mod archiver;
 mod branch;
 mod chain;
+mod clock;
 mod commit;
+mod commitment_age;
 mod config;
 mod consumed_counts;
 mod paid_items;
@@ -35,6 +37,7 @@ use tokio::sync::{Semaphore, mpsc};
 use crate::archive::Archive;
 use crate::branch::Branch;
 use crate::chain::Chain;
+use crate::clock::BlockClock;
 use crate::pools::Pools;
 use crate::proposals::ProposalHandler;
 use crate::signatures::SignatureCache;
@@ -103,6 +106,7 @@ pub async fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> 
         client,
         log,
         chain: Chain::new(Branch::from_snapshot(settlement, runtime.now())).into(),
+        clock: BlockClock::new(runtime, genesis.parameters.max_clock_skew_ms, genesis.validators.len()).into(),
         proposals: Default::default(),
         progress: Default::default(),
         head_signal: Default::default(),
@@ -119,6 +123,7 @@ pub async fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> 
     runtime.spawn(commit::apply_log(validator.clone()));
     runtime.spawn(archiver::run_archiver(validator.clone(), archive_receiver));
     runtime.spawn(consumed_counts::refresh_consumed_counts(validator.clone()));
+    runtime.spawn(commitment_age::report_commitment_ages(validator.clone()));
     if let Some(retention_ms) = config.retention_ms {
         runtime.spawn(retention::enforce_retention(validator.clone(), retention_ms));
     }

@@ -13,6 +13,9 @@ use crate::branch::Branch;
 use crate::paid_items::find_unserved_chain;
 use crate::validator::Validator;
 
+/// How often a delayed vote checks whether the wall clock has stepped.
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
 /// The validator as the log's application. The log starts first, and the validator abstains until this is set.
 #[derive(Default)]
 pub(crate) struct ProposalHandler(pub OnceLock<Arc<Validator>>);
@@ -40,14 +43,17 @@ impl Validator {
         let runtime = self.runtime();
         let parent = self.apply_ancestry(ancestry).await?.ok()?;
         let earliest_ms = parent.settlement.get_next_interval_ms();
-        // The second bound keeps the block rate when this clock is behind the previous proposer's.
-        let delay = Duration::from_millis(earliest_ms.saturating_sub(runtime.get_unix_time_ms()))
-            .min(parent.applied_at + self.genesis.parameters.block_time() - runtime.now());
+        let lead_ms = earliest_ms.saturating_sub(self.clock.lock().read_time_ms());
+        let is_far_ahead = lead_ms > self.genesis.parameters.max_clock_skew_ms;
+        let slowdown = if is_far_ahead { self.get_slowdown() } else { Duration::ZERO };
+        // The second bound keeps the log going when this clock is behind the parent's timestamp.
+        let delay = Duration::from_millis(lead_ms)
+            .min(parent.applied_at + self.genesis.parameters.block_time() + slowdown - runtime.now());
         if !delay.is_zero() {
             runtime.sleep(delay).await;
         }
         let started_at = runtime.now();
-        let timestamp_ms = runtime.get_unix_time_ms().max(earliest_ms);
+        let timestamp_ms = self.clock.lock().read_time_ms().max(earliest_ms);
         let transition =
             self.pools.build_block(&parent, timestamp_ms, started_at, self.network.key(), &self.signatures).ok()?;
         let (branch, block) = self.extend_branch(&parent, transition);
@@ -62,7 +68,11 @@ impl Validator {
         let (block, parent) = (ancestry.next().await?, ancestry.next().await?);
         let ancestry = futures::stream::iter([block.clone(), parent.clone()]).chain(ancestry);
         let Ok(branch) = self.apply_ancestry(ancestry.boxed()).await? else { return Some(false) };
-        Some(self.check_timestamp(&branch) && check_paid_items(&branch, &block, &parent))
+        if !check_paid_items(&branch, &block, &parent) {
+            return Some(false);
+        }
+        let parent = self.apply_ancestry(futures::stream::iter([parent]).boxed()).await?.ok()?;
+        Some(self.wait_for_timestamp(block.header.timestamp_ms, &parent).await)
     }
 
     async fn wait_until_caught_up(&self) {
@@ -113,17 +123,38 @@ impl Validator {
         self.proposals.lock().insert((branch.log_index(), branch.settlement.head().hash), branch);
     }
 
-    fn check_timestamp(&self, branch: &Branch) -> bool {
-        let lead_ms = branch.settlement.header().timestamp_ms.saturating_sub(self.runtime().get_unix_time_ms());
-        let is_acceptable = lead_ms <= self.genesis.parameters.max_clock_skew_ms;
-        if !is_acceptable {
-            metrics::counter!("interlane_base_future_proposals_total").increment(1);
-            tracing::warn!(
-                lead_ms,
-                "the timestamp of a proposal is ahead of this clock by more than max_clock_skew_ms"
-            );
+    /// Returns how much longer a block interval is while block time is ahead of the clocks, which lets them catch up.
+    fn get_slowdown(&self) -> Duration {
+        self.genesis.parameters.block_time().min(self.config.get_timeout_margin(&self.genesis.parameters) / 2)
+    }
+
+    /// Returns the time until the validator may vote for a child of `parent` with `timestamp_ms`.
+    fn compute_vote_delay(&self, timestamp_ms: u64, parent: &Branch) -> Duration {
+        let parameters = &self.genesis.parameters;
+        let latest_ms = self.clock.lock().read_time_ms().saturating_add(parameters.max_clock_skew_ms);
+        let delay = Duration::from_millis(timestamp_ms.saturating_sub(latest_ms));
+        if timestamp_ms > parent.settlement.get_next_interval_ms() {
+            return delay;
         }
-        is_acceptable
+        // No timestamp is lower, and at this pace block time gains nothing on any clock.
+        delay.min(parent.applied_at + parameters.block_time() + self.get_slowdown() / 2 - self.runtime().now())
+    }
+
+    /// Waits until `timestamp_ms` is acceptable. Returns `false` at once if the view would end before that.
+    async fn wait_for_timestamp(&self, timestamp_ms: u64, parent: &Branch) -> bool {
+        let mut delay = self.compute_vote_delay(timestamp_ms, parent);
+        self.clock.lock().record_proposal(!delay.is_zero());
+        while !delay.is_zero() {
+            if delay > self.log.certification_timeout() {
+                metrics::counter!("interlane_base_future_proposals_total").increment(1);
+                let lead_ms = delay.as_millis() as u64 + self.genesis.parameters.max_clock_skew_ms;
+                tracing::warn!(lead_ms, "the timestamp of a proposal is too far ahead of this clock");
+                return false;
+            }
+            self.runtime().sleep(delay.min(CLOCK_CHECK_INTERVAL)).await;
+            delay = self.compute_vote_delay(timestamp_ms, parent);
+        }
+        true
     }
 }
 

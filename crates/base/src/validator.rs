@@ -19,6 +19,7 @@ use crate::archive::{Archive, HeaderRecord};
 use crate::archiver::ArchiveWrite;
 use crate::branch::Branch;
 use crate::chain::Chain;
+use crate::clock::BlockClock;
 use crate::pools::Pools;
 use crate::signatures::SignatureCache;
 
@@ -45,6 +46,7 @@ pub(crate) struct Validator {
     pub client: BaseClient,
     pub log: Log,
     pub chain: RwLock<Chain>,
+    pub clock: Mutex<BlockClock>,
     /// Valid proposals above the head, by log index and hash.
     pub proposals: Mutex<BTreeMap<(u64, Hash), Arc<Branch>>>,
     pub progress: Mutex<Progress>,
@@ -96,11 +98,13 @@ impl Validator {
         }
     }
 
+    /// Succeeds if the validator could take the place of a peer that fails.
     pub fn get_readiness(&self) -> Result<(), String> {
         if !self.log.is_voting() {
             return Err("the validator is waiting for the other validators before it votes".into());
         }
-        self.check_head_is_current()
+        self.check_head_is_current()?;
+        self.clock.lock().check_votes()
     }
 
     /// Returns the canonical header at `height`.

@@ -88,6 +88,7 @@ pub struct Log {
     progress: Arc<Progress>,
     verifier: Arc<CertificateVerifier>,
     validator_count: usize,
+    certification_timeout: Duration,
 }
 
 impl Log {
@@ -105,9 +106,10 @@ impl Log {
             }
             let verifier = Arc::new(CertificateVerifier::new(network.network_id(), &config.validators));
             let validator_count = config.validators.len();
+            let certification_timeout = config.get_certification_timeout();
             let progress = Arc::new(Progress::default());
             let marshal = engine::start_engine(network, config, application, progress.clone()).await?;
-            Ok(Self { marshal, progress, verifier, validator_count })
+            Ok(Self { marshal, progress, verifier, validator_count, certification_timeout })
         })
     }
 
@@ -141,6 +143,11 @@ impl Log {
             }
             tip_index.changed().await.expect("the handle owns the sender");
         }
+    }
+
+    /// Returns the time after which a view without a certified proposal is skipped.
+    pub fn certification_timeout(&self) -> Duration {
+        self.certification_timeout
     }
 
     /// Returns the highest index that is known to be committed. Entries below it may still be missing.

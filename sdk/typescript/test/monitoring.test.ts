@@ -54,6 +54,15 @@ test("a new relayer reports a backlog from before its start", async (context) =>
   );
 });
 
+test("a validator reports the age of input that its stopped verifiers do not commit", async () => {
+  const { metricsUrl } = network.nodes.find(({ role }) => role === "base")!;
+  const pattern = /^interlane_base_uncommitted_input_age_seconds\{chain="(\d+)"\} (\S+)$/gm;
+  const readAge = async (chainId: number) =>
+    Number([...(await fetchText(`${metricsUrl}/metrics`)).matchAll(pattern)].find((row) => +row[1] === chainId)?.[2]);
+  await waitUntil("an age of 2 s", async () => (await readAge(network.rollups[1].chainId)) >= 2);
+  assert.equal(await readAge(network.base.chainId), 0);
+});
+
 test("a node that has lost the base layer answers 503 with the reason", async () => {
   signalRole("base", "SIGKILL");
   const url = `${network.nodes.find(({ role }) => role === "operator")!.metricsUrl}/ready`;

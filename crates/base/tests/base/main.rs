@@ -1,5 +1,6 @@
 //! Four simulated validators, driven through `wire::base` by the test in the roles of every other node.
 
+mod clocks;
 mod cluster;
 mod commitments;
 mod epochs;

@@ -125,7 +125,7 @@ fn one_wrong_clock_neither_moves_block_time_nor_stops_the_chain() {
                 error_ms <= cluster.keys.genesis.parameters.max_clock_skew_ms,
                 "block time is off by {error_ms} ms"
             );
-            cluster.validators[&0].0.get_readiness().unwrap();
+            assert_eq!(cluster.validators[&0].0.get_readiness().is_ok(), offset_ms > 0, "offset_ms is {offset_ms}");
         }
     });
 }

@@ -1,0 +1,95 @@
+//! Steps of the validators' wall clocks.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use interlane_runtime::simulation::Simulation;
+
+use crate::cluster::{Cluster, HOSTS};
+
+const HOUR_MS: i64 = 3_600_000;
+
+fn set_clock_offsets(cluster: &Cluster, indexes: Range<usize>, offset_ms: i64) {
+    indexes.for_each(|index| cluster.validators[&index].1.runtime().set_clock_offset_ms(offset_ms));
+}
+
+/// Returns how far the newest block's timestamp is ahead of the true time.
+fn get_lead_ms(cluster: &Cluster) -> i64 {
+    cluster.validators[&3].0.get_head().timestamp_ms as i64 - cluster.simulation.runtime().get_unix_time_ms() as i64
+}
+
+/// Returns the number of entries that the log commits in the next `seconds`.
+async fn count_entries(cluster: &Cluster, seconds: u64) -> u64 {
+    let log_index = cluster.validators[&3].0.get_head().log_index;
+    cluster.simulation.sleep(Duration::from_secs(seconds)).await;
+    cluster.validators[&3].0.get_head().log_index - log_index
+}
+
+#[test]
+fn short_step_of_a_quorum_of_clocks_neither_moves_block_time_nor_halts_the_log() {
+    Simulation::run(1, |simulation| async move {
+        let cluster = Cluster::start(simulation).await;
+        for (validator_count, offset_ms) in [(3, HOUR_MS), (4, HOUR_MS), (4, 5_000), (4, -HOUR_MS)] {
+            set_clock_offsets(&cluster, 0..validator_count, offset_ms);
+            assert!(count_entries(&cluster, 3).await >= 25, "offset_ms is {offset_ms}");
+            assert!(get_lead_ms(&cluster) <= 0, "offset_ms is {offset_ms}");
+            set_clock_offsets(&cluster, 0..4, 0);
+            assert!(count_entries(&cluster, 1).await >= 18, "offset_ms is {offset_ms}");
+            assert!(get_lead_ms(&cluster).abs() < 200, "offset_ms is {offset_ms}");
+        }
+    });
+}
+
+#[test]
+fn lasting_step_moves_block_time_and_the_log_goes_on_until_corrected_clocks_catch_up() {
+    Simulation::run(2, |simulation| async move {
+        let cluster = Cluster::start(simulation.clone()).await;
+        set_clock_offsets(&cluster, 0..4, 10_000);
+        assert!(count_entries(&cluster, 21).await >= 400);
+        assert!(get_lead_ms(&cluster) > 9_800);
+
+        set_clock_offsets(&cluster, 0..4, 0);
+        assert!(count_entries(&cluster, 5).await >= 45);
+        cluster.validators.values().for_each(|(handle, _)| handle.get_readiness().unwrap());
+        simulation.wait_until(Duration::from_secs(16), || get_lead_ms(&cluster) <= 500).await;
+        assert!(count_entries(&cluster, 1).await >= 16);
+    });
+}
+
+#[test]
+fn network_that_was_stopped_for_hours_resumes_at_the_true_time() {
+    Simulation::run(3, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        HOSTS.iter().for_each(|host| simulation.cut_power(host));
+        simulation.sleep(Duration::from_secs(3 * 3600)).await;
+        cluster.start_all_validators().await;
+        assert!(get_lead_ms(&cluster).abs() < 200);
+    });
+}
+
+#[test]
+fn validator_whose_clock_is_behind_is_not_ready_until_it_is_corrected() {
+    Simulation::run(4, |simulation| async move {
+        let cluster = Cluster::start(simulation.clone()).await;
+        set_clock_offsets(&cluster, 0..1, -2_000);
+        // The second wait exceeds the confirmation of the step, so that its correction is a forward step.
+        for seconds in [1, 21] {
+            simulation.sleep(Duration::from_secs(seconds)).await;
+            assert!(cluster.validators[&0].0.get_readiness().unwrap_err().contains("clock is behind"));
+            (1..4).for_each(|index| cluster.validators[&index].0.get_readiness().unwrap());
+        }
+        set_clock_offsets(&cluster, 0..1, 0);
+        simulation.sleep(Duration::from_secs(1)).await;
+        cluster.validators[&0].0.get_readiness().unwrap();
+    });
+}
+
+#[test]
+fn vote_waits_for_a_slightly_early_timestamp() {
+    Simulation::run(5, |simulation| async move {
+        let cluster = Cluster::start(simulation.clone()).await;
+        simulation.kill_process(HOSTS[1]);
+        set_clock_offsets(&cluster, 0..1, -560);
+        assert!(count_entries(&cluster, 5).await >= 45);
+    });
+}
