@@ -16,7 +16,7 @@ pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
     });
     let leader = liar.clone();
     network.intercept_requests(Direction::Incoming, move |_, mut request: ShareCertificates| {
-        let censored = request.0.extract_if(.., |certificate| {
+        let censored = request.certificates.extract_if(.., |certificate| {
             certificate.manifest.batches.iter().any(|batch| leader.is_active(Lie::Censor { chain: batch.chain }))
         });
         leader.record_effect("censored_certificates", censored.count());

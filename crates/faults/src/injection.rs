@@ -91,6 +91,9 @@ async fn certify_forgeries(liar: Arc<Liar>, view: Arc<BaseView>, storage_group: 
     if signatures.len() == quorum {
         liar.record_effect("forged_batches_certified", upload.batches.len());
         let certificate = Arc::new(AvailabilityCertificate { manifest: upload.manifest, signatures });
-        liar.network.broadcast(view.registry().leaders(), &ShareCertificates(vec![certificate]));
+        liar.network.broadcast(
+            view.registry().leaders(),
+            &ShareCertificates { certificates: vec![certificate], is_forwarded: false },
+        );
     }
 }

@@ -34,6 +34,8 @@ pub const MAX_DELIVERY_GAS: u64 = 250_000_000;
 
 /// Encoded size of one signed transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 128 * 1024;
+/// Gas limit of one transaction (EIP-7825).
+pub const MAX_TRANSACTION_GAS: u64 = 1 << 24;
 /// Encoded size of one batch.
 pub const MAX_BATCH_BYTES: usize = 1024 * 1024;
 /// Declared gas of one batch.

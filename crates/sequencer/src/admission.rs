@@ -44,8 +44,8 @@ fn admit_transactions(
         if !view.registry().is_chain_node(spec, peer) && !was_chain_node() {
             return Err(Refusal::Invalid(format!("node {peer} is not an operator or verifier of chain {chain}")));
         }
-        sequencer.order_book.lock().check_backlog(chain).map_err(Refusal::Unavailable)?;
-        sequencer.batcher.lock().queue_transactions(chain, transactions, sequencer.runtime().now())
+        sequencer.order_book.lock().check_finality().map_err(Refusal::Unavailable)?;
+        sequencer.batcher.lock().queue_transactions(chain, peer, transactions, sequencer.runtime().now())
     };
     let refusals: Vec<_> = (chains.into_iter())
         .filter_map(|(chain, transactions)| Some((chain, admit_chain(chain, transactions).err()?)))

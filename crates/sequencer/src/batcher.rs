@@ -1,23 +1,21 @@
 //! Queues of transactions and deliveries, and the cutting of batches from them. Nothing here performs I/O.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
-use alloy_rlp::Decodable;
 use interlane_channel::DeliveryPool;
 use interlane_follower::BaseView;
-use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_BATCH_GAS, MAX_TRANSACTION_BYTES};
-use interlane_primitives::{BlockRef, ChainId, Height, Item, Parameters, QueueId, Usage, codec};
+use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_BATCH_GAS};
+use interlane_primitives::{BlockRef, ChainId, Height, Item, NodeId, Parameters, QueueId, Usage};
 use interlane_runtime::Instant;
 use interlane_wire::Refusal;
 use interlane_wire::sequencer::{AdmittedTransaction, SignerHint};
 
 use crate::Config;
 use crate::duplicates::DuplicateFilter;
+use crate::transaction_queue::{MAX_QUEUED, TransactionQueue};
 
 /// What the items of one batch may use. The rest is left to the batch's own framing and to item tags.
 const BATCH_BUDGET: Usage = Usage { bytes: MAX_BATCH_BYTES as u64 - 4096, gas: MAX_BATCH_GAS };
-/// A chain with more queued transactions than this takes no more.
-const MAX_QUEUED: Usage = Usage { bytes: 2 * MAX_BATCH_BYTES as u64, gas: 2 * MAX_BATCH_GAS };
 /// A range is accepted again if it is unconsumed this long after three finality waits. A timeout that is too early
 /// leaves a gap, which stops the queue until finality has caught up, while a lost range has other routes.
 const DELIVERY_RETRY_MARGIN_MS: u64 = 2_000;
@@ -31,12 +29,6 @@ pub(crate) struct CutBatch {
     pub gas: u64,
     /// Above 0 exactly for deliveries. They have batches of their own, so no transaction waits for their finality.
     pub min_anchor: Height,
-}
-
-#[derive(Default)]
-struct TransactionQueue {
-    transactions: VecDeque<((Item, Option<SignerHint>), Usage)>,
-    usage: Usage,
 }
 
 pub(crate) struct Batcher {
@@ -70,49 +62,48 @@ impl Batcher {
         }
     }
 
-    /// Queues all of `transactions` or none. Duplicates and those that no batch could execute are left out.
+    /// Queues all of the `transactions` of `node` or none. Duplicates and those that no block could execute are left out.
     pub fn queue_transactions(
         &mut self,
         chain: ChainId,
+        node: NodeId,
         transactions: Vec<AdmittedTransaction>,
         now: Instant,
     ) -> Result<(), Refusal> {
-        let queue = self.transactions.entry(chain).or_default();
-        if !queue.usage.fits_within(MAX_QUEUED) {
-            return Err(Refusal::Unavailable(format!("{:?} of chain {chain} waits for a batch", queue.usage)));
+        let byte_count: u64 = transactions.iter().map(|transaction| transaction.raw.len() as u64).sum();
+        if byte_count > MAX_QUEUED.bytes {
+            let message = format!("transaction size in one call is {byte_count}, the maximum is {}", MAX_QUEUED.bytes);
+            return Err(Refusal::Invalid(message));
         }
-        for AdmittedTransaction { raw, signer_hint } in transactions {
-            if !self.duplicates.insert_transaction(chain, &raw, now) {
+        let queue = self.transactions.entry(chain).or_default();
+        let usage = queue.get_usage(node);
+        if !usage.fits_within(MAX_QUEUED) {
+            let message = format!("chain {chain} is behind its input: {usage:?} from node {node} waits for a batch");
+            return Err(Refusal::Unavailable(message));
+        }
+        for transaction in transactions {
+            if self.duplicates.insert_transaction(chain, &transaction.raw, now) {
+                queue.push_transaction(node, transaction);
+            } else {
                 metrics::counter!("interlane_sequencer_duplicate_transactions_total").increment(1);
-            } else if let Some(gas) =
-                read_gas_limit(&raw).filter(|&gas| gas <= BATCH_BUDGET.gas && raw.len() <= MAX_TRANSACTION_BYTES)
-            {
-                let item = Item::Transaction(raw);
-                let usage = Usage { bytes: codec::get_encoded_length(&item) as u64, gas };
-                queue.usage = queue.usage.saturating_add(usage);
-                queue.transactions.push_back(((item, signer_hint), usage));
             }
         }
         self.first_arrival.get_or_insert(now);
         Ok(())
     }
 
-    /// Cuts at most one batch of transactions for each chain.
-    pub fn cut_transactions(&mut self) -> Vec<CutBatch> {
-        self.transactions.retain(|_, queue| !queue.transactions.is_empty());
+    /// Cuts one batch of transactions for each chain that has any and passes `has_capacity`.
+    pub fn cut_transactions(&mut self, has_capacity: impl Fn(ChainId) -> bool) -> Vec<CutBatch> {
+        self.transactions.retain(|_, queue| !queue.is_empty());
         let cut_batch = |(&chain, queue): (&ChainId, &mut TransactionQueue)| {
-            let (mut items, mut total) = (Vec::new(), Usage::default());
-            while let Some((item, usage)) =
-                queue.transactions.pop_front_if(|(_, usage)| total.saturating_add(*usage).fits_within(BATCH_BUDGET))
-            {
-                total = total.saturating_add(usage);
-                items.push(item);
-            }
-            queue.usage = queue.usage.saturating_sub(total);
-            let (items, signer_hints) = items.into_iter().unzip();
-            CutBatch { chain, items, signer_hints, gas: total.gas, min_anchor: 0 }
+            let (items, signer_hints, usage) = queue.take_transactions(BATCH_BUDGET);
+            CutBatch { chain, items, signer_hints, gas: usage.gas, min_anchor: 0 }
         };
-        self.transactions.iter_mut().map(cut_batch).collect()
+        self.transactions.iter_mut().filter(|(chain, _)| has_capacity(**chain)).map(cut_batch).collect()
+    }
+
+    pub fn has_transactions(&self) -> bool {
+        self.transactions.values().any(|queue| !queue.is_empty())
     }
 
     /// Cuts, for each chain that passes `has_capacity`, one batch for each header that its deliveries wait for.
@@ -148,18 +139,4 @@ pub(crate) fn get_finalized_time_ms(view: &BaseView, parameters: &Parameters) ->
 pub(crate) fn has_usable_header(view: &BaseView, parameters: &Parameters, header: BlockRef) -> bool {
     let age = view.finalized().header.height.saturating_sub(header.height);
     age <= parameters.proof_window / 2 && view.get_chains_root(header).is_some()
-}
-
-/// Reads the gas limit of an EIP-2718 transaction, without the copies and the hash of a full decoding.
-fn read_gas_limit(raw: &[u8]) -> Option<u64> {
-    let (mut fields, preceding_field_count) = match raw {
-        [1, fields @ ..] => (fields, 3),
-        [2..=4, fields @ ..] => (fields, 4),
-        legacy => (legacy, 2),
-    };
-    let mut fields = alloy_rlp::Header::decode_bytes(&mut fields, true).ok()?;
-    for _ in 0..preceding_field_count {
-        alloy_rlp::Header::decode_bytes(&mut fields, false).ok()?;
-    }
-    u64::decode(&mut fields).ok()
 }

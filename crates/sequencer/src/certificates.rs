@@ -6,9 +6,11 @@ use std::sync::{Arc, OnceLock};
 use interlane_primitives::limits::{MAX_BATCH_USAGE, MAX_MANIFEST_BATCHES};
 use interlane_primitives::{
     AvailabilityCertificate, BatchInfo, ChainId, Hash, Hashable, Height, NetworkId, NodeId, Registry,
-    SignatureVerifier, codec, get_quorum, hash_value,
+    SignatureVerifier, Usage, codec, get_quorum, hash_value,
 };
 use interlane_runtime::Instant;
+
+use crate::fair_shares::{FairShares, VirtualTime};
 
 /// Encoded size of the certificates that one sequencer was the first to send.
 const MAX_SOURCE_BYTES: usize = 256 << 20;
@@ -16,14 +18,26 @@ const MAX_SOURCE_BYTES: usize = 256 << 20;
 /// A certificate's position in the order of arrival, and a batch's index in its manifest.
 pub(crate) type BatchKey = (u64, u16);
 
+/// How a sequencer first learned of a certificate.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// It uploaded the batches.
+    Own,
+    /// From the sequencer that uploaded them.
+    Uploader,
+    /// From another sequencer, or in a slot.
+    Forwarded,
+}
+
 pub(crate) struct PooledCertificate {
     pub certificate: Arc<AvailabilityCertificate>,
     pub sequence: u64,
     pub arrived_at: Instant,
     /// The sequencer that was the first to send it.
     pub source: NodeId,
-    /// Whether this sequencer uploaded the batches.
-    pub is_own: bool,
+    pub origin: Origin,
+    /// By batch index.
+    start_times: Vec<VirtualTime>,
     /// Checked on first use, so only the leader checks most certificates.
     is_valid: OnceLock<bool>,
 }
@@ -31,6 +45,10 @@ pub(crate) struct PooledCertificate {
 impl PooledCertificate {
     pub fn get_batch(&self, index: u16) -> &BatchInfo {
         &self.certificate.manifest.batches[usize::from(index)]
+    }
+
+    pub fn get_start_time(&self, index: u16) -> VirtualTime {
+        self.start_times[usize::from(index)]
     }
 
     /// Returns whether the base layer accepts the signatures and the sizes of the batches.
@@ -53,6 +71,7 @@ pub(crate) struct CertificatePool {
     /// By expiry height and hash. The hash covers the signatures, so a forged copy cannot displace a valid one.
     certificates: BTreeMap<(Height, Hash), Arc<PooledCertificate>>,
     unordered: BTreeMap<ChainId, BTreeMap<BatchKey, Arc<PooledCertificate>>>,
+    shares: BTreeMap<ChainId, FairShares>,
     source_bytes: BTreeMap<NodeId, usize>,
     last_sequence: u64,
 }
@@ -63,7 +82,8 @@ impl CertificatePool {
         &mut self,
         certificate: Arc<AvailabilityCertificate>,
         source: NodeId,
-        is_own: bool,
+        origin: Origin,
+        cap: Usage,
         now: Instant,
     ) -> Option<Arc<PooledCertificate>> {
         let key = (certificate.manifest.expiry_height, hash_value("pooled-certificate", &certificate));
@@ -77,13 +97,21 @@ impl CertificatePool {
         }
         *source_bytes += codec::get_encoded_length(&certificate);
         self.last_sequence += 1;
-        let is_valid = if is_own { OnceLock::from(true) } else { OnceLock::new() };
+        let uploader = (origin != Origin::Forwarded).then_some(source);
+        let assign_start_time = |batch: &BatchInfo| {
+            let shares = self.shares.entry(batch.chain).or_default();
+            shares.expiry_height = shares.expiry_height.max(key.0);
+            shares.assign_start_time(uploader, batch, cap)
+        };
+        let start_times = certificate.manifest.batches.iter().map(assign_start_time).collect();
+        let is_valid = if origin == Origin::Own { OnceLock::from(true) } else { OnceLock::new() };
         let pooled = Arc::new(PooledCertificate {
             certificate,
             sequence: self.last_sequence,
             arrived_at: now,
             source,
-            is_own,
+            origin,
+            start_times,
             is_valid,
         });
         self.certificates.insert(key, pooled.clone());
@@ -99,7 +127,9 @@ impl CertificatePool {
     }
 
     pub fn mark_ordered(&mut self, pooled: &PooledCertificate, index: u16) {
-        if let Some(batches) = self.unordered.get_mut(&pooled.get_batch(index).chain) {
+        let chain = pooled.get_batch(index).chain;
+        self.shares.entry(chain).and_modify(|shares| shares.record_ordered(pooled.get_start_time(index)));
+        if let Some(batches) = self.unordered.get_mut(&chain) {
             batches.remove(&(pooled.sequence, index));
         }
     }
@@ -115,6 +145,7 @@ impl CertificatePool {
             let pooled = entry.remove();
             *self.source_bytes.entry(pooled.source).or_default() -= codec::get_encoded_length(&pooled.certificate);
         }
+        self.shares.retain(|_, shares| shares.expiry_height >= height);
         self.unordered.retain(|_, batches| {
             batches.retain(|_, pooled| {
                 pooled.certificate.manifest.expiry_height >= height && pooled.is_valid.get() != Some(&false)

@@ -75,6 +75,11 @@ fn apply_view(sequencer: &Sequencer, view: Arc<BaseView>) {
     }
     order_book.set_view(view, sequencer.runtime().now());
 
+    // A commitment may have made room under a chain's cap.
+    if batcher.has_transactions() {
+        sequencer.batch_signal.notify_one();
+    }
+
     let is_leader = epoch.leader == sequencer.network.node_id();
     // Slots are notifications, which a failed connection loses.
     if is_leader && height - epoch.last_active_height >= REPOST_BLOCKS {

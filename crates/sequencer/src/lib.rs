@@ -11,12 +11,14 @@ mod certificates;
 mod config;
 mod consumed_counts;
 mod duplicates;
+mod fair_shares;
 mod leader;
 mod order_book;
 mod peers;
 mod previews;
 mod relayer_exits;
 mod schedule;
+mod transaction_queue;
 mod uploads;
 mod watchdog;
 

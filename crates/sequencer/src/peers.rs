@@ -9,6 +9,7 @@ use interlane_wire::base::PostEquivocation;
 use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareLosingSlot, ShareSlot, ShareSlotPart};
 
 use crate::Sequencer;
+use crate::certificates::Origin;
 
 /// The newest slots that one [`RequestSlots`] gets.
 const MAX_RESENT_SLOTS: usize = 256;
@@ -34,10 +35,11 @@ pub(crate) fn notify_others<M: Method<Response = ()>>(sequencer: &Sequencer, pee
     sequencer.network.broadcast(peers.iter().filter(|&&peer| peer != sequencer.network.node_id()), notification);
 }
 
-fn receive_certificates(sequencer: &Sequencer, peer: NodeId, ShareCertificates(certificates): ShareCertificates) {
+fn receive_certificates(sequencer: &Sequencer, peer: NodeId, shared: ShareCertificates) {
+    let origin = if shared.is_forwarded { Origin::Forwarded } else { Origin::Uploader };
     let mut order_book = sequencer.order_book.lock();
-    for certificate in certificates {
-        order_book.insert_certificate(certificate, peer, false, sequencer.runtime().now());
+    for certificate in shared.certificates {
+        order_book.insert_certificate(certificate, peer, origin, sequencer.runtime().now());
     }
     if order_book.head().epoch.leader == sequencer.network.node_id() {
         sequencer.slot_signal.notify_one();

@@ -16,6 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tracing::warn;
 
 use crate::batcher::CutBatch;
+use crate::certificates::Origin;
 use crate::{Sequencer, peers};
 
 /// Memory of the uploads to one storage group that have no certificate yet.
@@ -74,7 +75,7 @@ fn cut_batches(sequencer: &Sequencer) -> (Arc<BaseView>, Vec<CutBatch>) {
     let (order_book, mut batcher) = (sequencer.order_book.lock(), sequencer.batcher.lock());
     let view = sequencer.base.get_view();
     let mut batches = batcher.cut_deliveries(&view, |chain| order_book.has_delivery_capacity(chain));
-    batches.extend(batcher.cut_transactions());
+    batches.extend(batcher.cut_transactions(|chain| order_book.has_transaction_capacity(chain)));
     if let Some(first_arrival) = batcher.first_arrival.take() {
         sequencer.record_stage("batch", first_arrival);
     }
@@ -140,11 +141,12 @@ async fn complete_upload(
 
 fn share_certificate(sequencer: &Sequencer, certificate: Arc<AvailabilityCertificate>) {
     let view = sequencer.base.get_view();
-    peers::notify_others(sequencer, view.registry().leaders(), &ShareCertificates(vec![certificate.clone()]));
+    let shared = ShareCertificates { certificates: vec![certificate.clone()], is_forwarded: false };
+    peers::notify_others(sequencer, view.registry().leaders(), &shared);
     sequencer.order_book.lock().insert_certificate(
         certificate,
         sequencer.network.node_id(),
-        true,
+        Origin::Own,
         sequencer.runtime().now(),
     );
     sequencer.slot_signal.notify_one();

@@ -14,7 +14,7 @@ use interlane_wire::base::PostEpochVote;
 use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareLosingSlot};
 use tracing::debug;
 
-use crate::certificates::BatchKey;
+use crate::certificates::{BatchKey, Origin};
 use crate::order_book::OrderBook;
 use crate::{Sequencer, peers};
 
@@ -115,12 +115,15 @@ impl Watchdog {
             let block_count = previous.get(&key).map_or(1, |count| count + 1);
             self.waiting_blocks.insert(key, block_count);
             if block_count.is_multiple_of(limit / 2) {
-                overdue.insert(pooled.sequence, pooled.certificate.clone());
+                overdue.insert((pooled.origin != Origin::Own, pooled.sequence), pooled.certificate.clone());
             }
         }
-        for certificates in Vec::from_iter(overdue.into_values()).chunks(MAX_SHARED_CERTIFICATES) {
-            let leaders = order_book.view().registry().leaders();
-            peers::notify_others(sequencer, leaders, &ShareCertificates(certificates.to_vec()));
+        let forwarded = overdue.split_off(&(true, 0));
+        for (is_forwarded, overdue) in [(false, overdue), (true, forwarded)] {
+            for certificates in Vec::from_iter(overdue.into_values()).chunks(MAX_SHARED_CERTIFICATES) {
+                let shared = ShareCertificates { certificates: certificates.to_vec(), is_forwarded };
+                peers::notify_others(sequencer, order_book.view().registry().leaders(), &shared);
+            }
         }
         self.waiting_blocks.values().any(|&block_count| block_count >= limit)
     }

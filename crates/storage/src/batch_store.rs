@@ -107,8 +107,19 @@ impl BatchStore {
         *last_height = record.last_height.max(*last_height);
     }
 
-    pub fn contains_batch(&self, digest: Hash) -> io::Result<bool> {
-        Ok(self.find_location(digest)?.is_some())
+    /// Returns whether a copy of the batch with `digest` is kept for as long as the input of `chain` at `height` is.
+    ///
+    /// A copy from an earlier upload of the same bytes, or from one for another chain, can be pruned before that.
+    pub fn retains_batch(&self, digest: Hash, chain: ChainId, height: Height) -> io::Result<bool> {
+        let Some(RecordLocation { segment, .. }) = self.find_location(digest)? else { return Ok(false) };
+        let reaches_height = |last_heights: &BTreeMap<ChainId, Height>| {
+            [chain, UNKNOWN_CHAIN].iter().any(|chain| last_heights.get(chain).is_some_and(|&last| last >= height))
+        };
+        if let Some(index) = self.recent.lock().get(&segment) {
+            return Ok(reaches_height(&index.last_heights));
+        }
+        let Some(summary) = self.keyspace.get(create_summary_key(segment))? else { return Ok(false) };
+        Ok(reaches_height(&decode_stored::<SegmentSummary>(&summary)?.last_heights))
     }
 
     /// Returns the batch with `digest`. An unreadable copy counts as absent, and causes a call of `report_corruption`.

@@ -12,6 +12,7 @@ mod repair;
 mod retention;
 mod server;
 mod snapshot_store;
+mod upload_quota;
 mod uploads;
 
 use std::sync::Arc;

@@ -16,6 +16,7 @@ use crate::batch_store::BatchStore;
 use crate::corruption::Corruption;
 use crate::retention::Progress;
 use crate::snapshot_store::SnapshotStore;
+use crate::upload_quota::UploadQuota;
 use crate::uploads::Write;
 use crate::{Config, StartError};
 
@@ -31,6 +32,7 @@ pub(crate) struct StorageNode {
     pub batches: BatchStore,
     pub snapshots: SnapshotStore,
     pub writes: mpsc::Sender<Write>,
+    pub quota: Mutex<UploadQuota>,
     pub progress: Mutex<Progress>,
     pub corruptions: Mutex<BTreeSet<Corruption>>,
     /// The head of the base layer, which repair can be far behind. Empty until the validators answer.
@@ -59,6 +61,7 @@ impl StorageNode {
                 network.network_id(),
             )?,
             writes,
+            quota: Mutex::default(),
             corruptions: Mutex::default(),
             base: OnceLock::new(),
             genesis_registry: Arc::new(genesis.registry.clone()),

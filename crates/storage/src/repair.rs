@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use interlane_follower::{BaseBlock, FeedError, FinalizedState};
+use interlane_follower::{BaseBlock, BaseEvent, FeedError, FinalizedState};
 use interlane_primitives::{BatchInfo, ChainId, ChainSpec, Height, InputContent, NodeId, Signed};
 use interlane_wire::Refusal;
 use interlane_wire::base::ChainFilter;
@@ -90,11 +90,11 @@ async fn follow_blocks(node: &Arc<StorageNode>) -> Result<Infallible, RepairErro
     let (filter, height) = (create_filter(node), node.progress.lock().height);
     let mut feed = node.client.follow(node.client.fetch_state_at(height, &filter).await?, filter, true);
     loop {
-        let mut blocks = feed.next().await?.finalized;
+        let mut blocks = record_ordered_batches(node, feed.next().await?);
         while blocks.len() < MAX_STEP_BLOCKS
             && let Some(event) = feed.next().now_or_never()
         {
-            blocks.extend(event?.finalized);
+            blocks.extend(record_ordered_batches(node, event?));
         }
         let Some(last) = blocks.last() else { continue };
         let block_numbers = collect_block_numbers(&node.progress.lock(), &blocks)?;
@@ -107,6 +107,18 @@ async fn follow_blocks(node: &Arc<StorageNode>) -> Result<Infallible, RepairErro
         progress.height = last.header.height;
         metrics::gauge!("interlane_storage_repaired_height").set(progress.height as f64);
     }
+}
+
+/// Credits the batches of the new head to their uploaders, and returns the blocks that it finalized.
+fn record_ordered_batches(node: &StorageNode, event: BaseEvent) -> Vec<Arc<BaseBlock>> {
+    let expiry_height = event.block.header.height.saturating_add(node.parameters().certificate_lifetime);
+    let mut quota = node.quota.lock();
+    for input in event.block.chains.iter().flat_map(|update| &update.inputs) {
+        if let InputContent::Batches(batches) = &input.content {
+            batches.iter().for_each(|batch| quota.record_ordered(batch, expiry_height));
+        }
+    }
+    event.finalized
 }
 
 /// Returns the last block number of each chain that `blocks` change, after checking that no input is missing.
@@ -154,7 +166,9 @@ async fn restore_batches(
     mut ordered: Vec<OrderedBatch>,
 ) -> Result<(), RepairError> {
     let find_missing = move |node: &StorageNode| {
-        ordered.retain(|batch| !node.batches.contains_batch(batch.info.digest).unwrap_or(false));
+        ordered.retain(|OrderedBatch { info, height, .. }| {
+            !node.batches.retains_batch(info.digest, info.chain, *height).unwrap_or(false)
+        });
         Ok(ordered.into_iter().partition(|batch| batch.is_required))
     };
     let (required, covered): (Vec<_>, Vec<_>) = node.access_disk(find_missing).await?;

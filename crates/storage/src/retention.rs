@@ -37,6 +37,7 @@ pub(crate) fn list_rebuild_heights(node: &StorageNode) -> BTreeMap<ChainId, Heig
 pub(crate) async fn maintain_segments(node: Arc<StorageNode>) {
     loop {
         node.runtime().sleep(MAINTENANCE_INTERVAL).await;
+        node.quota.lock().remove_expired(node.get_head_height(), MAINTENANCE_INTERVAL.as_millis() as u64);
         let maintenance = node.access_disk(|node| {
             let progress = node.progress.lock().clone();
             node.batches.write_progress(&progress)?;

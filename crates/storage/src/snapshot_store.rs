@@ -65,15 +65,19 @@ impl SnapshotStore {
         held.is_some_and(|held| get_position(&held.value) >= get_position(&descriptor.value))
     }
 
-    /// Returns the oldest of the newest `threshold` verifiers' snapshots. At least one of those verifiers is correct.
+    /// Returns the highest height and block number that the snapshots of `threshold` verifiers reach, of which at least
+    /// one is correct. Each is ranked by itself, so that no verifier can lower one by overstating the other.
     pub fn get_coverage(&self, spec: &ChainSpec) -> Coverage {
         let mut descriptors = self.list_descriptors(spec.id);
         descriptors.retain(|descriptor| spec.verifiers.contains(&descriptor.signature.signer));
-        descriptors.sort_by_key(|descriptor| std::cmp::Reverse(descriptor.value.block_number));
-        let newest = descriptors.get(..usize::from(spec.threshold)).unwrap_or_default();
+        let find_threshold_value = |get_value: fn(&SnapshotDescriptor) -> u64| {
+            let mut values = Vec::from_iter(descriptors.iter().map(|descriptor| get_value(&descriptor.value)));
+            values.sort_unstable();
+            values.into_iter().nth_back(usize::from(spec.threshold) - 1).unwrap_or(0)
+        };
         Coverage {
-            base_height: newest.iter().map(|descriptor| descriptor.value.base_height).min().unwrap_or(0),
-            block_number: newest.last().map_or(0, |descriptor| descriptor.value.block_number),
+            base_height: find_threshold_value(|descriptor| descriptor.base_height),
+            block_number: find_threshold_value(|descriptor| descriptor.block_number),
         }
     }
 

@@ -12,7 +12,7 @@ use crate::batch_store::BatchRecord;
 use crate::node::{StorageNode, convert_disk_error};
 use crate::server::check_limit;
 
-/// Uploads that wait for the disk.
+/// Uploads that share one write and one sync.
 pub(crate) const QUEUE_CAPACITY: usize = 256;
 
 pub(crate) struct Write {
@@ -27,12 +27,21 @@ pub(crate) async fn handle_upload(
 ) -> Result<NodeSignature, Refusal> {
     check_upload(&node, peer, &upload)?;
     let UploadBatches { manifest, batches } = upload;
-    let last_height = manifest.expiry_height;
-    let records = (manifest.batches.iter().zip(batches))
-        .map(|(info, batch)| BatchRecord { chain: info.chain, digest: info.digest, last_height, batch })
-        .collect();
-    store_records(&node, records).await?;
-    Ok(node.network.key().sign_hash(node.network.network_id(), manifest.compute_hash()))
+    let (hash, last_height) = (manifest.compute_hash(), manifest.expiry_height);
+    if !node.quota.lock().is_stored(&manifest, hash) {
+        let records = (manifest.batches.iter().zip(batches))
+            .map(|(info, batch)| BatchRecord { chain: info.chain, digest: info.digest, last_height, batch })
+            .collect();
+        node.quota.lock().start_upload(peer, &manifest)?;
+        let result = store_records(&node, records).await;
+        // A node whose repair is behind would learn too late which batches were ordered.
+        let is_charged = result.is_ok() && node.get_readiness().is_ok();
+        let mut quota = node.quota.lock();
+        quota.finish_upload(peer, &manifest, is_charged);
+        result?;
+        quota.record_stored(&manifest, hash);
+    }
+    Ok(node.network.key().sign_hash(node.network.network_id(), hash))
 }
 
 fn check_upload(node: &StorageNode, peer: NodeId, upload: &UploadBatches) -> Result<(), Refusal> {
@@ -44,13 +53,19 @@ fn check_upload(node: &StorageNode, peer: NodeId, upload: &UploadBatches) -> Res
         let (expected, actual) = (manifest.batches.len(), batches.len());
         return Err(Refusal::Invalid(format!("wrong batch count: expected {expected}, actual {actual}")));
     }
+    if batches.is_empty() {
+        return Err(Refusal::Invalid("the upload has no batch".into()));
+    }
     check_limit("batch count", batches.len(), MAX_MANIFEST_BATCHES)?;
     check_limit("upload size", batches.iter().map(|batch| batch.0.len()).sum(), MAX_UPLOAD_BYTES)?;
     // An unbounded expiry would keep the segment from ever being deleted.
-    let (expiry_height, maximum) =
-        (manifest.expiry_height, node.parameters().get_max_expiry_height(node.get_head_height()));
+    let (expiry_height, head_height) = (manifest.expiry_height, node.get_head_height());
+    let maximum = node.parameters().get_max_expiry_height(head_height);
     if expiry_height > maximum {
         return Err(Refusal::Unavailable(format!("expiry_height is {expiry_height}, the maximum is {maximum}")));
+    }
+    if expiry_height < head_height {
+        return Err(Refusal::Invalid(format!("expiry_height is {expiry_height}, below the head at {head_height}")));
     }
     for (info, batch) in manifest.batches.iter().zip(batches) {
         let (chain, group) = (info.chain, manifest.storage_group);
@@ -70,8 +85,8 @@ fn check_upload(node: &StorageNode, peer: NodeId, upload: &UploadBatches) -> Res
 /// Returns once `records` are durable.
 pub(crate) async fn store_records(node: &StorageNode, records: Vec<BatchRecord>) -> Result<(), Refusal> {
     let (result, receiver) = oneshot::channel();
-    (node.writes.try_send(Write { records, result }))
-        .map_err(|_| Refusal::Unavailable(format!("{QUEUE_CAPACITY} uploads are waiting for the disk")))?;
+    // Each sequencer's quota bounds what waits here, so a full queue refuses nobody.
+    node.writes.send(Write { records, result }).await.ok();
     receiver.await.map_err(|_| Refusal::Unavailable("the node is stopping".into()))?
 }
 

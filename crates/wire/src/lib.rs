@@ -12,7 +12,7 @@ pub mod storage;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Version of the formats in this crate. Peers with different versions do not connect.
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 3;
 
 /// A value that can be sent to a peer.
 pub trait Payload: BorshSerialize + BorshDeserialize + Send + Sync + 'static {}

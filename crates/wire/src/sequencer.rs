@@ -97,7 +97,11 @@ pub struct SubscribeRelayerExits {
 
 /// Notification, from sequencers only: certified batches, in the order in which they were cut.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ShareCertificates(pub Vec<Arc<AvailabilityCertificate>>);
+pub struct ShareCertificates {
+    pub certificates: Vec<Arc<AvailabilityCertificate>>,
+    /// Whether another sequencer uploaded the batches, so that they do not count against the sender's share.
+    pub is_forwarded: bool,
+}
 
 /// Notification, from its signer only: a slot that is on its way to the base layer.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

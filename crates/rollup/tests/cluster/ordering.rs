@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use interlane_execution::UnsignedTransaction;
 use interlane_network::{Direction, Network};
-use interlane_primitives::{Batch, BatchInfo, Fault, Hash, Hashable, Manifest, Parameters, Slot, Usage};
+use interlane_primitives::{Batch, BatchInfo, Bytes, Fault, Hash, Hashable, Manifest, Parameters, Slot, Usage};
+use interlane_storage::certify_batches;
 use interlane_wire::base::{ChainFilter, PostEpochVote, PostSlots, SubscribeBase};
 use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareSlot, ShareSlotPart, SubmitTransactions};
 use interlane_wire::storage::UploadBatches;
@@ -169,7 +171,10 @@ fn a_lying_batcher_cannot_end_an_epoch() {
             certify_batch(BatchInfo { chain: LEDGER, ..info }),
             certify_batch(BatchInfo { usage: Usage { bytes: 0, gas: u64::MAX }, ..info }),
         ];
-        liar.broadcast(&cluster.keys.genesis.registry.sequencers, &ShareCertificates(certificates));
+        liar.broadcast(
+            &cluster.keys.genesis.registry.sequencers,
+            &ShareCertificates { certificates, is_forwarded: false },
+        );
         liar.intercept_requests::<ShareCertificates>(Direction::Outgoing, move |peer, request| {
             (peer != leader).then_some(request)
         });
@@ -193,10 +198,10 @@ fn empty_batches_that_declare_much_gas_delay_no_other_batcher() {
             batches: vec![info; 1000],
         };
         let upload = UploadBatches { manifest, batches: vec![batch; 1000] };
-        let certificate = interlane_storage::certify_batches(liar, &cluster.keys.genesis.validators, &upload).await;
+        let certificate = certify_batches(liar, &cluster.keys.genesis.validators, &upload).await;
         liar.broadcast(
             &cluster.keys.genesis.registry.sequencers,
-            &ShareCertificates(vec![certificate.unwrap().into()]),
+            &ShareCertificates { certificates: vec![certificate.unwrap().into()], is_forwarded: false },
         );
         cluster.sleep_ms(100).await;
 
@@ -205,6 +210,66 @@ fn empty_batches_that_declare_much_gas_delay_no_other_batcher() {
         assert_eq!(cluster.get_balance(OPERATOR, SOURCE), Some(10));
         assert_eq!(cluster.get_base_head().epoch.number, 0);
     });
+}
+
+#[test]
+fn a_sequencer_that_keeps_the_cap_full_gets_only_its_share() {
+    for (min_anchor, gas, receivers) in
+        [(1, 1_000_000_000, 0), (0, 500_000_000, 0), (1, 50_000_000, 0), (0, 1_000_000_000, 1)]
+    {
+        run_cluster(async |mut cluster| {
+            cluster.sleep_ms(500).await;
+            let (byzantine, batch) = (cluster.networks[SEQUENCERS[2]].clone(), Batch(vec![0].into()));
+            let usage = Usage { bytes: 1, gas };
+            let info = BatchInfo { chain: SOURCE, digest: batch.compute_hash(), usage, min_anchor };
+            let expiry_height = cluster.get_base_head().height + 110;
+            let manifest = Manifest { storage_group: 0, expiry_height, batches: vec![info; 2000] };
+            let mut upload = UploadBatches { manifest, batches: vec![batch; 2000] };
+            for _ in 0..5 {
+                upload.manifest.expiry_height += 1;
+                let certificate = certify_batches(&byzantine, &cluster.keys.genesis.validators, &upload).await;
+                let shared = ShareCertificates { certificates: vec![certificate.unwrap().into()], is_forwarded: false };
+                // Without the leader among the receivers, the correct batcher forwards the certificate.
+                byzantine.broadcast(&cluster.keys.genesis.registry.sequencers[receivers..], &shared);
+            }
+            cluster.sleep_ms(500).await;
+
+            submit_once(&mut cluster, SEQUENCERS[1], 10).await;
+            cluster.sleep_ms(600).await;
+            assert_eq!(cluster.get_balance(OPERATOR, SOURCE), Some(10), "min_anchor {min_anchor}, gas {gas}");
+        });
+    }
+}
+
+#[test]
+fn an_operator_that_submits_unsigned_items_gets_only_its_share() {
+    for (gas, expected_refusal) in [(1_000_000_000u32, None), (1 << 24, Some("waits for a batch"))] {
+        run_cluster(async |mut cluster| {
+            cluster.sleep_ms(200).await;
+            // A list of a nonce, a gas price and a gas limit.
+            let create_item = |index: u32| {
+                let fields = [&[0xcb, 0x84][..], &(index | 1 << 31).to_be_bytes(), &[0x01, 0x84], &gas.to_be_bytes()];
+                Bytes::from(fields.concat()).into()
+            };
+            let create_request = |count| SubmitTransactions(vec![(SOURCE, (0..count).map(create_item).collect())]);
+            for batcher in SEQUENCERS.map(|host| cluster.get_node_id(host)) {
+                let submit_items = async |count| {
+                    let refusals = cluster.networks[OPERATOR].call(batcher, &create_request(count), TIMEOUT).await;
+                    refusals.unwrap().pop().map(|(_, refusal)| refusal.to_string())
+                };
+                assert!(submit_items(200_000).await.unwrap().contains("the maximum is"));
+                assert_eq!(submit_items(80_000).await, None);
+                let refusal = submit_items(1).await;
+                assert_eq!(refusal.is_some(), expected_refusal.is_some());
+                assert!(refusal.zip(expected_refusal).is_none_or(|(actual, expected)| actual.contains(expected)));
+            }
+            cluster.sleep_ms(500).await;
+
+            cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 10).await;
+            cluster.sleep_ms(800).await;
+            assert_eq!(cluster.get_balance(VERIFIERS[0], SOURCE), Some(10), "gas {gas}");
+        });
+    }
 }
 
 #[test]
@@ -270,14 +335,14 @@ fn a_rollup_at_its_cap_refuses_transactions_and_delays_no_other() {
         cluster.sleep_ms(200).await;
         VERIFIERS[..2].iter().for_each(|host| cluster.simulation.kill_process(host));
         let wallet = cluster.wallet.clone();
-        let create_request = |nonce| {
-            let unsigned = interlane_execution::UnsignedTransaction {
-                chain: DESTINATION,
-                nonce,
-                gas_limit: 1_000_000_000,
-                ..Default::default()
+        // Each request declares a billion gas.
+        let create_request = |index: u64| {
+            let sign_transaction = |nonce| {
+                let unsigned =
+                    UnsignedTransaction { chain: DESTINATION, nonce, gas_limit: 10_000_000, ..Default::default() };
+                wallet.sign_transaction(unsigned).into()
             };
-            SubmitTransactions(vec![(DESTINATION, vec![wallet.sign_transaction(unsigned).into()])])
+            SubmitTransactions(vec![(DESTINATION, (100 * index..100 * (index + 1)).map(sign_transaction).collect())])
         };
         let (operator, batcher) = (cluster.networks[OPERATOR].clone(), cluster.get_node_id(SEQUENCERS[0]));
         let mut refusals = Vec::new();

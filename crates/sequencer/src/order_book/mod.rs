@@ -20,7 +20,7 @@ use interlane_primitives::{
 use interlane_runtime::Instant;
 
 pub(crate) use self::selection::Selection;
-use crate::certificates::{CertificatePool, PooledCertificate};
+use crate::certificates::{CertificatePool, Origin, PooledCertificate};
 
 /// Encoded size of one sequencer's known slots.
 const MAX_SIGNER_BYTES: usize = 256 << 20;
@@ -129,14 +129,14 @@ impl OrderBook {
         &mut self,
         certificate: Arc<AvailabilityCertificate>,
         source: NodeId,
-        is_own: bool,
+        origin: Origin,
         now: Instant,
     ) -> Option<Arc<PooledCertificate>> {
         let expiry_heights = self.min_expiry_height..=self.parameters.get_max_expiry_height(self.head().height);
         if !expiry_heights.contains(&certificate.manifest.expiry_height) {
             return None;
         }
-        self.certificates.insert_certificate(certificate, source, is_own, now)
+        self.certificates.insert_certificate(certificate, source, origin, self.parameters.max_uncommitted, now)
     }
 
     /// Adds a slot that comes from its signer. Returns `false` if it is known, obsolete or beyond a limit.
@@ -152,7 +152,7 @@ impl OrderBook {
         }
         let mut batches = Vec::new();
         for entry in &slot.entries {
-            if let Some(pooled) = self.insert_certificate(entry.certificate.clone(), signer, false, now) {
+            if let Some(pooled) = self.insert_certificate(entry.certificate.clone(), signer, Origin::Forwarded, now) {
                 let batch_count = entry.certificate.manifest.batches.len();
                 let indexes = entry.batch_indexes.iter().filter(|&&index| usize::from(index) < batch_count);
                 batches.extend(indexes.map(|&index| (pooled.clone(), index)));

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use interlane_primitives::limits::MAX_BATCH_USAGE;
 use interlane_primitives::{BatchInfo, ChainId, ChainIndex, Usage};
 
 use super::OrderBook;
-use crate::certificates::{BatchKey, PooledCertificate};
+use crate::certificates::{BatchKey, Origin, PooledCertificate};
+use crate::fair_shares::holds_deliveries;
 
 /// Batches with their certificates, in order of arrival.
 pub(crate) type Selection = BTreeMap<BatchKey, Arc<PooledCertificate>>;
@@ -31,40 +33,24 @@ impl OrderBook {
         for (chain, batches) in self.certificates.unordered().iter().filter(|(_, batches)| !batches.is_empty()) {
             let Some(&index) = self.chain_indexes.get(chain) else { continue };
             let mut usage = self.get_uncommitted(index).saturating_add(pending.get(chain).copied().unwrap_or_default());
-            let batches = self.interleave_sources(batches);
-            // Deliveries go first, and may also fill the last quarter of the cap.
-            for (is_delivery, cap) in [(true, self.get_cap_quarters(4)), (false, self.get_cap_quarters(3))] {
-                for &(key, pooled) in &batches {
-                    let batch = pooled.get_batch(key.1);
-                    if holds_deliveries(batch) != is_delivery || !self.is_orderable(pooled, batch, index) {
-                        continue;
-                    }
-                    if usage != Usage::default() && !usage.saturating_add(batch.usage.to_charge()).fits_within(cap) {
-                        break;
-                    }
-                    usage = usage.saturating_add(batch.usage.to_charge());
-                    selection.insert(key, pooled.clone());
+            let mut batches = Vec::from_iter(batches);
+            batches.sort_by_key(|(key, pooled)| pooled.get_start_time(key.1));
+            for (&key, pooled) in batches {
+                let batch = pooled.get_batch(key.1);
+                if !self.is_orderable(pooled, batch, index) {
+                    continue;
                 }
+                // Only deliveries may fill the last quarter of the cap.
+                let cap = self.get_cap_quarters(if holds_deliveries(batch) { 4 } else { 3 });
+                // Smaller batches must not take the room that this one waits for.
+                if usage != Usage::default() && !usage.saturating_add(batch.usage.to_charge()).fits_within(cap) {
+                    break;
+                }
+                usage = usage.saturating_add(batch.usage.to_charge());
+                selection.insert(key, pooled.clone());
             }
         }
         selection
-    }
-
-    /// Sorts `batches` by the part of the cap that their source needs up to each one, which keeps each source's order.
-    ///
-    /// Nothing shows that a batch uses the gas that it declares, so by arrival one sequencer could take the whole cap.
-    fn interleave_sources<'a>(&self, batches: &'a Selection) -> Vec<(BatchKey, &'a Arc<PooledCertificate>)> {
-        let (cap, mut usages) = (self.parameters.max_uncommitted, BTreeMap::<_, Usage>::new());
-        let mut sorted = BTreeMap::new();
-        for (&key, pooled) in batches {
-            let batch = pooled.get_batch(key.1);
-            let usage = usages.entry((pooled.source, holds_deliveries(batch))).or_default();
-            *usage = usage.saturating_add(batch.usage.to_charge());
-            let share =
-                (u128::from(usage.bytes) * u128::from(cap.gas)).max(u128::from(usage.gas) * u128::from(cap.bytes));
-            sorted.insert((share, key), pooled);
-        }
-        sorted.into_iter().map(|((_, key), pooled)| (key, pooled)).collect()
     }
 
     fn is_orderable(&self, pooled: &PooledCertificate, batch: &BatchInfo, index: ChainIndex) -> bool {
@@ -80,17 +66,23 @@ impl OrderBook {
         pooled.certificate.manifest.expiry_height <= self.head().height + self.parameters.certificate_lifetime / 4
     }
 
-    /// Succeeds if new transactions of `chain` would be ordered soon. The error names the backlog.
-    pub fn check_backlog(&self, chain: ChainId) -> Result<(), String> {
+    /// Succeeds unless finality has stalled.
+    pub fn check_finality(&self) -> Result<(), String> {
         if self.is_finality_stalled() {
             return Err(format!("finality has stalled at height {}", self.head().finalized.height));
         }
-        let uncommitted = self.chain_indexes.get(&chain).map(|&index| self.get_uncommitted(index)).unwrap_or_default();
-        let backlog = uncommitted.saturating_add(self.sum_unordered(chain, false));
-        if !backlog.fits_within(self.get_cap_quarters(3)) {
-            return Err(format!("the commitments of chain {chain} are {backlog:?} behind its input"));
-        }
         Ok(())
+    }
+
+    /// Returns whether another batch of transactions for `chain` may be cut. Until then the queue shares among nodes.
+    ///
+    /// One batch may always wait, because another sequencer can keep the cap full.
+    pub fn has_transaction_capacity(&self, chain: ChainId) -> bool {
+        let uncommitted = self.chain_indexes.get(&chain).map(|&index| self.get_uncommitted(index)).unwrap_or_default();
+        let unordered = self.sum_unordered(chain, false);
+        !self.is_finality_stalled()
+            && (unordered.fits_within(MAX_BATCH_USAGE)
+                || uncommitted.saturating_add(unordered).fits_within(self.get_cap_quarters(3)))
     }
 
     /// Returns whether another batch of deliveries for `chain` may be cut. Until then the pool shares among channels.
@@ -102,7 +94,7 @@ impl OrderBook {
     fn sum_unordered(&self, chain: ChainId, is_delivery: bool) -> Usage {
         let batches = self.certificates.unordered().get(&chain).into_iter().flatten();
         (batches
-            .filter(|(_, pooled)| pooled.is_own && !self.is_expiring(pooled))
+            .filter(|(_, pooled)| pooled.origin == Origin::Own && !self.is_expiring(pooled))
             .map(|(key, pooled)| pooled.get_batch(key.1)))
         .filter(|batch| holds_deliveries(batch) == is_delivery && batch.min_anchor <= self.head().height)
         .fold(Usage::default(), |total, batch| total.saturating_add(batch.usage.to_charge()))
@@ -120,8 +112,4 @@ impl OrderBook {
         let Usage { bytes, gas } = self.parameters.max_uncommitted;
         Usage { bytes: bytes / 4 * quarter_count, gas: gas / 4 * quarter_count }
     }
-}
-
-fn holds_deliveries(batch: &BatchInfo) -> bool {
-    batch.min_anchor > 0
 }

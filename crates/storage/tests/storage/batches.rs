@@ -124,3 +124,42 @@ fn a_member_fetches_the_batches_that_it_missed_or_lost() {
         assert!(group.has_batch(3, &create_batch(1)).await);
     });
 }
+
+#[test]
+fn a_sequencer_stores_a_bounded_amount_that_is_never_ordered() {
+    Simulation::run(6, |simulation| async move {
+        let group = Group::start(simulation.clone(), None).await;
+        let create_large_batch = |seed| Batch(vec![seed; MAX_BATCH_BYTES].into());
+        let mut stored_count = 0;
+        let error = loop {
+            let upload = group.create_upload(&create_large_batch(stored_count));
+            match group.sequencer.call(group.members[1], &upload, TIMEOUT).await {
+                Ok(_) => stored_count += 1,
+                Err(error) => break error,
+            }
+        };
+        assert!(error.to_string().contains("that were not ordered"), "{error}");
+        assert!((128..140).contains(&stored_count), "{stored_count} batches were stored");
+        let (other, upload) = (group.connect_as(&group.keys.sequencers[1]), group.create_upload(&create_batch(1)));
+        other.call(group.members[1], &upload, TIMEOUT).await.unwrap();
+
+        simulation.sleep(Duration::from_secs(2)).await;
+        let error = other.call(group.members[2], &upload, TIMEOUT).await.unwrap_err();
+        assert!(error.to_string().contains("below the head"), "{error}");
+    });
+}
+
+#[test]
+fn ordered_batches_and_repeated_uploads_use_no_quota() {
+    Simulation::run(7, |simulation| async move {
+        let group = Group::start(simulation, None).await;
+        let batch = Batch(vec![0; MAX_BATCH_BYTES].into());
+        let upload = group.create_upload(&batch);
+        for _ in 0..140 {
+            group.sequencer.call(group.members[0], &upload, TIMEOUT).await.unwrap();
+        }
+        for _ in 0..160 {
+            group.order_batch(&batch).await;
+        }
+    });
+}

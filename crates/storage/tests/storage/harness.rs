@@ -32,6 +32,8 @@ impl Group {
         let mut keys = TestNetwork::new(2);
         keys.genesis.parameters.leader_timeout = u64::MAX;
         keys.genesis.parameters.certificate_lifetime = 20;
+        // No verifier commits here.
+        keys.genesis.parameters.max_uncommitted.bytes = 256 << 20;
         let mut group = Self {
             sequencer: Network::from_genesis(simulation.runtime(), &keys.genesis, Some(keys.sequencers[0].clone())),
             members: keys.genesis.validators.clone(),

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use interlane_network::Direction;
 use interlane_runtime::simulation::Simulation;
 use interlane_storage::{fetch_rebuild_height, fetch_snapshot_chunk, list_snapshots};
-use interlane_wire::storage::SnapshotDescriptor;
+use interlane_wire::storage::{SnapshotDescriptor, UploadBatches};
 
-use crate::harness::{CHAIN, Group, create_batch, create_chunks};
+use crate::harness::{CHAIN, Group, TIMEOUT, create_batch, create_chunks};
 
 /// Exceeds a certificate's lifetime plus the interval of pruning.
 const PRUNING_DELAY: Duration = Duration::from_secs(3);
@@ -63,5 +64,46 @@ fn prunes_only_below_the_snapshots_of_a_threshold_of_verifiers() {
         group.restart_member(3).await;
         assert!(group.has_batch(3, &create_batch(3)).await);
         assert_eq!(list_snapshots(&group.sequencer, &group.members[3..], CHAIN).await.len(), 2);
+    });
+}
+
+#[test]
+fn a_snapshot_with_a_false_block_number_does_not_stop_pruning() {
+    Simulation::run(3, |simulation| async move {
+        let group = Group::start(simulation.clone(), Some(0)).await;
+        group.order_batch(&create_batch(1)).await;
+        simulation.sleep(PRUNING_DELAY).await;
+        let snapshot_height = group.order_batch(&create_batch(2)).await;
+        group.order_batch(&create_batch(3)).await;
+        group.upload_snapshot(&group.keys.verifiers[0], 0, u64::MAX).await.unwrap();
+        for key in &group.keys.verifiers[1..] {
+            group.upload_snapshot(key, snapshot_height, 2).await.unwrap();
+        }
+        simulation.sleep(PRUNING_DELAY).await;
+        assert_eq!(fetch_rebuild_height(&group.sequencer, &group.keys.genesis.registry).await, snapshot_height);
+        assert!(!group.has_batch(0, &create_batch(1)).await && group.has_batch(0, &create_batch(3)).await);
+    });
+}
+
+#[test]
+fn an_earlier_upload_of_the_same_bytes_does_not_shorten_the_retention_of_a_batch() {
+    Simulation::run(4, |simulation| async move {
+        let group = Group::start(simulation.clone(), Some(0)).await;
+        let batch = create_batch(2);
+        group.order_batch(&create_batch(0)).await;
+        group.sequencer.call(group.members[3], &group.create_upload(&batch), TIMEOUT).await.unwrap();
+        simulation.sleep(PRUNING_DELAY).await;
+        let (snapshot_height, absent) = (group.order_batch(&create_batch(1)).await, group.members[3]);
+        group.sequencer.intercept_requests::<UploadBatches>(Direction::Outgoing, move |member, upload| {
+            (member != absent).then_some(upload)
+        });
+        group.order_batch(&batch).await;
+        group.order_batch(&create_batch(3)).await;
+        for key in &group.keys.verifiers {
+            group.upload_snapshot(key, snapshot_height, 2).await.unwrap();
+        }
+        simulation.sleep(PRUNING_DELAY).await;
+        assert!(!group.has_batch(3, &create_batch(0)).await);
+        assert!(group.has_batch(3, &batch).await);
     });
 }
