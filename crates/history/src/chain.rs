@@ -228,9 +228,7 @@ impl ChainHistory {
             Some(Ok(record)) => decode_receipts(&record, header.chain)?,
             Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
             _ if header.receipt_count == 0 => Vec::new(),
-            // Pruning raises the earliest number before it deletes a segment, so this one was lost.
-            Some(Err(error)) if number >= self.get_earliest_number() => return Err(error.into()),
-            _ => return Err(self.describe_pruned_block(number)),
+            _ => return Err(self.describe_missing_block(number)?),
         };
         let block = Arc::new(ChainBlock { header, hash: header.compute_hash(), receipts, skipped: Vec::new() });
         if should_cache {
@@ -268,7 +266,19 @@ impl ChainHistory {
             0 => Some((self.0.genesis, None)),
             _ => read_value(&self.0.storage.tables.headers, build_block_key(self.chain_id(), number))?,
         };
-        Ok(Located::Disk(Box::new(row.ok_or_else(|| self.describe_pruned_block(number))?)))
+        let Some(row) = row else { return Err(self.describe_missing_block(number)?) };
+        Ok(Located::Disk(Box::new(row)))
+    }
+
+    /// Pruning raises the stored earliest number before it deletes anything, so any later block has been lost.
+    fn describe_missing_block(&self, number: u64) -> Result<HistoryError> {
+        let storage = &self.0.storage;
+        let earliest = BlockRange::read(&storage.tables, self.chain_id())?.earliest;
+        let cause = format!("block {number} of chain {} is missing", self.chain_id());
+        Ok(match number < earliest {
+            true => HistoryError::BlockPruned { number, earliest },
+            false => storage.directory.report_damage("blocks", cause).into(),
+        })
     }
 
     fn describe_pruned_block(&self, number: u64) -> HistoryError {

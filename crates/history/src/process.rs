@@ -6,7 +6,9 @@ use std::sync::{Arc, Weak};
 
 use interlane_execution::{BlockHeader, ChainBlock};
 use interlane_primitives::{ChainId, Hash, NetworkId};
-use interlane_runtime::{RecordLocation, Runtime, SCAN_INTERVAL, SegmentLog, SegmentScan, WriteBatch};
+use interlane_runtime::{
+    Directory, FIRST_SCAN_DELAY, RecordLocation, Runtime, SCAN_INTERVAL, SegmentLog, SegmentScan, WriteBatch,
+};
 use parking_lot::Mutex;
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 use rand::Rng;
@@ -38,6 +40,7 @@ pub(crate) struct Storage {
     pub network_id: NetworkId,
     /// Random for each data directory, so that nobody can aim fingerprint collisions at a node.
     pub index_seed: u64,
+    pub directory: Directory,
     pub tables: Tables,
     pub log: SegmentLog,
     pub index: Index,
@@ -81,6 +84,7 @@ impl History {
             index_seed: read_value(&tables.metadata, seed_key)?.unwrap_or_else(|| runtime.create_rng().random()),
             log: SegmentLog::open(directory.open_subdirectory("blocks")?, segment_size_bytes, last_record)?,
             index: Index::open(directory.open_subdirectory("index")?, tables.clone())?,
+            directory,
             tables,
             block_cache: create_block_cache(),
             unsynced_item_count: AtomicUsize::new(0),
@@ -89,6 +93,7 @@ impl History {
         let (compaction_requests, receiver) = mpsc::channel(1);
         runtime.spawn(run_compaction(runtime.clone(), Arc::downgrade(&storage), receiver));
         runtime.spawn(SegmentScan::new(runtime, &storage.log, "history", SCAN_INTERVAL).report_corrupt_segments());
+        runtime.spawn(scan_index(runtime.clone(), Arc::downgrade(&storage)));
         Ok(Self { storage, chains: Arc::default(), compaction_requests })
     }
 
@@ -174,5 +179,13 @@ async fn run_compaction(runtime: Runtime, storage: Weak<Storage>, mut requests: 
         if let Err(error) = runtime.run_blocking(compact_index).await {
             tracing::warn!(%error, "index compaction failed; the next sync retries it");
         }
+    }
+}
+
+async fn scan_index(runtime: Runtime, storage: Weak<Storage>) {
+    runtime.sleep(FIRST_SCAN_DELAY).await;
+    while let Some(scan) = storage.upgrade().map(|storage| storage.index.scan_runs(runtime.clone())) {
+        scan.await;
+        runtime.sleep(SCAN_INTERVAL).await;
     }
 }

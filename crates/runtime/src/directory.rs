@@ -1,50 +1,67 @@
-//! Files. Every method blocks on the disk.
+//! Files, whose errors name the path and reach the process's [`DiskHealth`]. Every method blocks on the disk.
 
 use std::{
-    fs,
-    io::{self, Write},
-    os::unix::fs::FileExt,
+    io,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-const TEMPORARY_SUFFIX: &str = ".partial";
+use crate::{
+    Damage, DiskHealth, File, decode_with_checksum, encode_with_checksum,
+    file_system::{FileSystem, OsFileSystem, TEMPORARY_SUFFIX},
+    health::is_device_error,
+    is_resource_error,
+};
 
-/// The operations that differ between real and simulated disks.
-pub(crate) trait FileSystem: Send + Sync {
-    fn create_directory(&self, path: &Path) -> io::Result<()>;
-    fn list_files(&self, path: &Path) -> io::Result<Vec<String>>;
-    fn read_file(&self, path: &Path) -> io::Result<Vec<u8>>;
-    fn write_file(&self, path: &Path, contents: &[u8]) -> io::Result<()>;
-    fn remove_file(&self, path: &Path) -> io::Result<()>;
-    fn open_file(&self, path: &Path) -> io::Result<Arc<dyn File>>;
-}
-
-/// An open file with positioned reads and writes.
-pub trait File: Send + Sync {
-    /// Returns the length in bytes.
-    fn get_length(&self) -> io::Result<u64>;
-    /// Reads exactly `length` bytes from `offset`.
-    fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes>;
-    /// Writes all of `bytes` at `offset`, without a sync.
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
-    /// Truncates the file or extends it with zeros, without a sync.
-    fn set_length(&self, length: u64) -> io::Result<()>;
-    /// Makes the contents durable.
-    fn sync(&self) -> io::Result<()>;
-}
+const MANIFEST_SUFFIX: &str = ".manifest";
 
 /// A directory on a real or simulated disk.
 #[derive(Clone)]
 pub struct Directory {
-    pub(crate) file_system: Arc<dyn FileSystem>,
-    pub(crate) path: PathBuf,
+    file_system: Arc<dyn FileSystem>,
+    location: Location,
 }
 
-fn add_path<T>(path: &Path, operation: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
-    operation(path).map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Access {
+    Read,
+    Write,
+}
+
+/// A path, and the receiver of its errors.
+#[derive(Clone)]
+struct Location {
+    path: PathBuf,
+    health: DiskHealth,
+    reports_damage: bool,
+}
+
+impl Location {
+    fn join(&self, name: &str) -> Self {
+        Self { path: self.path.join(name), health: self.health.clone(), reports_damage: self.reports_damage }
+    }
+
+    fn report_damage(&self, cause: impl ToString) -> io::Error {
+        if self.reports_damage {
+            return self.health.report_damage(&self.path, cause);
+        }
+        io::Error::new(io::ErrorKind::InvalidData, Damage { path: self.path.clone(), cause: cause.to_string() })
+    }
+
+    fn run_operation<T>(&self, access: Access, operation: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+        operation(&self.path).map_err(|error| {
+            if is_device_error(&error) && access == Access::Read {
+                self.report_damage(error)
+            } else if is_device_error(&error) || is_resource_error(&error) {
+                self.health.report_resource_error(&self.path, &error)
+            } else {
+                io::Error::new(error.kind(), format!("{}: {error}", self.path.display()))
+            }
+        })
+    }
 }
 
 fn allow_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -57,121 +74,131 @@ fn allow_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 impl Directory {
     /// Opens the real directory `path`, creating it if it is missing.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let path = std::path::absolute(path)?;
-        add_path(&path, |path| OsFileSystem.create_directory(path))?;
-        Ok(Self { file_system: Arc::new(OsFileSystem), path })
+        Self::open_on(Arc::new(OsFileSystem), std::path::absolute(path)?, DiskHealth::default())
+    }
+
+    pub(crate) fn open_on(file_system: Arc<dyn FileSystem>, path: PathBuf, health: DiskHealth) -> io::Result<Self> {
+        let location = Location { path, health, reports_damage: true };
+        location.run_operation(Access::Write, |path| file_system.create_directory(path))?;
+        Ok(Self { file_system, location })
     }
 
     /// Opens the subdirectory `name`, creating it if it is missing.
     pub fn open_subdirectory(&self, name: &str) -> io::Result<Self> {
-        let path = self.path.join(name);
-        add_path(&path, |path| self.file_system.create_directory(path))?;
-        Ok(Self { file_system: self.file_system.clone(), path })
+        let location = self.location.join(name);
+        location.run_operation(Access::Write, |path| self.file_system.create_directory(path))?;
+        Ok(Self { file_system: self.file_system.clone(), location })
     }
 
-    /// Returns the names of the files, sorted.
+    /// Returns this directory for an owner that replaces damaged files itself, so that the node is not rebuilt for them.
+    pub fn without_damage_reports(mut self) -> Self {
+        self.location.reports_damage = false;
+        self
+    }
+
+    /// Returns the absolute path, or a relative one in simulation.
+    pub fn path(&self) -> &Path {
+        &self.location.path
+    }
+
+    pub(crate) fn health(&self) -> &DiskHealth {
+        &self.location.health
+    }
+
+    /// Reports that the file `name` lacks what was synced to it, and returns that as an error of the kind `InvalidData`.
+    pub fn report_damage(&self, name: &str, cause: impl ToString) -> io::Error {
+        self.location.join(name).report_damage(cause)
+    }
+
+    /// Returns the names of the files, sorted, without manifests.
     pub fn list_files(&self) -> io::Result<Vec<String>> {
-        let mut names = add_path(&self.path, |path| self.file_system.list_files(path))?;
-        names.retain(|name| !name.ends_with(TEMPORARY_SUFFIX));
+        let mut names = self.location.run_operation(Access::Read, |path| self.file_system.list_files(path))?;
+        names.retain(|name| !name.ends_with(TEMPORARY_SUFFIX) && !name.ends_with(MANIFEST_SUFFIX));
         names.sort();
         Ok(names)
     }
 
+    /// Returns whether the file or subdirectory `name` exists. A simulated directory exists while it has a file.
+    pub fn contains_entry(&self, name: &str) -> io::Result<bool> {
+        self.location.join(name).run_operation(Access::Read, |path| self.file_system.contains_entry(path))
+    }
+
     /// Returns the contents of the file `name`, or `None` if it does not exist.
     pub fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        allow_missing(add_path(&self.path.join(name), |path| self.file_system.read_file(path)))
+        allow_missing(self.location.join(name).run_operation(Access::Read, |path| self.file_system.read_file(path)))
     }
 
     /// Replaces the file `name` atomically and durably.
     pub fn write_file(&self, name: &str, contents: &[u8]) -> io::Result<()> {
-        add_path(&self.path.join(name), |path| self.file_system.write_file(path, contents))
+        self.location.join(name).run_operation(Access::Write, |path| self.file_system.write_file(path, contents))
+    }
+
+    /// Returns the manifest `name`, a record of what the directory must hold. A corrupt one counts as missing, because
+    /// it says nothing about the other files.
+    pub fn read_manifest<T: BorshDeserialize>(&self, name: &str) -> io::Result<Option<T>> {
+        let Some(bytes) = self.read_file(&format!("{name}{MANIFEST_SUFFIX}"))? else { return Ok(None) };
+        let manifest = decode_with_checksum(&bytes);
+        if manifest.is_none() {
+            tracing::warn!(directory = %self.path().display(), name, "ignoring a corrupt manifest");
+        }
+        Ok(manifest)
+    }
+
+    /// Replaces the manifest `name` atomically and durably.
+    pub fn write_manifest(&self, name: &str, manifest: &impl BorshSerialize) -> io::Result<()> {
+        self.write_file(&format!("{name}{MANIFEST_SUFFIX}"), &encode_with_checksum(manifest))
     }
 
     /// Removes the file `name` durably, if it exists.
     pub fn remove_file(&self, name: &str) -> io::Result<()> {
-        allow_missing(add_path(&self.path.join(name), |path| self.file_system.remove_file(path))).map(drop)
+        self.change_existing_entry(name, |path| self.file_system.remove_file(path))
+    }
+
+    /// Removes the subdirectory `name` with all that it holds, if it exists.
+    pub fn remove_subdirectory(&self, name: &str) -> io::Result<()> {
+        self.change_existing_entry(name, |path| self.file_system.remove_directory(path))
+    }
+
+    /// Moves the file or subdirectory `name` durably to `new_name` in `destination`, if it exists.
+    pub fn move_entry(&self, name: &str, destination: &Self, new_name: &str) -> io::Result<()> {
+        self.change_existing_entry(name, |path| self.file_system.move_entry(path, &destination.path().join(new_name)))
+    }
+
+    fn change_existing_entry(&self, name: &str, change: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+        allow_missing(self.location.join(name).run_operation(Access::Write, change)).map(drop)
     }
 
     /// Opens the file `name`. A missing file is created empty, with a durable directory entry.
     pub fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        add_path(&self.path.join(name), |path| self.file_system.open_file(path))
+        let location = self.location.join(name);
+        let file = location.run_operation(Access::Write, |path| self.file_system.open_file(path))?;
+        Ok(Arc::new(ReportingFile { file, location }))
     }
 }
 
-struct OsFileSystem;
-
-pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
-    path.parent().map_or(Ok(()), |parent| fs::File::open(parent)?.sync_all())
+struct ReportingFile {
+    file: Arc<dyn File>,
+    location: Location,
 }
 
-impl FileSystem for OsFileSystem {
-    fn create_directory(&self, path: &Path) -> io::Result<()> {
-        let missing: Vec<_> = path.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
-        fs::create_dir_all(path)?;
-        missing.into_iter().try_for_each(sync_parent)
-    }
-
-    fn list_files(&self, path: &Path) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        for entry in fs::read_dir(path)? {
-            let entry = entry?;
-            if entry.file_type()?.is_file() {
-                names.push(entry.file_name().to_string_lossy().into_owned());
-            }
-        }
-        Ok(names)
-    }
-
-    fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
-        fs::read(path)
-    }
-
-    fn write_file(&self, path: &Path, contents: &[u8]) -> io::Result<()> {
-        let mut temporary_path = path.as_os_str().to_owned();
-        temporary_path.push(TEMPORARY_SUFFIX);
-        let mut file = fs::File::create(&temporary_path)?;
-        if let Err(error) = file.write_all(contents).and_then(|()| file.sync_data()) {
-            fs::remove_file(&temporary_path).ok();
-            return Err(error);
-        }
-        fs::rename(&temporary_path, path)?;
-        sync_parent(path)
-    }
-
-    fn remove_file(&self, path: &Path) -> io::Result<()> {
-        fs::remove_file(path)?;
-        sync_parent(path)
-    }
-
-    fn open_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        let file = fs::File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        if file.get_length()? == 0 {
-            sync_parent(path)?;
-        }
-        Ok(Arc::new(file))
-    }
-}
-
-impl File for fs::File {
+impl File for ReportingFile {
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        self.location.run_operation(Access::Read, |_| self.file.get_length())
     }
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        let mut buffer = vec![0; length];
-        self.read_exact_at(&mut buffer, offset)?;
-        Ok(buffer.into())
+        self.location.run_operation(Access::Read, |_| self.file.read_at(offset, length))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        self.location.run_operation(Access::Write, |_| self.file.write_at(offset, bytes))
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.set_len(length)
+        self.location.run_operation(Access::Write, |_| self.file.set_length(length))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.location.run_operation(Access::Write, |_| self.file.sync())
     }
 }

@@ -17,7 +17,10 @@ use tokio::sync::oneshot;
 
 #[cfg(feature = "simulation")]
 use crate::simulation::Process;
-use crate::{Directory, Instant, Listener, Priority, Sleep, Socket, Store, Task, TimedOut, priority::BACKGROUND_POOL};
+use crate::{
+    Directory, DiskHealth, ExitRequest, Instant, Listener, Priority, STORE_DIRECTORY, Sleep, Socket, Store, Task,
+    TimedOut, exit::ExitSignal, file_system::OsFileSystem, priority::BACKGROUND_POOL,
+};
 
 /// Where a node keeps its files.
 #[derive(Clone, Debug)]
@@ -49,6 +52,8 @@ pub(crate) struct Storage {
 struct Inner {
     executor: Executor,
     storage: Option<Storage>,
+    health: DiskHealth,
+    exit: ExitSignal,
     clock_offset_ms: AtomicI64,
 }
 
@@ -59,9 +64,12 @@ pub struct Runtime(Arc<Inner>);
 impl Runtime {
     /// Creates a runtime with real files on the current tokio runtime. Panics outside a tokio runtime.
     pub fn new(config: RuntimeConfig) -> io::Result<Self> {
+        let health = DiskHealth::default();
+        let open_directory =
+            |path| Directory::open_on(Arc::new(OsFileSystem), std::path::absolute(path)?, health.clone());
         let storage = Storage {
-            data_directory: Directory::open(&config.data_directory)?,
-            key_directory: Directory::open(&config.key_directory)?,
+            data_directory: open_directory(&config.data_directory)?,
+            key_directory: open_directory(&config.key_directory)?.without_damage_reports(),
             data_path: Some(config.data_directory),
             store: Mutex::default(),
         };
@@ -78,7 +86,14 @@ impl Runtime {
     }
 
     pub(crate) fn from_parts(executor: Executor, storage: Option<Storage>) -> Self {
-        Self(Arc::new(Inner { executor, storage, clock_offset_ms: AtomicI64::new(0) }))
+        let health = storage.as_ref().map(|storage| storage.data_directory.health().clone()).unwrap_or_default();
+        Self(Arc::new(Inner {
+            executor,
+            storage,
+            health,
+            exit: ExitSignal::default(),
+            clock_offset_ms: AtomicI64::new(0),
+        }))
     }
 
     /// Returns the monotonic time. Use it for timeouts and durations.
@@ -255,6 +270,21 @@ impl Runtime {
         }
     }
 
+    /// Asks the owner of the process to end it. The first request stands, and tasks keep running until it is served.
+    pub fn request_exit(&self, request: ExitRequest) {
+        self.0.exit.set_request(request);
+    }
+
+    /// Returns what was passed to [`Self::request_exit`].
+    pub fn get_exit_request(&self) -> Option<ExitRequest> {
+        self.0.exit.get_request()
+    }
+
+    /// Waits for a call of [`Self::request_exit`].
+    pub async fn wait_for_exit_request(&self) -> ExitRequest {
+        self.0.exit.wait_for_request().await
+    }
+
     fn get_storage(&self) -> io::Result<&Storage> {
         self.0.storage.as_ref().ok_or_else(|| io::Error::other("the runtime has no data directory"))
     }
@@ -264,9 +294,30 @@ impl Runtime {
         let storage = self.get_storage()?;
         let mut store = storage.store.lock();
         if let (None, Some(path)) = (&*store, &storage.data_path) {
-            *store = Some(Store::open(&path.join("store"))?);
+            *store = Some(Store::open_with_health(&path.join(STORE_DIRECTORY), self.0.health.clone())?);
+        }
+        #[cfg(feature = "simulation")]
+        if let Some(Store(crate::store::Backend::Simulated(disk))) = &*store
+            && disk.is_store_damaged()
+        {
+            return Err(storage.data_directory.report_damage(STORE_DIRECTORY, "simulated damage"));
         }
         store.clone().ok_or_else(|| io::Error::other("the runtime has no store"))
+    }
+
+    /// Returns the store if [`Self::open_store`] has succeeded.
+    pub(crate) fn get_open_store(&self) -> Option<Store> {
+        self.0.storage.as_ref()?.store.lock().clone()
+    }
+
+    /// Returns what the process has found wrong with its disk.
+    pub fn disk_health(&self) -> &DiskHealth {
+        &self.0.health
+    }
+
+    /// Returns the data directory itself.
+    pub fn open_data_directory(&self) -> io::Result<Directory> {
+        Ok(self.get_storage()?.data_directory.clone())
     }
 
     /// Returns the subdirectory `name` of the data directory, creating it if it is missing.

@@ -3,12 +3,16 @@
 //! Services take everything that is not deterministic from this handle, so the same code runs on tokio with real
 //! files ([`Runtime::new`]) and in a seeded simulation (the `simulation` feature).
 
+mod checksum;
 mod directory;
+mod exit;
+mod file_system;
 mod handle;
+mod health;
 mod job_pool;
 mod priority;
+mod scan;
 mod segment_log;
-mod segment_scan;
 #[cfg(feature = "simulation")]
 pub mod simulation;
 mod socket;
@@ -16,13 +20,17 @@ mod store;
 mod task;
 mod time;
 
-pub use directory::{Directory, File};
+pub use checksum::{decode_with_checksum, encode_with_checksum};
+pub use directory::Directory;
+pub use exit::ExitRequest;
+pub use file_system::File;
 pub use handle::{Runtime, RuntimeConfig};
+pub use health::{Damage, DiskHealth, ResourceError, is_panic_caught, is_resource_error};
 pub use job_pool::start_job_threads;
 pub use priority::{Priority, add_thread_niceness};
+pub use scan::{FIRST_SCAN_DELAY, SCAN_INTERVAL, ScanPace, SegmentScan, scan_store};
 pub use segment_log::{RecordLocation, SegmentLog};
-pub use segment_scan::{SCAN_INTERVAL, SegmentScan};
 pub use socket::{Listener, Socket, SocketReader, SocketWriter, get_host_prefix};
-pub use store::{Entries, Keyspace, Store, WriteBatch};
+pub use store::{Entries, Keyspace, STORE_DIRECTORY, Store, WriteBatch};
 pub use task::{Aborted, Task};
 pub use time::{Instant, Sleep, TimedOut};

@@ -3,6 +3,7 @@
 //! It suits bulk data that an LSM tree would rewrite several times. A record is its length (4 bytes, little-endian),
 //! the XXH3 checksum of its payload (8 bytes) and the payload. The format version is in the file name. A segment is
 //! synced before its successor is created, so only the last one can have a torn tail, which `open` truncates.
+//! A manifest lists the segments and their synced lengths, which reveals a deleted or truncated one.
 //! Every method blocks on the disk.
 
 use std::{
@@ -22,8 +23,14 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Directory, File};
 
 const FILE_SUFFIX: &str = ".v1.segment";
+const MANIFEST_NAME: &str = "segments.v1";
 const HEADER_LENGTH: usize = 12;
 const MAX_OPEN_FILE_COUNT: usize = 64;
+/// Bounds the bytes that are hashed in search of the records after a corrupt one, as a multiple of the segment's length.
+const MAX_SEARCH_FACTOR: usize = 64;
+
+/// The length that each segment has at least.
+type Manifest = BTreeMap<u32, u64>;
 
 /// Identifies a record. Locations sort in append order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -53,6 +60,10 @@ struct Inner {
     segment_size_bytes: u32,
     tail: Mutex<Tail>,
     segments: Mutex<Segments>,
+    /// Held while it is written.
+    manifest: Mutex<Manifest>,
+    /// The segments that `open` found missing, short or corrupt.
+    damaged_segments: Vec<u32>,
     /// The kernel may discard dirty pages after a failed sync, and then report the next sync as successful.
     has_failed_sync: AtomicBool,
 }
@@ -72,8 +83,24 @@ fn split_record(bytes: &mut Bytes) -> Option<Bytes> {
     (xxh3_64(bytes.get(HEADER_LENGTH..end)?) == checksum).then(|| bytes.split_to(end).split_off(HEADER_LENGTH))
 }
 
-fn create_corruption_error(segment: u32, offset: u32) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("checksum mismatch in segment {segment} at offset {offset}"))
+/// Returns the records of `segment`, whose contents are `bytes`, and the offset of the first corrupt one.
+fn parse_records(segment: u32, bytes: Bytes) -> (Vec<(RecordLocation, Bytes)>, Option<u32>) {
+    let (total_length, mut remainder) = (bytes.len(), bytes);
+    let (mut records, mut corrupt_offset, mut search_budget) = (Vec::new(), None, MAX_SEARCH_FACTOR * total_length);
+    while !remainder.is_empty() && search_budget > 0 {
+        let offset = (total_length - remainder.len()) as u32;
+        if let Some(payload) = split_record(&mut remainder) {
+            records.push((RecordLocation { segment, offset, length: payload.len() as u32 }, payload));
+            continue;
+        }
+        corrupt_offset.get_or_insert(offset);
+        let claimed_length = remainder.first_chunk().map_or(0, |&length| u32::from_le_bytes(length) as usize);
+        if claimed_length < remainder.len() {
+            search_budget = search_budget.saturating_sub(claimed_length);
+        }
+        remainder.advance(1);
+    }
+    (records, corrupt_offset)
 }
 
 impl SegmentLog {
@@ -81,6 +108,7 @@ impl SegmentLog {
     ///
     /// A corrupt record looks like a torn write, so nothing is truncated up to `last_synced`, the newest location that
     /// the caller has stored. The records after a corrupt one then survive, and no stored location is assigned again.
+    /// A missing or short segment, or a corrupt record in the last one, is reported as damage to `directory`.
     pub fn open(
         directory: Directory,
         segment_size_bytes: u32,
@@ -88,17 +116,45 @@ impl SegmentLog {
     ) -> io::Result<Self> {
         let mut numbers: BTreeSet<u32> =
             directory.list_files()?.iter().filter_map(|name| name.strip_suffix(FILE_SUFFIX)?.parse().ok()).collect();
-        let segment = numbers.last().copied().max(last_synced.map(|location| location.segment)).unwrap_or(0);
+        let stored_manifest: Option<Manifest> = directory.read_manifest(MANIFEST_NAME)?;
+        let mut expected = stored_manifest.clone().unwrap_or_default();
+        // A segment with a successor may have been pruned, and otherwise has its whole length in the manifest.
+        if let Some(RecordLocation { segment, offset, length }) = last_synced
+            && expected.keys().chain(&numbers).all(|&number| number <= segment)
+        {
+            let synced_length = expected.entry(segment).or_default();
+            *synced_length = (*synced_length).max(u64::from(offset) + HEADER_LENGTH as u64 + u64::from(length));
+        }
+        let (mut manifest, mut damage) = (Manifest::new(), BTreeMap::new());
+        for &number in &numbers {
+            manifest.insert(number, directory.open_file(&format_file_name(number))?.get_length()?);
+        }
+        for (&number, &expected_length) in &expected {
+            match manifest.get(&number) {
+                None => damage.insert(number, "the file is missing".to_owned()),
+                Some(&length) if length < expected_length => {
+                    damage.insert(number, format!("expected at least {expected_length} bytes, actual {length}"))
+                }
+                Some(_) => None,
+            };
+        }
+
+        let segment = numbers.last().max(expected.keys().last()).copied().unwrap_or(0);
         numbers.insert(segment);
         let file = directory.open_file(&format_file_name(segment))?;
-        let synced_length = (last_synced.filter(|location| location.segment == segment))
-            .map_or(0, |location| u64::from(location.offset) + HEADER_LENGTH as u64 + u64::from(location.length));
+        let synced_length = expected.get(&segment).copied().unwrap_or(0);
         if file.get_length()? < synced_length {
-            tracing::error!(segment, synced_length, "a segment has lost synced records");
             file.set_length(synced_length)?;
         }
         let file_length = file.get_length()?;
-        let mut remainder = file.read_at(synced_length, (file_length - synced_length) as usize)?;
+        let contents = file.read_at(0, file_length as usize)?;
+        let mut remainder = contents.slice(..synced_length as usize);
+        while split_record(&mut remainder).is_some() {}
+        if !remainder.is_empty() {
+            let offset = synced_length - remainder.len() as u64;
+            damage.entry(segment).or_insert(format!("checksum mismatch at offset {offset}"));
+        }
+        remainder = contents.slice(synced_length as usize..);
         while split_record(&mut remainder).is_some() {}
         let length = file_length - remainder.len() as u64;
         if !remainder.is_empty() {
@@ -107,13 +163,56 @@ impl SegmentLog {
         }
         // Records that the previous process wrote without a sync become visible now, so they must be durable.
         file.sync()?;
+        manifest.insert(segment, synced_length);
+        for (&number, cause) in &damage {
+            let error = directory.report_damage(&format_file_name(number), cause);
+            tracing::warn!(%error, "a segment has lost synced records");
+            // The next start must report it again, unless the caller accepts the loss.
+            manifest.extend(expected.get_key_value(&number));
+        }
+        if stored_manifest.is_none_or(|stored| stored.keys().ne(manifest.keys())) {
+            directory.write_manifest(MANIFEST_NAME, &manifest)?;
+        }
         Ok(Self(Arc::new(Inner {
             directory,
             segment_size_bytes,
             tail: Mutex::new(Tail { segment, file, length }),
             segments: Mutex::new(Segments { numbers, ..Segments::default() }),
+            manifest: Mutex::new(manifest),
+            damaged_segments: damage.into_keys().collect(),
             has_failed_sync: AtomicBool::new(false),
         })))
+    }
+
+    /// Returns the segments that [`Self::open`] found damaged.
+    pub fn damaged_segments(&self) -> &[u32] {
+        &self.0.damaged_segments
+    }
+
+    /// Makes the present state of [`Self::damaged_segments`] the expected one. Later records go to a new segment.
+    pub fn accept_damage(&self) -> io::Result<()> {
+        self.start_next_segment(&mut self.0.tail.lock())?;
+        let mut lengths = Vec::new();
+        for &segment in self.damaged_segments() {
+            let file = self.contains_segment(segment).then(|| self.open_segment(segment)).transpose()?;
+            lengths.push((segment, file.map(|file| file.get_length()).transpose()?));
+        }
+        self.update_manifest(&lengths)
+    }
+
+    /// Durably sets the length of each segment in `changes`, or removes it.
+    fn update_manifest(&self, changes: &[(u32, Option<u64>)]) -> io::Result<()> {
+        let mut manifest = self.0.manifest.lock();
+        let mut updated = manifest.clone();
+        for &(segment, length) in changes {
+            match length {
+                Some(length) => updated.insert(segment, length),
+                None => updated.remove(&segment),
+            };
+        }
+        self.0.directory.write_manifest(MANIFEST_NAME, &updated)?;
+        *manifest = updated;
+        Ok(())
     }
 
     /// Appends a record, without a sync. After an error the log is unchanged, and the call may be repeated.
@@ -156,7 +255,9 @@ impl SegmentLog {
     fn start_next_segment(&self, tail: &mut Tail) -> io::Result<()> {
         self.sync_file(&*tail.file)?;
         let segment = tail.segment + 1;
-        *tail = Tail { segment, file: self.0.directory.open_file(&format_file_name(segment))?, length: 0 };
+        let file = self.0.directory.open_file(&format_file_name(segment))?;
+        self.update_manifest(&[(tail.segment, Some(tail.length)), (segment, Some(0))])?;
+        *tail = Tail { segment, file, length: 0 };
         self.0.segments.lock().numbers.insert(segment);
         Ok(())
     }
@@ -168,9 +269,12 @@ impl SegmentLog {
     }
 
     fn sync_file(&self, file: &dyn File) -> io::Result<()> {
-        file.sync().inspect_err(|_| self.0.has_failed_sync.store(true, Ordering::SeqCst))?;
+        file.sync().inspect_err(|error| {
+            self.0.has_failed_sync.store(true, Ordering::SeqCst);
+            self.0.directory.health().report_fatal_write_error(format!("cannot sync {error}"));
+        })?;
         if self.0.has_failed_sync.load(Ordering::SeqCst) {
-            return Err(io::Error::other("an earlier sync of the segment log failed; restart the node"));
+            return Err(io::Error::other("an earlier sync of the segment log failed"));
         }
         Ok(())
     }
@@ -194,25 +298,68 @@ impl SegmentLog {
     /// Returns the payload at `location`. The error kind is `NotFound` if its segment was removed.
     pub fn read(&self, location: RecordLocation) -> io::Result<Bytes> {
         let RecordLocation { segment, offset, length } = location;
-        let mut record = self.open_segment(segment)?.read_at(offset.into(), HEADER_LENGTH + length as usize)?;
-        split_record(&mut record).filter(|_| record.is_empty()).ok_or_else(|| create_corruption_error(segment, offset))
+        let record = self.open_segment(segment)?.read_at(offset.into(), HEADER_LENGTH + length as usize);
+        let mut record = match record {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Bytes::new(),
+            record => record?,
+        };
+        split_record(&mut record).filter(|_| record.is_empty()).ok_or_else(|| self.report_corruption(segment, offset))
+    }
+
+    fn report_corruption(&self, segment: u32, offset: u32) -> io::Error {
+        let cause = format!("the record at offset {offset} is incomplete or has a wrong checksum");
+        self.0.directory.report_damage(&format_file_name(segment), cause)
     }
 
     /// Returns every record of `segment`. The payloads share one buffer of the segment's size.
     pub fn read_segment(&self, segment: u32) -> io::Result<Vec<(RecordLocation, Bytes)>> {
+        match parse_records(segment, self.read_contents(segment)?) {
+            (records, None) => Ok(records),
+            (_, Some(offset)) => Err(self.report_corruption(segment, offset)),
+        }
+    }
+
+    /// Like [`Self::read_segment`], without the corrupt records, and with whether there were any.
+    ///
+    /// After a corrupt record it searches for checksums, so it can also return a record that is part of a payload.
+    pub fn read_intact_records(&self, segment: u32) -> io::Result<(Vec<(RecordLocation, Bytes)>, bool)> {
+        let (records, corrupt_offset) = parse_records(segment, self.read_contents(segment)?);
+        Ok((records, corrupt_offset.is_some()))
+    }
+
+    fn read_contents(&self, segment: u32) -> io::Result<Bytes> {
         let file = self.open_segment(segment)?;
-        let file_length = {
+        let length = {
             let tail = self.0.tail.lock();
             if tail.segment == segment { tail.length } else { file.get_length()? }
-        } as usize;
-        let mut remainder = file.read_at(0, file_length)?;
-        let mut records = Vec::new();
-        while !remainder.is_empty() {
-            let offset = (file_length - remainder.len()) as u32;
-            let payload = split_record(&mut remainder).ok_or_else(|| create_corruption_error(segment, offset))?;
-            records.push((RecordLocation { segment, offset, length: payload.len() as u32 }, payload));
+        };
+        file.read_at(0, length as usize).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => self.0.directory.report_damage(&format_file_name(segment), "it has shrunk"),
+            _ => error,
+        })
+    }
+
+    /// Checks that the file of `segment` is still in the directory, whole and intact, and returns its length.
+    pub(crate) fn verify_segment(&self, segment: u32) -> io::Result<usize> {
+        let (directory, name) = (&self.0.directory, format_file_name(segment));
+        let (is_present, expected) = {
+            let manifest = self.0.manifest.lock();
+            let Some(&expected) = manifest.get(&segment) else { return Ok(0) };
+            (directory.contains_entry(&name)?, expected)
+        };
+        if !is_present {
+            return Err(directory.report_damage(&name, "the file is missing"));
         }
-        Ok(records)
+        let actual = self.read_segment(segment)?.iter().map(|(_, payload)| HEADER_LENGTH + payload.len()).sum();
+        if (actual as u64) < expected {
+            return Err(directory.report_damage(&name, format!("expected at least {expected} bytes, actual {actual}")));
+        }
+        Ok(actual)
+    }
+
+    /// Returns whether `segment` exists.
+    pub fn contains_segment(&self, segment: u32) -> bool {
+        self.0.segments.lock().numbers.contains(&segment)
     }
 
     /// Returns the segment numbers in ascending order. The last one receives appends.
@@ -222,10 +369,12 @@ impl SegmentLog {
 
     /// Deletes `segment`, unless it is the last one.
     pub fn remove_segment(&self, segment: u32) -> io::Result<()> {
-        let mut segments = self.0.segments.lock();
-        if segments.numbers.last() == Some(&segment) || !segments.numbers.remove(&segment) {
+        if self.0.segments.lock().numbers.last() == Some(&segment) || !self.contains_segment(segment) {
             return Ok(());
         }
+        self.update_manifest(&[(segment, None)])?;
+        let mut segments = self.0.segments.lock();
+        segments.numbers.remove(&segment);
         segments.open_files.remove(&segment);
         drop(segments);
         self.0.directory.remove_file(&format_file_name(segment))

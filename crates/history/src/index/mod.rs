@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_runtime::{Directory, WriteBatch};
+use interlane_runtime::{Directory, Runtime, ScanPace, WriteBatch};
 use itertools::Itertools;
 use parking_lot::RwLock;
 
@@ -66,8 +66,10 @@ impl Index {
         for entry in tables.metadata.scan_prefix(Metadata::IndexRun.build_key(&[])) {
             let record: RunRecord = decode_value(&entry?.1)?;
             let name = format_file_name(record.id);
-            unlisted_names.remove(&name);
-            let run = Run::open(directory.open_file(&name)?, record.posting_count as usize)?;
+            if !unlisted_names.remove(&name) {
+                return Err(directory.report_damage(&name, "the file is missing").into());
+            }
+            let run = Run::open(&directory, &name, record.posting_count as usize)?;
             runs.push(Arc::new(ListedRun { record, run }));
         }
         unlisted_names.iter().try_for_each(|name| directory.remove_file(name))?;
@@ -79,6 +81,25 @@ impl Index {
     pub fn search(&self, range: &RangeInclusive<Posting>, limit: usize, output: &mut Vec<Posting>) -> Result<()> {
         let runs = self.runs.read().clone();
         runs.iter().try_for_each(|listed| listed.run.search(range, limit, output))
+    }
+
+    /// Reads every run once, which reports the damaged ones. The future does not borrow the index.
+    pub fn scan_runs(&self, runtime: Runtime) -> impl Future<Output = ()> + use<> {
+        let runs = self.runs.read().iter().map(Arc::downgrade).collect_vec();
+        async move {
+            for listed in runs {
+                for step_index in 0.. {
+                    // A run that has been merged meanwhile was read by that merge.
+                    let Some(listed) = listed.upgrade().filter(|listed| step_index < listed.run.count_steps()) else {
+                        break;
+                    };
+                    let Ok(byte_count) = runtime.run_blocking(move || listed.run.verify_pages(step_index)).await else {
+                        break;
+                    };
+                    ScanPace::Background.wait_after_read(&runtime, byte_count).await;
+                }
+            }
+        }
     }
 
     /// Adds `postings`, and commits `batch` atomically with them.
@@ -97,8 +118,8 @@ impl Index {
         let id = self.next_run_id.fetch_add(1, Ordering::Relaxed);
         let name = format_file_name(id);
         // If the removal fails too, the next start removes the file.
-        let run = Run::create(self.directory.open_file(&name)?, postings)
-            .inspect_err(|_| drop(self.directory.remove_file(&name)))?;
+        let run =
+            Run::create(&self.directory, &name, postings).inspect_err(|_| drop(self.directory.remove_file(&name)))?;
         let record = RunRecord { id, tier, last_segment, posting_count: run.posting_count() as u64 };
         batch.insert(&self.tables.metadata, record.build_key(), encode_value(&record));
         self.tables.store.commit(batch)?;

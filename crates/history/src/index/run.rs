@@ -3,10 +3,11 @@
 //! A page is up to 128 postings and their XXH3 checksum. The lowest layer holds the postings, and each further layer
 //! holds the first posting of every page below it. Only the top layer stays in memory.
 
+use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use interlane_runtime::File;
+use interlane_runtime::{Directory, File};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -71,6 +72,8 @@ fn write_layer(
 }
 
 pub(super) struct Run {
+    directory: Directory,
+    name: String,
     file: Arc<dyn File>,
     layers: Vec<Layer>,
     top: Vec<Posting>,
@@ -78,21 +81,43 @@ pub(super) struct Run {
 
 impl Run {
     /// Writes and syncs `postings`, which are sorted and distinct.
-    pub fn create(file: Arc<dyn File>, postings: impl Iterator<Item = Result<Posting>>) -> Result<Self> {
+    pub fn create(directory: &Directory, name: &str, postings: impl Iterator<Item = Result<Posting>>) -> Result<Self> {
+        let file = directory.open_file(name)?;
         let (mut layer, mut first_postings) = write_layer(&*file, 0, postings)?;
         let posting_count = layer.posting_count;
         while layer.posting_count > MAX_TOP_POSTINGS {
             (layer, first_postings) = write_layer(&*file, layer.get_end_offset(), first_postings.into_iter().map(Ok))?;
         }
         file.sync()?;
-        Self::open(file, posting_count)
+        Self::open(directory, name, posting_count)
     }
 
-    pub fn open(file: Arc<dyn File>, posting_count: usize) -> Result<Self> {
-        let mut run = Self { file, layers: list_layers(posting_count), top: Vec::new() };
-        let top_layer = run.layers[run.layers.len() - 1];
+    pub fn open(directory: &Directory, name: &str, posting_count: usize) -> Result<Self> {
+        let (file, layers) = (directory.open_file(name)?, list_layers(posting_count));
+        let top_layer = layers[layers.len() - 1];
+        let (expected, actual) = (top_layer.get_end_offset() as u64, file.get_length()?);
+        let mut run = Self { directory: directory.clone(), name: name.to_owned(), file, layers, top: Vec::new() };
+        if actual < expected {
+            return Err(run.report_damage(format!("expected {expected} bytes, actual {actual}")));
+        }
         run.top = run.read_pages(top_layer, 0, top_layer.count_pages())?;
         Ok(run)
+    }
+
+    fn report_damage(&self, cause: String) -> HistoryError {
+        HistoryError::Corrupt(self.directory.report_damage(&self.name, cause).to_string())
+    }
+
+    /// Returns the number of calls of [`Self::verify_pages`] that cover the file.
+    pub fn count_steps(&self) -> usize {
+        self.layers[0].count_pages().div_ceil(BUFFER_PAGES)
+    }
+
+    /// Checks the pages of `step_index` in every layer, and returns about how many bytes that has read.
+    pub fn verify_pages(&self, step_index: usize) -> Result<usize> {
+        let first_page = step_index * BUFFER_PAGES;
+        let layers = self.layers.iter().filter(|layer| first_page < layer.count_pages());
+        layers.map(|&layer| Ok(self.read_pages(layer, first_page, BUFFER_PAGES)?.len() * POSTING_BYTES)).sum()
     }
 
     pub fn posting_count(&self) -> usize {
@@ -101,12 +126,16 @@ impl Run {
 
     fn read_pages(&self, layer: Layer, first_page: usize, page_count: usize) -> Result<Vec<Posting>> {
         let offset = layer.offset + first_page * PAGE_BYTES;
-        let bytes = self.file.read_at(offset as u64, (page_count * PAGE_BYTES).min(layer.get_end_offset() - offset))?;
+        let bytes = self.file.read_at(offset as u64, (page_count * PAGE_BYTES).min(layer.get_end_offset() - offset));
+        let bytes = bytes.map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => self.report_damage(format!("it ends before the page at offset {offset}")),
+            _ => error.into(),
+        })?;
         let mut postings = Vec::with_capacity(bytes.len() / POSTING_BYTES);
         for page in bytes.chunks(PAGE_BYTES) {
             let (body, checksum) = page.split_at(page.len() - CHECKSUM_BYTES);
             if xxh3_64(body).to_le_bytes() != checksum {
-                return Err(HistoryError::Corrupt(format!("checksum mismatch in an index run after offset {offset}")));
+                return Err(self.report_damage(format!("checksum mismatch after offset {offset}")));
             }
             postings.extend(body.chunks_exact(POSTING_BYTES).map(|encoded| {
                 let mut padded = [0; 16];
@@ -154,15 +183,13 @@ pub(crate) fn slice_postings<'a>(postings: &'a [Posting], range: &RangeInclusive
 
 #[cfg(test)]
 mod tests {
-    use interlane_runtime::Directory;
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
     use super::*;
 
     fn create_run(postings: &[Posting]) -> Run {
         let directory = tempfile::tempdir().unwrap();
-        let file = Directory::open(directory.path()).unwrap().open_file("run").unwrap();
-        Run::create(file, postings.iter().copied().map(Ok)).unwrap()
+        Run::create(&Directory::open(directory.path()).unwrap(), "run", postings.iter().copied().map(Ok)).unwrap()
     }
 
     #[test]

@@ -13,7 +13,10 @@ use imbl::OrdMap;
 use parking_lot::Mutex;
 use rand::{Rng, rngs::StdRng};
 
-use crate::{Directory, Entries, File, Store, WriteBatch, directory::FileSystem, handle::Storage, store::Backend};
+use crate::{
+    Directory, DiskHealth, Entries, File, STORE_DIRECTORY, Store, WriteBatch, file_system::FileSystem, handle::Storage,
+    store::Backend,
+};
 
 const DATA_DIRECTORY: &str = "data";
 const KEY_DIRECTORY: &str = "key";
@@ -51,6 +54,40 @@ pub struct DiskImage {
     synced_keyspaces: Keyspaces,
     unsynced_versions: Vec<Keyspaces>,
     is_full: bool,
+    is_store_damaged: bool,
+}
+
+/// A change to a synced file. Offsets wrap around at the file's length.
+#[derive(Clone)]
+pub enum FileDamage {
+    FlipBit {
+        bit_offset: u64,
+    },
+    ZeroBytes {
+        offset: u64,
+        length: usize,
+    },
+    Truncate {
+        offset: u64,
+    },
+    Delete,
+    /// Restores the file as it is in this image, which may lack it.
+    Revert(Box<DiskImage>),
+}
+
+/// The store has no files in simulation, so this path stands for all of them.
+fn get_store_path() -> PathBuf {
+    Path::new(DATA_DIRECTORY).join(STORE_DIRECTORY)
+}
+
+impl DiskImage {
+    fn has_store(&self) -> bool {
+        self.is_store_damaged || !self.keyspaces.is_empty()
+    }
+
+    fn remove_store(&mut self) {
+        *self = Self { files: std::mem::take(&mut self.files), is_full: self.is_full, ..Self::default() };
+    }
 }
 
 #[derive(Clone, Default)]
@@ -58,7 +95,10 @@ pub(crate) struct Disk(Arc<Mutex<DiskImage>>);
 
 impl Disk {
     pub fn open_storage(&self) -> Storage {
-        let open_directory = |path: &str| Directory { file_system: Arc::new(self.clone()), path: path.into() };
+        let health = DiskHealth::default();
+        let open_directory = |path: &str| {
+            Directory::open_on(Arc::new(self.clone()), path.into(), health.clone()).expect("it only names a prefix")
+        };
         Storage {
             data_directory: open_directory(DATA_DIRECTORY),
             key_directory: open_directory(KEY_DIRECTORY),
@@ -90,6 +130,45 @@ impl Disk {
 
     pub fn set_full(&self, is_full: bool) {
         self.0.lock().is_full = is_full;
+    }
+
+    pub fn is_store_damaged(&self) -> bool {
+        self.0.lock().is_store_damaged
+    }
+
+    pub fn list_paths(&self) -> Vec<String> {
+        let image = self.0.lock();
+        let paths = image.files.keys().cloned().chain(image.has_store().then(get_store_path));
+        paths.map(|path| path.display().to_string()).collect()
+    }
+
+    pub fn damage_file(&self, path: &Path, damage: &FileDamage) {
+        let image = &mut *self.0.lock();
+        if path == get_store_path() {
+            match damage {
+                FileDamage::Delete => image.remove_store(),
+                _ => image.is_store_damaged = true,
+            }
+            return;
+        }
+        let mut file = image.files.remove(path).unwrap_or_else(|| panic!("{} does not exist", path.display()));
+        let file_length = file.contents.len();
+        let wrap_offset = |offset: u64| offset as usize % file_length;
+        match *damage {
+            FileDamage::Delete => return,
+            FileDamage::Revert(ref old) => match old.files.get(path) {
+                Some(old_file) => file = old_file.clone(),
+                None => return,
+            },
+            _ if file_length == 0 => {}
+            FileDamage::FlipBit { bit_offset } => file.contents[wrap_offset(bit_offset / 8)] ^= 1 << (bit_offset % 8),
+            FileDamage::ZeroBytes { offset, length } => {
+                file.contents[wrap_offset(offset)..].iter_mut().take(length).for_each(|byte| *byte = 0);
+            }
+            FileDamage::Truncate { offset } => file.contents.truncate(wrap_offset(offset)),
+        }
+        file.sync();
+        image.files.insert(path.to_owned(), file);
     }
 
     fn check_free_space(&self, path: &Path) -> io::Result<()> {
@@ -173,6 +252,11 @@ impl FileSystem for Disk {
         Ok(paths.filter_map(|path| Some(path.file_name()?.to_string_lossy().into_owned())).collect())
     }
 
+    fn contains_entry(&self, path: &Path) -> io::Result<bool> {
+        let image = self.0.lock();
+        Ok(image.files.keys().any(|file| file.starts_with(path)) || (path == get_store_path() && image.has_store()))
+    }
+
     fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
         self.update_file(path, |file| file.contents.clone())
     }
@@ -186,6 +270,25 @@ impl FileSystem for Disk {
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         self.0.lock().files.remove(path);
+        Ok(())
+    }
+
+    fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        self.0.lock().files.retain(|file, _| !file.starts_with(path));
+        Ok(())
+    }
+
+    fn move_entry(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        let image = &mut *self.0.lock();
+        if source == get_store_path() {
+            image.remove_store();
+        }
+        let move_path = |path: PathBuf| match path.strip_prefix(source) {
+            Ok(suffix) => destination.iter().chain(suffix).collect(),
+            Err(_) => path,
+        };
+        image.files =
+            std::mem::take(&mut image.files).into_iter().map(|(path, file)| (move_path(path), file)).collect();
         Ok(())
     }
 

@@ -26,7 +26,7 @@ use std::{
 
 use commonware_runtime::{Handle, Runner, deterministic};
 pub(crate) use disk::Disk;
-pub use disk::DiskImage;
+pub use disk::{DiskImage, FileDamage};
 pub use link::{LinkConfig, PipeReader, PipeWriter};
 use parking_lot::Mutex;
 pub(crate) use process::Process;
@@ -169,6 +169,17 @@ impl Simulation {
     /// While `is_full` is set, writes to the data directory of `host` fail with `StorageFull`.
     pub fn set_disk_full(&self, host: &str, is_full: bool) {
         self.update_host(host, |state| state.disk.set_full(is_full));
+    }
+
+    /// Returns the paths of the files of `host`, which start with `data/` or `key/`. The store is the file `data/store`.
+    pub fn list_files(&self, host: &str) -> Vec<String> {
+        self.update_host(host, |state| state.disk.list_paths())
+    }
+
+    /// Applies `damage` to the file of `host` at `path`, whether or not a process runs. Damage to `data/store` is
+    /// detected when the store is next opened.
+    pub fn damage_file(&self, host: &str, path: &str, damage: &FileDamage) {
+        self.update_host(host, |state| state.disk.damage_file(path.as_ref(), damage));
     }
 
     /// Makes each job that `host` starts from now on take `delay` longer, as in the queue of a saturated thread pool.

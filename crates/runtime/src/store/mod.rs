@@ -4,6 +4,9 @@
 //! [`Runtime::run_blocking`](crate::Runtime::run_blocking). A committed batch survives a crash of the process. It
 //! survives a power loss once [`Store::sync`] has returned; a power loss drops only a suffix of the batches.
 
+mod errors;
+mod integrity;
+
 use std::{
     io,
     ops::{Bound, RangeBounds},
@@ -15,10 +18,16 @@ use bytes::Bytes;
 use fjall::{Readable, compaction::Leveled};
 use parking_lot::Mutex;
 
-use crate::directory::sync_parent;
+use self::{
+    errors::ErrorReporter,
+    integrity::{CommitRecord, OpenError},
+};
 #[cfg(feature = "simulation")]
 use crate::simulation::Disk;
+use crate::{DiskHealth, file_system::sync_parent, health::catch_panic};
 
+/// The name of a process's store in its data directory.
+pub const STORE_DIRECTORY: &str = "store";
 /// Mostly scans fill the cache, and the operating system caches the files as well.
 const MIN_CACHE_SIZE_BYTES: u64 = 16 << 20;
 /// fjall's cache has four shards per core, and a shard below 1 MB cannot hold a filter block.
@@ -50,18 +59,47 @@ pub(crate) enum Backend<T> {
 /// So all reads use a snapshot that was taken between two commits (`journal/retention.md`).
 pub(crate) struct Database {
     engine: fjall::Database,
+    record: CommitRecord,
+    errors: ErrorReporter,
     commit_lock: Mutex<()>,
     snapshot: Mutex<Arc<fjall::Snapshot>>,
 }
 
 impl Database {
+    fn open(errors: &ErrorReporter) -> Result<Self, OpenError> {
+        let path = &errors.path;
+        // fjall cannot open a database whose creation was interrupted, so it is created under another name.
+        if !path.try_exists()? {
+            let partial_path = path.with_extension("partial");
+            if partial_path.try_exists()? {
+                std::fs::remove_dir_all(&partial_path)?;
+            }
+            drop(open_engine(&partial_path)?);
+            std::fs::rename(partial_path, path)?;
+            sync_parent(path)?;
+        }
+        integrity::check_files(path)?;
+        let engine = open_engine(path)?;
+        let record = CommitRecord::open(&engine, path)?;
+        let snapshot = Mutex::new(Arc::new(engine.snapshot()));
+        Ok(Self { engine, record, errors: errors.clone(), commit_lock: Mutex::default(), snapshot })
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let number = self.record.get_latest_number();
+        self.engine.persist(fjall::PersistMode::SyncData).map_err(|error| self.errors.report_write_error(error))?;
+        self.record
+            .mark_synced(number)
+            .map_err(|error| self.errors.health.report_resource_error(&self.errors.path, &error))
+    }
+
     fn get_snapshot(&self) -> Arc<fjall::Snapshot> {
         self.snapshot.lock().clone()
     }
 
     fn publish_writes(&self, write: impl FnOnce() -> fjall::Result<()>) -> io::Result<()> {
         let _guard = self.commit_lock.lock();
-        write().map_err(convert_error)?;
+        write().map_err(|error| self.errors.report_write_error(error))?;
         *self.snapshot.lock() = Arc::new(self.engine.snapshot());
         Ok(())
     }
@@ -71,39 +109,45 @@ impl Database {
 #[derive(Clone)]
 pub struct Store(pub(crate) Backend<Arc<Database>>);
 
-fn convert_error(error: fjall::Error) -> io::Error {
-    match error {
-        fjall::Error::Io(error) => error,
-        fjall::Error::Locked => io::Error::other("the data directory is in use by another process"),
-        error => io::Error::other(error),
-    }
+fn open_engine(path: &Path) -> fjall::Result<fjall::Database> {
+    let core_count = std::thread::available_parallelism().map_or(1, |count| count.get().next_power_of_two());
+    fjall::Database::builder(path)
+        .cache_size(MIN_CACHE_SIZE_BYTES.max(core_count as u64 * CACHE_BYTES_PER_CORE))
+        .max_journaling_size(MAX_JOURNAL_SIZE_BYTES)
+        .worker_threads(BACKGROUND_THREAD_COUNT)
+        .open()
 }
 
 impl Store {
-    /// Opens or creates the store at `path`.
+    /// Opens or creates the store at `path`. The error kind is `InvalidData` if it has lost any synced batch.
     pub fn open(path: &Path) -> io::Result<Self> {
-        // fjall cannot open a database whose creation was interrupted, so it is created under another name.
-        if !path.try_exists()? {
-            let partial_path = path.with_extension("partial");
-            if partial_path.try_exists()? {
-                std::fs::remove_dir_all(&partial_path)?;
-            }
-            drop(Self::open_database(&partial_path)?);
-            std::fs::rename(partial_path, path)?;
-            sync_parent(&std::path::absolute(path)?)?;
-        }
-        Self::open_database(path)
+        Self::open_with_health(path, DiskHealth::default())
     }
 
-    fn open_database(path: &Path) -> io::Result<Self> {
-        let core_count = std::thread::available_parallelism().map_or(1, |count| count.get().next_power_of_two());
-        let builder = fjall::Database::builder(path)
-            .cache_size(MIN_CACHE_SIZE_BYTES.max(core_count as u64 * CACHE_BYTES_PER_CORE))
-            .max_journaling_size(MAX_JOURNAL_SIZE_BYTES)
-            .worker_threads(BACKGROUND_THREAD_COUNT);
-        let engine = builder.open().map_err(convert_error)?;
-        let snapshot = Mutex::new(Arc::new(engine.snapshot()));
-        Ok(Self(Backend::Fjall(Arc::new(Database { engine, commit_lock: Mutex::default(), snapshot }))))
+    pub(crate) fn open_with_health(path: &Path, health: DiskHealth) -> io::Result<Self> {
+        let errors = ErrorReporter { path: std::path::absolute(path)?, health };
+        match catch_panic(|| Database::open(&errors)) {
+            Some(Ok(database)) => Ok(Self(Backend::Fjall(Arc::new(database)))),
+            Some(Err(OpenError::Engine(error))) => Err(errors.report_read_error(error)),
+            Some(Err(OpenError::Damaged(damage))) => Err(errors.health.report_damage(&damage.path, damage.cause)),
+            None => Err(errors.health.report_damage(&errors.path, "the storage engine cannot parse its files")),
+        }
+    }
+
+    /// Returns every keyspace.
+    pub(crate) fn list_keyspaces(&self) -> io::Result<Vec<Keyspace>> {
+        match &self.0 {
+            Backend::Fjall(database) => {
+                let open_existing = |name: &str| {
+                    let keyspace = database.engine.keyspace(name, Default::default);
+                    let keyspace = keyspace.map_err(|error| database.errors.report_read_error(error))?;
+                    Ok(Keyspace(Arc::new((name.to_owned(), Backend::Fjall((database.clone(), keyspace))))))
+                };
+                database.engine.list_keyspace_names().iter().map(|name| open_existing(name)).collect()
+            }
+            #[cfg(feature = "simulation")]
+            Backend::Simulated(_) => Ok(Vec::new()),
+        }
     }
 
     /// Opens or creates a keyspace. Each one has its own memtable, so use a few, with a key prefix per chain.
@@ -129,10 +173,10 @@ impl Store {
                         .filter_block_partitioning_policy(fjall::config::PartitioningPolicy::all(true))
                         .index_block_partitioning_policy(fjall::config::PartitioningPolicy::all(true))
                 };
-                Backend::Fjall((
-                    database.clone(),
-                    database.engine.keyspace(name, create_options).map_err(convert_error)?,
-                ))
+                let keyspace = database.engine.keyspace(name, create_options);
+                let keyspace = keyspace.map_err(|error| database.errors.report_write_error(error))?;
+                database.publish_writes(|| database.record.add_keyspace(&database.engine, name))?;
+                Backend::Fjall((database.clone(), keyspace))
             }
             #[cfg(feature = "simulation")]
             Backend::Simulated(disk) => Backend::Simulated(disk.clone()),
@@ -143,6 +187,7 @@ impl Store {
     /// Applies all of `batch` or none of it, without a sync. Of several writes to one key, the last one wins.
     pub fn commit(&self, batch: WriteBatch) -> io::Result<()> {
         match &self.0 {
+            Backend::Fjall(_) if batch.is_empty() => Ok(()),
             Backend::Fjall(database) => {
                 let mut fjall_batch = database.engine.batch();
                 for (keyspace, mut writes) in batch.writes {
@@ -163,7 +208,7 @@ impl Store {
                         }
                     }
                 }
-                database.publish_writes(|| fjall_batch.commit())
+                database.publish_writes(|| database.record.commit_batch(fjall_batch))
             }
             #[cfg(feature = "simulation")]
             Backend::Simulated(disk) => disk.commit(batch),
@@ -173,7 +218,7 @@ impl Store {
     /// Makes every committed batch durable.
     pub fn sync(&self) -> io::Result<()> {
         match &self.0 {
-            Backend::Fjall(database) => database.engine.persist(fjall::PersistMode::SyncData).map_err(convert_error),
+            Backend::Fjall(database) => database.sync(),
             #[cfg(feature = "simulation")]
             Backend::Simulated(disk) => {
                 disk.sync_store();
@@ -199,7 +244,8 @@ impl Keyspace {
     pub fn get(&self, key: impl AsRef<[u8]>) -> io::Result<Option<Bytes>> {
         match &self.0.1 {
             Backend::Fjall((database, keyspace)) => {
-                let value = database.get_snapshot().get(keyspace, key).map_err(convert_error)?;
+                let value = database.get_snapshot().get(keyspace, key);
+                let value = value.map_err(|error| database.errors.report_read_error(error))?;
                 Ok(value.map(|value| Bytes::copy_from_slice(&value)))
             }
             #[cfg(feature = "simulation")]
@@ -214,6 +260,8 @@ impl Keyspace {
     pub fn ingest_sorted(&self, writes: impl Iterator<Item = io::Result<(Vec<u8>, Option<Bytes>)>>) -> io::Result<()> {
         match &self.0.1 {
             Backend::Fjall((database, keyspace)) => {
+                // These files are not part of the database yet, so an error leaves it usable.
+                let convert_error = |error| database.errors.report_ingestion_error(error);
                 let mut ingestion = keyspace.start_ingestion().map_err(convert_error)?;
                 for write in writes {
                     match write? {
@@ -246,8 +294,9 @@ impl Keyspace {
         let bounds = (range.start_bound().map(AsRef::as_ref), range.end_bound().map(AsRef::as_ref));
         match &self.0.1 {
             Backend::Fjall((database, keyspace)) => {
-                Box::new(database.get_snapshot().range::<&[u8], _>(keyspace, bounds).map(|entry| {
-                    let (key, value) = entry.into_inner().map_err(convert_error)?;
+                let errors = database.errors.clone();
+                Box::new(database.get_snapshot().range::<&[u8], _>(keyspace, bounds).map(move |entry| {
+                    let (key, value) = entry.into_inner().map_err(|error| errors.report_read_error(error))?;
                     Ok((Bytes::copy_from_slice(&key), Bytes::copy_from_slice(&value)))
                 }))
             }

@@ -1,0 +1,131 @@
+//! The operations that differ between real and simulated disks, and their real implementation.
+
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+
+pub(crate) const TEMPORARY_SUFFIX: &str = ".partial";
+
+pub(crate) trait FileSystem: Send + Sync {
+    fn create_directory(&self, path: &Path) -> io::Result<()>;
+    fn list_files(&self, path: &Path) -> io::Result<Vec<String>>;
+    fn contains_entry(&self, path: &Path) -> io::Result<bool>;
+    fn read_file(&self, path: &Path) -> io::Result<Vec<u8>>;
+    fn write_file(&self, path: &Path, contents: &[u8]) -> io::Result<()>;
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+    fn remove_directory(&self, path: &Path) -> io::Result<()>;
+    fn move_entry(&self, source: &Path, destination: &Path) -> io::Result<()>;
+    fn open_file(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+}
+
+/// An open file with positioned reads and writes.
+pub trait File: Send + Sync {
+    /// Returns the length in bytes.
+    fn get_length(&self) -> io::Result<u64>;
+    /// Reads exactly `length` bytes from `offset`.
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes>;
+    /// Writes all of `bytes` at `offset`, without a sync.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Truncates the file or extends it with zeros, without a sync.
+    fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Makes the contents durable.
+    fn sync(&self) -> io::Result<()>;
+}
+
+pub(crate) struct OsFileSystem;
+
+pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
+    path.parent().map_or(Ok(()), |parent| fs::File::open(parent)?.sync_all())
+}
+
+impl FileSystem for OsFileSystem {
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        let missing: Vec<_> = path.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
+        fs::create_dir_all(path)?;
+        missing.into_iter().try_for_each(sync_parent)
+    }
+
+    fn list_files(&self, path: &Path) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(path)? {
+            let entry = entry?;
+            if entry.file_type()?.is_file() {
+                names.push(entry.file_name().to_string_lossy().into_owned());
+            }
+        }
+        Ok(names)
+    }
+
+    fn contains_entry(&self, path: &Path) -> io::Result<bool> {
+        path.try_exists()
+    }
+
+    fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
+        fs::read(path)
+    }
+
+    fn write_file(&self, path: &Path, contents: &[u8]) -> io::Result<()> {
+        let mut temporary_path = path.as_os_str().to_owned();
+        temporary_path.push(TEMPORARY_SUFFIX);
+        let mut file = fs::File::create(&temporary_path)?;
+        if let Err(error) = file.write_all(contents).and_then(|()| file.sync_data()) {
+            fs::remove_file(&temporary_path).ok();
+            return Err(error);
+        }
+        fs::rename(&temporary_path, path)?;
+        sync_parent(path)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)?;
+        sync_parent(path)
+    }
+
+    fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        fs::remove_dir_all(path)?;
+        sync_parent(path)
+    }
+
+    fn move_entry(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        fs::rename(source, destination)?;
+        sync_parent(destination).and_then(|()| sync_parent(source))
+    }
+
+    fn open_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        let file = fs::File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        if file.get_length()? == 0 {
+            sync_parent(path)?;
+        }
+        Ok(Arc::new(file))
+    }
+}
+
+impl File for fs::File {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let mut buffer = vec![0; length];
+        self.read_exact_at(&mut buffer, offset)?;
+        Ok(buffer.into())
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.set_len(length)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}
