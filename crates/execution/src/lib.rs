@@ -7,12 +7,13 @@
 //! 3. [`ChainState::compute_report`] hashes the state trie and returns the commitment.
 //!
 //! A [`ChainState`] is immutable and cheap to clone. To roll back, continue from an older one; to finalize, drop the
-//! older ones. Nothing here reads a clock or, apart from a trie above its memory budget, performs I/O.
+//! older ones. Nothing here reads a clock or, apart from a state above its memory budget, performs I/O.
 
 pub mod abi;
 mod allocation;
 mod block;
 mod call;
+mod code_store;
 mod delivery;
 mod error;
 mod evm;

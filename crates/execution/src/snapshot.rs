@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use alloy_primitives::keccak256;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use interlane_channel::{Channel, Channels};
 use interlane_primitives::codec::DecodeError;
 use interlane_primitives::{Amount, AssetIndex, AssetTotals, Bytes, ChainIndex, Hash, Hashable, codec};
+use revm::primitives::eip170::MAX_CODE_SIZE;
 
 use crate::layered_trie::LayeredTrie;
 use crate::layout::{KeyKind, decode_balance, find_balance_asset};
-use crate::state::StateVersion;
+use crate::state::{ChainContext, StateVersion};
 use crate::{BlockHeader, ChainState, RestoreError};
 
 /// Version of the checkpoint and of the entries that go with it.
@@ -97,7 +99,7 @@ impl ChainState {
         // The hash of block 0 does not cover its header.
         let header = if header.number == 0 { genesis.header } else { header };
         // Code that another descendant of the genesis has deployed must not hide a missing entry.
-        let context = genesis.context.without_deployed_codes();
+        let context = ChainContext { codes: genesis.context.codes.without_deployed_codes(), ..*genesis.context };
         let mut code_hashes = BTreeSet::new();
         let mut channels: Vec<_> =
             genesis.channels.iter_channels().map(|(index, channel)| (index, channel.clone())).collect();
@@ -108,9 +110,10 @@ impl ChainState {
                 return Ok(Some((key, value)));
             } else if let Some(channel) = decode_channel_entry(key, value) {
                 channels.push(channel?);
-            } else if key.len() != size_of::<CodeKey>()
-                || context.insert_code(Bytes::copy_from_slice(value)) != key[..32]
+            } else if key.len() == size_of::<CodeKey>() && value.len() <= MAX_CODE_SIZE && keccak256(value) == key[..32]
             {
+                context.codes.insert(Hash::from_slice(&key[..32]), Bytes::copy_from_slice(value));
+            } else {
                 return Err(RestoreError::MalformedEntry { key_length: key.len(), value_length: value.len() });
             }
             Ok(None)
@@ -118,7 +121,7 @@ impl ChainState {
         let trie = genesis.trie.compute_trie().clone();
         drop(genesis.trie);
         let trie = itertools::process_results(trie_entries, |entries| trie.load_entries(entries.flatten()))?;
-        if let Some(hash) = code_hashes.into_iter().find(|hash| context.get_code(hash).is_none()) {
+        if let Some(hash) = code_hashes.into_iter().find(|hash| !context.codes.contains(hash)) {
             return Err(RestoreError::MissingCode(hash));
         }
         Ok(Self(Arc::new(StateVersion {

@@ -3,17 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use alloy_primitives::{U256, keccak256};
-use foldhash::HashMap;
+use alloy_primitives::U256;
 use interlane_channel::Channels;
 use interlane_merkle::{MemoryBudget, StateProof};
 use interlane_primitives::{
     Address, Amount, AssetIndex, AssetTotals, Bytes, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport,
     Hash, NetworkId, Registry, RulesVersion, hash_totals,
 };
-use parking_lot::RwLock;
-use revm::state::Bytecode;
 
+use crate::code_store::CodeStore;
 use crate::evm::PRECOMPILE_CODE;
 use crate::layered_trie::LayeredTrie;
 use crate::layout::{self, Account};
@@ -24,35 +22,7 @@ use crate::{Allocation, BlockHeader, GenesisError};
 pub(crate) struct ChainContext {
     pub index: ChainIndex,
     pub fee_account: Address,
-    allocated_codes: Vec<Bytes>,
-    /// Analyzed bytecode by hash. It only grows: an entry of a dropped block is unreachable, and so harmless.
-    codes: RwLock<HashMap<Hash, Bytecode>>,
-}
-
-impl ChainContext {
-    fn new(index: ChainIndex, fee_account: Address, allocated_codes: Vec<Bytes>) -> Self {
-        let context = Self { index, fee_account, allocated_codes, codes: RwLock::default() };
-        for code in &context.allocated_codes {
-            context.insert_code(code.clone());
-        }
-        context
-    }
-
-    /// Returns the context as it was at the genesis.
-    pub fn without_deployed_codes(&self) -> Self {
-        Self::new(self.index, self.fee_account, self.allocated_codes.clone())
-    }
-
-    /// Stores `code` and returns its hash.
-    pub fn insert_code(&self, code: Bytes) -> Hash {
-        let hash = keccak256(&code);
-        self.codes.write().entry(hash).or_insert_with(|| Bytecode::new_legacy(code.into()));
-        hash
-    }
-
-    pub fn get_code(&self, hash: &Hash) -> Option<Bytecode> {
-        self.codes.read().get(hash).cloned()
-    }
+    pub codes: CodeStore,
 }
 
 /// A chain's state after one block. It is immutable, cheap to clone and valid for as long as it is held.
@@ -90,7 +60,7 @@ impl ChainState {
         budget: Option<Arc<MemoryBudget>>,
     ) -> Result<Self, GenesisError> {
         let (index, spec) = registry.find_chain(chain).ok_or(GenesisError::UnknownChain(chain))?;
-        let (actual, trie) = allocation.build_trie(budget)?;
+        let (actual, trie) = allocation.build_trie(budget.clone())?;
         let expected = &spec.genesis;
         let mut asset_indexes = 0..actual.supplies.len().max(expected.supplies.len());
         if (actual.allocation_hash, actual.state_root) != (expected.allocation_hash, expected.state_root)
@@ -104,7 +74,7 @@ impl ChainState {
             });
         }
         let codes = allocation.groups.iter().map(|group| group.code.clone()).filter(|code| !code.is_empty());
-        let context = ChainContext::new(index, spec.fee_account, codes.collect());
+        let context = ChainContext { index, fee_account: spec.fee_account, codes: CodeStore::new(codes, budget) };
         let input_hash = ChainRecord::from_genesis(network_id, spec).input.hash;
         Ok(Self(Arc::new(StateVersion {
             context: Arc::new(context),
@@ -171,7 +141,7 @@ impl ChainState {
             return PRECOMPILE_CODE.original_bytes().0;
         }
         let hash = self.0.trie.get(&layout::derive_code_hash_key(address));
-        self.0.context.get_code(&hash).map(|code| code.original_bytes().0).unwrap_or_default()
+        self.0.context.codes.get(&hash).map(|code| code.original_bytes().0).unwrap_or_default()
     }
 
     /// Returns a storage slot of the contract at `address`.

@@ -18,6 +18,9 @@ use crate::{ChainState, ExecutionError, PreparedItem, StateChanges};
 pub static PRECOMPILE_CODE: LazyLock<Bytecode> =
     LazyLock::new(|| Bytecode::new_legacy([revm::bytecode::opcode::INVALID].into()));
 
+/// A block keeps at most this much of the code that its finished transactions have loaded.
+const MAX_RETAINED_CODE_BYTES: usize = 4 << 20;
+
 /// A trie entry that revm has loaded. Keeping it saves hashing its key and reading it again at the end of the block.
 struct LoadedEntry {
     address: Address,
@@ -32,11 +35,13 @@ pub struct StateDatabase {
     registry: Arc<RegistryView>,
     loaded: Vec<LoadedEntry>,
     predictor: KeyPredictor,
+    /// The size of the code that revm has loaded since it was last released.
+    loaded_code_bytes: usize,
 }
 
 impl StateDatabase {
     pub fn new(parent: ChainState, registry: Arc<RegistryView>) -> Self {
-        Self { parent, registry, loaded: Vec::new(), predictor: KeyPredictor::default() }
+        Self { parent, registry, loaded: Vec::new(), predictor: KeyPredictor::default(), loaded_code_bytes: 0 }
     }
 
     pub fn reserve_entries(&mut self, entry_count: usize) {
@@ -46,6 +51,20 @@ impl StateDatabase {
 
     pub fn prefetch_entries(&mut self, items: &[PreparedItem]) {
         self.parent.0.trie.prefetch(self.predictor.predict_keys(items, &self.registry));
+    }
+
+    /// Between transactions, removes an excess of loaded code from `accounts`, where it cannot be evicted.
+    pub fn release_excess_code(&mut self, accounts: &mut EvmState) {
+        if self.loaded_code_bytes <= MAX_RETAINED_CODE_BYTES {
+            return;
+        }
+        self.loaded_code_bytes = 0;
+        for (&address, account) in accounts {
+            if !account.is_created() && !account.info.is_empty_code_hash() && !self.registry.is_precompile(address) {
+                account.info.code = None;
+                account.set_current_info_as_original();
+            }
+        }
     }
 
     /// Compares `accounts`, the journal's state after a block, with what was loaded.
@@ -80,7 +99,8 @@ impl StateDatabase {
         if account.is_created() {
             if let Some(code) = account.info.code.as_ref().filter(|code| !code.is_empty()) {
                 has_code = true;
-                let hash = self.parent.0.context.insert_code(code.original_bytes().0);
+                let hash = account.info.code_hash;
+                self.parent.0.context.codes.insert(hash, code.original_bytes().0);
                 changes.insert_code(hash, code.original_bytes().0);
                 changes.values.insert(layout::derive_code_hash_key(entry.address), hash);
             }
@@ -110,13 +130,16 @@ impl Database for StateDatabase {
             (info.code_hash, info.code) = (PRECOMPILE_CODE.hash_slow(), Some(PRECOMPILE_CODE.clone()));
         } else if account.has_code {
             info.code_hash = self.parent.0.trie.get(&layout::derive_code_hash_key(address));
-            info.code = Some(self.code_by_hash(info.code_hash)?);
+            // revm asks for the code if it needs it.
+            info.code = None;
         }
         Ok(Some(info))
     }
 
     fn code_by_hash(&mut self, hash: Hash) -> Result<Bytecode, Infallible> {
-        Ok(self.parent.0.context.get_code(&hash).expect("the code store holds every code hash of the state"))
+        let code = self.parent.0.context.codes.get(&hash).expect("the code store holds every code hash of the state");
+        self.loaded_code_bytes += code.len();
+        Ok(code)
     }
 
     fn storage(&mut self, address: Address, slot: U256) -> Result<U256, Infallible> {

@@ -197,6 +197,8 @@ impl Machine {
             ExecutionResult::Halt { reason, .. } => outcome.halt_reason = Some(reason.to_string()),
         }
         outcome.sent_messages = self.gateway().commit_sends(&outcome.logs);
+        let journal = &mut self.0.ctx.journaled_state;
+        journal.database.release_excess_code(&mut journal.inner.state);
         outcome
     }
 }

@@ -1,6 +1,7 @@
 //! Executes blocks on a ledger and three rollups that exchange messages with real proofs.
 
 mod callbacks;
+mod code_memory;
 mod contracts;
 mod deliveries;
 mod harness;

@@ -202,7 +202,7 @@ impl Arena {
     fn add_chunk(&self) -> usize {
         if let Some(budget) = &self.budget {
             self.excess_chunk_count.fetch_add(budget.is_exhausted_for_updates().into(), Relaxed);
-            budget.used_bytes.fetch_add(CHUNK_BYTES, Relaxed);
+            budget.trie_bytes.fetch_add(CHUNK_BYTES, Relaxed);
         }
         let first_line = self.chunk_count.fetch_add(1, Relaxed) * CHUNK_STRIDE;
         if first_line.is_multiple_of(REGION_LINES) {
@@ -215,7 +215,7 @@ impl Arena {
 impl Drop for Arena {
     fn drop(&mut self) {
         if let Some(budget) = &self.budget {
-            budget.used_bytes.fetch_sub(self.chunk_count.load(Relaxed) * CHUNK_BYTES, Relaxed);
+            budget.trie_bytes.fetch_sub(self.chunk_count.load(Relaxed) * CHUNK_BYTES, Relaxed);
             budget.pages().close_segment(self.open_segment.get_mut().get_or_insert_default());
         }
     }

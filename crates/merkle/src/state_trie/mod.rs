@@ -9,6 +9,8 @@
 //! `journal/state-on-disk.md` have the alternatives and measurements.
 
 mod arena;
+mod blob_cache;
+mod blob_store;
 mod budget;
 mod eviction;
 mod free_space;
@@ -27,6 +29,7 @@ use interlane_primitives::Hash;
 use parking_lot::Mutex;
 
 use self::arena::{Arena, Extent};
+pub use self::blob_store::{Blob, BlobStore, MAX_BLOB_BYTES};
 pub use self::budget::MemoryBudget;
 use self::eviction::{Cursor, Evictor};
 use self::node::{BRANCH_BITS, NodeRef, Subtree};

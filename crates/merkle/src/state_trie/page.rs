@@ -76,10 +76,6 @@ impl Arena {
     /// Returns the content of `page`. It blocks on the disk, and panics if the page is unreadable or corrupt.
     #[cold]
     pub fn read_page(&self, page: Extent) -> Page {
-        let range = page.to_page_range();
-        let content = self.get_page_store().read_page(&range).unwrap_or_else(|error| {
-            panic!("cannot read bytes {range:?} of the state's scratch file, which a restart rebuilds: {error}")
-        });
-        Page(content)
+        Page(self.get_page_store().read_page(&page.to_page_range()))
     }
 }

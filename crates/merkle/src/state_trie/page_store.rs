@@ -136,8 +136,14 @@ impl PageStore {
         page
     }
 
-    /// Returns the content of `page`, which is in use.
-    pub(super) fn read_page(&self, page: &PageRange) -> io::Result<Bytes> {
+    /// Returns the content of `page`, which is in use. Panics if the file is unreadable or corrupt.
+    pub(super) fn read_page(&self, page: &PageRange) -> Bytes {
+        self.try_read_page(page).unwrap_or_else(|error| {
+            panic!("cannot read bytes {page:?} of the state's scratch file, which a restart rebuilds: {error}")
+        })
+    }
+
+    fn try_read_page(&self, page: &PageRange) -> io::Result<Bytes> {
         self.read_count.fetch_add(1, Relaxed);
         let table = self.table.read();
         let salt = table.compute_salt(page);
@@ -164,6 +170,15 @@ impl PageStore {
         table.queued_bytes -= table.queued.remove(&page.start).map_or(0, |bytes| bytes.len());
         table.live_bytes -= page.end - page.start;
         table.release_range(page);
+    }
+
+    /// Frees the adjacent pages that make up `range`, which is within one segment.
+    pub(super) fn free_adjacent_pages(&self, range: &PageRange) {
+        let table = &mut *self.table.write();
+        let unwritten = table.queued.extract_if(range.clone(), |_, _| true);
+        table.queued_bytes -= unwritten.map(|(_, bytes)| bytes.len()).sum::<usize>();
+        table.live_bytes -= range.end - range.start;
+        table.release_range(range);
     }
 
     /// Frees `unused`, which is the rest of an open segment.
@@ -215,6 +230,6 @@ impl PageTable {
     }
 }
 
-fn get_segment_index(page: &PageRange) -> usize {
+pub(super) fn get_segment_index(page: &PageRange) -> usize {
     (page.start / SEGMENT_BYTES) as usize
 }

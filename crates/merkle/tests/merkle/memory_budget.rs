@@ -26,6 +26,10 @@ struct FileState {
 }
 
 impl MemoryFile {
+    pub fn discard_writes(&self) {
+        self.0.lock().discards_writes = true;
+    }
+
     pub fn create_budget(&self, limit_bytes: usize) -> Arc<MemoryBudget> {
         Arc::new(MemoryBudget::new(limit_bytes, self.clone()))
     }
