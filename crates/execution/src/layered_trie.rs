@@ -47,6 +47,11 @@ impl LayeredTrie {
         if self.count_unhashed_layers() >= MAX_UNHASHED_BLOCKS {
             self.compute_trie();
         }
+        self.with_unhashed_changes(changes)
+    }
+
+    /// Like [`Self::with_changes`], but never hashes.
+    pub fn with_unhashed_changes(&self, changes: Arc<StateChanges>) -> Self {
         let (base, layers) = self.split_unhashed();
         let layer = Arc::new(Layer { changes, hashed: OnceLock::new() });
         Self { base: base.clone(), layers: layers.iter().cloned().chain([layer]).collect() }

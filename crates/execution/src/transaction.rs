@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use alloy_consensus::transaction::to_eip155_value;
-use alloy_consensus::{Transaction as _, TxEnvelope};
-use alloy_eips::eip2718::Decodable2718;
+use alloy_consensus::{Signed, Transaction as _, TxEnvelope, TxLegacy};
+use alloy_eips::eip2718::{Decodable2718, Eip2718Error};
 use alloy_eips::eip2930::AccessList;
 use alloy_primitives::{U256, keccak256};
 use alloy_rlp::Encodable;
@@ -162,8 +162,7 @@ impl UnrecoveredTransaction {
         if raw.first() == Some(&0) {
             return Err(TransactionError::Malformed("a legacy transaction has no type byte".into()));
         }
-        let envelope =
-            TxEnvelope::decode_2718_exact(&raw).map_err(|error| TransactionError::Malformed(error.to_string()))?;
+        let envelope = TxEnvelope::decode_2718_exact(&raw).map_err(|error| describe_decode_error(&raw, error))?;
         if !envelope.is_legacy() && raw[0] != envelope.tx_type() as u8 {
             return Err(TransactionError::Malformed("a typed transaction starts with its type byte".into()));
         }
@@ -225,6 +224,18 @@ impl UnrecoveredTransaction {
             signer_hint: None,
         }
     }
+}
+
+fn describe_decode_error(mut raw: &[u8], error: Eip2718Error) -> TransactionError {
+    // alloy reports any failure of a legacy transaction, which is an RLP list, as an unexpected type.
+    let is_list = raw.first().is_some_and(|&byte| byte >= alloy_rlp::EMPTY_LIST_CODE);
+    let legacy_error = is_list.then(|| Signed::<TxLegacy>::rlp_decode(&mut raw).err()).flatten();
+    TransactionError::Malformed(match legacy_error.map_or(error, Eip2718Error::RlpError) {
+        Eip2718Error::RlpError(alloy_rlp::Error::Overflow) => {
+            "a field is too large: nonce, gas limit and chain id must fit 64 bits, gas prices 128, and value 256".into()
+        }
+        error => error.to_string(),
+    })
 }
 
 /// Returns the input of `envelope` as a part of its encoding `raw`, which saves a long-lived allocation.

@@ -192,3 +192,14 @@ fn f28_idle_channels_are_not_written_again() {
     }
     assert_eq!(sizes, [sizes[0]; 3]);
 }
+
+#[test]
+fn state_that_is_rebased_on_unhashed_changes_is_equal() {
+    let (network, blocks) = create_history();
+    let mut state = load_genesis(&network);
+    for RecordedBlock { executed, .. } in &blocks {
+        state = executed.state.rebase_trie(&state, executed.changes.clone());
+    }
+    assert_eq!(state.count_unhashed_blocks(), blocks.len());
+    assert_eq!(state.compute_report(), network.states[&B].compute_report());
+}

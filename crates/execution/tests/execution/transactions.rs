@@ -229,3 +229,14 @@ fn estimate_is_sufficient_and_close() {
     let error = network.states[&A].estimate_gas(&request, &network.registry).unwrap_err();
     assert_eq!(error.to_string(), "execution reverted: UnknownChain { chainId: 9 }");
 }
+
+#[test]
+fn oversized_gas_price_is_named_in_the_error() {
+    let (price, one) = (U256::ONE << 128, U256::ONE);
+    let legacy = alloy_rlp::encode(vec![one, price, one, U256::ZERO, one, one, U256::from(37), one, one]);
+    let typed = [vec![2], alloy_rlp::encode(vec![one, one, one, price])].concat();
+    for raw in [legacy, typed] {
+        let error = Transaction::recover(raw.into(), A).unwrap_err().to_string();
+        assert!(error.contains("gas prices 128"), "{error}");
+    }
+}
