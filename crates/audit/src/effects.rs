@@ -34,7 +34,7 @@ impl BlockEffects {
     /// Reads the effects from the receipts, the outbox leaves and the trie writes of `executed`.
     pub fn from_execution(parent: &ChainState, executed: &ExecutedBlock) -> Self {
         let mut events = Vec::from_iter(executed.block.receipts.iter().filter_map(|receipt| match &receipt.origin {
-            Origin::Transaction(_) => None,
+            Origin::Transaction(_) | Origin::Issuance(_) => None,
             Origin::Message { message, return_reason, .. } => {
                 Some(ChannelEvent::MessageConsumed { message: Message::clone(message), return_reason: *return_reason })
             }

@@ -3,9 +3,9 @@
 use alloy_primitives::{Address, Bytes};
 use alloy_sol_types::{SolInterface, sol};
 pub use interlane_contracts::{IGateway, IReturnCallback};
-use interlane_primitives::ChainId;
 pub use interlane_primitives::GATEWAY_ADDRESS;
 pub use interlane_primitives::derive_asset_address;
+use interlane_primitives::{AssetIndex, ChainId};
 
 /// Gas limit of a `sendMessage` that has no `minGasLimit` attribute.
 pub const DEFAULT_MESSAGE_GAS: u64 = 500_000;
@@ -44,8 +44,16 @@ sol! {
 
         error ERC20InsufficientBalance(address sender, uint256 balance, uint256 needed);
         error ERC20InsufficientAllowance(address spender, uint256 allowance, uint256 needed);
+        error ERC20InvalidSender(address sender);
         error ERC20InvalidReceiver(address receiver);
+        error ERC20InvalidApprover(address approver);
+        error ERC20InvalidSpender(address spender);
     }
+}
+
+/// Returns whether `address` is that of a token which is, or could later be, registered.
+pub(crate) fn is_asset_address(address: Address) -> bool {
+    !address.is_zero() && derive_asset_address(AssetIndex(u16::from_be_bytes([address[18], address[19]]))) == address
 }
 
 /// Returns the canonical ERC-7930 form of `address` on `chain`.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use alloy_primitives::Log;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{
-    Address, BlockRef, Bytes, ChainId, Hash, Hashable, InputCursor, Message, MessageId, Return, ReturnReason,
-    hash_value,
+    Address, AssetIndex, BlockRef, Bytes, ChainId, Hash, Hashable, InputCursor, Message, MessageId, Return,
+    ReturnReason, hash_value,
 };
 
 use crate::{Transaction, TransactionError};
@@ -54,7 +54,7 @@ impl BlockHeader {
 pub struct ChainBlock {
     pub header: BlockHeader,
     pub hash: Hash,
-    /// One for each executed transaction, consumed message and consumed return.
+    /// One for each issuance, executed transaction, consumed message and consumed return.
     pub receipts: Vec<Receipt>,
     /// Correctly signed transactions of the input that had no effect.
     pub skipped: Vec<SkippedTransaction>,
@@ -74,7 +74,7 @@ pub struct IdentifiedMessage {
     pub message: Message,
 }
 
-/// What a receipt is for. Ethereum RPC shows the last two as transactions from the gateway.
+/// What a receipt is for. Ethereum RPC shows all but the first as transactions from the gateway.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Origin {
     Transaction(Arc<Transaction>),
@@ -90,12 +90,14 @@ pub enum Origin {
         index: u64,
         entry: Box<Return>,
     },
+    /// The ledger's credit of an added asset's supply to its issuer.
+    Issuance(AssetIndex),
 }
 
-/// The result of one transaction, message or return.
+/// The result of one transaction, message, return or issuance.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Receipt {
-    /// The transaction's hash, the message's id, or the result of [`compute_return_hash`].
+    /// The transaction's hash, the message's id, or the result of [`compute_return_hash`] or [`compute_issuance_hash`].
     pub hash: Hash,
     pub origin: Origin,
     /// Always true for a return, even if its callback failed.
@@ -129,6 +131,11 @@ impl Receipt {
 /// Returns the hash of the receipt with which the source pays back message `message_id`.
 pub fn compute_return_hash(message_id: MessageId) -> Hash {
     hash_value("return-receipt", &message_id)
+}
+
+/// Returns the hash of the receipt with which the ledger issues `asset`.
+pub fn compute_issuance_hash(asset: AssetIndex) -> Hash {
+    hash_value("issuance-receipt", &asset)
 }
 
 /// Returns the leaf of a receipt with these fields. A log is encoded as address, topics and data.

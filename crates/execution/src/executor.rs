@@ -8,6 +8,7 @@ use interlane_primitives::{BlockInput, Hash, Hashable, Header, Height, InputCont
 use revm::context::result::EVMError;
 
 use crate::evm::Machine;
+use crate::ledger::validate_ledger_recipient;
 use crate::prefetch::PREFETCH_ITEM_COUNT;
 use crate::state::StateVersion;
 use crate::supply::SupplyChanges;
@@ -104,17 +105,8 @@ impl<'a> BlockExecutor<'a> {
         let registry = parent.get_registry_view(registry, chain_count, asset_count, anchor.rules.version);
         let proof_window = anchor.rules.limits.map_or(base.get_proof_window(), |limits| limits.proof_window);
         let mut machine = Machine::new(parent, registry, input.timestamp_ms);
-        let expected_supply_changes = machine.issue_new_assets(parent);
-        Ok(Self {
-            parent,
-            input,
-            base,
-            proof_window,
-            machine,
-            receipts: Vec::new(),
-            skipped: Vec::new(),
-            expected_supply_changes,
-        })
+        let (expected_supply_changes, receipts) = machine.issue_new_assets(parent);
+        Ok(Self { parent, input, base, proof_window, machine, receipts, skipped: Vec::new(), expected_supply_changes })
     }
 
     fn execute_batch(&mut self, batch: &PreparedBatch, mut remaining_gas: u64) -> Result<(), ExecutionError> {
@@ -138,8 +130,10 @@ impl<'a> BlockExecutor<'a> {
     fn execute_transaction(&mut self, transaction: Arc<Transaction>, available_gas: u64) -> Result<(), ExecutionError> {
         let result = if transaction.gas_limit > available_gas {
             Err(TransactionError::ExceedsDeclaredGas { gas_limit: transaction.gas_limit, remaining: available_gas })
-        } else if transaction.to.is_none() && self.parent.is_ledger() {
-            Err(TransactionError::CreationOnLedger)
+        } else if self.parent.is_ledger()
+            && let Err(error) = validate_ledger_recipient(transaction.to, self.machine.gateway().refusal_rules)
+        {
+            Err(error)
         } else {
             match self.machine.run_transaction(transaction.to_environment()) {
                 Ok(outcome) => Ok(outcome),

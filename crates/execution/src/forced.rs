@@ -3,11 +3,12 @@
 use alloy_consensus::Transaction as _;
 use alloy_sol_types::SolCall;
 use interlane_primitives::limits::{DELIVERY_ENTRY_GAS, MAX_DELIVERY_GAS};
-use interlane_primitives::{ChainId, Item, codec};
+use interlane_primitives::{ChainId, Item, RulesVersion, codec};
 
 use crate::abi::GATEWAY_ADDRESS;
 use crate::abi::IGateway::{forceIncludeCall, forceTransactionCall};
 use crate::gas::{GAS_PARAMETERS, PRECOMPILE_BYTE_GAS, PRECOMPILE_CALL_GAS, compute_forced_inclusion_gas};
+use crate::ledger::validate_ledger_recipient;
 use crate::{Transaction, TransactionError, UnrecoveredTransaction};
 
 /// An item that a ledger transaction pays to include on `chain`.
@@ -48,11 +49,12 @@ fn describe_error(error: impl ToString) -> TransactionError {
 }
 
 impl Transaction {
-    /// Applies the ledger's own stateless checks, and returns the item that the transaction pays to force, if any.
+    /// Applies the ledger's own stateless checks of the newest rules, and returns the item that the transaction pays to force, if any.
     ///
     /// The caller checks that the item's chain is a registered rollup.
     pub fn validate_for_ledger(&self) -> Result<Option<ForcedItem>, TransactionError> {
-        if self.to.ok_or(TransactionError::CreationOnLedger)? != GATEWAY_ADDRESS {
+        validate_ledger_recipient(self.to, RulesVersion::NEWEST)?;
+        if self.to != Some(GATEWAY_ADDRESS) {
             return Ok(None);
         }
         let Some(forced) = ForcedItem::decode(&self.input)? else { return Ok(None) };

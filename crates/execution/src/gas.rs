@@ -3,16 +3,21 @@
 use std::sync::LazyLock;
 
 use interlane_primitives::limits::DELIVERY_ENTRY_GAS;
+pub use interlane_primitives::limits::MAX_TRANSACTION_GAS;
 use revm::context_interface::cfg::GasParams;
 use revm::primitives::hardfork::SpecId;
+
+const _: () = assert!(MAX_TRANSACTION_GAS == revm::primitives::eip7825::TX_GAS_LIMIT_CAP);
 
 pub(crate) const SPEC: SpecId = SpecId::OSAKA;
 pub(crate) static GAS_PARAMETERS: LazyLock<GasParams> = LazyLock::new(|| GasParams::new_spec(SPEC));
 
 /// The constant base fee, and so the lowest gas price. The fee account receives it; nothing is burned.
 pub const BASE_FEE: u64 = 1;
-/// Gas limit of one transaction (EIP-7825).
-pub const MAX_TRANSACTION_GAS: u64 = revm::primitives::eip7825::TX_GAS_LIMIT_CAP;
+/// Gas limit of one simulated call, which is go-ethereum's default.
+pub const MAX_CALL_GAS: u64 = 50_000_000;
+/// Gas of a transfer of the native asset, and the least that any transaction uses.
+pub const TRANSFER_GAS: u64 = 21_000;
 /// The value of `block.gaslimit`. The real bound on a block is the base layer's cap on declared gas.
 pub const BLOCK_GAS_LIMIT: u64 = 10_000_000_000;
 /// Declared gas that a transaction takes if it fails a stateless check.

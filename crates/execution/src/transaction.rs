@@ -45,6 +45,8 @@ pub enum TransactionError {
     InitCodeTooLarge { actual: usize },
     #[error("the base ledger has no contracts: deploy on a rollup")]
     CreationOnLedger,
+    #[error("the base ledger does not run the precompiled contract {0}: call it on a rollup")]
+    PrecompileOnLedger(Address),
     #[error("invalid forced item: {0}")]
     InvalidForcedItem(String),
     #[error("nonce too low: next nonce {expected}, transaction nonce {actual}")]

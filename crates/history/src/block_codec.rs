@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use alloy_primitives::Log;
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_execution::{IdentifiedMessage, Origin, Receipt, UnrecoveredTransaction, compute_return_hash};
-use interlane_primitives::{Address, ChainId, Hash, Message, MessageId, Return, ReturnReason};
+use interlane_execution::{
+    IdentifiedMessage, Origin, Receipt, UnrecoveredTransaction, compute_issuance_hash, compute_return_hash,
+};
+use interlane_primitives::{Address, AssetIndex, ChainId, Hash, Message, MessageId, Return, ReturnReason};
 
 use crate::error::{HistoryError, Result};
 use crate::tables::{compress_value, decompress_value};
@@ -28,6 +30,7 @@ enum StoredOrigin<'a> {
         index: u64,
         entry: Cow<'a, Return>,
     },
+    Issuance(AssetIndex),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -65,6 +68,7 @@ impl<'a> From<&'a Receipt> for StoredReceipt<'a> {
             Origin::Return { destination, index, ref entry } => {
                 StoredOrigin::Return { destination, index, entry: Cow::Borrowed(entry) }
             }
+            Origin::Issuance(asset) => StoredOrigin::Issuance(asset),
         };
         let borrow_log = |log: &'a Log| StoredLog {
             address: log.address,
@@ -98,6 +102,7 @@ impl StoredReceipt<'_> {
                 let entry = Box::new(entry.into_owned());
                 (compute_return_hash(entry.message_id), Origin::Return { destination, index, entry })
             }
+            StoredOrigin::Issuance(asset) => (compute_issuance_hash(asset), Origin::Issuance(asset)),
         };
 
         let restore_message =
@@ -129,7 +134,7 @@ pub(crate) fn estimate_memory_bytes(receipts: &[Receipt]) -> u64 {
         let origin_bytes = match &receipt.origin {
             Origin::Transaction(transaction) => 2 * transaction.raw.len(),
             Origin::Message { message, .. } => message.payload.len(),
-            Origin::Return { .. } => 0,
+            Origin::Return { .. } | Origin::Issuance(_) => 0,
         };
         let log_bytes = receipt.logs.iter().map(|log| log.data.data.len());
         let payload_bytes = receipt.sent_messages.iter().map(|sent| sent.message.payload.len());

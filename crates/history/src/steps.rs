@@ -27,10 +27,10 @@ pub struct Step<'a> {
 }
 
 impl<'a> Step<'a> {
-    /// Returns the step that `receipt` exists for, or `None` for a signed transaction.
+    /// Returns the step that `receipt` exists for, or `None` for a signed transaction or an issuance.
     pub fn from_origin(receipt: &'a Receipt) -> Option<Self> {
         let (id, peer, nonce, wallet, kind) = match &receipt.origin {
-            Origin::Transaction(_) => return None,
+            Origin::Transaction(_) | Origin::Issuance(_) => return None,
             Origin::Message { id, message, return_reason } => {
                 (*id, message.source, message.nonce, message.recipient, StepKind::Delivered(message, *return_reason))
             }

@@ -88,6 +88,6 @@ impl ChainPool {
 fn iter_nonces(receipts: &[Receipt]) -> impl DoubleEndedIterator<Item = (Address, u64)> {
     receipts.iter().filter_map(|receipt| match &receipt.origin {
         Origin::Transaction(transaction) => Some((transaction.sender, transaction.nonce)),
-        Origin::Message { .. } | Origin::Return { .. } => None,
+        Origin::Message { .. } | Origin::Return { .. } | Origin::Issuance(_) => None,
     })
 }

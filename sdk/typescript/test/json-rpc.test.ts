@@ -304,7 +304,7 @@ test("extreme arguments get an answer and stop no node", async (context) => {
     interlane_submitDelivery: `["0x${"ff".repeat(2000)}"]`,
     eth_feeHistory: `["0xffffffffffffffff", "0xffffffffffffffff", []]`,
     eth_getTransactionByBlockNumberAndIndex: `["latest", "0xffffffffffffffff"]`,
-    eth_estimateGas: `[{"gas": "0x0"}]`,
+    eth_estimateGas: `[{"gas": "0x0", "gasPrice": "0xffffffffffffffffffffffffffffffff"}]`,
   };
   for (const [method, params] of Object.entries(cases)) {
     const { result, error } = await postJson(

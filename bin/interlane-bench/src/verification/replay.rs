@@ -184,6 +184,7 @@ impl<'a> RecordComparison<'a> {
                     self.compare_result(format_args!("message {id}"), reported_outcome, outcome);
                 }
                 Origin::Return { entry, .. } => drop(self.unconfirmed_returns.remove(&entry.message_id)),
+                Origin::Issuance(_) => {}
             }
         }
     }

@@ -10,6 +10,7 @@ use interlane_primitives::{Address, BlockRef, Bytes, ChainId, ChainIndex, Forced
 use interlane_settlement::{BlockBuilder, Settlement};
 use interlane_wire::Refusal;
 
+use super::issuance::IssuanceTracker;
 use crate::branch::{Branch, PostedItems};
 use crate::chain::CommittedBlock;
 
@@ -83,6 +84,7 @@ pub(crate) struct ForcedPool {
     quotas: BTreeMap<NodeId, OriginQuota>,
     /// Its consumed counts are finalized ones. Proposals take from a copy, so it never has a range in flight.
     pub deliveries: DeliveryPool,
+    pub(super) issuance: IssuanceTracker,
 }
 
 impl Default for ForcedPool {
@@ -92,6 +94,7 @@ impl Default for ForcedPool {
             known_transactions: HashSet::new(),
             quotas: BTreeMap::new(),
             deliveries: DeliveryPool::new(MAX_DELIVERY_POOL_BYTES, u64::MAX),
+            issuance: IssuanceTracker::default(),
         }
     }
 }
@@ -123,6 +126,9 @@ impl ForcedPool {
         self.select_deliveries(&mut selection, parent);
         selection.remaining_bytes += BLOCK_BYTES / 2;
         self.select_transactions(&mut selection, parent);
+        if self.issuance.needs_ledger_block(&parent.settlement) {
+            selection.require_block(parent.settlement.registry().chains[0].id);
+        }
         for (batch, _) in selection.batches.into_values() {
             if let Err(error) = builder.add_forced(batch) {
                 tracing::error!(%error, "forced items within the chain's capacity were refused");
@@ -245,6 +251,14 @@ impl Selection<'_> {
         transaction.find_forced_item(self.parent).is_none_or(|forced| {
             measure_item(&forced.item, forced.declared_gas).fits_within(self.get_capacity(forced.chain))
         })
+    }
+
+    /// Gives `chain` a block if it has capacity. A batch cannot be empty, so it takes an item that execution ignores.
+    fn require_block(&mut self, chain: ChainId) {
+        let item = Item::Transaction(Bytes::new());
+        if !self.batches.contains_key(&chain) && measure_item(&item, 0).fits_within(self.get_capacity(chain)) {
+            self.add_item(chain, item, 0);
+        }
     }
 
     fn add_item(&mut self, chain: ChainId, item: Item, gas: u64) {

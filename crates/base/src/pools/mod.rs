@@ -6,6 +6,7 @@
 mod attestations;
 mod control;
 mod forced;
+mod issuance;
 mod slots;
 
 use std::sync::Arc;
@@ -69,6 +70,7 @@ impl Pools {
     pub fn remove_finalized(&self, state: &FinalizedState, blocks: &[Arc<CommittedBlock>], head: &Branch) {
         self.slots.lock().remove_finalized(&state.header, head.settlement.parameters());
         self.forced.lock().remove_finalized(blocks, head);
+        self.forced.lock().issuance.record_finalized(state.header.height, &state.registry);
         self.control.lock().remove_finalized(&state.registry, &head.settlement);
         let mut attestations = self.attestations.lock();
         for update in blocks.iter().flat_map(|block| block.chains.iter()) {

@@ -9,10 +9,13 @@ use interlane_channel::{Channels, ChannelsUpdater, MemoryOutboxStore, build_deli
 use interlane_execution::abi::{GATEWAY_ADDRESS, IGateway};
 use interlane_execution::{UnsignedTransaction, Wallet};
 use interlane_follower::{BaseBlock, BaseView};
-use interlane_primitives::{Address, Bytes, ChainId, ChainIndex, Hash, Item, Message, QueueEntries, QueueKind};
+use interlane_primitives::{
+    Address, ApprovedChange, AssetIndex, AssetSpec, Bytes, ChainId, ChainIndex, Hash, Hashable, Item, Message,
+    QueueEntries, QueueKind, RegistryChange, RegistryOperation, derive_asset_address,
+};
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
-use interlane_wire::base::{ChainFilter, PostDeliveries, PostLedgerTransactions};
+use interlane_wire::base::{ChainFilter, PostChange, PostDeliveries, PostLedgerTransactions};
 use interlane_wire::rollup::{ChannelProofs, GetChannels};
 
 use crate::cluster::{Cluster, ROLLUP, ROLLUP_INDEX, assert_refused};
@@ -220,4 +223,30 @@ async fn commit_ledger(cluster: &mut Cluster) {
     cluster.keys.validators.iter().for_each(|key| cluster.broadcast(&cluster.attest_report(key, &report)));
     let get_committed_number = |view: &BaseView| view.get_record(ChainIndex::LEDGER).unwrap().commitment.block_number;
     cluster.wait_until(|view| get_committed_number(view) == record.input.number).await;
+}
+
+#[test]
+fn idle_ledger_gets_one_block_whose_anchor_counts_an_added_asset() {
+    Simulation::run(6, |simulation| async move {
+        let mut keys = TestNetwork::new(2);
+        keys.genesis.parameters.finality_depth = 3;
+        let mut cluster = Cluster::start_with(simulation, keys, Default::default()).await;
+        let address = derive_asset_address(AssetIndex(cluster.keys.genesis.registry.assets.len() as u16));
+        let (symbol, name, issuer) = ("NEW".into(), "New".into(), Address::repeat_byte(1));
+        let asset = AssetSpec { symbol, name, address, issuer, issued_amount: 500, ..AssetSpec::default() };
+        let change = RegistryChange { sequence: 0, operations: vec![RegistryOperation::AddAsset(asset)] };
+        let signatures =
+            cluster.keys.governors.iter().map(|key| key.sign_hash(cluster.keys.id(), change.compute_hash()));
+        cluster.broadcast(&PostChange(ApprovedChange { signatures: signatures.collect(), change }));
+        let asset_count = cluster.feed.view().head().header.asset_count;
+        cluster.wait_until(|view| view.head().header.asset_count > asset_count).await;
+        let height = cluster.feed.view().head().header.height;
+
+        // The block is proposed again after a reorg has dropped it.
+        cluster.wait_until(|view| view.get_record(ChainIndex::LEDGER).unwrap().input.number == 1).await;
+        cluster.cause_reorg(3).await;
+        cluster.finalize_blocks(20).await;
+        let input = cluster.feed.view().get_record(ChainIndex::LEDGER).unwrap().input;
+        assert_eq!((input.number, input.anchor.height >= height), (1, true));
+    });
 }

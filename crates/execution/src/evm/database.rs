@@ -153,9 +153,9 @@ impl Database for StateDatabase {
         Ok(self.load_entry(address, Some(slot), key).into())
     }
 
-    /// revm asks only for the 256 blocks before the current one.
+    /// revm asks only for the 256 blocks before the current one. A simulation can be several blocks ahead.
     fn block_hash(&mut self, number: u64) -> Result<Hash, Infallible> {
-        if number == self.parent.header().number {
+        if number >= self.parent.header().number {
             return Ok(self.parent.block_hash());
         }
         Ok(self.parent.0.trie.get(&layout::derive_block_hash_key(number)))

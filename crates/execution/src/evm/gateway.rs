@@ -4,14 +4,17 @@ use alloy_primitives::{Bytes, U256};
 use alloy_sol_types::{SolCall, SolInterface, SolValue};
 use interlane_channel::{SendError, validate_message};
 use interlane_primitives::{Address, ChainId, ChainIndex, GATEWAY_ADDRESS, Message, MessageId};
+use revm::context::JournalTr;
 
 use super::StateJournal;
 use super::balances::{debit_balance, read_slot, replace_slot};
-use super::precompile::{Failure, PrecompileCall};
+use super::precompile::{Failure, PrecompileCall, is_ethereum_precompile};
 use crate::ForcedItem;
 use crate::abi::IAttributes::IAttributesCalls;
 use crate::abi::IGateway::{self, IGatewayCalls};
-use crate::abi::{DEFAULT_MESSAGE_GAS, IERC20, decode_interoperable_address, encode_interoperable_address};
+use crate::abi::{
+    DEFAULT_MESSAGE_GAS, IERC20, decode_interoperable_address, encode_interoperable_address, is_asset_address,
+};
 use crate::gas::{SEND_GAS, compute_forced_inclusion_gas};
 
 pub fn run_gateway_call(call: &mut PrecompileCall) -> Result<Vec<u8>, Failure> {
@@ -154,8 +157,8 @@ fn send_message(
     if destination == ChainIndex::LEDGER && message.gas_limit > 0 {
         return Err(IGateway::WithdrawalWithCall.into());
     }
-    // Nobody could spend such a payment. A call to these addresses reverts, and so returns its value.
-    if message.gas_limit == 0 && (message.recipient.is_zero() || registry.is_precompile(message.recipient)) {
+    // A call to such a recipient reverts, and so returns its value.
+    if message.gas_limit == 0 && !can_spend_payment(call, message.recipient, destination) {
         return Err(IGateway::InvalidRecipient { recipient: message.recipient }.into());
     }
     call.require_value(if asset.is_zero() { amount } else { U256::ZERO })?;
@@ -170,6 +173,24 @@ fn send_message(
     // The amount was part of a balance, so it fits.
     message.amount = amount.saturating_to();
     Ok(call.gateway.queue_message(call.journal, destination, message))
+}
+
+/// Returns `false` if this chain knows that nobody could spend a plain payment to `recipient` on `destination`.
+fn can_spend_payment(call: &mut PrecompileCall, recipient: Address, destination: ChainIndex) -> bool {
+    if recipient.is_zero() || call.gateway.registry.is_precompile(recipient) {
+        return false;
+    }
+    if !call.has_v2_checks() {
+        return true;
+    }
+    if is_ethereum_precompile(recipient) || is_asset_address(recipient) {
+        return false;
+    }
+    // A contract's address has no private key, and nothing can be deployed on the ledger.
+    destination != ChainIndex::LEDGER || {
+        let Ok(account) = call.journal.load_account(recipient);
+        account.info.is_empty_code_hash() && !account.is_created_locally()
+    }
 }
 
 fn convert_send_error(error: SendError) -> Failure {

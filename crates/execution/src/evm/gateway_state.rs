@@ -6,7 +6,7 @@ use alloy_primitives::{Log, U256};
 use alloy_sol_types::SolEvent;
 use interlane_channel::ChannelsUpdater;
 use interlane_primitives::{
-    Address, AssetIndex, AssetTotals, ChainId, ChainIndex, GATEWAY_ADDRESS, Message, MessageId, NetworkId,
+    Address, AssetIndex, AssetTotals, ChainId, ChainIndex, GATEWAY_ADDRESS, Message, MessageId, NetworkId, RulesVersion,
 };
 use revm::context::JournalTr;
 
@@ -25,6 +25,9 @@ pub struct GatewayState {
     pub is_ledger: bool,
     pub timestamp_ms: u64,
     pub registry: Arc<RegistryView>,
+    /// The rules by which harmful input is refused. A simulation takes the newest, so that a wallet refuses such input
+    /// before the network does.
+    pub refusal_rules: RulesVersion,
     pub channels: ChannelsUpdater,
     pub totals: Vec<AssetTotals>,
     /// The message whose recipient is running. Its amount is credited, but not yet in `totals`.
@@ -40,6 +43,7 @@ impl GatewayState {
             chain: parent.header().chain,
             is_ledger: parent.is_ledger(),
             timestamp_ms,
+            refusal_rules: registry.rules_version,
             registry,
             channels: ChannelsUpdater::new(parent.channels().clone(), timestamp_ms),
             totals: parent.totals().to_vec(),

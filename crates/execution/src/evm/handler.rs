@@ -3,21 +3,15 @@
 use alloy_primitives::U256;
 use alloy_sol_types::SolError;
 use interlane_primitives::Hash;
-use revm::bytecode::opcode::SELFDESTRUCT;
 use revm::context::result::HaltReason;
 use revm::context::{JournalTr, Transaction};
-use revm::handler::instructions::EthInstructions;
 use revm::handler::{EthFrame, FrameResult, Handler, MainnetHandler};
-use revm::interpreter::instructions::host::selfdestruct;
-use revm::interpreter::interpreter::EthInterpreter;
+use revm::interpreter::InstructionResult;
 use revm::interpreter::interpreter_action::FrameInit;
-use revm::interpreter::{Instruction, InstructionContext, InstructionResult};
 
-use super::{ChainEvm, EvmContext, EvmError};
+use super::self_destruct::clear_destroyed_accounts;
+use super::{ChainEvm, EvmError};
 use crate::abi::IGateway;
-use crate::gas::SPEC;
-
-const SELFDESTRUCT_GAS: u16 = 5_000;
 
 pub struct ChainHandler {
     /// The first word that the outermost call must return.
@@ -40,6 +34,7 @@ impl Handler for ChainHandler {
         } else {
             evm.ctx.journaled_state.checkpoint_commit();
         }
+        clear_destroyed_accounts(&mut evm.ctx.journaled_state);
         Ok(frame_result)
     }
 
@@ -50,19 +45,4 @@ impl Handler for ChainHandler {
         let fee = U256::from(gas_price) * U256::from(result.gas().used());
         Ok(context.journaled_state.balance_incr(context.block.beneficiary, fee)?)
     }
-}
-
-pub fn build_instructions() -> EthInstructions<EthInterpreter, EvmContext> {
-    let mut instructions = EthInstructions::new_mainnet_with_spec(SPEC);
-    instructions.insert_instruction(SELFDESTRUCT, Instruction::new(send_whole_balance), SELFDESTRUCT_GAS);
-    instructions
-}
-
-/// `SELFDESTRUCT` as EIP-6780 defines it for an existing contract, also in the transaction that created the contract.
-/// Ethereum deletes the account in that case, which burns any balance that it still has.
-fn send_whole_balance(context: InstructionContext<'_, EvmContext, EthInterpreter>) -> Result<(), InstructionResult> {
-    if let Some(account) = context.host.journaled_state.inner.state.get_mut(&context.interpreter.input.target_address) {
-        account.unmark_created_locally();
-    }
-    selfdestruct(context)
 }

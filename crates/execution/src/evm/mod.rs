@@ -6,6 +6,7 @@ mod gateway;
 mod gateway_state;
 mod handler;
 mod precompile;
+mod self_destruct;
 mod token;
 
 use std::convert::Infallible;
@@ -13,8 +14,8 @@ use std::sync::Arc;
 
 use alloy_primitives::{Log, U256};
 use alloy_sol_types::{Revert, SolError, SolEvent};
-use interlane_primitives::{Address, Amount, AssetIndex, Bytes, GATEWAY_ADDRESS, Hash, MessageId};
-use revm::context::result::{EVMError, ExecutionResult};
+use interlane_primitives::{Address, Amount, AssetIndex, Bytes, GATEWAY_ADDRESS, Hash, MessageId, RulesVersion};
+use revm::context::result::{EVMError, ExecutionResult, HaltReason};
 use revm::context::{BlockEnv, CfgEnv, Context, Evm, FrameStack, Journal, JournalTr, TxEnv};
 use revm::handler::instructions::EthInstructions;
 use revm::handler::{EthFrame, Handler};
@@ -23,13 +24,17 @@ use revm::interpreter::interpreter::EthInterpreter;
 pub use self::database::PRECOMPILE_CODE;
 use self::database::StateDatabase;
 use self::gateway_state::GatewayState;
-use self::handler::{ChainHandler, build_instructions};
+use self::handler::ChainHandler;
 use self::precompile::Precompiles;
-use crate::gas::{BASE_FEE, BLOCK_GAS_LIMIT, SPEC};
+pub use self::precompile::is_ethereum_precompile;
+use self::self_destruct::build_instructions;
+use crate::abi::IERC20;
+use crate::gas::{BASE_FEE, BLOCK_GAS_LIMIT, MAX_CALL_GAS, SPEC};
 use crate::registry_view::RegistryView;
 use crate::supply::SupplyChanges;
 use crate::{
-    ChainState, ExecutionError, IdentifiedMessage, MAX_REVERT_DATA_BYTES, Origin, PreparedItem, Receipt, StateChanges,
+    BlockHeader, ChainState, ExecutionError, IdentifiedMessage, MAX_REVERT_DATA_BYTES, Origin, PreparedItem, Receipt,
+    StateChanges, compute_issuance_hash,
 };
 
 type StateJournal = Journal<StateDatabase>;
@@ -44,7 +49,7 @@ pub struct CallOutcome {
     pub gas_used: u64,
     pub logs: Vec<Log>,
     pub output: Bytes,
-    pub halt_reason: Option<String>,
+    pub halt_reason: Option<HaltReason>,
     pub sent_messages: Vec<IdentifiedMessage>,
 }
 
@@ -57,7 +62,7 @@ impl CallOutcome {
         let Self { is_success, gas_used, logs, output, halt_reason, sent_messages } = self;
         let revert_data = match halt_reason {
             _ if is_success => Bytes::new(),
-            Some(reason) => Revert { reason }.abi_encode().into(),
+            Some(reason) => Revert { reason: reason.to_string() }.abi_encode().into(),
             None => Bytes::copy_from_slice(&output[..output.len().min(MAX_REVERT_DATA_BYTES)]),
         };
         Receipt { hash, origin, is_success, gas_used, logs, revert_data, sent_messages }
@@ -83,13 +88,14 @@ impl Machine {
             ..BlockEnv::default()
         };
         let cfg = CfgEnv::new_with_spec(SPEC).with_chain_id(parent.header().chain.0);
+        let instruction = build_instructions(registry.rules_version);
         let database = StateDatabase::new(parent.clone(), registry.clone());
         let context = Context::<BlockEnv, TxEnv, CfgEnv, _, StateJournal>::new(database, SPEC)
             .with_block(block)
             .with_cfg(cfg)
             .with_chain(GatewayState::new(parent, registry, timestamp_ms));
         // `Evm::new` allocates eight call frames, and most small blocks use none or one.
-        let (instruction, precompiles, frame_stack) = (build_instructions(), Precompiles::default(), FrameStack::new());
+        let (precompiles, frame_stack) = (Precompiles::default(), FrameStack::new());
         Self(Evm { ctx: context, inspector: (), instruction, precompiles, frame_stack })
     }
 
@@ -109,23 +115,55 @@ impl Machine {
         &mut self.0.ctx.chain
     }
 
-    /// On the ledger, credits the issuer of each asset that `parent` did not know. Returns what came into being.
-    pub fn issue_new_assets(&mut self, parent: &ChainState) -> SupplyChanges {
-        let mut issued = SupplyChanges::default();
+    /// On the ledger, credits the issuer of each asset that `parent` did not know. Returns what came into being, and
+    /// the receipts that show it as a mint.
+    pub fn issue_new_assets(&mut self, parent: &ChainState) -> (SupplyChanges, Vec<Receipt>) {
+        let (mut issued, mut receipts) = (SupplyChanges::default(), Vec::new());
         if parent.is_ledger() {
             let registry = self.gateway().registry.clone();
-            for (index, spec) in (0..).zip(&registry.assets).skip(parent.header().asset_count.into()) {
+            for (asset, spec) in (0..).map(AssetIndex).zip(&registry.assets).skip(parent.header().asset_count.into()) {
                 self.credit_balance(spec.address, spec.issuer, spec.issued_amount);
-                issued.record_change(AssetIndex(index), 0, spec.issued_amount);
+                issued.record_change(asset, 0, spec.issued_amount);
+                if registry.rules_version >= RulesVersion::V2 && spec.issued_amount > 0 {
+                    let mint = IERC20::Transfer {
+                        from: Address::ZERO,
+                        to: spec.issuer,
+                        value: U256::from(spec.issued_amount),
+                    };
+                    let outcome = CallOutcome {
+                        is_success: true,
+                        logs: vec![encode_log(spec.address, &mint)],
+                        ..CallOutcome::default()
+                    };
+                    receipts.push(outcome.into_receipt(compute_issuance_hash(asset), Origin::Issuance(asset)));
+                }
             }
         }
-        issued
+        (issued, receipts)
     }
 
-    /// Accepts a gas price of 0, and a contract as the sender.
-    pub fn enable_simulation(&mut self) {
-        self.0.ctx.block.basefee = 0;
-        self.0.ctx.cfg.disable_eip3607 = true;
+    /// Accepts any nonce, a contract as the sender, [`MAX_CALL_GAS`] and, unless `pays_fee`, a gas price of 0.
+    pub fn enable_simulation(&mut self, pays_fee: bool) {
+        let context = &mut self.0.ctx;
+        context.block.basefee = if pays_fee { BASE_FEE } else { 0 };
+        context.cfg.disable_eip3607 = true;
+        context.cfg.disable_nonce_check = true;
+        context.cfg.tx_gas_limit_cap = Some(MAX_CALL_GAS);
+        context.chain.refusal_rules = RulesVersion::NEWEST;
+    }
+
+    /// Makes a simulation run in the parent's own block, which has `header`.
+    pub fn use_parent_block(&mut self, header: &BlockHeader) {
+        self.0.ctx.block.number = U256::from(header.number);
+        self.0.ctx.block.prevrandao = Some(header.parent_hash);
+    }
+
+    /// Moves a simulation `block_count` blocks and `duration_ms` ahead.
+    pub fn advance_block(&mut self, block_count: u64, duration_ms: u64) {
+        let context = &mut self.0.ctx;
+        context.chain.timestamp_ms = context.chain.timestamp_ms.saturating_add(duration_ms);
+        context.block.timestamp = U256::from(context.chain.timestamp_ms / 1000);
+        context.block.number += U256::from(block_count);
     }
 
     pub fn run_transaction(&mut self, transaction: TxEnv) -> Result<CallOutcome, EvmError> {
@@ -194,7 +232,7 @@ impl Machine {
                 (outcome.is_success, outcome.logs, outcome.output) = (true, logs, output.into_data().0);
             }
             ExecutionResult::Revert { output, .. } => outcome.output = output.0,
-            ExecutionResult::Halt { reason, .. } => outcome.halt_reason = Some(reason.to_string()),
+            ExecutionResult::Halt { reason, .. } => outcome.halt_reason = Some(reason),
         }
         outcome.sent_messages = self.gateway().commit_sends(&outcome.logs);
         let journal = &mut self.0.ctx.journaled_state;

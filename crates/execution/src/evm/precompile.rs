@@ -3,7 +3,7 @@
 use alloy_primitives::U256;
 use alloy_sol_types::abi::AbiDecoderConfig;
 use alloy_sol_types::{SolError, SolEvent, SolInterface};
-use interlane_primitives::{Address, GATEWAY_ADDRESS};
+use interlane_primitives::{Address, GATEWAY_ADDRESS, RulesVersion};
 use revm::context::JournalTr;
 use revm::handler::{EthPrecompiles, PrecompileProvider};
 use revm::interpreter::{CallInputs, CallScheme, Gas, InstructionResult, InterpreterResult};
@@ -52,6 +52,11 @@ impl PrecompileCall<'_> {
         self.charge_gas(amount)
     }
 
+    /// Returns whether the call refuses the input that rules version 1 accepted by mistake.
+    pub fn has_v2_checks(&self) -> bool {
+        self.gateway.refusal_rules >= RulesVersion::V2
+    }
+
     pub fn require_value(&self, expected: U256) -> Result<(), Failure> {
         if self.value == expected {
             Ok(())
@@ -69,6 +74,10 @@ impl PrecompileCall<'_> {
     pub fn emit_event(&mut self, address: Address, event: &impl SolEvent) {
         self.journal.log(encode_log(address, event));
     }
+}
+
+pub fn is_ethereum_precompile(address: Address) -> bool {
+    EthPrecompiles::new(SPEC).contains(&address)
 }
 
 /// Ethereum's precompiles, the gateway and the tokens.

@@ -7,6 +7,7 @@ use interlane_primitives::{Address, AssetIndex};
 use super::balances::{credit_balance, debit_balance, get_balance, read_slot, replace_slot};
 use super::precompile::{Failure, PrecompileCall};
 use crate::abi::IERC20::{self, IERC20Calls};
+use crate::abi::is_asset_address;
 use crate::gas::TOKEN_WRITE_GAS;
 use crate::layout::derive_allowance_slot;
 
@@ -24,6 +25,7 @@ pub fn run_token_call(call: &mut PrecompileCall, asset: AssetIndex, token: Addre
         }
         IERC20Calls::approve(IERC20::approveCall { spender, value }) => {
             call.charge_write(TOKEN_WRITE_GAS)?;
+            validate_approval(call, call.caller, spender)?;
             replace_slot(call.journal, token, derive_allowance_slot(call.caller, spender), value);
             call.emit_event(token, &IERC20::Approval { owner: call.caller, spender, value });
             Ok(true.abi_encode())
@@ -46,8 +48,12 @@ fn transfer_tokens(
     value: U256,
 ) -> Result<Vec<u8>, Failure> {
     call.charge_write(TOKEN_WRITE_GAS)?;
+    // A `Transfer` from zero means that the tokens arrived on the chain.
+    if from.is_zero() && call.has_v2_checks() {
+        return Err(IERC20::ERC20InvalidSender { sender: from }.into());
+    }
     // A `Transfer` to zero means that the tokens left the chain, and a precompile could never spend them.
-    if to.is_zero() || call.gateway.registry.is_precompile(to) {
+    if to.is_zero() || call.gateway.registry.is_precompile(to) || (is_asset_address(to) && call.has_v2_checks()) {
         return Err(IERC20::ERC20InvalidReceiver { receiver: to }.into());
     }
     debit_balance(call.journal, token, from, value)?;
@@ -64,7 +70,18 @@ fn spend_allowance(call: &mut PrecompileCall, token: Address, owner: Address, va
         return Err(IERC20::ERC20InsufficientAllowance { spender: call.caller, allowance, needed: value }.into());
     }
     if allowance != U256::MAX {
+        validate_approval(call, owner, call.caller)?;
         replace_slot(call.journal, token, slot, allowance - value);
     }
     Ok(())
+}
+
+fn validate_approval(call: &PrecompileCall, owner: Address, spender: Address) -> Result<(), Failure> {
+    if owner.is_zero() && call.has_v2_checks() {
+        Err(IERC20::ERC20InvalidApprover { approver: owner }.into())
+    } else if spender.is_zero() && call.has_v2_checks() {
+        Err(IERC20::ERC20InvalidSpender { spender }.into())
+    } else {
+        Ok(())
+    }
 }

@@ -73,6 +73,10 @@ pub fn create_asset(index: u16, symbol: &str, decimals: u8) -> AssetSpec {
 
 impl Network {
     pub fn new() -> Self {
+        Self::with_rules(RulesVersion::NEWEST)
+    }
+
+    pub fn with_rules(version: RulesVersion) -> Self {
         let [wallet, other_wallet] = [1, 2].map(|byte| Wallet::from_private_key(Hash::repeat_byte(byte)).unwrap());
         let balances = [NATIVE, TOKEN, OTHER_TOKEN].map(|asset| (asset, INITIAL_BALANCE)).to_vec();
         let allocation =
@@ -85,6 +89,7 @@ impl Network {
         let registry = Registry {
             chains: [LEDGER, A, B, C].map(|id| ChainSpec { id, ..spec.clone() }).to_vec(),
             assets: vec![create_asset(0, "ETH", 18), create_asset(1, "USD", 6), create_asset(2, "USD", 18)],
+            rules: RulesSchedule::from_genesis_version(version),
             ..Registry::default()
         };
         let states = [LEDGER, A, B, C]
@@ -118,9 +123,10 @@ impl Network {
         }
         let height = self.headers.len() as Height;
         let (chain_count, asset_count) = (self.registry.chains.len() as u16, self.registry.assets.len() as u16);
+        let rules = Rules::new(self.registry.rules.get_current_version());
         self.headers.insert(
             height,
-            Arc::new(Header { height, chains_root: tree.root(), chain_count, asset_count, ..Header::default() }),
+            Arc::new(Header { height, chains_root: tree.root(), chain_count, asset_count, rules, ..Header::default() }),
         );
         tree
     }
@@ -229,7 +235,7 @@ impl Network {
     pub fn execute_transaction(&mut self, transaction: UnsignedTransaction) -> Receipt {
         let mut block = self.execute_items(transaction.chain, &[self.sign_item(transaction)]);
         assert_eq!(block.skipped, []);
-        block.receipts.remove(0)
+        block.receipts.pop().unwrap()
     }
 
     pub fn execute_call(&mut self, chain: ChainId, to: Address, value: Amount, call: impl SolCall) -> Receipt {
@@ -241,6 +247,14 @@ impl Network {
             self.execute_transaction(self.create_transaction(chain, None, 0, &artifact.build_init_code(arguments)));
         assert!(receipt.is_success);
         receipt.get_contract_address().unwrap()
+    }
+
+    /// Deploys a contract whose runtime code is `code`.
+    pub fn deploy_code(&mut self, chain: ChainId, code: &[u8]) -> Address {
+        // The constructor returns everything after its own 11 bytes.
+        let init_code = [&alloy_primitives::hex!("600b380380600b5f395ff3"), code].concat();
+        let receipt = self.execute_transaction(self.create_transaction(chain, None, 0, &init_code));
+        receipt.get_contract_address().filter(|_| receipt.is_success).unwrap()
     }
 
     /// Deploys a script runner that holds 1,000 units of the native asset and of the token.
@@ -264,7 +278,7 @@ impl Network {
     }
 
     pub fn query_contract<T: SolCall>(&self, chain: ChainId, to: Address, call: T) -> T::Return {
-        let request = CallRequest { to: Some(to), input: call.abi_encode().into(), ..CallRequest::default() };
+        let request = create_request(to, &call.abi_encode());
         T::abi_decode_returns(&self.states[&chain].call(&request, &self.registry).unwrap()).unwrap()
     }
 
@@ -275,6 +289,10 @@ impl Network {
     pub fn get_run_count(&self, chain: ChainId, runner: Address) -> u64 {
         self.query_contract(chain, runner, ScriptRunner::runCountCall).to()
     }
+}
+
+pub fn create_request(to: Address, input: &[u8]) -> CallRequest {
+    CallRequest { to: Some(to), input: input.to_vec().into(), ..CallRequest::default() }
 }
 
 pub fn create_transfer(to: Address, amount: Amount) -> IERC20::transferCall {

@@ -1,11 +1,13 @@
 //! Executes blocks on a ledger and three rollups that exchange messages with real proofs.
 
 mod callbacks;
+mod calls;
 mod code_memory;
 mod contracts;
 mod deliveries;
 mod harness;
 mod ledger;
+mod rules;
 mod sends;
 mod state;
 mod transactions;

@@ -1,44 +1,172 @@
-//! Prepares simulated calls.
+//! Prepares simulated calls from the parameters of `eth_call` and `eth_estimateGas`.
 
-use alloy_eips::BlockId;
+use alloy_consensus::TxType;
+use alloy_eips::{BlockId, BlockNumberOrTag};
+use alloy_primitives::{Bytes, U64};
 use alloy_rpc_types_eth::TransactionRequest;
 use interlane_api::ErrorCode;
-use interlane_execution::{CallError, CallRequest, ChainState, TransactionError};
-use interlane_primitives::{ChainId, Registry};
+use interlane_execution::{CallBlock, CallRequest, ChainState, TransactionError};
+use interlane_primitives::ChainId;
 
 use super::api::Overrides;
 use crate::chain::Chain;
 use crate::error::{Result, RpcError};
 
+/// The most by which the time of a call at `latest` trails the base layer's. It is Ethereum's block interval.
+const MAX_LATEST_BLOCK_AGE_MS: u64 = 12_000;
+
 impl Chain {
-    /// Runs `simulate` for `request` on the state after `block`.
-    pub(super) async fn run_simulation<T: Send + 'static>(
+    /// Answers `eth_call`.
+    pub(super) async fn run_call(
+        &self,
+        request: TransactionRequest,
+        block: Option<BlockId>,
+        overrides: [Option<Overrides>; 2],
+    ) -> Result<Bytes> {
+        let (state, call) = self.prepare_call(request, block.unwrap_or(BlockId::latest()), overrides).await?;
+        self.query(move |view| Ok(state.call(&call, &view.node.get_registry())?.into())).await
+    }
+
+    /// Answers `eth_estimateGas`. By default the transaction runs after the speculative blocks.
+    pub(super) async fn run_estimate(
+        &self,
+        request: TransactionRequest,
+        block: Option<BlockId>,
+        overrides: [Option<Overrides>; 2],
+    ) -> Result<U64> {
+        let block = block.unwrap_or(BlockId::pending());
+        let (state, mut call) = self.prepare_call(request, block, overrides).await?;
+        // A transaction that is estimated on the newest state can only run in a later block.
+        if is_newest_block(block) {
+            (call.block, call.timestamp_ms) = (CallBlock::Next, self.node().get_base_progress().head_timestamp_ms);
+        }
+        self.query(move |view| Ok(U64::from(state.estimate_gas(&call, &view.node.get_registry())?))).await
+    }
+
+    /// Returns the state after `block`, and the call to run on it.
+    async fn prepare_call(
         &self,
         request: TransactionRequest,
         block: BlockId,
         overrides: [Option<Overrides>; 2],
-        simulate: fn(&ChainState, &CallRequest, &Registry) -> std::result::Result<T, CallError>,
-    ) -> Result<T> {
-        if overrides.iter().flatten().any(|entries| !entries.is_empty()) {
-            return Err(RpcError::new(ErrorCode::InvalidParameters, "state and block overrides are not supported"));
-        } else if let Some(actual) = request.chain_id.map(ChainId).filter(|&actual| actual != self.id()) {
-            return Err(TransactionError::WrongChain { expected: self.id(), actual }.into());
-        } else if request.has_eip4844_fields() || request.authorization_list.is_some() {
-            return Err(TransactionError::UnsupportedType(request.preferred_type() as u8).into());
+    ) -> Result<(ChainState, CallRequest)> {
+        for (name, entries) in ["state", "block"].into_iter().zip(overrides) {
+            if entries.is_some_and(|entries| !entries.is_empty()) {
+                return Err(RpcError::new(ErrorCode::InvalidParameters, format!("{name} overrides are not supported")));
+            }
         }
-        let input = request.input.try_into_unique_input();
-        // An idle chain's newest block can be hours old, so a call under a tag runs at the base layer's time.
-        let is_tag = matches!(block, BlockId::Number(tag) if !tag.is_number());
-        let call = CallRequest {
-            from: request.from.unwrap_or_default(),
-            to: request.to.and_then(|kind| kind.into_to()),
-            value: request.value.unwrap_or_default(),
-            input: input.map_err(|error| RpcError::new(ErrorCode::InvalidParameters, error))?.unwrap_or_default().0,
-            gas_limit: request.gas,
-            access_list: request.access_list.unwrap_or_default(),
-            timestamp_ms: if is_tag { self.node().get_base_progress().head_timestamp_ms } else { 0 },
-        };
+        let mut call = convert_request(request, self.id())?;
         let state = self.find_state(Some(block)).await?;
-        self.query(move |view| Ok(simulate(&state, &call, &view.node.get_registry())?)).await
+        let base_time_ms = self.node().get_base_progress().head_timestamp_ms;
+        (call.block, call.timestamp_ms) = select_environment(block, state.header().timestamp_ms, base_time_ms);
+        Ok((state, call))
+    }
+}
+
+fn is_newest_block(id: BlockId) -> bool {
+    matches!(id, BlockId::Number(BlockNumberOrTag::Latest | BlockNumberOrTag::Safe | BlockNumberOrTag::Finalized))
+}
+
+/// Returns the block and the time that a call sees, given the time of the block that `id` names.
+fn select_environment(id: BlockId, block_time_ms: u64, base_time_ms: u64) -> (CallBlock, u64) {
+    if id.is_pending() {
+        (CallBlock::Next, base_time_ms)
+    } else if is_newest_block(id) && base_time_ms.saturating_sub(block_time_ms) > MAX_LATEST_BLOCK_AGE_MS {
+        // An idle chain makes no blocks, so a time lock would otherwise never open for a wallet's simulation.
+        (CallBlock::Own, base_time_ms)
+    } else {
+        (CallBlock::Own, block_time_ms)
+    }
+}
+
+/// As in go-ethereum, `nonce` has no effect, and the fee fields that are present decide the transaction's type.
+fn convert_request(request: TransactionRequest, chain: ChainId) -> Result<CallRequest> {
+    if let Some(actual) = request.chain_id.map(ChainId).filter(|&actual| actual != chain) {
+        return Err(TransactionError::WrongChain { expected: chain, actual }.into());
+    }
+    let unsupported_fields = [
+        ("authorizationList", request.authorization_list.is_some()),
+        ("blobVersionedHashes", request.blob_versioned_hashes.is_some()),
+        ("maxFeePerBlobGas", request.max_fee_per_blob_gas.is_some()),
+        ("blobs", request.sidecar.is_some()),
+    ];
+    if let Some((name, _)) = unsupported_fields.into_iter().find(|&(_, is_present)| is_present) {
+        let message = format!("transaction type not supported: {name} is present, expected type 0, 1 or 2");
+        return Err(RpcError::new(ErrorCode::InvalidInput, message));
+    }
+    if let Some(actual) = request.transaction_type.filter(|&actual| actual > TxType::Eip1559 as u8) {
+        return Err(TransactionError::UnsupportedType(actual).into());
+    }
+    if request.gas_price.is_some() && request.has_eip1559_fields() {
+        let message = "both gasPrice and (maxFeePerGas or maxPriorityFeePerGas) specified";
+        return Err(RpcError::new(ErrorCode::InvalidInput, message));
+    }
+    let input = request.input.try_into_unique_input();
+    Ok(CallRequest {
+        from: request.from.unwrap_or_default(),
+        to: request.to.and_then(|kind| kind.into_to()),
+        value: request.value.unwrap_or_default(),
+        input: input.map_err(|error| RpcError::new(ErrorCode::InvalidParameters, error))?.unwrap_or_default().0,
+        gas_limit: request.gas,
+        max_fee_per_gas: request.gas_price.or(request.max_fee_per_gas).unwrap_or(0),
+        max_priority_fee_per_gas: request.gas_price.or(request.max_priority_fee_per_gas).unwrap_or(0),
+        access_list: request.access_list.unwrap_or_default(),
+        ..CallRequest::default()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn convert_json(request: Value) -> Result<CallRequest> {
+        convert_request(serde_json::from_value(request)?, ChainId(1))
+    }
+
+    #[test]
+    fn fee_fields_become_the_fee_of_the_call() {
+        for (request, expected) in [
+            (json!({ "nonce": "0x9", "chainId": "0x1", "to": null, "type": "0x2" }), (0, 0)),
+            (json!({ "gasPrice": "0x7" }), (7, 7)),
+            (json!({ "maxFeePerGas": "0x7" }), (7, 0)),
+            (json!({ "maxFeePerGas": "0x7", "maxPriorityFeePerGas": "0x2" }), (7, 2)),
+        ] {
+            let call = convert_json(request).unwrap();
+            assert_eq!((call.max_fee_per_gas, call.max_priority_fee_per_gas), expected);
+        }
+    }
+
+    #[test]
+    fn unsupported_or_conflicting_fields_are_refused_by_name() {
+        for (request, expected) in [
+            (json!({ "gasPrice": "0x1", "maxFeePerGas": "0x1" }), "both gasPrice"),
+            (json!({ "gasPrice": "0x1", "maxPriorityFeePerGas": "0x0" }), "both gasPrice"),
+            (json!({ "data": "0x01", "input": "0x02" }), "\"data\" and \"input\""),
+            (json!({ "chainId": "0x2" }), "chain id"),
+            (json!({ "type": "0x4" }), "type 4"),
+            (json!({ "authorizationList": [] }), "authorizationList"),
+            (json!({ "blobVersionedHashes": [] }), "blobVersionedHashes"),
+            (json!({ "maxFeePerBlobGas": "0x1" }), "maxFeePerBlobGas"),
+        ] {
+            let error = convert_json(request).unwrap_err().to_string();
+            assert!(error.contains(expected), "expected {expected}, actual {error}");
+        }
+    }
+
+    #[test]
+    fn only_pending_and_an_old_latest_block_run_at_the_current_time() {
+        for (id, base_time_ms, expected) in [
+            (BlockId::pending(), 2_000, (CallBlock::Next, 2_000)),
+            (BlockId::latest(), 13_000, (CallBlock::Own, 1_000)),
+            (BlockId::latest(), 13_001, (CallBlock::Own, 13_001)),
+            (BlockId::finalized(), 13_001, (CallBlock::Own, 13_001)),
+            (BlockId::earliest(), 99_000, (CallBlock::Own, 1_000)),
+            (BlockId::number(5), 99_000, (CallBlock::Own, 1_000)),
+            (BlockId::hash(Default::default()), 99_000, (CallBlock::Own, 1_000)),
+        ] {
+            assert_eq!(select_environment(id, 1_000, base_time_ms), expected, "{id}");
+        }
     }
 }

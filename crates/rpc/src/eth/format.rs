@@ -9,7 +9,7 @@ use interlane_execution::gas::{BASE_FEE, BLOCK_GAS_LIMIT};
 use interlane_execution::{BlockHeader, ChainBlock, Origin, Receipt};
 use interlane_history::BlockCommitment;
 use interlane_primitives::limits::DELIVERY_ENTRY_GAS;
-use interlane_primitives::{Address, AssetIndex, Bytes, GATEWAY_ADDRESS, Hash, Hashable, codec};
+use interlane_primitives::{Address, AssetIndex, Bytes, GATEWAY_ADDRESS, Hash, Hashable, codec, derive_asset_address};
 
 /// Returns the sender, the recipient and the gas price of a receipt's transaction.
 pub(super) fn get_parties_and_price(receipt: &Receipt) -> (Address, Option<Address>, u128) {
@@ -17,6 +17,7 @@ pub(super) fn get_parties_and_price(receipt: &Receipt) -> (Address, Option<Addre
         Origin::Transaction(transaction) => (transaction.sender, transaction.to, transaction.compute_gas_price()),
         Origin::Message { message, .. } => (GATEWAY_ADDRESS, Some(message.recipient), 0),
         Origin::Return { entry, .. } => (GATEWAY_ADDRESS, Some(entry.sender), 0),
+        Origin::Issuance(asset) => (GATEWAY_ADDRESS, Some(derive_asset_address(*asset)), 0),
     }
 }
 
@@ -112,6 +113,9 @@ pub(super) fn format_transaction(block: &ChainBlock, index: usize) -> Transactio
             entry.callback_gas_limit,
             Bytes::new(),
         ),
+        &Origin::Issuance(asset) => {
+            format_unsigned(asset.0.into(), derive_asset_address(asset), asset, 0, 0, Bytes::new())
+        }
     };
     Transaction {
         block_hash: Some(block.hash),

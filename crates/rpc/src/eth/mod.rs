@@ -18,8 +18,8 @@ use alloy_rpc_types_eth::{
     TransactionReceipt, TransactionRequest,
 };
 use interlane_api::ErrorCode;
+use interlane_execution::ChainBlock;
 use interlane_execution::gas::BASE_FEE;
-use interlane_execution::{ChainBlock, ChainState};
 use interlane_rollup::NotReady;
 use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
 use jsonrpsee::types::ErrorObjectOwned;
@@ -205,8 +205,7 @@ impl EthApiServer for Chain {
         state_overrides: Option<Overrides>,
         block_overrides: Option<Overrides>,
     ) -> RpcResult<Bytes> {
-        let (block, overrides) = (block.unwrap_or(BlockId::latest()), [state_overrides, block_overrides]);
-        Ok(self.run_simulation(request, block, overrides, ChainState::call).await?.into())
+        Ok(self.run_call(request, block, [state_overrides, block_overrides]).await?)
     }
 
     async fn estimate_gas(
@@ -216,9 +215,7 @@ impl EthApiServer for Chain {
         state_overrides: Option<Overrides>,
         block_overrides: Option<Overrides>,
     ) -> RpcResult<U64> {
-        // The transaction will run after the speculative blocks.
-        let (block, overrides) = (block.unwrap_or(BlockId::pending()), [state_overrides, block_overrides]);
-        Ok(U64::from(self.run_simulation(request, block, overrides, ChainState::estimate_gas).await?))
+        Ok(self.run_estimate(request, block, [state_overrides, block_overrides]).await?)
     }
 
     async fn send_transaction(&self, transaction: Bytes) -> RpcResult<B256> {
