@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use interlane_audit::{AuditError, AuditReport, AuditedHeight, Auditor, MessageCounts};
+use interlane_client::text::escape_text;
 use interlane_network::Network;
 use interlane_node::{HostDirectory, create_allocation_loader};
 use interlane_primitives::Genesis;
@@ -12,6 +13,7 @@ use interlane_runtime::Runtime;
 use serde_json::json;
 
 use crate::network_path::NetworkPath;
+use crate::output::print_json;
 
 #[derive(clap::Args, Default)]
 pub struct Args {
@@ -42,11 +44,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         None => HostDirectory::new(&args.network.path.canonicalize()?.with_file_name(""))?.get_allocation_directory(),
     };
     match audit_network(&genesis, allocation_directory, args.require_resolved).await {
-        Ok(report) if args.json => println!("{:#}", json!({ "status": "passed", "report": report })),
+        Ok(report) if args.json => print_json(&json!({ "status": "passed", "report": report }))?,
         Ok(report) => print_report(&report),
         Err(AuditError::Violation(violation)) => {
             if args.json {
-                println!("{:#}", json!({ "status": "failed", "violation": violation }));
+                print_json(&json!({ "status": "failed", "violation": violation }))?;
             }
             return Err(violation.into());
         }
@@ -90,7 +92,11 @@ fn print_report(report: &AuditReport) {
     for asset in &report.assets {
         println!(
             "  {}: {} on rollups + {} in escrow = {} deposited - {} withdrawn",
-            asset.symbol, asset.rollup_balances, asset.escrow, asset.deposits, asset.withdrawals
+            escape_text(&asset.symbol),
+            asset.rollup_balances,
+            asset.escrow,
+            asset.deposits,
+            asset.withdrawals
         );
     }
 }

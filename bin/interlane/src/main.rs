@@ -7,6 +7,7 @@ mod deployment;
 mod devnet;
 mod explorer;
 mod network_path;
+mod output;
 mod registry;
 mod relay;
 mod wallet;
@@ -17,6 +18,9 @@ use clap::Parser;
 
 #[global_allocator]
 static ALLOCATOR: interlane_node::Allocator = interlane_node::Allocator;
+
+/// The command has ended while its payment may still happen or is on its way.
+const UNRESOLVED_EXIT_CODE: u8 = 3;
 
 /// Proof-checked payments and contract calls between EVM rollups.
 #[derive(Parser)]
@@ -60,7 +64,18 @@ fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Resul
 }
 
 fn main() -> ExitCode {
-    let result = match Command::parse() {
+    let command = Command::parse();
+    // The errors of these commands quote the network, whose line breaks could forge output. The others quote local files.
+    let quotes_network = matches!(
+        command,
+        Command::Wallet(_)
+            | Command::Audit(_)
+            | Command::Relay(_)
+            | Command::Registry(_)
+            | Command::Change(_)
+            | Command::Explorer(_)
+    );
+    let result = match command {
         Command::Demo => run_async(demo::run()),
         Command::Wallet(command) => run_async(wallet::run(command)),
         Command::Devnet(args) => run_async(devnet::run(args)),
@@ -74,9 +89,8 @@ fn main() -> ExitCode {
         Command::Registry(args) => run_async(registry::run(args)),
         Command::Change(args) => run_async(change::run(args)),
     };
-    if let Err(error) = result {
-        eprintln!("error: {error:#}");
-        return ExitCode::FAILURE;
-    }
-    ExitCode::SUCCESS
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    let text = format!("error: {error:#}");
+    text.split(|character| character == '\n' && !quotes_network).for_each(output::print_diagnostic);
+    if error.is::<wallet::UnresolvedPayment>() { UNRESOLVED_EXIT_CODE.into() } else { ExitCode::FAILURE }
 }

@@ -3,15 +3,17 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use interlane_api::NetworkFile;
+use interlane_api::{ChainEntry, NetworkFile};
+use interlane_client::text::escape_json;
 use interlane_follower::{BaseClient, FetchError, FinalizedState};
 use interlane_network::Network;
 use interlane_node::create_network_file;
-use interlane_primitives::{ChainSet, Genesis};
+use interlane_primitives::{ChainId, ChainSet, Genesis};
 use interlane_runtime::Runtime;
 use interlane_wire::base::ChainFilter;
 
 use crate::network_path::NetworkPath;
+use crate::output::{print_diagnostic, print_text};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -20,7 +22,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Args {
     #[command(flatten)]
     network: NetworkPath,
-    /// Replace the chains, RPC URLs and assets in the network file with those of the registry
+    /// Update the chains, assets and node URLs in the network file. URLs that you have set yourself are kept
     #[arg(long)]
     update: bool,
 }
@@ -60,11 +62,45 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let file = args.network.read_file()?;
     let registry = Validators::new(&file.genesis)?.fetch_state().await?.registry;
     if args.update {
-        let NetworkFile { base, rollups, assets, .. } = create_network_file(&file.genesis, &registry);
+        let NetworkFile { mut base, mut rollups, assets, .. } = create_network_file(&file.genesis, &registry);
+        for chain in std::iter::once(&mut base).chain(&mut rollups) {
+            keep_custom_urls(chain, &file);
+        }
         println!("{} now lists {} rollups and {} assets.", args.network.path.display(), rollups.len(), assets.len());
         NetworkFile { base, rollups, assets, ..file }.write(&args.network.path)?;
     } else {
-        println!("{}", serde_json::to_string_pretty(&registry)?);
+        print_text(&escape_json(&serde_json::to_string_pretty(&registry)?))?;
     }
     Ok(())
+}
+
+/// Returns whether `url` has the form that the registry's addresses give: plain HTTP, a port and the chain's id.
+fn is_node_url(url: &str, chain: ChainId) -> bool {
+    let address = url.strip_prefix("http://").and_then(|rest| rest.strip_suffix(&format!("/{chain}")));
+    let host_and_port =
+        address.filter(|address| !address.contains(['@', '/', '?'])).and_then(|address| address.rsplit_once(':'));
+    host_and_port.is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+}
+
+/// Restores the URLs that the user has set for `chain` in `file`, such as those of a TLS proxy. A chain that had only
+/// such URLs gets no plaintext ones.
+fn keep_custom_urls(chain: &mut ChainEntry, file: &NetworkFile) {
+    let (id, name) = (chain.chain_id, &chain.name);
+    let Some(previous) = file.find_chain(id) else {
+        if file.iter_chains().any(|other| other.rpc_urls.iter().any(|url| !is_node_url(url, other.chain_id))) {
+            print_diagnostic(format!(
+                "warning: the new chain {name} has its nodes' plaintext URLs; set your own in the file"
+            ));
+        }
+        return;
+    };
+    let custom_urls = Vec::from_iter(previous.rpc_urls.iter().filter(|url| !is_node_url(url, id)).cloned());
+    if custom_urls.is_empty() {
+        return;
+    }
+    print_diagnostic(format!("Kept {} custom RPC URLs of {name}.", custom_urls.len()));
+    if custom_urls.len() == previous.rpc_urls.len() {
+        chain.rpc_urls.clear();
+    }
+    chain.rpc_urls.splice(0..0, custom_urls);
 }

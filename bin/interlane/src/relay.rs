@@ -1,6 +1,6 @@
 //! `interlane relay`.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use interlane_client::{
@@ -77,14 +77,23 @@ async fn clear_channel(
 }
 
 async fn clear_messages(network: &Network, client: &Client, hash: Hash) -> anyhow::Result<()> {
-    let messages =
+    let mut messages =
         client.find_messages(hash).await?.with_context(|| format!("no chain has a message or a transaction {hash}"))?;
     ensure!(!messages.is_empty(), "transaction {hash} sent no message");
+    // A reorg can change a pending message's id, so wait for its transaction and search again.
+    if let MessageStatus { status: Status::Pending, source, queued: Some(step), .. } = &messages[0] {
+        client.wait_for_receipt(*source, step.transaction_hash).await?;
+        messages = client.find_messages(hash).await?.with_context(|| format!("a reorg has changed the id {hash}"))?;
+    }
+    let mut last_nonces = BTreeMap::new();
+    for message in messages.iter().filter(|message| !message.status.is_terminal()) {
+        let last_nonce = last_nonces.entry((message.source, message.destination)).or_default();
+        *last_nonce = message.nonce.max(*last_nonce);
+    }
+    for ((source, destination), last_nonce) in last_nonces {
+        clear_channel(network, client.network(), source, destination, Some(last_nonce)).await?;
+    }
     for MessageStatus { source, id, .. } in messages {
-        let message = client.wait_for_progress(source, id, Status::Pending).await?;
-        if !message.status.is_terminal() {
-            clear_channel(network, client.network(), source, message.destination, Some(message.nonce)).await?;
-        }
         println!("Message {id}: {}.", client.wait_for_outcome(source, id).await?.status);
     }
     Ok(())

@@ -7,15 +7,16 @@ use alloy_primitives::U128;
 use futures::{StreamExt, TryStreamExt, stream};
 use interlane_api::{InterlaneApiClient, NetworkFile};
 use interlane_execution::abi::IERC20;
-use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, ChainId, Parameters, Registry};
+use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, ChainId, Hash, Parameters, Registry};
 use jsonrpsee::core::client::ClientT;
+use jsonrpsee::http_client::HttpClient;
 use parking_lot::Mutex;
 
 use crate::endpoints::Endpoints;
 use crate::nonces::NonceReservations;
 use crate::parse::{self, ParseError};
-use crate::verifier::check_freshness;
-use crate::{ClientError, Verifier};
+use crate::verifier::{check_freshness, get_timestamp_ms};
+use crate::{ClientError, LatencySample, Verifier};
 
 /// How a [`Client`] waits and what it trusts.
 #[derive(Clone, Copy, Debug)]
@@ -71,15 +72,47 @@ impl Client {
         &self.network
     }
 
+    /// Returns what the client has learned about the latency of its endpoints, by the hash of their URLs. A
+    /// short-lived program can store it, so that its next run avoids slow endpoints from the start.
+    pub fn export_latencies(&self) -> BTreeMap<Hash, LatencySample> {
+        let endpoints = self.endpoints.values().flat_map(Endpoints::rank_endpoints);
+        endpoints.filter_map(|endpoint| Some((endpoint.id, (*endpoint.sample.lock())?))).collect()
+    }
+
+    /// Restores the result of [`Self::export_latencies`].
+    pub fn import_latencies(&self, samples: &BTreeMap<Hash, LatencySample>) {
+        for endpoint in self.endpoints.values().flat_map(Endpoints::rank_endpoints) {
+            *endpoint.sample.lock() = samples.get(&endpoint.id).copied();
+        }
+    }
+
     /// Returns the proved current registry, which includes chains and assets added after the genesis.
     pub async fn fetch_registry(&self) -> Result<Registry, ClientError> {
-        let minimum_ms = self.get_minimum_proof_time();
-        let request = async |rpc: jsonrpsee::http_client::HttpClient| {
+        self.fetch_registry_since(self.get_minimum_proof_time()).await
+    }
+
+    /// Returns the newer registry of two endpoints, if its header is not from before `minimum_ms`.
+    pub(crate) async fn fetch_registry_since(&self, minimum_ms: u64) -> Result<Registry, ClientError> {
+        let request = |rpc: HttpClient| async move {
             let proof = rpc.get_registry_proof().await?.0;
+            let timestamp_ms = get_timestamp_ms(&proof.finality);
             check_freshness(&proof.finality, minimum_ms)?;
-            Ok(self.verifier.verify_registry(proof)?)
+            Ok((timestamp_ms, self.verifier.verify_registry(proof)?))
         };
-        self.get_endpoints(self.network.base.chain_id)?.fetch_answer(request).await
+        self.fetch_newest(self.network.base.chain_id, request).await
+    }
+
+    /// Returns the value with the later timestamp from two endpoints, because one can prove an outdated state.
+    pub(crate) async fn fetch_newest<T, F>(
+        &self,
+        chain: ChainId,
+        request: impl Fn(HttpClient) -> F,
+    ) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<(u64, T), ClientError>>,
+    {
+        let answers = self.get_endpoints(chain)?.fetch_answers(2, request).await?;
+        Ok(answers.into_iter().max_by_key(|(timestamp_ms, _)| *timestamp_ms).expect("there is an answer").1)
     }
 
     /// Returns the assets from index 0 to at least `last`, if that exists. It asks a node only if the genesis lacks it.
@@ -88,11 +121,15 @@ impl Client {
         Ok(if usize::from(last.0) < assets.len() { assets.clone() } else { self.fetch_registry().await?.assets })
     }
 
-    /// Returns the asset with the symbol or address `text`. It asks a node only if the genesis has no such asset.
+    /// Returns the asset with the symbol or address `text`. It asks the nodes unless `text` names the native asset or
+    /// the address of a genesis asset, because an added asset can make a symbol ambiguous.
     pub async fn find_asset(&self, text: &str) -> Result<(AssetIndex, AssetSpec), ClientError> {
         match parse::parse_asset(text, &self.network.genesis.registry.assets) {
-            Err(ParseError::Unknown { .. }) => Ok(parse::parse_asset(text, &self.fetch_registry().await?.assets)?),
-            result => Ok(result?),
+            Ok(asset) if asset.1.address.is_zero() || parse::parse_address(text).is_ok() => Ok(asset),
+            Ok(_) | Err(ParseError::Unknown { .. }) => {
+                Ok(parse::parse_asset(text, &self.fetch_registry_since(0).await?.assets)?)
+            }
+            Err(error) => Err(error.into()),
         }
     }
 
@@ -101,7 +138,7 @@ impl Client {
     pub async fn get_balance(&self, chain: ChainId, asset: Address, holder: Address) -> Result<Amount, ClientError> {
         let endpoints = self.get_endpoints(chain)?;
         if self.options.trusts_nodes && asset.is_zero() {
-            let balance = endpoints.fetch_answer(|rpc| async move {
+            let balance = endpoints.fetch_agreed_answer(|rpc| async move {
                 Ok(rpc.request::<U128, _>("eth_getBalance", (holder, "latest")).await?)
             });
             return Ok(balance.await?.to());
@@ -112,9 +149,10 @@ impl Client {
                 .saturating_to());
         }
         let (index, minimum_ms) = (self.find_asset(&asset.to_string()).await?.0, self.get_minimum_proof_time());
-        let balance = endpoints.fetch_answer(|rpc| async move {
+        let balance = self.fetch_newest(chain, |rpc| async move {
             let proof = rpc.get_balance_proof(holder, asset).await?.0;
-            Ok(self.verifier.verify_balance(chain, index, holder, minimum_ms, &proof)?)
+            let balance = self.verifier.verify_balance(chain, index, holder, minimum_ms, &proof)?;
+            Ok((get_timestamp_ms(&proof.chain.finality), balance))
         });
         balance.await
     }
@@ -131,9 +169,10 @@ impl Client {
             return stream::iter(addresses).then(|asset| self.get_balance(chain, asset, holder)).try_collect().await;
         }
         let (indexes, addresses, minimum_ms) = (&indexes, &addresses, self.get_minimum_proof_time());
-        let balances = self.get_endpoints(chain)?.fetch_answer(|rpc| async move {
+        let balances = self.fetch_newest(chain, |rpc| async move {
             let proof = rpc.get_balances_proof(holder, addresses.clone()).await?.0;
-            Ok(self.verifier.verify_balances(chain, indexes, holder, minimum_ms, &proof)?)
+            let balances = self.verifier.verify_balances(chain, indexes, holder, minimum_ms, &proof)?;
+            Ok((get_timestamp_ms(&proof.chain.finality), balances))
         });
         balances.await
     }
@@ -176,10 +215,22 @@ impl Client {
 pub(crate) struct LastFailure(Mutex<Option<ClientError>>);
 
 impl LastFailure {
+    /// Records the failure of one of several concurrent activities. An unreachable endpoint, which is reported on
+    /// every poll, does not displace a more specific cause.
+    pub fn record_error(&self, error: ClientError) {
+        let mut failure = self.0.lock();
+        if matches!(*failure, None | Some(ClientError::Unavailable(_))) || !matches!(error, ClientError::Unavailable(_))
+        {
+            *failure = Some(error);
+        }
+    }
+
     /// Returns `result`, with `None` in place of a failure that a later attempt may not have.
     pub fn record_attempt<T>(&self, result: Result<Option<T>, ClientError>) -> Result<Option<T>, ClientError> {
         let (result, failure) = match result {
-            Err(error @ (ClientError::Unavailable(_) | ClientError::Refused { .. })) => (Ok(None), Some(error)),
+            Err(
+                error @ (ClientError::Unavailable(_) | ClientError::Refused { .. } | ClientError::InvalidAnswer(_)),
+            ) => (Ok(None), Some(error)),
             result => (result, None),
         };
         *self.0.lock() = failure;

@@ -1,38 +1,58 @@
 //! Why a request failed.
 
+use std::error::Error;
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
 use interlane_api::ErrorCode;
-use interlane_primitives::{ChainId, Hash};
+use interlane_execution::TransactionError;
+use interlane_primitives::{Address, Amount, ChainId, Hash};
 use interlane_settlement::ConfigurationError;
 use jsonrpsee::core::ClientError as RpcError;
 
-use crate::InvalidAnswer;
 use crate::parse::ParseError;
+use crate::text::escape_text;
+use crate::{InvalidAnswer, SignedTransaction};
 
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
     #[error("invalid genesis: {0}")]
     Genesis(ConfigurationError),
-    #[error("the network file lists no RPC URL for chain {0}")]
+    #[error("the network file lists no RPC URL for chain {0}; if the chain is new, run `interlane registry --update`")]
     NoEndpoints(ChainId),
     #[error(transparent)]
     Parse(#[from] ParseError),
-    /// A node refused the request, and would refuse it again.
+    /// The nodes refused the request, and would refuse it again.
     #[error("{message}")]
     Refused { code: i32, message: String, revert_data: Option<Bytes> },
     /// A node is unreachable, overloaded or not ready.
     #[error("{0}")]
     Unavailable(String),
-    #[error("invalid answer: {0}")]
+    #[error("invalid answer: {}", escape_text(&.0.to_string()))]
     InvalidAnswer(InvalidAnswer),
     /// The operation may still complete.
     #[error("timed out after {timeout:?} waiting for {operation}, which may still happen")]
     Timeout { operation: String, timeout: Duration },
-    #[error("nonce {nonce} is used and no node has a receipt for {hash}: another transaction of the wallet took it")]
+    /// The transaction was submitted and may still execute, so signing the request again could pay twice. Pass it to
+    /// [`crate::Client::execute_transaction`] or [`crate::Client::cancel_transaction`].
+    #[error("{cause}")]
+    Unresolved { transaction: Box<SignedTransaction>, cause: Box<ClientError> },
+    /// The transaction can never execute.
+    #[error("transaction {hash} can never execute: another transaction of the wallet has used nonce {nonce}")]
     NonceTaken { nonce: u64, hash: Hash },
+    #[error("a transaction with nonce {nonce} cannot be forced while nonce {next_nonce} is unused")]
+    NonceGap { next_nonce: u64, nonce: u64 },
+    #[error("insufficient funds for gas * price + value on chain {chain}: finalized balance {balance}, cost {cost}")]
+    InsufficientFunds { chain: ChainId, balance: Amount, cost: Amount },
+    #[error("nobody can spend from recipient {0}: it is the zero address, a precompile, the gateway or an asset")]
+    ReservedRecipient(Address),
+    #[error("wrong key: the transaction's sender is {expected}, and the key belongs to {actual}")]
+    WrongSigner { expected: Address, actual: Address },
+    #[error(transparent)]
+    InvalidTransaction(#[from] TransactionError),
+    #[error("cannot read the system's random source: {0}")]
+    Entropy(getrandom::Error),
     #[error("transaction {0} reverted")]
     TransactionReverted(Hash),
 }
@@ -40,7 +60,12 @@ pub enum ClientError {
 impl ClientError {
     /// Returns whether a node refused the request with `expected`.
     pub fn has_code(&self, expected: ErrorCode) -> bool {
-        matches!(self, Self::Refused { code, .. } if *code == expected as i32)
+        self.get_code() == Some(expected as i32)
+    }
+
+    /// Returns the JSON-RPC code of a refusal.
+    pub(crate) fn get_code(&self) -> Option<i32> {
+        if let Self::Refused { code, .. } = self { Some(*code) } else { None }
     }
 }
 
@@ -58,14 +83,25 @@ impl From<RpcError> for ClientError {
         let refusal = match error {
             RpcError::Call(refusal) => refusal,
             RpcError::ParseError(error) => return InvalidAnswer::Json(error).into(),
-            _ => return Self::Unavailable(error.to_string()),
+            _ => return Self::Unavailable(describe_causes(&error)),
         };
         // The text comes from an untrusted node or contract, and ends up in terminals and logs.
-        let message = refusal.message().replace(char::is_control, " ");
+        let message = escape_text(refusal.message());
         if ErrorCode::from_code(refusal.code()).is_some_and(ErrorCode::is_retryable) {
             return Self::Unavailable(message);
         }
         let revert_data = refusal.data().and_then(|data| serde_json::from_str(data.get()).ok());
         Self::Refused { code: refusal.code(), message, revert_data }
     }
+}
+
+/// Joins `error` and its sources, because the reason for a failed connection is several sources deep.
+fn describe_causes(error: &(dyn Error + 'static)) -> String {
+    let mut description = error.to_string();
+    for cause in std::iter::successors(error.source(), |&cause| cause.source()).map(ToString::to_string) {
+        if !description.contains(&cause) {
+            description = format!("{description}: {cause}");
+        }
+    }
+    escape_text(&description)
 }

@@ -1,6 +1,9 @@
 //! A client that sends messages, and checks their outcomes and balances from the genesis alone.
 //!
-//! Every request fails over between a chain's endpoints. An answer whose proof is wrong counts as a failed request.
+//! Requests are hedged across a chain's endpoints, and no single endpoint is believed without a proof.
+//!
+//! A payment is one [`SignedTransaction`]. If sending it times out, the error is [`ClientError::Unresolved`] and holds
+//! that transaction: resume it with [`Client::execute_transaction`], or cancel it with [`Client::cancel_transaction`].
 //!
 //! ```no_run
 //! use interlane_client::{Client, NetworkFile, SendRequest, Wallet, parse};
@@ -31,17 +34,24 @@ mod messages;
 mod nonces;
 mod overview;
 pub mod parse;
+mod receipts;
 mod relay;
+mod search;
 mod send;
+mod signing;
+pub mod text;
 mod transactions;
 mod verifier;
 
 pub use client::*;
+pub use endpoints::{EndpointUrl, LatencySample};
 pub use error::*;
 pub use interlane_api::{MessageStatus, NetworkFile, Status};
 pub use interlane_execution::Wallet;
 pub use overview::*;
+pub use receipts::TransactionReceipt;
 pub use relay::*;
 pub use send::*;
+pub use signing::{SignedTransaction, TransactionRequest};
 pub use transactions::*;
 pub use verifier::*;

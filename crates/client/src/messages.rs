@@ -1,18 +1,16 @@
-//! Finds messages, proves their status and waits for it to change.
+//! Proves the status of a message, and waits for it to change.
 //!
 //! In a result that is not pending, the id, channel, nonce, content and status are proved. The steps, the revert
 //! reason and the follow-on messages are as the nodes report them.
 
-use futures::{StreamExt, TryStreamExt, stream};
-use interlane_api::{ErrorCode, InterlaneApiClient, MessageStatus, PageRequest, Status, format_websocket_url};
-use interlane_primitives::{Address, ChainId, Hash, MessageId, QueueKind, ReturnReason};
+use futures::future::select_all;
+use interlane_api::{ErrorCode, InterlaneApiClient, MessageStatus, Status};
+use interlane_primitives::{ChainId, MessageId, QueueKind, ReturnReason};
 use jsonrpsee::core::ClientError as RpcError;
 use jsonrpsee::http_client::HttpClient;
-use jsonrpsee::ws_client::WsClientBuilder;
 use tokio::time::{sleep, timeout};
 
 use crate::client::LastFailure;
-use crate::overview::MAX_CONCURRENT_REQUESTS;
 use crate::verifier::check_field;
 use crate::{Client, ClientError, Outcome};
 
@@ -23,8 +21,10 @@ impl Client {
         let Some(mut message) = source_endpoints.find_answer(|rpc| self.fetch_sending(rpc, source, id)).await? else {
             return Ok(None);
         };
-        let delivery =
-            self.get_endpoints(message.destination)?.find_answer(|rpc| self.fetch_delivery(rpc, &message)).await;
+        let delivery = match self.get_endpoints(message.destination) {
+            Ok(endpoints) => endpoints.find_answer(|rpc| self.fetch_delivery(rpc, &message)).await,
+            Err(error) => Err(error),
+        };
         match delivery {
             Ok(None) => {}
             Ok(Some((delivered, None))) => message = delivered,
@@ -34,7 +34,7 @@ impl Client {
                     .await?
                     .unwrap_or(delivered);
             }
-            Err(ClientError::Unavailable(cause)) => {
+            Err(cause @ (ClientError::Unavailable(_) | ClientError::NoEndpoints(_))) => {
                 return Ok(Some(MessageStatus {
                     waiting_for: Some(format!("an answer from the destination ({cause})")),
                     ..message
@@ -48,68 +48,6 @@ impl Client {
         Ok(Some(message))
     }
 
-    /// Returns the messages that the transaction with `hash` sent, which are pending until it is finalized. Returns
-    /// `None` if the chain has not executed it.
-    pub async fn get_transaction_messages(
-        &self,
-        chain: ChainId,
-        hash: Hash,
-    ) -> Result<Option<Vec<MessageStatus>>, ClientError> {
-        if let Some(receipt) = self.get_receipt(chain, hash).await? {
-            return self
-                .get_messages(receipt.list_message_ids().into_iter().map(|id| (chain, id)).collect())
-                .await
-                .map(Some);
-        }
-        let reported = self
-            .get_endpoints(chain)?
-            .find_answer(|rpc| async move { Ok(rpc.get_messages_by_transaction(hash).await?) });
-        Ok(reported
-            .await?
-            .map(|messages| messages.into_iter().map(|message| replace_status(message, Status::Pending)).collect()))
-    }
-
-    /// Searches every chain for a message with the id `hash`, or for a transaction with that hash and its messages.
-    pub async fn find_messages(&self, hash: Hash) -> Result<Option<Vec<MessageStatus>>, ClientError> {
-        let search_chain = async |chain| {
-            let reported =
-                self.get_endpoints(chain)?.find_answer(|rpc| async move { fetch_known_steps(&rpc, hash).await });
-            let Some(reported) = ignore_pruning(reported.await)? else {
-                return self.get_transaction_messages(chain, hash).await;
-            };
-            let proved = self.get_message(reported.source, hash).await?;
-            Ok(Some(vec![proved.unwrap_or_else(|| replace_status(reported, Status::Pending))]))
-        };
-        let mut results = stream::iter(self.list_chains()).map(search_chain).buffer_unordered(MAX_CONCURRENT_REQUESTS);
-        let mut fallback = Ok(None);
-        while let Some(result) = results.next().await {
-            match &result {
-                Ok(Some(messages)) if messages.iter().any(|message| message.status != Status::Pending) => {
-                    return result;
-                }
-                Ok(Some(_)) => fallback = result,
-                Err(_) if matches!(fallback, Ok(None)) => fallback = result,
-                _ => {}
-            }
-        }
-        fallback
-    }
-
-    /// Returns the newest `limit` messages that `wallet` sent or received. Each is proved, but a node can omit some.
-    pub async fn list_wallet_messages(&self, wallet: Address, limit: usize) -> Result<Vec<MessageStatus>, ClientError> {
-        let page = PageRequest { cursor: None, limit: Some(limit) };
-        let pages =
-            self.query_chains(|rpc| async move { Ok(rpc.get_messages_by_wallet(wallet, Some(page)).await?) }).await?;
-        let mut messages: Vec<_> = pages.into_values().flat_map(|page| page.messages).collect();
-        messages.sort_by_key(|message| {
-            message.queued.as_ref().or(message.delivered.as_ref()).map(|step| step.timestamp_ms)
-        });
-        let mut seen_ids = std::collections::BTreeSet::new();
-        let keys = messages.iter().rev().filter(|message| seen_ids.insert(message.id)).take(limit);
-        let keys = keys.map(|message| (message.source, message.id)).collect();
-        self.get_messages(keys).await
-    }
-
     /// Waits until the status of a message is later than `known`.
     pub async fn wait_for_progress(
         &self,
@@ -119,13 +57,12 @@ impl Client {
     ) -> Result<MessageStatus, ClientError> {
         let last_failure = LastFailure::default();
         self.limit_time(format!("the next step of {known} message {id}"), &last_failure, async {
-            let mut next_chain = source;
             for attempt in 0u32.. {
-                match last_failure.record_attempt(self.get_message(source, id).await)? {
+                let next_chain = match last_failure.record_attempt(self.get_message(source, id).await)? {
                     Some(message) if message.status > known => return Ok(message),
-                    Some(message) if message.status == Status::Sent => next_chain = message.destination,
-                    _ => {}
-                }
+                    Some(message) if message.status == Status::Sent => message.destination,
+                    _ => source,
+                };
                 // A notification is only a hint. The delay limits the cost of false ones, and the timeout of lost ones.
                 sleep(self.parameters().block_time() / 10 * attempt.min(20)).await;
                 let _ = timeout(self.get_retry_interval(), self.wait_for_notification(next_chain, id, known)).await;
@@ -144,21 +81,22 @@ impl Client {
         Ok(message)
     }
 
+    /// Returns when one of the two fastest endpoints announces a later status, or fails.
     async fn wait_for_notification(&self, chain: ChainId, id: MessageId, known: Status) -> Result<(), ClientError> {
-        let socket =
-            WsClientBuilder::new().build(format_websocket_url(self.get_endpoints(chain)?.get_preferred_url())).await?;
-        let mut updates = socket.subscribe_message(id).await?;
-        while updates.next().await.is_some_and(|update| update.is_ok_and(|update| update.status <= known)) {}
-        Ok(())
+        let mut subscriptions = Vec::new();
+        for endpoint in self.get_endpoints(chain)?.rank_endpoints().into_iter().take(2) {
+            subscriptions.push(Box::pin(async move {
+                let socket = endpoint.get_url()?.connect_websocket().await?;
+                let mut updates = socket.subscribe_message(id).await?;
+                while updates.next().await.is_some_and(|update| update.is_ok_and(|update| update.status <= known)) {}
+                Ok(())
+            }));
+        }
+        // An endpoint that has failed leaves the other one, which may be hung, so polling takes over.
+        select_all(subscriptions).await.0
     }
 
-    async fn get_messages(&self, keys: Vec<(ChainId, MessageId)>) -> Result<Vec<MessageStatus>, ClientError> {
-        let messages =
-            stream::iter(keys).map(|(source, id)| self.get_message(source, id)).buffered(MAX_CONCURRENT_REQUESTS);
-        Ok(messages.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
-    }
-
-    async fn fetch_sending(
+    pub(crate) async fn fetch_sending(
         &self,
         rpc: HttpClient,
         source: ChainId,
@@ -228,7 +166,7 @@ impl Client {
 }
 
 /// Returns the reported status of message `id`. A node that may lack a step puts the others in its error.
-async fn fetch_known_steps(rpc: &HttpClient, id: MessageId) -> Result<Option<MessageStatus>, ClientError> {
+pub(crate) async fn fetch_known_steps(rpc: &HttpClient, id: MessageId) -> Result<Option<MessageStatus>, ClientError> {
     let result = rpc.get_message_status(id).await;
     if let Err(RpcError::Call(error)) = &result
         && let Some(Ok(status)) = error.data().map(|data| serde_json::from_str(data.get()))
@@ -244,7 +182,7 @@ fn ignore_pruning<T>(result: Result<Option<T>, ClientError>) -> Result<Option<T>
 }
 
 /// Gives a reported `message` the proved `status`, and drops the claims that go beyond it.
-fn replace_status(message: MessageStatus, status: Status) -> MessageStatus {
+pub(crate) fn replace_status(message: MessageStatus, status: Status) -> MessageStatus {
     MessageStatus {
         status,
         waiting_for: if message.status == status && !status.is_terminal() {

@@ -1,19 +1,34 @@
-//! Channels and supply across all chains, as the nodes report them. `interlane audit` proves the same figures.
+//! Channels and supply across all chains, as the median of what the nodes report. `interlane audit` proves the same figures.
 //!
 //! Chains answer at slightly different heights. So consumption is read first and production afterwards, which makes
 //! each backlog and each escrow an upper bound that is exact on an idle network.
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use interlane_api::{AssetSupply, InterlaneApiClient};
-use interlane_primitives::{Amount, AssetIndex, ChainId};
+use futures::{StreamExt, stream};
+use interlane_api::{AssetSupply, ChannelCounters, InterlaneApiClient};
+use interlane_primitives::{Amount, AssetIndex, AssetTotals, ChainId};
 use jsonrpsee::http_client::HttpClient;
 use serde::Serialize;
 
+use crate::verifier::check_field;
 use crate::{Client, ClientError};
 
 pub(crate) const MAX_CONCURRENT_REQUESTS: usize = 32;
+
+/// A result that omits the chains that did not answer.
+#[derive(Debug)]
+pub struct Partial<T> {
+    pub value: T,
+    pub failures: BTreeMap<ChainId, ClientError>,
+}
+
+impl<T> Partial<T> {
+    /// Returns the value if it omits nothing, and otherwise the first failure.
+    pub fn into_complete(self) -> Result<T, ClientError> {
+        self.failures.into_values().next().map_or(Ok(self.value), Err)
+    }
+}
 
 /// The finalized counters of one channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -48,15 +63,29 @@ pub struct SupplySummary {
 impl Client {
     /// Returns every channel that has carried a message.
     pub async fn list_channels(&self) -> Result<Vec<ChannelSummary>, ClientError> {
-        let fetch_counters = async || {
-            let chains = self.query_chains(|rpc| async move { Ok(rpc.get_channels().await?) }).await?.into_iter();
-            let counters =
-                chains.flat_map(|(chain, peers)| peers.into_iter().map(move |entry| ((chain, entry.peer), entry)));
-            Ok::<BTreeMap<_, _>, ClientError>(counters.collect())
-        };
-        let (earlier, later) = (fetch_counters().await?, fetch_counters().await?);
+        self.list_available_channels().await.into_complete()
+    }
+
+    /// Returns every channel that has carried a message, and whose two chains answer.
+    pub async fn list_available_channels(&self) -> Partial<Vec<ChannelSummary>> {
+        let Partial { value: earlier, mut failures } = self.query_chains(|chain| self.fetch_counters(chain)).await;
+        let later =
+            self.query_listed_chains(earlier.keys().copied().collect(), |chain| self.fetch_counters(chain)).await;
+        failures.extend(later.failures);
+        let [earlier, later] = [earlier, later.value].map(|chains| {
+            let counters = chains
+                .into_iter()
+                .flat_map(|(chain, peers)| peers.into_iter().map(move |entry| ((chain, entry.peer), entry)));
+            BTreeMap::from_iter(counters)
+        });
+        for &(_, peer) in later.keys().filter(|(_, peer)| self.network().find_chain(*peer).is_none()) {
+            failures.insert(peer, ClientError::NoEndpoints(peer));
+        }
         let mut channels = Vec::new();
-        for (&(source, destination), counters) in later.iter().filter(|(_, counters)| counters.sent_messages > 0) {
+        for (&(source, destination), counters) in &later {
+            if counters.sent_messages == 0 || failures.contains_key(&destination) {
+                continue;
+            }
             let sent = counters.sent_messages;
             let returns = later.get(&(destination, source)).map_or(0, |counters| counters.sent_returns);
             let backlog = sent
@@ -65,12 +94,13 @@ impl Client {
                 .saturating_sub(earlier.get(&(source, destination)).map_or(0, |counters| counters.consumed_returns));
             channels.push(ChannelSummary { source, destination, sent, backlog, returns, return_backlog });
         }
-        Ok(channels)
+        Partial { value: channels, failures }
     }
 
-    /// Returns the supply of every asset.
+    /// Returns the supply of every asset. The sums need every registered chain, so this fails if one does not answer
+    /// or is missing from the network file.
     pub async fn get_supply(&self) -> Result<BTreeMap<AssetIndex, SupplySummary>, ClientError> {
-        let fetch_supplies = || self.query_chains(|rpc| async move { Ok(rpc.get_supply().await?) });
+        let fetch_supplies = || async { self.query_chains(|chain| self.fetch_supplies(chain)).await.into_complete() };
         let mut summaries = BTreeMap::<AssetIndex, SupplySummary>::new();
         // The counters wrap, and their differences are exact.
         for AssetSupply { asset, received, returned, .. } in fetch_supplies().await?.into_values().flatten() {
@@ -91,6 +121,10 @@ impl Client {
                 }
             }
         }
+        // Read last, so that it has every chain that the counters include.
+        for chain in self.fetch_registry_since(0).await?.chains {
+            self.get_endpoints(chain.id)?;
+        }
         Ok(summaries)
     }
 
@@ -110,14 +144,100 @@ impl Client {
         self.network().iter_chains().map(|chain| chain.chain_id).collect()
     }
 
-    pub(crate) async fn query_chains<T, F>(
-        &self,
-        request: impl Fn(HttpClient) -> F + Copy,
-    ) -> Result<BTreeMap<ChainId, T>, ClientError>
+    /// Runs `query_chain` for every chain of the network file.
+    pub(crate) async fn query_chains<T, F>(&self, query_chain: impl Fn(ChainId) -> F) -> Partial<BTreeMap<ChainId, T>>
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let query_chain = |chain| async move { Ok((chain, self.get_endpoints(chain)?.fetch_answer(request).await?)) };
-        stream::iter(self.list_chains()).map(query_chain).buffer_unordered(MAX_CONCURRENT_REQUESTS).try_collect().await
+        self.query_listed_chains(self.list_chains(), query_chain).await
     }
+
+    async fn query_listed_chains<T, F>(
+        &self,
+        chains: Vec<ChainId>,
+        query_chain: impl Fn(ChainId) -> F,
+    ) -> Partial<BTreeMap<ChainId, T>>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let query_chain = &query_chain;
+        let queries = stream::iter(chains).map(|chain| async move { (chain, query_chain(chain).await) });
+        let (mut results, mut partial) = (
+            queries.buffer_unordered(MAX_CONCURRENT_REQUESTS),
+            Partial { value: BTreeMap::new(), failures: BTreeMap::new() },
+        );
+        while let Some((chain, result)) = results.next().await {
+            match result {
+                Ok(value) => drop(partial.value.insert(chain, value)),
+                Err(error) => drop(partial.failures.insert(chain, error)),
+            }
+        }
+        partial
+    }
+
+    async fn fetch_counters(&self, chain: ChainId) -> Result<Vec<ChannelCounters>, ClientError> {
+        let request = |rpc: HttpClient| async move {
+            let split_counters = |counters: ChannelCounters| {
+                let ChannelCounters { peer, sent_messages, sent_returns, consumed_messages, consumed_returns } =
+                    counters;
+                (peer, [sent_messages, sent_returns, consumed_messages, consumed_returns])
+            };
+            Ok(rpc.get_channels().await?.into_iter().map(split_counters).collect())
+        };
+        let join_counters =
+            |(peer, [sent_messages, sent_returns, consumed_messages, consumed_returns]): (_, [u64; 4])| {
+                ChannelCounters { peer, sent_messages, sent_returns, consumed_messages, consumed_returns }
+            };
+        Ok(self.fetch_medians(chain, request).await?.into_iter().map(join_counters).collect())
+    }
+
+    async fn fetch_supplies(&self, chain: ChainId) -> Result<Vec<AssetSupply>, ClientError> {
+        let request = |rpc: HttpClient| async move {
+            let split_supply = |AssetSupply { asset, issued, sent, received, returned, .. }| {
+                (asset, [issued, sent, received, returned])
+            };
+            Ok(rpc.get_supply().await?.into_iter().map(split_supply).collect())
+        };
+        let join_supply = |(asset, [issued, sent, received, returned]): (_, [Amount; 4])| {
+            let supply = AssetTotals { asset, sent, received, returned }.compute_supply(issued);
+            AssetSupply { asset, issued, sent, received, returned, supply }
+        };
+        Ok(self.fetch_medians(chain, request).await?.into_iter().map(join_supply).collect())
+    }
+
+    /// Returns the median of each unproved counter, over endpoints that claim to serve `chain` of this network.
+    async fn fetch_medians<K: Copy + Ord, V: Copy + Ord + Default, F, const N: usize>(
+        &self,
+        chain: ChainId,
+        request: impl Fn(HttpClient) -> F,
+    ) -> Result<BTreeMap<K, [V; N]>, ClientError>
+    where
+        F: Future<Output = Result<BTreeMap<K, [V; N]>, ClientError>>,
+    {
+        let request = &request;
+        let fetch_vote = |rpc: HttpClient| async move {
+            let (status, counters) = tokio::join!(rpc.get_node_status(), request(rpc.clone()));
+            let status = status?;
+            check_field("network", self.verifier.network_id(), status.network_id)?;
+            check_field("chain", chain, status.chain_id)?;
+            counters
+        };
+        Ok(compute_medians(&self.get_endpoints(chain)?.fetch_votes(fetch_vote).await?))
+    }
+}
+
+/// Returns the upper median of each counter of `votes`. A missing entry counts as zeros, and one that most votes lack is omitted.
+fn compute_medians<K: Copy + Ord, V: Copy + Ord + Default, const N: usize>(
+    votes: &[BTreeMap<K, [V; N]>],
+) -> BTreeMap<K, [V; N]> {
+    let compute_entry = |key: &K| {
+        let mut entries = Vec::from_iter(votes.iter().map(|vote| vote.get(key).copied()));
+        let mut medians = [V::default(); N];
+        for (index, median) in medians.iter_mut().enumerate() {
+            entries.sort_by_key(|entry| entry.map(|counters| counters[index]));
+            *median = entries[votes.len() / 2]?[index];
+        }
+        Some((*key, medians))
+    };
+    votes.iter().flat_map(BTreeMap::keys).filter_map(compute_entry).collect()
 }

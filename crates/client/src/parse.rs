@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use alloy_primitives::hex;
-use interlane_api::NetworkFile;
-use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, ChainId, Hash};
+use interlane_api::{ChainEntry, NetworkFile};
+use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, ChainId, Hash, parse_checked_address};
 
 use crate::Deadline;
+use crate::text::escape_text;
 
 /// Why text could not be understood.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,7 +25,7 @@ fn create_invalid_error(kind: &'static str, text: &str, cause: impl ToString) ->
 fn create_unknown_error<'a>(kind: &'static str, text: &str, mut names: impl Iterator<Item = &'a str>) -> ParseError {
     let mut choices: Vec<_> = names.by_ref().take(12).collect();
     choices.extend(names.next().map(|_| "..."));
-    ParseError::Unknown { kind, text: text.into(), choices: choices.join(", ") }
+    ParseError::Unknown { kind, text: text.into(), choices: escape_text(&choices.join(", ")) }
 }
 
 /// Converts whole units, such as `1.5`, `1_000`, `1,000.50` or `2e-3`, to the smallest unit. It never rounds.
@@ -55,6 +56,14 @@ pub fn parse_amount(text: &str, decimals: u8) -> Result<Amount, ParseError> {
     let amount =
         significand.parse::<Amount>().ok().and_then(|value| value.checked_mul(Amount::checked_pow(10, scale)?));
     amount.ok_or_else(|| create_error("it exceeds the supply of any asset"))
+}
+
+/// Parses a whole number, such as `100000`, `100_000`, `100,000` or `1e5`.
+pub fn parse_count(text: &str) -> Result<u64, ParseError> {
+    // The point makes a single comma a thousands separator, which is its only meaning in a whole number.
+    let number = if text.contains(',') && !text.contains('.') { format!("{}.", text.trim()) } else { text.into() };
+    let count = parse_amount(&number, 0).ok().and_then(|count| count.try_into().ok());
+    count.ok_or_else(|| create_invalid_error("number", text, "expected a whole number below 2^64, such as 100_000"))
 }
 
 /// Splits an amount such as `25 USDC` or `10gwei` into its number and its unit, if it has one.
@@ -101,30 +110,21 @@ pub fn parse_hash(text: &str) -> Result<Hash, ParseError> {
 
 /// Parses an address. Mixed case is an EIP-55 checksum, and must be right.
 pub fn parse_address(text: &str) -> Result<Address, ParseError> {
-    let address = parse_hexadecimal(text).ok().and_then(|bytes| Address::try_from(&bytes[..]).ok());
-    let address = address.ok_or_else(|| create_invalid_error("address", text, "expected 40 hexadecimal digits"))?;
-    let digits = &text.trim()[text.trim().len() - 40..];
-    if digits != digits.to_ascii_lowercase()
-        && digits != digits.to_ascii_uppercase()
-        && digits != &address.to_string()[2..]
-    {
-        return Err(create_invalid_error(
-            "address",
-            text,
-            "its EIP-55 checksum is wrong, which suggests a typing error",
-        ));
-    }
-    Ok(address)
+    parse_checked_address(text).map_err(|error| create_invalid_error("address", text, error))
 }
 
 /// Finds a chain by its id, its CAIP-2 id or its name, ignoring case and separators. `base` and `ledger` also name the base ledger.
 pub fn parse_chain(text: &str, network: &NetworkFile) -> Result<ChainId, ParseError> {
     let normalize = |name: &str| name.to_lowercase().replace(|character: char| !character.is_alphanumeric(), "");
     let key = normalize(text);
-    let decimal_id = || text.trim().trim_start_matches("eip155:").parse();
-    let id = key.strip_prefix("0x").map_or_else(decimal_id, |digits| u64::from_str_radix(digits, 16)).ok();
-    if let Some(chain) = network.iter_chains().find(|chain| chain.name == text.trim() || Some(chain.chain_id.0) == id) {
-        return Ok(chain.chain_id);
+    let number = text.trim().to_lowercase();
+    let decimal_id = || number.strip_prefix("eip155:").unwrap_or(&number).parse();
+    let id = number.strip_prefix("0x").map_or_else(decimal_id, |digits| u64::from_str_radix(digits, 16)).ok();
+    let is_exact = |chain: &&ChainEntry| chain.name == text.trim() || Some(chain.chain_id.0) == id;
+    match Vec::from_iter(network.iter_chains().filter(is_exact))[..] {
+        [] => {}
+        [chain] => return Ok(chain.chain_id),
+        _ => return Err(create_invalid_error("chain", text, "it is the name or id of several chains; use eip155:ID")),
     }
     match network.iter_chains().filter(|chain| normalize(&chain.name) == key).collect::<Vec<_>>()[..] {
         [chain] => Ok(chain.chain_id),
@@ -136,10 +136,14 @@ pub fn parse_chain(text: &str, network: &NetworkFile) -> Result<ChainId, ParseEr
 
 /// Finds an asset by its address or its symbol, ignoring case. `native` also names asset 0.
 pub fn parse_asset(text: &str, assets: &[AssetSpec]) -> Result<(AssetIndex, AssetSpec), ParseError> {
-    let address =
-        if text.trim().eq_ignore_ascii_case("native") { Some(Address::ZERO) } else { parse_address(text).ok() };
+    let is_address = parse_hexadecimal(text).is_ok_and(|bytes| bytes.len() == Address::len_bytes());
+    let address = match text.trim() {
+        name if name.eq_ignore_ascii_case("native") => Some(Address::ZERO),
+        _ if is_address => Some(parse_address(text)?),
+        _ => None,
+    };
     let is_match = |spec: &AssetSpec| {
-        address.map_or(spec.symbol.eq_ignore_ascii_case(text.trim()), |address| address == spec.address)
+        address.map_or(spec.symbol.to_lowercase() == text.trim().to_lowercase(), |address| address == spec.address)
     };
     match &(0..).map(AssetIndex).zip(assets).filter(|(_, spec)| is_match(spec)).collect::<Vec<_>>()[..] {
         &[(index, spec)] => Ok((index, spec.clone())),
@@ -233,6 +237,22 @@ mod tests {
         let find_index = |text: &str| parse_asset(text, &assets).map(|(index, _)| index.0);
         assert_eq!([" eth", "Native", &"02".repeat(20)].map(find_index), [Ok(0), Ok(0), Ok(2)]);
         assert!(find_index("USD").unwrap_err().to_string().contains("several assets"));
+    }
+
+    #[test]
+    fn an_asset_address_with_a_wrong_checksum_names_the_cause() {
+        let error = parse_asset("0xd8dA6BF26964aF9D7eEd9e03E53415D37aA96046", &[]).unwrap_err();
+        assert!(error.to_string().contains("checksum"), "{error}");
+    }
+
+    #[test]
+    fn counts_accept_separators() {
+        for text in ["100000", "100_000", " 100,000 ", "100 000", "1e5"] {
+            assert_eq!(parse_count(text), Ok(100_000), "{text}");
+        }
+        for text in ["1,5", "1.5", "-1", "", "1e20"] {
+            assert!(parse_count(text).is_err(), "{text}");
+        }
     }
 
     #[test]

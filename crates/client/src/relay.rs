@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use crate::verifier::{check_field, check_freshness};
 use crate::{Client, ClientError};
 
-/// How a delivery reaches its chain.
+/// How a delivery or a transaction reaches its chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
     Sequencer,
@@ -48,40 +48,36 @@ impl Client {
             Route::Sequencer => Ok(rpc.submit_delivery(Encoded(SubmittedDelivery(delivery.clone()))).await?),
             Route::Forced => Ok(rpc.force_delivery(Encoded(SubmittedDelivery(delivery.clone()))).await?),
         };
-        self.get_endpoints(queue.consumer)?.fetch_answer(submit).await?;
+        self.get_endpoints(queue.consumer)?.fetch_answers(2, submit).await?;
         Ok(delivery.end())
     }
 
     /// Returns how many entries of `queue` its consumer has provably consumed.
     pub async fn get_consumed_count(&self, queue: QueueId) -> Result<u64, ClientError> {
         let minimum_ms = self.get_minimum_proof_time();
-        let fetch_record = async |rpc: HttpClient| {
-            let Some(Encoded(proof)) = rpc.get_channel_proof(queue.producer).await? else { return Ok(None) };
+        let fetch_count = |rpc: HttpClient| async move {
+            let Some(Encoded(proof)) = rpc.get_channel_proof(queue.producer).await? else { return Ok(0) };
             check_freshness(&proof.chain.finality, minimum_ms)?;
-            Ok(Some(self.verifier.verify_channel(queue.consumer, queue.producer, &proof)?))
+            Ok(self.verifier.verify_channel(queue.consumer, queue.producer, &proof)?.get_consumed_count(queue.kind))
         };
-        let record = self.get_endpoints(queue.consumer)?.find_answer(fetch_record).await?;
-        Ok(record.map_or(0, |record| record.get_consumed_count(queue.kind)))
+        // The counter only grows, so an endpoint that is stale or denies the channel gives the lower one.
+        Ok(self.get_endpoints(queue.consumer)?.fetch_answers(2, fetch_count).await?.into_iter().fold(0, u64::max))
     }
 
     /// Keeps submitting the next entries of `queue`.
     async fn relay_queue(&self, queue: QueueId) -> Result<(), ClientError> {
-        let endpoints = self.get_endpoints(queue.consumer)?;
+        self.get_endpoints(queue.consumer)?;
         let mut route = if queue.consumer == self.network().base.chain_id { Route::Forced } else { Route::Sequencer };
-        for attempt in 1.. {
+        loop {
             match timeout(self.get_retry_interval(), self.advance_queue(queue, route)).await {
                 Ok(Ok(())) => {}
                 Ok(Err(error)) => {
                     tracing::debug!(%queue, %error, "could not submit a delivery");
                     sleep(self.parameters().finality_wait()).await;
                 }
-                Err(_) => {
-                    route = Route::Forced;
-                    endpoints.prefer_endpoint(attempt);
-                }
+                Err(_) => route = Route::Forced,
             }
         }
-        Ok(())
     }
 
     async fn advance_queue(&self, queue: QueueId, route: Route) -> Result<(), ClientError> {

@@ -7,10 +7,10 @@ use alloy_sol_types::SolCall;
 use interlane_execution::Wallet;
 use interlane_execution::abi::{DEFAULT_MESSAGE_GAS, IGateway};
 use interlane_execution::gas::BASE_FEE;
-use interlane_primitives::{Address, Amount, ChainId, GATEWAY_ADDRESS, MessageId};
+use interlane_primitives::{Address, Amount, ChainId, GATEWAY_ADDRESS, MessageId, is_reserved_address};
 
 use crate::client::get_unix_time;
-use crate::{Client, ClientError, TransactionRequest};
+use crate::{Client, ClientError, Route, TransactionRequest};
 
 /// When a message expires and becomes refundable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -19,7 +19,7 @@ pub enum Deadline {
     #[default]
     Default,
     Never,
-    /// This long after signing, by the local clock.
+    /// This long after signing, by the local clock or the newest finalized header, whichever is later.
     After(Duration),
     /// At a Unix time in milliseconds.
     At(u64),
@@ -54,7 +54,8 @@ pub struct Quote {
 impl Client {
     /// Returns the gateway call that sends `request`.
     pub fn build_send(&self, request: &SendRequest) -> TransactionRequest {
-        let add_to_now = |lifetime| get_unix_time().saturating_add(lifetime).as_millis().try_into().unwrap_or(u64::MAX);
+        let now = get_unix_time().max(Duration::from_millis(self.verifier.get_newest_timestamp_ms()));
+        let add_to_now = |lifetime| now.saturating_add(lifetime).as_millis().try_into().unwrap_or(u64::MAX);
         let call = IGateway::sendCall {
             destination: request.destination.0,
             recipient: request.recipient,
@@ -73,18 +74,33 @@ impl Client {
         TransactionRequest { chain: request.source, to: Some(GATEWAY_ADDRESS), value, input: call.abi_encode().into() }
     }
 
+    /// Like [`Self::build_send`], but checks the recipient, and reads the network's time in case the local clock is slow.
+    pub async fn prepare_send(&self, request: &SendRequest) -> Result<TransactionRequest, ClientError> {
+        let (recipient, chain) = (request.recipient, request.source);
+        if is_reserved_address(recipient) {
+            return Err(ClientError::ReservedRecipient(recipient));
+        }
+        if matches!(request.deadline, Deadline::Default | Deadline::After(_)) {
+            // The verifier keeps the timestamp of the proof's header.
+            let fetch_proof = |rpc| async move { self.fetch_account(&rpc, chain, recipient).await };
+            self.get_endpoints(chain)?.fetch_answer(fetch_proof).await?;
+        }
+        Ok(self.build_send(request))
+    }
+
     /// Returns what `request` would cost `sender`, or the reason why the gateway would refuse it.
     pub async fn quote_message(&self, sender: Address, request: &SendRequest) -> Result<Quote, ClientError> {
-        let gas_limit = self.estimate_gas(sender, &self.build_send(request)).await?;
+        let gas_limit = self.estimate_gas(sender, &self.prepare_send(request).await?).await?;
         let max_fee = Amount::from(gas_limit) * Amount::from(BASE_FEE);
         Ok(Quote { gas_limit, max_fee, expected_duration: self.parameters().finality_wait() * 2 })
     }
 
-    /// Sends `request` and returns the message's id once it is finalized on the source.
+    /// Sends `request` exactly once, and returns the message's id once it is finalized on the source.
     ///
-    /// To retry safely after a timeout, keep the result of [`Self::sign_transaction`] and execute that again.
+    /// After [`ClientError::Unresolved`] it may still be sent; after any other error it never will. To survive a crash
+    /// or a dropped future too, use [`Self::prepare_send`] and [`Self::send_transaction`], and store the transaction.
     pub async fn send_message(&self, wallet: &Wallet, request: &SendRequest) -> Result<MessageId, ClientError> {
-        let receipt = self.execute_transaction(&self.sign_transaction(wallet, self.build_send(request)).await?).await?;
-        receipt.list_message_ids().pop().ok_or(ClientError::TransactionReverted(receipt.hash))
+        let request = self.prepare_send(request).await?;
+        self.send_transaction(wallet, &request, Route::Sequencer, |_| {}).await?.get_message_id()
     }
 }

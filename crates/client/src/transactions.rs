@@ -1,72 +1,43 @@
-//! Signs and submits transactions, and waits for their proved receipts.
+//! Submits, resumes and cancels transactions.
+//!
+//! An endpoint that has seen a signed transaction can submit it at any later time, whatever it answered. So no refusal
+//! ends a wait here: only a receipt, the use of the nonce by another transaction, or the timeout does.
 
-use std::time::Duration;
-
-use alloy_primitives::{Bytes, Log, U64, U256, keccak256};
-use alloy_sol_types::{SolCall, SolEvent};
-use interlane_api::{ErrorCode, InterlaneApiClient};
-use interlane_execution::abi::IGateway;
+use alloy_primitives::{Bytes, U256};
+use alloy_sol_types::SolCall;
 use interlane_execution::{UnsignedTransaction, Wallet};
-use interlane_primitives::{Address, Amount, ChainId, GATEWAY_ADDRESS, Hash, MessageId};
+use interlane_primitives::{Address, ChainId, Hash};
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
-use serde::de::DeserializeOwned;
-use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use serde_json::json;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::client::LastFailure;
-use crate::{Client, ClientError, InvalidAnswer};
+use crate::{Client, ClientError, InvalidAnswer, Route, SignedTransaction, TransactionReceipt, TransactionRequest};
 
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The gas of a transfer without data.
+const TRANSFER_GAS: u64 = 21_000;
 
-/// A transaction without its nonce and gas limit.
-#[derive(Clone, Debug, Default)]
-pub struct TransactionRequest {
-    pub chain: ChainId,
-    /// Absent for a contract creation.
-    pub to: Option<Address>,
-    pub value: Amount,
-    pub input: Bytes,
-}
-
-/// A signed transaction. Submitting it any number of times executes it at most once.
-#[derive(Clone, Debug)]
-pub struct SignedTransaction {
-    pub chain: ChainId,
-    pub sender: Address,
-    pub nonce: u64,
-    pub hash: Hash,
-    pub raw: Bytes,
-}
-
-/// The finalized result of a transaction.
+/// The final result of [`Client::cancel_transaction`].
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct TransactionReceipt {
-    pub hash: Hash,
-    pub block_number: u64,
-    pub is_success: bool,
-    pub gas_used: u64,
-    pub logs: Vec<Log>,
-}
-
-impl TransactionReceipt {
-    /// Returns the ids of the messages that the transaction sent.
-    pub fn list_message_ids(&self) -> Vec<MessageId> {
-        let logs = self.logs.iter().filter(|log| log.address == GATEWAY_ADDRESS);
-        logs.filter_map(|log| Some(IGateway::MessageQueued::decode_log_data(log).ok()?.messageId)).collect()
-    }
+pub enum Cancellation {
+    /// Another transaction has used the nonce, so this one can never execute.
+    Cancelled,
+    /// The transaction was finalized first.
+    TooLate(TransactionReceipt),
 }
 
 impl Client {
-    /// Calls a view function on finalized state. The answer is not proved.
+    /// Calls a view function on finalized state. The answer is not proved; two endpoints agree on it.
     pub async fn query_contract<T: SolCall>(
         &self,
         chain: ChainId,
         contract: Address,
         call: T,
     ) -> Result<T::Return, ClientError> {
-        let request = json!({ "to": contract, "input": Bytes::from(call.abi_encode()) });
-        let output: Bytes = self.call_method(chain, "eth_call", &[request, json!("latest")]).await?;
+        let request = &json!({ "to": contract, "input": Bytes::from(call.abi_encode()) });
+        let send_call = |rpc: HttpClient| async move { Ok(rpc.request("eth_call", (request, "latest")).await?) };
+        let output: Bytes = self.get_endpoints(chain)?.fetch_agreed_answer(send_call).await?;
         let expected = format!("the result of {}", T::SIGNATURE);
         Ok(T::abi_decode_returns(&output).map_err(|_| InvalidAnswer::Mismatch {
             field: "output",
@@ -75,74 +46,96 @@ impl Client {
         })?)
     }
 
-    /// Returns a sufficient gas limit for `request`, or the reason why it would revert.
-    pub async fn estimate_gas(&self, sender: Address, request: &TransactionRequest) -> Result<u64, ClientError> {
-        let call =
-            json!({ "from": sender, "to": request.to, "value": U256::from(request.value), "input": request.input });
-        Ok(self.call_method::<U64>(request.chain, "eth_estimateGas", &[call, json!("pending")]).await?.to())
-    }
-
-    /// Signs `request` with the wallet's next nonce and an estimated gas limit. The result must be submitted, because
-    /// the wallet's next transaction may take the nonce after it.
-    pub async fn sign_transaction(
+    /// Executes `request` exactly once, and returns its finalized receipt.
+    ///
+    /// `on_signed` gets the transaction before any endpoint does. If another transaction takes its nonce, so that it
+    /// can never execute, the request is signed again and `on_signed` gets the successor. After
+    /// [`ClientError::Unresolved`] the request may still execute; after any other error it never will.
+    pub async fn send_transaction(
         &self,
         wallet: &Wallet,
-        request: TransactionRequest,
-    ) -> Result<SignedTransaction, ClientError> {
-        let (chain, arguments) = (request.chain, [json!(wallet.address()), json!("pending")]);
-        let (nonce, gas_limit) = tokio::try_join!(
-            self.call_method::<U64>(chain, "eth_getTransactionCount", &arguments),
-            self.estimate_gas(wallet.address(), &request)
-        )?;
-        let nonce = self.nonces.reserve_nonce((chain, wallet.address()), nonce.to(), self.get_retry_interval());
-        let (to, value, input) = (request.to, U256::from(request.value), request.input);
-        let raw = wallet.sign_transaction(UnsignedTransaction { chain, nonce, gas_limit, to, value, input });
-        Ok(SignedTransaction { chain, sender: wallet.address(), nonce, hash: keccak256(&raw), raw: raw.into() })
+        request: &TransactionRequest,
+        route: Route,
+        mut on_signed: impl FnMut(&SignedTransaction),
+    ) -> Result<TransactionReceipt, ClientError> {
+        let route = if request.chain == self.network().base.chain_id { Route::Sequencer } else { route };
+        let start = Instant::now();
+        loop {
+            let transaction = self.sign_for_route(wallet, request.clone(), route).await?;
+            let fee = match route {
+                Route::Sequencer => None,
+                Route::Forced => Some(self.sign_forcing_fee(wallet, &transaction).await?),
+            };
+            on_signed(&transaction);
+            let result = match fee {
+                None => self.execute_transaction(&transaction).await,
+                Some(fee) => self.execute_forced(wallet, &transaction, Some(fee)).await,
+            };
+            match result {
+                Err(ClientError::NonceTaken { .. }) if start.elapsed() < self.options.timeout => {}
+                Ok(_) | Err(ClientError::NonceTaken { .. }) => return result,
+                Err(cause) => {
+                    return Err(ClientError::Unresolved { transaction: transaction.into(), cause: cause.into() });
+                }
+            }
+        }
     }
 
-    /// Hands `transaction` to one node.
+    /// Hands `transaction` to two nodes. It may execute even if this fails.
     pub async fn submit_transaction(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
-        let submit =
-            async |rpc: HttpClient| Ok(rpc.request::<Hash, _>("eth_sendRawTransaction", [&transaction.raw]).await?);
-        self.get_endpoints(transaction.chain)?.fetch_answer(submit).await.map(drop)
+        self.get_endpoints(transaction.chain)?.fetch_answers(2, |rpc| submit_bytes(rpc, transaction)).await.map(drop)
     }
 
-    /// Submits `transaction`, again through each other endpoint if need be, and waits for its finalized receipt.
+    /// Submits `transaction` until it has a finalized receipt. This also resumes an unresolved transaction.
+    ///
+    /// After [`ClientError::NonceTaken`] it can never execute. After any other error it still may.
     pub async fn execute_transaction(
         &self,
         transaction: &SignedTransaction,
     ) -> Result<TransactionReceipt, ClientError> {
-        let &SignedTransaction { chain, hash, .. } = transaction;
-        match self.submit_transaction(transaction).await {
-            // A node that did not answer may have accepted it, and the used nonce may be this transaction's own.
-            Err(error) if !matches!(error, ClientError::Unavailable(_)) && !error.has_code(ErrorCode::NonceTooLow) => {
-                self.nonces.release_nonce((chain, transaction.sender), transaction.nonce);
-                return Err(error);
-            }
-            _ => {}
-        }
-        tokio::select! {
-            receipt = self.wait_for_receipt(chain, hash) => receipt,
-            Err(error) = self.resubmit_transaction(transaction) => Err(error),
-        }
+        let last_failure = LastFailure::default();
+        let execution = self.observe_during(transaction, &last_failure, self.resubmit(transaction, &last_failure));
+        self.limit_finalization_time(transaction.hash, &last_failure, execution).await
     }
 
-    /// Pays on the base ledger to include `transaction` on its rollup without any sequencer, and waits for its receipt.
+    /// Like [`Self::execute_transaction`], but pays on the base ledger to include `transaction` without any sequencer.
+    /// Sign it for [`Route::Forced`]: no fee is paid while a lower nonce of its sender is unused.
     pub async fn force_transaction(
         &self,
         payer: &Wallet,
         transaction: &SignedTransaction,
     ) -> Result<TransactionReceipt, ClientError> {
-        let input =
-            IGateway::forceTransactionCall { chainId: transaction.chain.0, transaction: transaction.raw.clone() };
-        let (chain, input) = (self.network().base.chain_id, input.abi_encode().into());
-        let payment = self
-            .sign_transaction(payer, TransactionRequest { chain, to: Some(GATEWAY_ADDRESS), value: 0, input })
-            .await?;
-        if !self.execute_transaction(&payment).await?.is_success {
-            return Err(ClientError::TransactionReverted(payment.hash));
+        if transaction.chain == self.network().base.chain_id {
+            return self.execute_transaction(transaction).await;
         }
-        self.wait_for_receipt(transaction.chain, transaction.hash).await
+        self.execute_forced(payer, transaction, None).await
+    }
+
+    /// Races `transaction` with an empty transfer that has the same nonce, and returns which one was finalized. After
+    /// an error, either may still be.
+    ///
+    /// Unused lower nonces are filled likewise, which cancels their transactions too. A transfer that the sequencers
+    /// do not order is forced, for a fee on the base ledger.
+    pub async fn cancel_transaction(
+        &self,
+        wallet: &Wallet,
+        transaction: &SignedTransaction,
+    ) -> Result<Cancellation, ClientError> {
+        if wallet.address() != transaction.sender {
+            return Err(ClientError::WrongSigner { expected: transaction.sender, actual: wallet.address() });
+        }
+        let last_failure = LastFailure::default();
+        let cancellation = async {
+            tokio::select! {
+                result = self.observe_transaction(transaction, &last_failure) => match result {
+                    Err(ClientError::NonceTaken { .. }) => Ok(Cancellation::Cancelled),
+                    result => result.map(Cancellation::TooLate),
+                },
+                result = self.take_nonce(wallet, transaction, &last_failure) => result.map(|()| Cancellation::Cancelled),
+            }
+        };
+        self.limit_time(format!("the cancellation of transaction {}", transaction.hash), &last_failure, cancellation)
+            .await
     }
 
     /// Deploys a contract and returns its address once that is finalized.
@@ -152,84 +145,143 @@ impl Client {
         chain: ChainId,
         init_code: Bytes,
     ) -> Result<Address, ClientError> {
-        let transaction =
-            self.sign_transaction(wallet, TransactionRequest { chain, to: None, value: 0, input: init_code }).await?;
-        let receipt = self.execute_transaction(&transaction).await?;
-        receipt
-            .is_success
-            .then(|| wallet.address().create(transaction.nonce))
-            .ok_or(ClientError::TransactionReverted(receipt.hash))
+        let (request, mut nonce) = (TransactionRequest { chain, to: None, value: 0, input: init_code }, 0);
+        let receipt = self.send_transaction(wallet, &request, Route::Sequencer, |signed| nonce = signed.nonce).await?;
+        receipt.is_success.then(|| wallet.address().create(nonce)).ok_or(ClientError::TransactionReverted(receipt.hash))
     }
 
-    /// Returns the receipt of the transaction with `hash`, if it is finalized.
-    pub async fn get_receipt(&self, chain: ChainId, hash: Hash) -> Result<Option<TransactionReceipt>, ClientError> {
-        self.get_endpoints(chain)?.find_answer(|rpc| self.fetch_receipt(rpc, chain, hash)).await
-    }
-
-    async fn fetch_receipt(
+    /// Observes `transaction`, and runs `submission` meanwhile.
+    async fn observe_during(
         &self,
-        rpc: HttpClient,
-        chain: ChainId,
-        hash: Hash,
-    ) -> Result<Option<TransactionReceipt>, ClientError> {
-        if !self.options.trusts_nodes {
-            let proof = rpc.get_transaction_proof(hash).await?;
-            return Ok(proof.map(|proof| self.verifier.verify_receipt(chain, hash, &proof.0)).transpose()?);
-        }
-        let receipt: Option<alloy_rpc_types_eth::TransactionReceipt> =
-            rpc.request("eth_getTransactionReceipt", [hash]).await?;
-        Ok(receipt.map(|receipt| TransactionReceipt {
-            hash,
-            block_number: receipt.block_number.unwrap_or_default(),
-            is_success: receipt.status(),
-            gas_used: receipt.gas_used,
-            logs: receipt.logs().iter().map(|log| log.inner.clone()).collect(),
-        }))
-    }
-
-    /// Waits until the transaction with `hash` is finalized.
-    pub async fn wait_for_receipt(&self, chain: ChainId, hash: Hash) -> Result<TransactionReceipt, ClientError> {
-        let last_failure = LastFailure::default();
-        self.limit_time(format!("the finalization of transaction {hash}"), &last_failure, async {
-            loop {
-                let next_poll = Instant::now() + (self.parameters().block_time() / 2).min(MAX_POLL_INTERVAL);
-                match last_failure.record_attempt(self.get_receipt(chain, hash).await)? {
-                    Some(receipt) => return Ok(receipt),
-                    None => tokio::time::sleep_until(next_poll).await,
-                }
-            }
-        })
-        .await
-    }
-
-    /// Resubmits `transaction` until its nonce is provably used, and fails if no receipt follows.
-    async fn resubmit_transaction(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
-        let &SignedTransaction { chain, sender, nonce, hash, .. } = transaction;
-        let endpoints = self.get_endpoints(chain)?;
-        let fetch_nonce = async |rpc: HttpClient| {
-            Ok(self.verifier.verify_nonce(chain, sender, &rpc.get_balance_proof(sender, Address::ZERO).await?.0)?)
+        transaction: &SignedTransaction,
+        last_failure: &LastFailure,
+        submission: impl Future<Output = Result<(), ClientError>>,
+    ) -> Result<TransactionReceipt, ClientError> {
+        let submit_and_wait = async {
+            submission.await.unwrap_or_else(|error| last_failure.record_error(error));
+            std::future::pending().await
         };
-        let mut was_nonce_used = false;
-        for attempt in 1.. {
-            sleep(self.get_retry_interval()).await;
-            // The interval since the nonce was proved lets an honest node catch up with a node that hides the receipt.
-            if was_nonce_used && endpoints.is_absent_everywhere(|rpc| self.fetch_receipt(rpc, chain, hash)).await {
-                break;
-            }
-            endpoints.prefer_endpoint(attempt);
-            // Only the receipt decides.
-            let _ = self.submit_transaction(transaction).await;
-            was_nonce_used |= endpoints.fetch_answer(fetch_nonce).await.is_ok_and(|next_nonce| next_nonce > nonce);
+        tokio::select! {
+            biased;
+            result = submit_and_wait => result,
+            result = self.observe_transaction(transaction, last_failure) => result,
         }
-        Err(ClientError::NonceTaken { nonce, hash })
     }
 
-    async fn call_method<T: DeserializeOwned>(
-        &self,
-        chain: ChainId,
-        method: &str,
-        arguments: &[Value],
-    ) -> Result<T, ClientError> {
-        self.get_endpoints(chain)?.fetch_answer(|rpc| async move { Ok(rpc.request(method, arguments).await?) }).await
+    /// Submits `transaction` to two endpoints, and then to all of them in every retry interval.
+    async fn resubmit(&self, transaction: &SignedTransaction, last_failure: &LastFailure) -> Result<(), ClientError> {
+        let mut next_attempt = Instant::now() + self.get_retry_interval();
+        let mut result = timeout_at(next_attempt, self.submit_transaction(transaction)).await;
+        loop {
+            if let Ok(Err(error)) = result {
+                last_failure.record_error(error);
+            }
+            sleep_until(next_attempt).await;
+            next_attempt = Instant::now() + self.get_retry_interval();
+            result = timeout_at(next_attempt, self.broadcast_transaction(transaction)).await;
+        }
     }
+
+    /// Hands `transaction` to every node, and fails if none admits it.
+    async fn broadcast_transaction(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
+        let replies = self.get_endpoints(transaction.chain)?.broadcast_request(|rpc| submit_bytes(rpc, transaction));
+        replies.await.into_iter().reduce(Result::or).expect("there is a reply")
+    }
+
+    async fn execute_forced(
+        &self,
+        payer: &Wallet,
+        transaction: &SignedTransaction,
+        signed_fee: Option<SignedTransaction>,
+    ) -> Result<TransactionReceipt, ClientError> {
+        let last_failure = LastFailure::default();
+        let execution =
+            self.observe_during(transaction, &last_failure, self.pay_forcing_fee(payer, transaction, signed_fee));
+        self.limit_finalization_time(transaction.hash, &last_failure, execution).await
+    }
+
+    /// Forces `transaction`, starting with `signed_fee` if there is one.
+    async fn pay_forcing_fee(
+        &self,
+        payer: &Wallet,
+        transaction: &SignedTransaction,
+        mut signed_fee: Option<SignedTransaction>,
+    ) -> Result<(), ClientError> {
+        let &SignedTransaction { chain, sender, nonce, .. } = transaction;
+        loop {
+            let fee = match signed_fee.take() {
+                Some(fee) => fee,
+                None => match self.fetch_sender_state(chain, sender).await?.account.nonce {
+                    next_nonce if next_nonce > nonce => return Ok(()),
+                    next_nonce if next_nonce < nonce => return Err(ClientError::NonceGap { next_nonce, nonce }),
+                    _ => self.sign_forcing_fee(payer, transaction).await?,
+                },
+            };
+            match self.execute_transaction(&fee).await {
+                Ok(receipt) if receipt.is_success => return Ok(()),
+                Ok(receipt) => return Err(ClientError::TransactionReverted(receipt.hash)),
+                Err(ClientError::NonceTaken { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Succeeds once an empty transfer with the nonce of `transaction` is finalized. Never returns if it loses.
+    async fn take_nonce(
+        &self,
+        wallet: &Wallet,
+        transaction: &SignedTransaction,
+        last_failure: &LastFailure,
+    ) -> Result<(), ClientError> {
+        let state = loop {
+            let state = self.fetch_sender_state(transaction.chain, transaction.sender).await;
+            if let Some(state) = last_failure.record_attempt(state.map(Some))? {
+                break state;
+            }
+            sleep(self.get_retry_interval()).await;
+        };
+        // The signature is deterministic, so a repeated cancellation finds the receipt of an earlier one.
+        let sign_transfer = |nonce| {
+            let (chain, to) = (transaction.chain, Some(transaction.sender));
+            let (gas_limit, value, input) = (TRANSFER_GAS, U256::ZERO, Bytes::new());
+            let raw = wallet.sign_transaction(UnsignedTransaction { chain, nonce, gas_limit, to, value, input });
+            let signed = SignedTransaction::decode(chain, raw.into())?;
+            Ok::<_, ClientError>(SignedTransaction { first_block: state.block_number + 1, ..signed })
+        };
+        let replacement = sign_transfer(transaction.nonce)?;
+        if state.account.nonce < transaction.nonce {
+            // Pools replace a transaction only while it waits behind a gap, so this precedes the filling of the gap.
+            self.broadcast_transaction(&replacement).await.unwrap_or_else(|error| last_failure.record_error(error));
+        }
+        for nonce in state.account.nonce..transaction.nonce {
+            // Either result means that the nonce is used.
+            let _ = self.execute_by_any_route(wallet, &sign_transfer(nonce)?, last_failure).await;
+        }
+        match self.execute_by_any_route(wallet, &replacement, last_failure).await {
+            Ok(_) if replacement.hash != transaction.hash => Ok(()),
+            _ => std::future::pending().await,
+        }
+    }
+
+    /// Submits `transaction`, and also forces it if it is not finalized within the retry interval.
+    async fn execute_by_any_route(
+        &self,
+        payer: &Wallet,
+        transaction: &SignedTransaction,
+        last_failure: &LastFailure,
+    ) -> Result<TransactionReceipt, ClientError> {
+        let force_later = async {
+            sleep(self.get_retry_interval()).await;
+            if transaction.chain != self.network().base.chain_id {
+                let result = self.pay_forcing_fee(payer, transaction, None).await;
+                result.unwrap_or_else(|error| last_failure.record_error(error));
+            }
+        };
+        let submission = async { tokio::join!(self.resubmit(transaction, last_failure), force_later).0 };
+        self.observe_during(transaction, last_failure, submission).await
+    }
+}
+
+async fn submit_bytes(rpc: HttpClient, transaction: &SignedTransaction) -> Result<(), ClientError> {
+    Ok(rpc.request::<Hash, _>("eth_sendRawTransaction", [&transaction.raw]).await.map(drop)?)
 }

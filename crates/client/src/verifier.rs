@@ -7,13 +7,13 @@ use interlane_api::{
     BalanceProof, BalancesProof, ChainProof, ChannelProof, DeliveryProof, OutcomeProof, RegistryProof, TransactionProof,
 };
 use interlane_channel::{DeliveryError, ProvenDelivery};
-use interlane_execution::{Account, ReceiptProof, derive_account_key, verify_balance};
+use interlane_execution::{Account, ReceiptProof, TransactionError, derive_account_key, verify_balance};
 use interlane_follower::{FinalizedHeader, LightClient, VerificationError};
 use interlane_merkle::{ProofError, verify_inclusion, verify_state_proof};
 use interlane_primitives::codec::{self, DecodeError};
 use interlane_primitives::{
     Address, Amount, AssetIndex, ChainId, ChannelRecord, Commitment, FinalityProof, Genesis, Hash, Hashable, Message,
-    MessageId, QueueEntries, QueueId, QueueKind, Registry, ReturnReason,
+    MessageId, NetworkId, QueueEntries, QueueId, QueueKind, Registry, ReturnReason,
 };
 use interlane_settlement::ConfigurationError;
 
@@ -32,11 +32,16 @@ pub enum InvalidAnswer {
     Malformed(#[from] DecodeError),
     #[error(transparent)]
     Json(serde_json::Error),
+    #[error(transparent)]
+    Transaction(TransactionError),
     #[error("wrong {field}: expected {expected}, actual {actual}")]
     Mismatch { field: &'static str, expected: String, actual: String },
     #[error("the proved returns do not decide the outcome of nonce {0}")]
     Inconclusive(u64),
-    #[error("the proof is too old: its header has timestamp {actual_ms} ms, expected at least {minimum_ms} ms")]
+    #[error(
+        "the proof is too old: its header has timestamp {actual_ms} ms, expected at least {minimum_ms} ms; \
+         the node lags, the network has halted, or this machine's clock is fast"
+    )]
     Stale { minimum_ms: u64, actual_ms: u64 },
 }
 
@@ -62,6 +67,11 @@ impl Verifier {
     /// Creates the verifier of the network with `genesis`.
     pub fn new(genesis: &Genesis) -> Result<Self, ConfigurationError> {
         Ok(Self { light_client: LightClient::new(genesis)?, newest_timestamp_ms: 0.into() })
+    }
+
+    /// Returns the id of the network.
+    pub fn network_id(&self) -> NetworkId {
+        self.light_client.network_id()
     }
 
     /// Returns the timestamp of the newest finalized header that this verifier has seen.
@@ -112,11 +122,16 @@ impl Verifier {
         proofs.map(|(&asset, proof)| Ok(verify_balance(state_root, asset, holder, &codec::decode(proof)?)?)).collect()
     }
 
-    /// Returns a finalized nonce of `wallet`. Nonces only grow, so an old proof gives a lower bound.
-    pub fn verify_nonce(&self, chain: ChainId, wallet: Address, proof: &BalanceProof) -> Result<u64, InvalidAnswer> {
+    /// Returns a finalized account of any age. Nonces only grow, so an old proof gives a lower bound.
+    pub fn verify_account(
+        &self,
+        chain: ChainId,
+        wallet: Address,
+        proof: &BalanceProof,
+    ) -> Result<Account, InvalidAnswer> {
         let state_root = self.verify_commitment(chain, &proof.chain)?.state_root;
         let value = verify_state_proof(state_root, &derive_account_key(wallet), &codec::decode(&proof.state_proof)?)?;
-        Ok(Account::decode(&value).nonce)
+        Ok(Account::decode(&value))
     }
 
     /// Returns the finalized receipt of the transaction with `hash`.
@@ -216,8 +231,13 @@ fn decide_outcome(nonce: u64, record: &ChannelRecord, start: u64, returns: &[(u6
 
 /// Checks that the header of a verified `proof` is not from before `minimum_ms`.
 pub(crate) fn check_freshness(proof: &FinalityProof, minimum_ms: u64) -> Result<(), InvalidAnswer> {
-    let actual_ms = proof.headers.first().map_or(0, |header| header.timestamp_ms);
+    let actual_ms = get_timestamp_ms(proof);
     if actual_ms < minimum_ms { Err(InvalidAnswer::Stale { minimum_ms, actual_ms }) } else { Ok(()) }
+}
+
+/// Returns the timestamp of the header that `proof` proves.
+pub(crate) fn get_timestamp_ms(proof: &FinalityProof) -> u64 {
+    proof.headers.first().map_or(0, |header| header.timestamp_ms)
 }
 
 pub(crate) fn check_field<T: PartialEq + ToString>(

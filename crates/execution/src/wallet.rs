@@ -53,6 +53,15 @@ impl Wallet {
 
     /// Returns the signed EIP-1559 encoding of `transaction`.
     pub fn sign_transaction(&self, transaction: UnsignedTransaction) -> Bytes {
+        self.sign_with_optional_entropy(transaction, None)
+    }
+
+    /// Like [`Self::sign_transaction`], but each `entropy` gives another signature, and so another transaction hash.
+    pub fn sign_transaction_with_entropy(&self, transaction: UnsignedTransaction, entropy: &[u8; 32]) -> Bytes {
+        self.sign_with_optional_entropy(transaction, Some(entropy))
+    }
+
+    fn sign_with_optional_entropy(&self, transaction: UnsignedTransaction, entropy: Option<&[u8; 32]>) -> Bytes {
         let transaction = TxEip1559 {
             chain_id: transaction.chain.0,
             nonce: transaction.nonce,
@@ -63,14 +72,23 @@ impl Wallet {
             input: transaction.input,
             ..TxEip1559::default()
         };
-        let signature = self.sign_hash(transaction.signature_hash());
+        let signature = self.create_signature(transaction.signature_hash(), entropy);
         transaction.into_signed(signature).encoded_2718().into()
     }
 
     /// Signs a 32-byte digest.
     pub fn sign_hash(&self, hash: Hash) -> Signature {
+        self.create_signature(hash, None)
+    }
+
+    /// `entropy` is additional input to RFC 6979, so a repeated or weak one does not expose the key.
+    fn create_signature(&self, hash: Hash, entropy: Option<&[u8; 32]>) -> Signature {
         let message = secp256k1::Message::from_digest(hash.0);
-        let (recovery_id, bytes) = SECP256K1.sign_ecdsa_recoverable(message, &self.secret_key).serialize_compact();
+        let signature = match entropy {
+            Some(entropy) => SECP256K1.sign_ecdsa_recoverable_with_noncedata(message, &self.secret_key, entropy),
+            None => SECP256K1.sign_ecdsa_recoverable(message, &self.secret_key),
+        };
+        let (recovery_id, bytes) = signature.serialize_compact();
         Signature::from_bytes_and_parity(&bytes, recovery_id == RecoveryId::One)
     }
 }

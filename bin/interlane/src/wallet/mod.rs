@@ -3,17 +3,22 @@
 mod account;
 mod format;
 mod overview;
+mod payment;
+mod resume;
 mod send;
+mod state;
 mod status;
 
-use std::io::Write;
 use std::time::Duration;
 
 use anyhow::Result;
 use interlane_client::{Client, ClientOptions, parse};
 
 pub use self::format::{format_quantity, get_chain_name};
+pub use self::payment::UnresolvedPayment;
+use self::state::PersistentClient;
 use crate::network_path::NetworkPath;
+use crate::output::{print_json, print_text};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -23,6 +28,10 @@ pub enum Command {
     Deposit(send::DepositArgs),
     /// Move funds from a rollup to the base ledger
     Withdraw(send::WithdrawArgs),
+    /// Complete a payment that timed out or was interrupted, or list such payments
+    Resume(resume::ResumeArgs),
+    /// Make sure that an unresolved payment never happens, or learn that it is too late
+    Cancel(resume::CancelArgs),
     /// Show a wallet's proved balances
     Balance(overview::BalanceArgs),
     /// Show where a message is and what it waits for
@@ -38,6 +47,8 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Send(args) => send::send_message(args).await,
         Command::Deposit(args) => send::deposit_funds(args).await,
         Command::Withdraw(args) => send::withdraw_funds(args).await,
+        Command::Resume(args) => resume::resume_payment(args).await,
+        Command::Cancel(args) => resume::cancel_payment(args).await,
         Command::Balance(args) => overview::show_balances(args).await,
         Command::Status(args) => status::show_status(args).await,
         Command::Channels(args) => overview::show_channels(args).await,
@@ -62,19 +73,16 @@ struct CommonArgs {
 }
 
 impl CommonArgs {
-    fn create_client(&self) -> Result<Client> {
+    fn create_client(&self) -> Result<PersistentClient> {
         let network = self.network.read_file()?;
         let defaults = ClientOptions::new(&network.genesis.parameters);
         let timeout = self.timeout.unwrap_or(defaults.timeout);
-        Ok(Client::with_options(network, ClientOptions { trusts_nodes: self.no_verify, timeout, ..defaults })?)
+        let options = ClientOptions { trusts_nodes: self.no_verify, timeout, ..defaults };
+        Ok(PersistentClient::new(Client::with_options(network, options)?))
     }
 
-    /// Prints `json` or `text`. A reader that has closed the pipe is not an error.
+    /// Prints `json`, or `text`, which must be escaped already.
     fn print_result(&self, json: serde_json::Value, text: String) -> Result<()> {
-        let output = if self.json { format!("{json:#}") } else { text };
-        match writeln!(std::io::stdout(), "{}", output.trim_end()) {
-            Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
-            _ => Ok(()),
-        }
+        Ok(if self.json { print_json(&json) } else { print_text(&text) }?)
     }
 }

@@ -1,14 +1,17 @@
 //! `balance`, `channels` and `supply`.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use interlane_client::parse::{format_amount, parse_chain};
+use interlane_client::{ClientError, Partial};
 use interlane_primitives::AssetIndex;
 use serde_json::json;
 
 use super::CommonArgs;
 use super::account::{AccountArgs, resolve_address};
-use super::format::{format_table, get_chain_name};
+use super::format::{format_table, get_chain_name, report_omissions};
 
 const MAX_CONCURRENT_QUERIES: usize = 64;
 
@@ -54,19 +57,34 @@ pub async fn show_balances(args: BalanceArgs) -> Result<()> {
         None => args.account.load_wallet(network)?.address(),
     };
     let selected = args.chain.map(|text| parse_chain(&text, network)).transpose()?;
+    let mut failures = BTreeMap::new();
     let assets = match &args.asset {
         Some(text) => vec![client.find_asset(text).await?],
-        None => (0..).map(AssetIndex).zip(client.fetch_registry().await?.assets).collect(),
+        None => {
+            let registry = client.fetch_registry().await?;
+            let added =
+                registry.chains.iter().filter(|chain| selected.is_none() && network.find_chain(chain.id).is_none());
+            failures.extend(added.map(|chain| (chain.id, ClientError::NoEndpoints(chain.id))));
+            (0..).map(AssetIndex).zip(registry.assets).collect()
+        }
     };
     let keys = &Vec::from_iter(assets.iter().map(|(index, asset)| (*index, asset.address)));
-    let chains = network.iter_chains().filter(|chain| selected.is_none_or(|id| id == chain.chain_id));
-    let queries = stream::iter(chains).map(async |chain| {
-        let balances = client.get_balances(chain.chain_id, keys, holder).await;
-        let balances = balances.with_context(|| format!("cannot read the balances on {}", chain.name))?;
-        anyhow::Ok(Vec::from_iter(assets.iter().zip(balances).map(|((_, asset), balance)| (chain, asset, balance))))
-    });
+    let chains = Vec::from_iter(network.iter_chains().filter(|chain| selected.is_none_or(|id| id == chain.chain_id)));
+    let queries =
+        stream::iter(&chains).map(async |chain| (chain, client.get_balances(chain.chain_id, keys, holder).await));
+    let mut holdings = Vec::new();
+    for (chain, result) in queries.buffered(MAX_CONCURRENT_QUERIES).collect::<Vec<_>>().await {
+        match result {
+            Ok(balances) => {
+                holdings.extend(assets.iter().zip(balances).map(|((_, asset), balance)| (chain, asset, balance)))
+            }
+            Err(error) => drop(failures.insert(chain.chain_id, error)),
+        }
+    }
+    let omitted = Vec::from_iter(failures.keys().copied());
+    report_omissions(network, failures, chains.len())?;
     let (mut rows, mut entries) = (vec![["CHAIN", "ASSET", "BALANCE"].map(String::from)], Vec::new());
-    for (chain, asset, balance) in queries.buffered(MAX_CONCURRENT_QUERIES).try_concat().await? {
+    for (chain, asset, balance) in holdings {
         if balance > 0 || args.asset.is_some() || asset.address.is_zero() {
             rows.push([chain.name.clone(), asset.symbol.clone(), format_amount(balance, asset.decimals)]);
         }
@@ -79,7 +97,7 @@ pub async fn show_balances(args: BalanceArgs) -> Result<()> {
             "amount": balance.to_string(),
         }));
     }
-    let json = json!({ "address": holder, "verified": !args.common.no_verify, "balances": entries });
+    let json = json!({ "address": holder, "verified": !args.common.no_verify, "balances": entries, "omittedChainIds": omitted });
     args.common.print_result(json, format!("{holder}\n{}", format_table(&rows)))
 }
 
@@ -87,7 +105,13 @@ pub async fn show_channels(args: ChannelsArgs) -> Result<()> {
     let client = args.common.create_client()?;
     let resolve_chain = |text: Option<String>| text.map(|text| parse_chain(&text, client.network())).transpose();
     let (source, destination) = (resolve_chain(args.from)?, resolve_chain(args.to)?);
-    let mut channels = client.list_channels().await?;
+    let Partial { value: mut channels, mut failures } = client.list_available_channels().await;
+    // A channel needs both of its chains, so a selected chain that fails leaves nothing to show.
+    if let Some((chain, error)) = [source, destination].iter().flatten().find_map(|chain| failures.remove_entry(chain))
+    {
+        return Err(error).context(format!("cannot read {}", get_chain_name(client.network(), chain)));
+    }
+    report_omissions(client.network(), failures, client.network().iter_chains().count())?;
     channels.retain(|channel| {
         source.is_none_or(|id| id == channel.source) && destination.is_none_or(|id| id == channel.destination)
     });
@@ -104,7 +128,7 @@ pub async fn show_channels(args: ChannelsArgs) -> Result<()> {
 
 pub async fn show_supply(args: SupplyArgs) -> Result<()> {
     let client = args.common.create_client()?;
-    let supplies = client.get_supply().await?;
+    let supplies = client.get_supply().await.context("the supply needs every chain")?;
     let assets = client.list_assets(supplies.keys().copied().max().unwrap_or_default()).await?;
     let (mut rows, mut entries) =
         (vec![["ASSET", "ROLLUPS", "ESCROW", "DEPOSITS", "WITHDRAWALS", "BASE LEDGER"].map(String::from)], Vec::new());

@@ -1,16 +1,23 @@
 //! `send`, `deposit` and `withdraw`.
 
-use std::time::Instant;
+use std::time::Duration;
 
+use alloy_primitives::keccak256;
 use anyhow::{Context, Result, ensure};
-use interlane_client::{Client, ClientError, Deadline, MessageStatus, SendRequest, Status, parse};
-use interlane_primitives::{Amount, AssetSpec, ChainId, MessageId};
+use interlane_client::{Client, ClientError, Deadline, SendRequest, TransactionReceipt, Wallet, parse};
+use interlane_primitives::{Address, Amount, AssetSpec, Hash};
 use serde_json::json;
 
 use super::CommonArgs;
 use super::account::{AccountArgs, resolve_address};
-use super::format::{format_quantity, format_table, get_chain_name};
-use super::status::format_messages;
+use super::format::{format_quantity, format_table, format_time, get_chain_name};
+use super::payment::{FollowArgs, Payment};
+use super::resume::warn_of_payments;
+use super::state::{LockedRecord, PaymentStore};
+use crate::output::print_diagnostic;
+
+/// For this long, repeating an interrupted command counts as a retry even if its transaction is already finalized.
+const RETRY_WINDOW: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Args)]
 pub struct SendArgs {
@@ -24,7 +31,7 @@ pub struct SendArgs {
     #[arg(long, value_name = "HEX")]
     payload: Option<String>,
     /// Gas for the recipient's call [default: 500000 with a payload, otherwise no call]
-    #[arg(long, value_name = "GAS")]
+    #[arg(long, value_name = "GAS", value_parser = parse::parse_count)]
     gas_limit: Option<u64>,
     #[command(flatten)]
     transfer: TransferArgs,
@@ -50,7 +57,7 @@ pub struct WithdrawArgs {
 
 #[derive(clap::Args)]
 struct TransferArgs {
-    /// In whole units, such as 1.5, or with a unit, such as "25 USDC" or 10gwei
+    /// In whole units, such as 1.5; with a unit, such as "25 USDC" or 10gwei; or max
     #[arg(long, allow_negative_numbers = true)]
     amount: String,
     /// The asset's symbol or address [default: the amount's unit, or else the native asset]
@@ -65,15 +72,8 @@ struct TransferArgs {
     /// Show the fee and the expected duration, and send nothing
     #[arg(long)]
     quote: bool,
-    /// Stop once the message is sent
-    #[arg(long, conflicts_with = "relay")]
-    no_wait: bool,
-    /// Deliver the message yourself instead of waiting for a relayer
-    #[arg(long)]
-    relay: bool,
-    /// Bypass the sequencers, for a fee on the base ledger
-    #[arg(long)]
-    force: bool,
+    #[command(flatten)]
+    follow: FollowArgs,
     #[command(flatten)]
     account: AccountArgs,
     #[command(flatten)]
@@ -109,23 +109,25 @@ async fn run_transfer(
     ensure!(source != destination, "the source and the destination are both {}", get_chain_name(network, source));
     let wallet = args.account.load_wallet(network)?;
     let (amount, asset) = resolve_amount(&client, &args.amount, args.asset.as_deref()).await?;
-    let request = SendRequest {
-        source,
-        destination,
-        recipient: args.recipient.as_ref().map_or(Ok(wallet.address()), |text| resolve_address(text, network))?,
-        asset: asset.address,
-        amount,
-        deadline: args.deadline.unwrap_or_default(),
-        ..request
+    let (sender, deadline) = (wallet.address(), args.deadline.unwrap_or_default());
+    let recipient = args.recipient.as_ref().map_or(Ok(sender), |text| resolve_address(text, network))?;
+    let request = SendRequest { source, destination, recipient, asset: asset.address, deadline, ..request };
+    let describe_payment = |amount: Option<Amount>| {
+        let quantity = amount.map_or_else(|| format!("all {}", asset.symbol), |amount| format_quantity(amount, &asset));
+        let [source, destination] = [source, destination].map(|chain| get_chain_name(network, chain));
+        format!("{quantity} from {sender} on {source} to {recipient} on {destination}")
     };
-    let refusal = format!(
-        "cannot send {} from {} on {}",
-        format_quantity(request.amount, &asset),
-        wallet.address(),
-        get_chain_name(network, source)
-    );
+    let refusal = format!("cannot send {}", describe_payment(amount));
+    let complete_request = async || {
+        let amount = match amount {
+            Some(amount) => amount,
+            None => compute_max_amount(&client, sender, &request).await?,
+        };
+        anyhow::Ok(SendRequest { amount, ..request.clone() })
+    };
     if args.quote {
-        let quote = client.quote_message(wallet.address(), &request).await.context(refusal)?;
+        let request = complete_request().await.context(refusal.clone())?;
+        let quote = client.quote_message(sender, &request).await.context(refusal)?;
         let rows = [
             ["gas limit".into(), quote.gas_limit.to_string()],
             ["maximum fee".into(), format_quantity(quote.max_fee, &network.genesis.registry.assets[0])],
@@ -139,29 +141,101 @@ async fn run_transfer(
         return args.common.print_result(json, format_table(&rows));
     }
 
-    let transaction = client.sign_transaction(&wallet, client.build_send(&request)).await.context(refusal)?;
-    let progress = Progress { start: Instant::now(), is_silent: args.common.json };
-    progress.report_stage(format!("submitting transaction {}", transaction.hash));
-    let receipt = if args.force && source != network.base.chain_id {
-        client.force_transaction(&wallet, &transaction).await?
-    } else {
-        client.execute_transaction(&transaction).await?
-    };
-    let id = receipt.list_message_ids().pop().ok_or(ClientError::TransactionReverted(receipt.hash));
-    let message = follow_message(&client, &args, source, id.context("nothing was sent")?, &progress).await?;
-    args.common.print_result(json!(message), format_messages(&client, std::slice::from_ref(&message)).await?)?;
-    ensure!(
-        args.no_wait || message.status == Status::Executed,
-        "the message was {}: the sender has the value back",
-        message.status
-    );
-    Ok(())
+    let request_hash = hash_request(sender, &request, amount);
+    let (interrupted, others) = PaymentStore::new(&client).select_record(|record| record.request_hash == request_hash);
+    warn_of_payments(&others);
+    Payment::run_command(&client, &args.common, &args.follow, async |payment| {
+        if let Some(locked) = interrupted
+            && let Some(receipt) =
+                resume_interrupted(&client, payment, locked, args.follow.force.then_some(&wallet)).await?
+        {
+            return payment.report_outcome(source, &receipt).await;
+        }
+        let send_request = async {
+            let request = complete_request().await?;
+            let (transaction, description) =
+                (client.prepare_send(&request).await?, describe_payment(Some(request.amount)));
+            anyhow::Ok(payment.send_transaction(&wallet, &transaction, request_hash, &description).await?)
+        };
+        match send_request.await {
+            Ok(receipt) => payment.report_outcome(source, &receipt).await,
+            Err(error) if matches!(error.downcast_ref(), Some(ClientError::Unresolved { .. })) => Err(error),
+            Err(error) => Err(error.context(refusal)),
+        }
+    })
+    .await
 }
 
-/// Returns the amount in the smallest unit, and its asset, which the amount's unit or `asset_option` names.
-async fn resolve_amount(client: &Client, text: &str, asset_option: Option<&str>) -> Result<(Amount, AssetSpec)> {
-    let (number, unit) = parse::split_unit(text);
+/// Identifies what a command asks for. The deadline is left out, because a retry may allow more time.
+fn hash_request(sender: Address, request: &SendRequest, amount: Option<Amount>) -> Hash {
+    let SendRequest { source, destination, recipient, asset, payload, gas_limit, .. } = request;
+    let amount = amount.map(|amount| amount.to_string());
+    keccak256(json!([sender, source, destination, recipient, asset, amount, payload, gas_limit]).to_string())
+}
+
+/// Resumes the payment of an earlier, identical command. Returns `None` if this command needs a new one.
+async fn resume_interrupted(
+    client: &Client,
+    payment: &mut Payment<'_>,
+    locked: LockedRecord,
+    payer: Option<&Wallet>,
+) -> Result<Option<TransactionReceipt>> {
+    let (transaction, signed_at_ms) = (locked.record.transaction.clone(), locked.record.signed_at_ms);
+    let notice = format!("the same command was interrupted at {}", format_time(signed_at_ms));
+    payment.set_transaction(&transaction, Some(locked));
+    let age = Duration::from_millis(interlane_node::get_unix_time_ms().saturating_sub(signed_at_ms));
+    if age > RETRY_WINDOW && client.get_receipt(transaction.chain, transaction.hash).await?.is_some() {
+        print_diagnostic(format!(
+            "{notice}, and its transaction {} is finalized; this is a new payment",
+            transaction.hash
+        ));
+        payment.mark_resolved();
+        return Ok(None);
+    }
+    print_diagnostic(format!("{notice}; completing that payment instead of making another"));
+    match payment.resume_transaction(&transaction, payer).await {
+        Ok(receipt) if receipt.is_success => Ok(Some(receipt)),
+        Ok(_) | Err(ClientError::NonceTaken { .. }) => {
+            print_diagnostic(format!("transaction {} can never pay; signing again", transaction.hash));
+            payment.mark_resolved();
+            Ok(None)
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Returns the sender's balance, less the fee if that is paid in the same asset.
+async fn compute_max_amount(client: &Client, sender: Address, request: &SendRequest) -> Result<Amount> {
+    let mut amount = client.get_balance(request.source, request.asset, sender).await?;
+    if request.asset.is_zero() {
+        // The digits of the amount and of the deadline change the gas of the call data slightly.
+        let fee = client.quote_message(sender, &SendRequest { amount, ..request.clone() }).await?.max_fee;
+        amount = amount.saturating_sub(fee + fee / 16);
+    }
+    ensure!(amount > 0, "insufficient funds: the balance leaves nothing to send");
+    Ok(amount)
+}
+
+/// Returns the amount in the smallest unit, or `None` for `max`, and the asset that its unit or `asset_option` names.
+async fn resolve_amount(
+    client: &Client,
+    text: &str,
+    asset_option: Option<&str>,
+) -> Result<(Option<Amount>, AssetSpec)> {
+    let (first_word, suffix) = text.trim().split_once(char::is_whitespace).unwrap_or((text.trim(), ""));
+    let is_max = ["max", "all"].contains(&&*first_word.to_lowercase());
+    let (number, unit) = if is_max {
+        (first_word, Some(suffix.trim()).filter(|unit| !unit.is_empty()))
+    } else {
+        parse::split_unit(text)
+    };
     let native_decimals = unit.and_then(parse::get_native_unit_decimals);
+    let is_symbol =
+        |unit: &str| client.network().assets.iter().skip(1).any(|asset| asset.symbol.eq_ignore_ascii_case(unit));
+    ensure!(
+        native_decimals.is_none() || !unit.is_some_and(is_symbol),
+        "the unit of {text:?} is also the symbol of an asset; give a number and --asset ADDRESS"
+    );
     let unit_asset = if native_decimals.is_some() { Some("native") } else { unit };
     let (index, asset) = client.find_asset(unit_asset.or(asset_option).unwrap_or("native")).await?;
     if let Some(option) = asset_option {
@@ -172,39 +246,6 @@ async fn resolve_amount(client: &Client, text: &str, asset_option: Option<&str>)
         "the unit of {text:?} needs a native asset of 18 decimals, actual {}",
         asset.decimals
     );
-    Ok((parse::parse_amount(number, native_decimals.unwrap_or(asset.decimals))?, asset))
-}
-
-async fn follow_message(
-    client: &Client,
-    args: &TransferArgs,
-    source: ChainId,
-    id: MessageId,
-    progress: &Progress,
-) -> Result<MessageStatus> {
-    let mut message = client.wait_for_progress(source, id, Status::Pending).await?;
-    loop {
-        progress.report_stage(format!("{} message {id}", message.status));
-        if args.no_wait || message.status.is_terminal() {
-            return Ok(message);
-        }
-        message = if args.relay {
-            client.relay_message(source, id).await?
-        } else {
-            client.wait_for_progress(source, id, message.status).await?
-        };
-    }
-}
-
-struct Progress {
-    start: Instant,
-    is_silent: bool,
-}
-
-impl Progress {
-    fn report_stage(&self, stage: String) {
-        if !self.is_silent {
-            eprintln!("{:>6} ms  {stage}", self.start.elapsed().as_millis());
-        }
-    }
+    let decimals = native_decimals.unwrap_or(asset.decimals);
+    Ok(((!is_max).then(|| parse::parse_amount(number, decimals)).transpose()?, asset))
 }

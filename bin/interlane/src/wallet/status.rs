@@ -1,14 +1,18 @@
 //! `status`.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use interlane_api::MessageStep;
-use interlane_client::{Client, MessageStatus, NetworkFile, Status, parse};
-use interlane_primitives::{AssetSpec, ChainId};
+use interlane_client::{Client, ClientError, MessageStatus, NetworkFile, Partial, SignedTransaction, Status, parse};
+use interlane_primitives::{AssetSpec, ChainId, Hash};
 use serde_json::json;
 
 use super::CommonArgs;
 use super::account::resolve_address;
-use super::format::{format_quantity, format_table, format_time, get_chain_name};
+use super::format::{format_quantity, format_table, format_time, get_chain_name, report_omissions};
+use super::payment::UnresolvedPayment;
+use super::resume::warn_of_payments;
+use super::state::{LockedRecord, PaymentStore};
+use crate::output::print_diagnostic;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,12 +33,15 @@ pub struct Args {
 
 pub async fn show_status(args: Args) -> Result<()> {
     let client = args.common.create_client()?;
-    let mut messages = find_messages(&client, &args).await?;
+    let hash = parse::parse_hash(&args.query).ok();
+    let (mut record, others) = PaymentStore::new(&client).select_record(|record| Some(record.transaction.hash) == hash);
+    warn_of_payments(&others);
+    let mut messages = find_messages(&client, &args, &mut record).await?;
     if args.wait || args.relay {
         // A reorg can change a pending message's id, so wait for its transaction and search again.
         if let Some(MessageStatus { status: Status::Pending, source, queued: Some(step), .. }) = messages.first() {
             client.wait_for_receipt(*source, step.transaction_hash).await?;
-            messages = find_messages(&client, &args).await?;
+            messages = find_messages(&client, &args, &mut record).await?;
         }
         for message in messages.iter_mut().filter(|message| !message.status.is_terminal()) {
             *message = if args.relay {
@@ -44,28 +51,77 @@ pub async fn show_status(args: Args) -> Result<()> {
             };
         }
     }
-    args.common.print_result(json!(messages), format_messages(&client, &messages).await?)
+    args.common.print_result(json!(messages), format_messages(&client, &messages).await)?;
+    if let Some(record) = record.filter(|_| messages.iter().all(|message| message.status.is_terminal())) {
+        record.delete();
+    }
+    Ok(())
 }
 
-async fn find_messages(client: &Client, args: &Args) -> Result<Vec<MessageStatus>> {
+async fn find_messages(client: &Client, args: &Args, record: &mut Option<LockedRecord>) -> Result<Vec<MessageStatus>> {
     if let Ok(hash) = parse::parse_hash(&args.query) {
-        return client
-            .find_messages(hash)
-            .await?
-            .with_context(|| format!("no chain knows a message or transaction {hash}"));
+        return find_messages_by_hash(client, hash, args.wait || args.relay, record).await;
     }
     let wallet = resolve_address(&args.query, client.network())
         .context("the query is neither a hash of 64 hexadecimal digits nor a wallet")?;
-    Ok(client.list_wallet_messages(wallet, args.limit.into()).await?)
+    let Partial { value: messages, failures } = client.list_available_wallet_messages(wallet, args.limit.into()).await;
+    report_omissions(client.network(), failures, client.network().iter_chains().count())?;
+    Ok(messages)
 }
 
-pub async fn format_messages(client: &Client, messages: &[MessageStatus]) -> Result<String> {
+/// A transaction that only this machine or a pool holds can still execute, so it is never reported as unknown.
+async fn find_messages_by_hash(
+    client: &Client,
+    hash: Hash,
+    should_wait: bool,
+    record: &mut Option<LockedRecord>,
+) -> Result<Vec<MessageStatus>> {
+    let search_error = match client.find_messages(hash).await {
+        Ok(Some(messages)) => return Ok(messages),
+        result => result.err(),
+    };
+    let transaction = match record {
+        Some(locked) => Some(locked.record.transaction.clone()),
+        None => client.find_transaction(hash).await.unwrap_or_default(),
+    };
+    let Some(transaction @ SignedTransaction { chain, .. }) = transaction else {
+        let Some(error) = search_error else { bail!("no chain knows a message or transaction {hash}") };
+        return Err(error).with_context(|| format!("cannot search every chain for {hash}"));
+    };
+    let result = if should_wait {
+        client.wait_for_transaction(&transaction).await.map(Some)
+    } else {
+        client.check_transaction(&transaction).await
+    };
+    let cause = match result {
+        Ok(Some(_)) => {
+            return client.get_transaction_messages(chain, hash).await?.context("the receipt is unavailable; retry");
+        }
+        Ok(None) => {
+            anyhow::anyhow!("transaction {hash} has not executed on {}", get_chain_name(client.network(), chain))
+        }
+        Err(error @ ClientError::NonceTaken { .. }) => {
+            if let Some(record) = record.take() {
+                record.delete();
+            }
+            return Err(error.into());
+        }
+        Err(error) => error.into(),
+    };
+    Err(cause.context(UnresolvedPayment { hash, message_id: None }))
+}
+
+/// A failure to name an asset only omits the amount, because it must not hide an outcome.
+pub async fn format_messages(client: &Client, messages: &[MessageStatus]) -> String {
     if messages.is_empty() {
-        return Ok("no messages".into());
+        return "no messages".into();
     }
     let highest_asset = messages.iter().filter_map(|message| Some(message.content.as_ref()?.asset)).max();
-    let assets = client.list_assets(highest_asset.unwrap_or_default()).await?;
-    Ok(messages.iter().map(|message| format_message(client.network(), &assets, message) + "\n").collect())
+    let assets = client.list_assets(highest_asset.unwrap_or_default()).await.unwrap_or_else(|error| {
+        print_diagnostic(format!("warning: cannot read the assets: {error}"));
+        client.network().genesis.registry.assets.clone()
+    });
+    messages.iter().map(|message| format_message(client.network(), &assets, message) + "\n").collect()
 }
 
 fn format_message(network: &NetworkFile, assets: &[AssetSpec], message: &MessageStatus) -> String {

@@ -14,29 +14,29 @@ use serde_json::{Value, json};
 use crate::support::TestDevnet;
 
 const RECIPIENT: Address = Address::repeat_byte(0xb0);
-const BALANCE: &str = "interlane_getBalanceProof";
-const BALANCES: &str = "interlane_getBalancesProof";
-const RECEIPT: &str = "interlane_getTransactionProof";
-const STATUS: &str = "interlane_getMessageStatus";
+pub const BALANCE: &str = "interlane_getBalanceProof";
+pub const BALANCES: &str = "interlane_getBalancesProof";
+pub const RECEIPT: &str = "interlane_getTransactionProof";
+pub const STATUS: &str = "interlane_getMessageStatus";
 const DELIVERY: &str = "interlane_getDeliveryProof";
 const OUTCOME: &str = "interlane_getOutcomeProof";
 const CHANNEL: &str = "interlane_getChannelProof";
-const SUBMIT: &str = "eth_sendRawTransaction";
+pub const SUBMIT: &str = "eth_sendRawTransaction";
 
 type Answers = Vec<(&'static str, Value)>;
 
 /// A proxy of one honest endpoint, which gives fixed answers to some methods.
-struct LyingNode {
+pub struct LyingNode {
     network: NetworkFile,
     rollup_index: usize,
-    url: String,
+    pub url: String,
     upstream: HttpClient,
     answers: Arc<Mutex<Answers>>,
     _server: ServerHandle,
 }
 
 impl LyingNode {
-    async fn start(network: &NetworkFile, rollup_index: usize) -> Self {
+    pub async fn start(network: &NetworkFile, rollup_index: usize) -> Self {
         let upstream = HttpClient::builder().build(&network.rollups[rollup_index].rpc_urls[0]).unwrap();
         let answers = Arc::<Mutex<Answers>>::default();
         let mut module = RpcModule::new((upstream.clone(), answers.clone()));
@@ -51,6 +51,13 @@ impl LyingNode {
             SUBMIT,
             "eth_getTransactionCount",
             "eth_estimateGas",
+            "eth_getTransactionByHash",
+            "eth_getTransactionReceipt",
+            "interlane_getChannels",
+            "interlane_getMessagesByTransaction",
+            "interlane_getMessagesByWallet",
+            "interlane_getNodeStatus",
+            "interlane_getSupply",
         ] {
             let registration = module.register_async_method(method, move |parameters, context, _| async move {
                 let fixed = context.1.lock().unwrap().iter().find(|answer| answer.0 == method).cloned();
@@ -69,7 +76,7 @@ impl LyingNode {
     }
 
     /// Returns the honest answer, once the node has one.
-    async fn fetch_answer(&self, method: &str, parameters: Value) -> Value {
+    pub async fn fetch_answer(&self, method: &str, parameters: Value) -> Value {
         for _ in 0..600 {
             if let Ok(Some(answer)) = self.upstream.request(method, parameters.as_array().unwrap().clone()).await {
                 return answer;
@@ -80,7 +87,7 @@ impl LyingNode {
     }
 
     /// Starts giving `answers`. Returns a client that knows only this node, and one that also knows the honest ones.
-    fn set_answers(&self, answers: Answers) -> [Client; 2] {
+    pub fn set_answers(&self, answers: Answers) -> [Client; 2] {
         *self.answers.lock().unwrap() = answers;
         [1, usize::MAX].map(|endpoint_count| {
             let mut network = self.network.clone();

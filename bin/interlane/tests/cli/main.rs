@@ -4,5 +4,7 @@ mod client;
 mod docs;
 mod lying_node;
 mod missing_history;
+mod network_file;
+mod payments;
 mod support;
 mod wallet;

@@ -2,7 +2,7 @@
 
 use std::process::Output;
 
-use interlane_api::Role;
+use interlane_api::{NetworkFile, Role};
 use interlane_node::local::{Devnet, LocalSpec, PortReservation};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
@@ -17,7 +17,7 @@ pub static NETWORK_LOCK: Mutex<()> = Mutex::const_new(());
 pub struct TestDevnet {
     pub devnet: Devnet,
     pub directory: TempDir,
-    _reservations: (PortReservation, MutexGuard<'static, ()>),
+    reservations: (PortReservation, MutexGuard<'static, ()>),
 }
 
 impl TestDevnet {
@@ -30,7 +30,12 @@ impl TestDevnet {
         let (directory, ports) = (TempDir::new().unwrap(), PortReservation::new().unwrap());
         let spec = LocalSpec { base_port: ports.base_port(), ..spec };
         let devnet = Devnet::start(PROGRAM.as_ref(), directory.path(), &spec, None).await.unwrap();
-        Self { devnet, directory, _reservations: (ports, guard) }
+        Self { devnet, directory, reservations: (ports, guard) }
+    }
+
+    /// Returns the explorer's port, which is reserved and has no listener.
+    pub fn get_unused_port(&self) -> u16 {
+        self.reservations.0.base_port()
     }
 
     pub async fn kill_role(&mut self, role: Role) {
@@ -41,9 +46,23 @@ impl TestDevnet {
 
     /// Runs the program with `arguments`, which are split at spaces, and this network's `--network`.
     pub async fn run_command(&self, arguments: &str) -> Output {
-        let mut command = Command::new(PROGRAM);
-        command.args(arguments.split_whitespace()).arg("--network").arg(self.devnet.get_network_path());
-        command.current_dir(self.directory.path()).env_remove("INTERLANE_PRIVATE_KEY").output().await.unwrap()
+        self.create_command(arguments).arg("--network").arg(self.devnet.get_network_path()).output().await.unwrap()
+    }
+
+    /// Like [`Self::run_command`], on a new machine that has `network` as its network file.
+    pub async fn run_on_new_machine(&self, network: &NetworkFile, arguments: &str) -> Output {
+        let home = TempDir::new().unwrap();
+        let path = home.path().join("network.json");
+        network.write(&path).unwrap();
+        let mut command = self.create_command(arguments);
+        command.env("XDG_STATE_HOME", home.path()).env("INTERLANE_NETWORK", path).output().await.unwrap()
+    }
+
+    pub fn create_command(&self, arguments: &str) -> Command {
+        let (mut command, directory) = (Command::new(PROGRAM), self.directory.path());
+        command.args(arguments.split_whitespace()).current_dir(directory).env_remove("INTERLANE_PRIVATE_KEY");
+        command.env("XDG_STATE_HOME", directory).env("INTERLANE_NETWORK", self.devnet.get_network_path());
+        command
     }
 
     /// Runs a command that must succeed, with `--json`.

@@ -69,6 +69,7 @@ async fn commands_report_outcomes_and_name_the_cause_of_errors() {
         ("--to rollup-0 --amount 1e12", "insufficient funds"),
         ("--to rollup-0 --amount 1e12 --asset USDC", "ERC20InsufficientBalance"),
         ("--to rollup-0 --amount 1 --deadline 2001-01-01T00:00:00Z", "DeadlinePassed"),
+        (&format!("--to rollup-0 --amount 1 --recipient {}", "00".repeat(20)), "nobody can spend"),
         ("--to rollup-0 --amount 1 --account 999", "no account 999"),
         ("--to rollup-0 --amount 0 --key-file empty.key", "insufficient funds"),
         ("--to rollup-0 --amount 1 --key-file public.key", "chmod 600"),
@@ -77,6 +78,13 @@ async fn commands_report_outcomes_and_name_the_cause_of_errors() {
         expect_failure(&network.run_command(&format!("deposit {arguments}")).await, expected);
     }
     expect_failure(&network.run_command(&format!("status {}", "ab".repeat(32))).await, "no chain knows");
+
+    for amount in ["max --asset usdc", "MAX"] {
+        expect_success(network.run_command(&format!("withdraw --from rollup-0 --account 5 --amount {amount}")).await);
+    }
+    let balances = &network.run_json::<Value>("balance 5 --chain rollup-0").await["balances"];
+    let [native, token] = [0, 1].map(|index| balances[index]["amount"].as_str().unwrap().parse::<u128>().unwrap());
+    assert!(native < 10_000 && token == 0, "{balances}");
 }
 
 #[tokio::test]

@@ -1,0 +1,137 @@
+//! Endpoint selection against mock endpoints. A hung one never answers, so a test that waits for it never ends.
+
+use std::cell::RefCell;
+
+use futures::future::join_all;
+use interlane_api::ErrorCode;
+use tokio::time::sleep;
+
+use super::*;
+
+/// What a mock endpoint does.
+#[derive(Clone, Copy, Debug)]
+enum Behavior {
+    /// Answers with the value after the milliseconds.
+    Answer(Option<u64>, u64),
+    Refuse(ErrorCode),
+    Dead,
+    Hung,
+}
+use Behavior::*;
+
+const CORRECT: Behavior = Answer(Some(7), 0);
+const ABSENT: Behavior = Answer(None, 0);
+
+struct MockChain {
+    endpoints: Endpoints,
+    behaviors: Vec<Behavior>,
+    asked_indexes: RefCell<Vec<usize>>,
+}
+
+impl MockChain {
+    fn new(behaviors: &[Behavior]) -> Self {
+        let urls = Vec::from_iter((0..behaviors.len()).map(|index| format!("http://endpoint-{index}.invalid")));
+        Self { endpoints: Endpoints::new(&urls), behaviors: behaviors.to_vec(), asked_indexes: RefCell::default() }
+    }
+
+    /// Acts as the endpoint of `rpc`, which it never uses to connect.
+    async fn respond(&self, rpc: HttpClient) -> Reply<Option<u64>> {
+        let description = format!("{rpc:?}");
+        let index = (0..10).find(|index| description.contains(&format!("endpoint-{index}."))).unwrap();
+        self.asked_indexes.borrow_mut().push(index);
+        match self.behaviors[index] {
+            Answer(value, 0) => Ok(value),
+            Answer(value, latency_ms) => {
+                sleep(Duration::from_millis(latency_ms)).await;
+                Ok(value)
+            }
+            Refuse(code) => Err(ClientError::Refused { code: code as i32, message: String::new(), revert_data: None }),
+            Dead => Err(ClientError::Unavailable("connection refused".into())),
+            Hung => std::future::pending().await,
+        }
+    }
+
+    /// Makes each kind of request, and returns the indexes of the endpoints that were asked.
+    async fn send_requests(&self) -> Vec<usize> {
+        self.endpoints.fetch_answer(|rpc| self.respond(rpc)).await.unwrap();
+        self.endpoints.fetch_answers(2, |rpc| self.respond(rpc)).await.unwrap();
+        self.endpoints.fetch_votes(|rpc| self.respond(rpc)).await.unwrap();
+        self.endpoints.find_answer(|rpc| self.respond(rpc)).await.unwrap();
+        self.asked_indexes.take()
+    }
+}
+
+/// Returns `count` endpoints like `others`, with `faulty` at each index in turn.
+fn list_placements(faulty: Behavior, others: Behavior, count: usize) -> impl Iterator<Item = MockChain> {
+    (0..count).map(move |index| {
+        let mut behaviors = vec![others; count];
+        behaviors[index] = faulty;
+        MockChain::new(&behaviors)
+    })
+}
+
+#[tokio::test]
+async fn a_hung_slow_or_dead_endpoint_is_not_asked_again() {
+    for faulty in [Hung, Answer(None, 400), Dead] {
+        for (index, chain) in list_placements(faulty, ABSENT, 4).enumerate() {
+            chain.send_requests().await;
+            assert!(!chain.send_requests().await.contains(&index), "{faulty:?} at {index}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn requests_end_although_the_only_other_endpoint_hangs() {
+    for chain in list_placements(Hung, ABSENT, 2) {
+        chain.send_requests().await;
+        assert!(chain.endpoints.rank_endpoints()[1].get_latency() >= STRAGGLER_TIMEOUT * 2);
+    }
+}
+
+#[tokio::test]
+async fn one_fast_liar_decides_nothing() {
+    let slow = Answer(Some(7), STRAGGLER_TIMEOUT.as_millis() as u64 * 2);
+    let liars = [ABSENT, Answer(Some(8), 0), Refuse(ErrorCode::ExecutionReverted)].into_iter();
+    let chains = liars.flat_map(|liar| list_placements(liar, slow, 4).chain(list_placements(liar, CORRECT, 3)));
+    let check_chain = async |chain: MockChain| {
+        assert_eq!(chain.endpoints.fetch_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
+        assert!(chain.endpoints.find_answer(|rpc| chain.respond(rpc)).await.unwrap().is_some());
+    };
+    join_all(chains.map(check_chain)).await;
+}
+
+#[tokio::test]
+async fn one_answer_does_not_outweigh_the_others_refusals() {
+    for chain in list_placements(CORRECT, Refuse(ErrorCode::ExecutionReverted), 4) {
+        let error = chain.endpoints.fetch_votes(|rpc| chain.respond(rpc)).await.unwrap_err();
+        assert!(error.has_code(ErrorCode::ExecutionReverted));
+    }
+    for chain in list_placements(ABSENT, Refuse(ErrorCode::PrunedHistory), 4) {
+        let error = chain.endpoints.find_answer(|rpc| chain.respond(rpc)).await.unwrap_err();
+        assert!(error.has_code(ErrorCode::PrunedHistory));
+    }
+}
+
+#[tokio::test]
+async fn a_denial_needs_two_endpoints_if_there_are_two() {
+    for (behaviors, is_denied) in
+        [(&[ABSENT][..], true), (&[ABSENT, Dead], false), (&[ABSENT, Dead, Hung, ABSENT], true)]
+    {
+        let chain = MockChain::new(behaviors);
+        let result = chain.endpoints.find_answer_or_deny(|rpc| chain.respond(rpc)).await;
+        assert_eq!(result.ok(), is_denied.then_some(None), "{behaviors:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_only_node_with_old_history_is_found() {
+    for chain in list_placements(Answer(Some(7), 100), Refuse(ErrorCode::PrunedHistory), 4) {
+        assert_eq!(chain.endpoints.find_answer(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
+    }
+}
+
+#[test]
+fn a_repeated_url_counts_once() {
+    let urls = ["http://host/1", "HTTP://reader:password@HOST:80/1"].map(String::from);
+    assert_eq!(Endpoints::new(&urls).get_majority(), 1);
+}

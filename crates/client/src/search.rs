@@ -1,0 +1,181 @@
+//! Searches every chain for a hash or for a wallet's messages.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryFutureExt, stream};
+use interlane_api::{InterlaneApiClient, MessageStatus, PageRequest, Status};
+use interlane_primitives::{Address, ChainId, Hash, MessageId};
+use jsonrpsee::http_client::HttpClient;
+
+use crate::messages::{fetch_known_steps, replace_status};
+use crate::overview::MAX_CONCURRENT_REQUESTS;
+use crate::receipts::fetch_transaction;
+use crate::{Client, ClientError, Partial, SignedTransaction};
+
+impl Client {
+    /// Returns the messages that the transaction with `hash` sent, which are pending until it is finalized. Returns
+    /// `None` if the chain has not executed it.
+    pub async fn get_transaction_messages(
+        &self,
+        chain: ChainId,
+        hash: Hash,
+    ) -> Result<Option<Vec<MessageStatus>>, ClientError> {
+        match self.get_receipt(chain, hash).await? {
+            Some(receipt) => self.get_sent_messages(chain, receipt.list_message_ids()).await.map(Some),
+            None => Ok(self.find_pending_messages(chain, hash).await),
+        }
+    }
+
+    /// Searches every chain for a message with the id `hash`, or for an executed transaction with that hash and its
+    /// messages. A transaction that waits in a pool is found by [`Self::find_transaction`].
+    pub async fn find_messages(&self, hash: Hash) -> Result<Option<Vec<MessageStatus>>, ClientError> {
+        let search_chain = |chain| async move {
+            match self.find_finalized_messages(chain, hash).await {
+                Ok(Some(messages)) => Ok(Some(messages)),
+                Err(error @ ClientError::Unavailable(_)) => Err(error),
+                absent => self.find_pending_messages(chain, hash).await.map_or(absent, |pending| Ok(Some(pending))),
+            }
+        };
+        let is_proved =
+            |messages: &Vec<MessageStatus>| messages.iter().all(|message| message.status != Status::Pending);
+        self.search_chains(search_chain, is_proved).await
+    }
+
+    /// Searches the pools and the history of every chain for the signed transaction with `hash`.
+    pub async fn find_transaction(&self, hash: Hash) -> Result<Option<SignedTransaction>, ClientError> {
+        let search_chain = |chain| async move {
+            // A transaction can be in the pool of any one node, so a majority's denial is not enough.
+            let endpoints = self.get_endpoints(chain)?;
+            let replies = endpoints.broadcast_request(|rpc| async move { fetch_transaction(&rpc, chain, hash).await });
+            let rank_reply = |reply: &Result<Option<_>, _>| reply.as_ref().ok().map(Option::is_some);
+            replies.await.into_iter().max_by_key(rank_reply).expect("there is a reply")
+        };
+        self.search_chains(search_chain, |_| true).await
+    }
+
+    /// Like [`Self::list_available_wallet_messages`], but fails if a chain does.
+    pub async fn list_wallet_messages(&self, wallet: Address, limit: usize) -> Result<Vec<MessageStatus>, ClientError> {
+        self.list_available_wallet_messages(wallet, limit).await.into_complete()
+    }
+
+    /// Returns the newest `limit` messages that `wallet` sent or received, from two endpoints of each chain that
+    /// answers. Each message is proved; their order and completeness are not.
+    pub async fn list_available_wallet_messages(&self, wallet: Address, limit: usize) -> Partial<Vec<MessageStatus>> {
+        let fetch_page = |rpc: HttpClient| async move {
+            let page =
+                rpc.get_messages_by_wallet(wallet, Some(PageRequest { cursor: None, limit: Some(limit) })).await?;
+            Ok(Vec::from_iter(page.messages.into_iter().take(limit)))
+        };
+        let Partial { value: pages, mut failures } = self
+            .query_chains(|chain| async move { self.get_endpoints(chain)?.fetch_answers(2, fetch_page).await })
+            .await;
+        let mut candidates = Vec::from_iter(pages.into_values().flatten().flatten());
+        candidates.sort_by_key(|message| Reverse(get_timestamp_ms(message)));
+        let mut seen_keys = BTreeSet::new();
+        let mut keys = Vec::from_iter(candidates.into_iter().map(|message| (message.source, message.id)));
+        keys.retain(|&key| !failures.contains_key(&key.0) && seen_keys.insert(key));
+
+        // Invented entries and those of other wallets do not count towards `limit`.
+        let mut results = stream::iter(keys)
+            .map(|(source, id)| self.get_message(source, id).map_err(move |error| (source, error)))
+            .buffered(limit.clamp(1, MAX_CONCURRENT_REQUESTS));
+        let involves_wallet = |message: &MessageStatus| {
+            message.content.as_ref().is_none_or(|content| content.sender == wallet || content.recipient == wallet)
+        };
+        let mut messages = Vec::new();
+        while messages.len() < limit
+            && let Some(result) = results.next().await
+        {
+            match result {
+                Ok(message) => messages.extend(message.filter(involves_wallet)),
+                Err((source, error)) => drop(failures.insert(source, error)),
+            }
+        }
+        Partial { value: messages, failures }
+    }
+
+    /// Returns the first result that `is_final` accepts, or else any other result, or else a chain's error.
+    async fn search_chains<T, F>(
+        &self,
+        search_chain: impl Fn(ChainId) -> F,
+        is_final: impl Fn(&T) -> bool,
+    ) -> Result<Option<T>, ClientError>
+    where
+        F: Future<Output = Result<Option<T>, ClientError>>,
+    {
+        let mut results = stream::iter(self.list_chains()).map(search_chain).buffer_unordered(MAX_CONCURRENT_REQUESTS);
+        let mut fallback = Ok(None);
+        while let Some(result) = results.next().await {
+            match &result {
+                Ok(Some(found)) if is_final(found) => return result,
+                Ok(Some(_)) => fallback = result,
+                Err(_) if matches!(fallback, Ok(None)) => fallback = result,
+                _ => {}
+            }
+        }
+        fallback
+    }
+
+    async fn find_finalized_messages(
+        &self,
+        chain: ChainId,
+        hash: Hash,
+    ) -> Result<Option<Vec<MessageStatus>>, ClientError> {
+        let find_ids = |rpc: HttpClient| async move {
+            let (message, receipt) =
+                tokio::join!(self.fetch_sending(rpc.clone(), chain, hash), self.fetch_receipt(rpc, chain, hash));
+            match (message, receipt) {
+                (Ok(Some(_)), _) => Ok(Some(vec![hash])),
+                // A delivery's receipt has its message's id as its hash, and the source answers for that message.
+                (_, Ok(Some(receipt))) if receipt.is_delivery() => Ok(None),
+                (_, Ok(Some(receipt))) => Ok(Some(receipt.list_message_ids())),
+                (message, receipt) => message.and(receipt).map(|_| None),
+            }
+        };
+        let Some(ids) = self.get_endpoints(chain)?.find_answer_or_deny(find_ids).await? else { return Ok(None) };
+        self.get_sent_messages(chain, ids).await.map(Some)
+    }
+
+    /// Returns the statuses of messages that `source` has provably sent.
+    async fn get_sent_messages(&self, source: ChainId, ids: Vec<MessageId>) -> Result<Vec<MessageStatus>, ClientError> {
+        let mut results =
+            stream::iter(ids).map(|id| self.get_sent_message(source, id)).buffered(MAX_CONCURRENT_REQUESTS);
+        let mut messages = Vec::new();
+        while let Some(result) = results.next().await {
+            messages.push(result?);
+        }
+        Ok(messages)
+    }
+
+    async fn get_sent_message(&self, source: ChainId, id: MessageId) -> Result<MessageStatus, ClientError> {
+        match self.get_message(source, id).await? {
+            Some(message) => Ok(message),
+            // The endpoint that proved the sending is ahead of the others.
+            None => self.wait_for_progress(source, id, Status::Pending).await,
+        }
+    }
+
+    /// Returns the unproved messages of `chain` for the id or transaction `hash`, if two endpoints agree on them.
+    async fn find_pending_messages(&self, chain: ChainId, hash: Hash) -> Option<Vec<MessageStatus>> {
+        let fetch_messages = |rpc: HttpClient| async move {
+            let (message, messages) =
+                tokio::join!(fetch_known_steps(&rpc, hash), rpc.get_messages_by_transaction(hash));
+            let message = message.ok().flatten().filter(|message| message.id == hash);
+            let messages = match (message, messages.map_err(ClientError::from)) {
+                (Some(message), _) => Some(vec![message]).filter(|messages| messages[0].source == chain),
+                (None, Err(ClientError::Refused { .. })) => None,
+                (None, messages) => messages?,
+            };
+            // `waiting_for` differs between correct nodes.
+            let normalize =
+                |message| replace_status(MessageStatus { status: Status::Sent, ..message }, Status::Pending);
+            Ok(messages.map(|messages| Vec::from_iter(messages.into_iter().map(normalize))))
+        };
+        self.get_endpoints(chain).ok()?.fetch_agreed_answer(fetch_messages).await.ok()?
+    }
+}
+
+fn get_timestamp_ms(message: &MessageStatus) -> Option<u64> {
+    message.queued.as_ref().or(message.delivered.as_ref()).map(|step| step.timestamp_ms)
+}
