@@ -1,4 +1,4 @@
-//! Samples every node's readiness, the base layer's progress and the transaction rate.
+//! Samples every node's readiness, the progress of the base layer and of each chain, and the transaction rate.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,13 +10,15 @@ use hyper_util::client::legacy::{Client, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
 use interlane_api::{InterlaneApiClient, NetworkFile, NodeEntry, NodeStatus};
 use interlane_client::ClientError;
+use interlane_primitives::{ChainId, NetworkId};
 use jsonrpsee::http_client::HttpClient;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use crate::Explorer;
-use crate::overview::Series;
+use crate::overview::{Series, get_unix_time_ms};
+use crate::stalls::StallDetector;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_READINESS_BYTES: usize = 64 << 10;
@@ -33,6 +35,8 @@ pub(crate) struct NodeRow {
 /// One chain on one node.
 struct Endpoint {
     client: HttpClient,
+    /// What the network file says that the endpoint serves.
+    identity: (NetworkId, ChainId),
     /// The node's transaction counter at the previous sample, if the node was ready then.
     previous_count: Mutex<Option<(Instant, u64)>>,
 }
@@ -41,7 +45,14 @@ impl Endpoint {
     /// Returns the status, and the transactions per second since the previous sample.
     async fn fetch_status(&self) -> Result<(NodeStatus, Option<f64>), String> {
         let previous = self.previous_count.lock().take();
-        let status = self.client.get_node_status().await.map_err(|error| format!("no answer: {error}"))?;
+        let status = self.client.get_node_status().await.map_err(|_| "no answer".to_owned())?;
+        let (network_id, chain_id) = self.identity;
+        if (status.network_id, status.chain_id) != self.identity {
+            return Err(format!(
+                "expected chain {chain_id} of network {network_id}, actual chain {} of network {}",
+                status.chain_id, status.network_id
+            ));
+        }
         *self.previous_count.lock() = status.is_ready.then(|| (Instant::now(), status.transaction_count));
         let compute_rate = |(time, count): (Instant, u64)| {
             Some(status.transaction_count.checked_sub(count)? as f64 / time.elapsed().as_secs_f64())
@@ -55,17 +66,24 @@ pub(crate) struct HealthSampler {
     /// By `host:port`.
     endpoints: BTreeMap<String, Vec<Endpoint>>,
     http_client: Client<HttpConnector, Body>,
+    stall_detector: Mutex<StallDetector>,
 }
 
 impl HealthSampler {
     pub fn new(network: &NetworkFile) -> io::Result<Self> {
         let mut endpoints = BTreeMap::<_, Vec<_>>::new();
-        for url in network.iter_chains().flat_map(|chain| &chain.rpc_urls) {
+        let network_id = network.genesis.compute_network_id();
+        for (chain, url) in network.iter_chains().flat_map(|chain| chain.rpc_urls.iter().map(move |url| (chain, url))) {
             let client = HttpClient::builder().request_timeout(REQUEST_TIMEOUT).build(url).map_err(io::Error::other)?;
-            let address = url.split('/').nth(2).unwrap_or(url).to_owned();
-            endpoints.entry(address).or_default().push(Endpoint { client, previous_count: Mutex::default() });
+            let endpoint =
+                Endpoint { client, identity: (network_id, chain.chain_id), previous_count: Mutex::default() };
+            endpoints.entry(extract_host(url).to_owned()).or_default().push(endpoint);
         }
-        Ok(Self { endpoints, http_client: Client::builder(TokioExecutor::new()).build_http() })
+        Ok(Self {
+            endpoints,
+            http_client: Client::builder(TokioExecutor::new()).build_http(),
+            stall_detector: Mutex::new(StallDetector::new(network)),
+        })
     }
 
     pub async fn take_sample(&self, explorer: &Explorer) -> Result<(), ClientError> {
@@ -86,19 +104,24 @@ impl HealthSampler {
             }));
         }
         let statuses: Vec<_> = answers.into_iter().flatten().flatten().collect();
-        let rates: BTreeMap<_, _> =
-            statuses.iter().filter_map(|(status, rate)| Some((status.chain_id, (*rate)?))).collect();
-        let mut bases: Vec<_> = statuses.into_iter().map(|(status, _)| status.base).collect();
-        bases.sort_by_key(|base| base.head_timestamp_ms);
+        let mut rates = BTreeMap::<_, Vec<_>>::new();
+        for (chain, rate) in statuses.iter().filter_map(|(status, rate)| Some((status.chain_id, (*rate)?))) {
+            rates.entry(chain).or_default().push(rate);
+        }
+        let statuses: Vec<_> = statuses.into_iter().map(|(status, _)| status).collect();
+        let base = select_median(statuses.iter().map(|status| &status.base), |base| base.head_timestamp_ms);
 
         let mut overview = explorer.overview.lock();
         overview.nodes = rows;
-        // The median, so that no single lagging or lying node decides what the page shows.
-        if let Some(median) = bases.get(bases.len() / 2) {
-            overview.update_base(median.clone());
+        if let Some(base) = base {
+            overview.update_base(base.clone());
         }
+        let mut stall_detector = self.stall_detector.lock();
+        overview.stalls = stall_detector.detect_stalls(&statuses, get_unix_time_ms());
+        overview.unfinalized_chain_count = stall_detector.count_unfinalized_chains();
         if !rates.is_empty() {
-            overview.add_point(Series::TransactionRate, rates.values().sum());
+            let medians = rates.into_values().filter_map(|rates| select_median(rates, |&rate| rate as u64));
+            overview.add_point(Series::TransactionRate, medians.sum());
         }
         Ok(())
     }
@@ -120,6 +143,20 @@ impl HealthSampler {
     }
 }
 
+/// Returns the lower median of `items` by `get_key`, so that no single lagging or lying node decides a figure.
+pub(crate) fn select_median<T>(items: impl IntoIterator<Item = T>, get_key: impl FnMut(&T) -> u64) -> Option<T> {
+    let mut items: Vec<T> = items.into_iter().collect();
+    items.sort_by_key(get_key);
+    let index = items.len().checked_sub(1)? / 2;
+    items.into_iter().nth(index)
+}
+
+/// Returns the `host:port` of `url`, without its credentials.
+fn extract_host(url: &str) -> &str {
+    let location = url.rsplit_once('@').or(url.split_once("://")).map_or(url, |(_, location)| location);
+    location.split(['/', '?']).next().unwrap_or_default()
+}
+
 /// Asks one node about each of its chains, and stops early if it does not answer.
 async fn fetch_statuses(endpoints: &[Endpoint]) -> Vec<Result<(NodeStatus, Option<f64>), String>> {
     let mut results = Vec::new();
@@ -130,4 +167,15 @@ async fn fetch_statuses(endpoints: &[Endpoint]) -> Vec<Result<(NodeStatus, Optio
         }
     }
     results
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_a_node_without_its_credentials() {
+        assert_eq!(extract_host("https://reader:pass%40word@host:8545/42001"), "host:8545");
+        assert_eq!(extract_host("http://host?key=secret"), "host");
+    }
 }

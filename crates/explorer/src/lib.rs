@@ -4,9 +4,14 @@
 //! open, so the load on the nodes depends neither on the number of viewers nor on the network's traffic.
 
 mod channels;
+mod hash_lookup;
 mod health;
 mod overview;
+mod proofs;
 mod search;
+mod stalls;
+mod tracking;
+mod wallet_lookup;
 
 use std::io;
 use std::sync::Arc;
@@ -19,15 +24,16 @@ use axum::{Json, Router};
 use interlane_client::{Client, NetworkFile, Verifier};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use crate::overview::Overview;
+use crate::search::SearchQueue;
+use crate::tracking::ProvedMessages;
 
-const MAX_CONCURRENT_SEARCHES: usize = 8;
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";
 
 /// The path, media type and contents of each file of the page.
-const WEB_FILES: [(&str, &str, &str); 8] = [
+const WEB_FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("../web/index.html")),
     ("/icon.svg", "image/svg+xml", include_str!("../web/icon.svg")),
     ("/style.css", "text/css", include_str!("../web/style.css")),
@@ -35,6 +41,8 @@ const WEB_FILES: [(&str, &str, &str); 8] = [
     ("/elements.js", "text/javascript", include_str!("../web/elements.js")),
     ("/charts.js", "text/javascript", include_str!("../web/charts.js")),
     ("/overview.js", "text/javascript", include_str!("../web/overview.js")),
+    ("/outages.js", "text/javascript", include_str!("../web/outages.js")),
+    ("/results.js", "text/javascript", include_str!("../web/results.js")),
     ("/messages.js", "text/javascript", include_str!("../web/messages.js")),
 ];
 
@@ -44,7 +52,8 @@ struct Explorer {
     overview: Mutex<Overview>,
     /// Signalled by each request for the overview.
     viewer_activity: watch::Sender<()>,
-    searches: Semaphore,
+    searches: SearchQueue,
+    proved_messages: ProvedMessages,
 }
 
 /// Serves the explorer of `network` on `listener`. It returns only on an error.
@@ -54,7 +63,8 @@ pub async fn serve(listener: TcpListener, network: NetworkFile) -> io::Result<()
         overview: Mutex::new(Overview::new(&network)),
         client: Client::new(network).map_err(io::Error::other)?,
         viewer_activity: watch::Sender::new(()),
-        searches: Semaphore::new(MAX_CONCURRENT_SEARCHES),
+        searches: SearchQueue::default(),
+        proved_messages: ProvedMessages::default(),
     });
     let mut router =
         Router::new().route("/api/overview", get(get_overview)).route("/api/search", get(search::search_messages));

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use crate::Explorer;
 use crate::channels::{ChannelRow, ChannelSampler};
 use crate::health::{HealthSampler, NodeRow};
+use crate::stalls::Stall;
 
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
 /// On a large network the interval grows, which bounds the rate of requests.
@@ -65,6 +66,11 @@ pub(crate) struct Overview {
     supply: Vec<SupplyRow>,
     /// Times by the explorer's clock with values, oldest first.
     series: BTreeMap<Series, VecDeque<(u64, f64)>>,
+    pub stalls: Vec<Stall>,
+    /// The chains with executed blocks that are not final. `channels` lacks the messages of those blocks.
+    pub unfinalized_chain_count: usize,
+    /// When each section's newest successful sample began, by the explorer's clock.
+    sampled_ms: BTreeMap<&'static str, u64>,
     /// Why a section shows old data.
     errors: BTreeMap<&'static str, String>,
 }
@@ -95,7 +101,9 @@ impl Overview {
 
     /// Takes a newer view of the base layer. Its counters are cumulative, so nothing between two samples is missed.
     pub fn update_base(&mut self, current: BaseProgress) {
-        if self.base.as_ref().is_some_and(|previous| previous.head_timestamp_ms > current.head_timestamp_ms) {
+        // A view from the future was false, and must not hold back the true ones.
+        let newer_range = current.head_timestamp_ms.saturating_add(1)..=get_unix_time_ms();
+        if self.base.as_ref().is_some_and(|previous| newer_range.contains(&previous.head_timestamp_ms)) {
             return;
         }
         let Some(previous) = self.base.replace(current.clone()) else { return };
@@ -137,9 +145,13 @@ async fn repeat_sample<F: Future<Output = Result<(), ClientError>>>(
 ) {
     let mut activity = explorer.viewer_activity.subscribe();
     while activity.changed().await.is_ok() {
-        let delay = sleep(interval);
+        let (delay, start_ms) = (sleep(interval), get_unix_time_ms());
         match take_sample().await {
-            Ok(()) => explorer.overview.lock().errors.remove(section),
+            Ok(()) => {
+                let mut overview = explorer.overview.lock();
+                overview.sampled_ms.insert(section, start_ms);
+                overview.errors.remove(section)
+            }
             Err(error) => explorer.overview.lock().errors.insert(section, error.to_string()),
         };
         delay.await;
@@ -172,5 +184,14 @@ mod tests {
         }
         let texts: Vec<_> = overview.events.iter().map(|event| &event.text).collect();
         assert_eq!(texts, ["Epoch 1 followed epoch 0", "Reorg: 3 unfinalized blocks dropped"]);
+    }
+
+    #[test]
+    fn replaces_a_view_from_the_future() {
+        let mut overview = Overview::default();
+        for head_timestamp_ms in [u64::MAX, 5] {
+            overview.update_base(BaseProgress { head_timestamp_ms, ..Default::default() });
+        }
+        assert_eq!(overview.base.map(|base| base.head_timestamp_ms), Some(5));
     }
 }

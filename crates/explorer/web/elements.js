@@ -7,22 +7,43 @@ export function createElement(tag, attributes = {}, ...children) {
     ? document.createElementNS("http://www.w3.org/2000/svg", tag)
     : document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children.filter((child) => child != null));
+  const toNode = (child) => (typeof child === "string" ? escapeText(child) : child);
+  element.append(...children.filter((child) => child != null).map(toNode));
   return element;
 }
 
-/** Replaces the contents of the element with `id`, unless they are the same, which keeps the user's selection. */
+/** Gives `element` the children of `updated`. Nodes that did not change stay, which keeps the selection and the focus. */
+function patchChildren(element, updated) {
+  const [oldNodes, newNodes] = [[...element.childNodes], [...updated.childNodes]];
+  oldNodes.slice(newNodes.length).forEach((node) => node.remove());
+  newNodes.forEach((node, index) => {
+    const oldNode = oldNodes[index];
+    if (!oldNode) return element.append(node);
+    if (node.nodeName === "DETAILS") node.open = oldNode.open;
+    if (oldNode.cloneNode(false).isEqualNode(node.cloneNode(false))) patchChildren(oldNode, node);
+    else oldNode.replaceWith(node);
+  });
+}
+
+/** Replaces the contents of the element with `id`. */
 export function setChildren(id, ...children) {
-  const element = document.getElementById(id);
-  const updated = element.cloneNode(false);
-  updated.append(...children);
-  if (!updated.isEqualNode(element)) element.replaceChildren(...updated.childNodes);
+  patchChildren(document.getElementById(id), createElement("div", {}, ...children));
+}
+
+/** Replaces the control and bidirectional characters of a node's or a contract's `text`, which could reorder the page. */
+function escapeText(text) {
+  const escapeCharacter = (character) => `\\u{${character.codePointAt(0).toString(16)}}`;
+  return text.replace(/[\p{Cc}\p{Zl}\p{Zp}\p{Bidi_Control}]/gu, escapeCharacter);
 }
 
 export function createTable(headings, rows, emptyText) {
   const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
   if (rows.length === 0) return createElement("small", {}, emptyText);
   return createElement("table", {}, createRow("th", headings), ...rows.map((cells) => createRow("td", cells)));
+}
+
+export function createSection(heading, ...children) {
+  return createElement("section", {}, createElement("h2", {}, heading), ...children);
 }
 
 export function createDefinition(term, value) {

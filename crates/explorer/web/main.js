@@ -1,18 +1,29 @@
 /** Routes between the front page and search results, and keeps the visible one current. */
 
-import { createElement, setChildren, shortenHash } from "./elements.js";
-import { renderResult } from "./messages.js";
+import { createElement, formatDuration, setChildren, shortenHash } from "./elements.js";
+import { renderOldSections, renderStalls } from "./outages.js";
 import { renderOverview } from "./overview.js";
+import { EMPTY_RESULT, isResultFinal, mergeResults, renderResult } from "./results.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 /** The first request starts the server's samplers, so the second follows soon. */
 const FIRST_REFRESH_MS = 200;
 const SEARCH_REFRESH_MS = 2000;
+const OVERVIEW_TIMEOUT_MS = 3000;
+const SEARCH_TIMEOUT_MS = 30_000;
+/** A search result that can change counts as old after this long, plus two refresh intervals. */
+const MAX_RESULT_AGE_MS = 6000;
 
-let overview;
+/** The server's last overview, its time of arrival, and whether the request after it failed. */
+const server = { overview: null, receivedMs: Date.now(), hasFailed: false };
+/** The current search. `result` is absent until the first answer. */
+let search = { query: "" };
 let navigation = new AbortController();
 
-const getChainName = (chainId) => overview?.chains.find(([id]) => id === chainId)?.[1] ?? `chain ${chainId}`;
+const getChainName = (chainId) => server.overview?.chains.find(([id]) => id === chainId)?.[1] ?? `chain ${chainId}`;
+/** A search asks every chain, so it is repeated less often on a large network. */
+const getSearchIntervalMs = () => Math.max(SEARCH_REFRESH_MS, 2 * (server.overview?.intervalMs ?? 0));
+const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
 
 async function fetchJson(path, signal) {
   const response = await fetch(path, { signal });
@@ -20,54 +31,80 @@ async function fetchJson(path, signal) {
   return response.json();
 }
 
-/** Returns the delay until the next refresh. */
-async function refreshOverview(signal, isFirst) {
-  try {
-    overview = await fetchJson("api/overview", signal);
+function renderSearch(overview) {
+  const { query, result, inputError } = search;
+  if (inputError) return [createElement("p", { class: "problem", role: "alert" }, inputError)];
+  if (!result || (!overview && !server.hasFailed)) return ["Searching…"];
+  return renderResult(result, { query, getChainName, baseTimeMs: overview?.base?.headTimestampMs });
+}
+
+/** Draws the page from the last answers. It also runs without new ones, so that their age shows. */
+function renderPage() {
+  const silenceMs = Date.now() - server.receivedMs;
+  const overview = server.overview && { ...server.overview, nowMs: server.overview.nowMs + silenceMs };
+  const problems = overview ? renderStalls(overview, getChainName) : [];
+  if (server.hasFailed) {
+    const text = `The explorer has not answered for ${formatDuration(silenceMs)}, so this page is that old. Retrying.`;
+    problems.unshift(createElement("p", {}, text));
+  }
+  if (search.query) {
+    const ageMs = Date.now() - search.updatedMs;
+    if (search.result && !isResultFinal(search.result) && ageMs > MAX_RESULT_AGE_MS + 2 * getSearchIntervalMs()) {
+      problems.push(createElement("p", {}, `This result is from ${formatDuration(ageMs)} ago. Retrying.`));
+    }
+    setChildren("result", ...renderSearch(overview));
+  } else if (overview) {
+    problems.push(...renderOldSections(overview));
     renderOverview(overview, getChainName);
+  }
+  if (overview)
     setChildren("network", `Network ${shortenHash(overview.networkId)}, ${overview.chains.length - 1} rollups`);
-    setChildren(
-      "errors",
-      ...Object.entries(overview.errors).map(([section, cause]) => `Cannot refresh ${section}: ${cause}\n`),
-    );
-  } catch (error) {
-    if (!signal.aborted) setChildren("errors", `Cannot refresh the page: ${error.message}`);
-  }
-  return isFirst ? FIRST_REFRESH_MS : REFRESH_INTERVAL_MS;
+  setChildren("errors", ...problems);
 }
 
-/** Returns the delay until the next refresh, or null if the result cannot change. */
-async function refreshResult(signal, query) {
-  try {
-    overview ??= await fetchJson("api/overview", signal);
-    const result = await fetchJson(`api/search?${new URLSearchParams({ query })}`, signal);
-    const openStates = [...document.querySelectorAll("details")].map(({ open }) => open);
-    setChildren("result", ...renderResult(result, getChainName));
-    document.querySelectorAll("details").forEach((details, index) => (details.open = openStates[index]));
-    return result.messages.length === 1 && result.messages[0].waitingFor ? SEARCH_REFRESH_MS : null;
-  } catch (error) {
-    if (!signal.aborted) setChildren("result", createElement("p", { class: "problem", role: "alert" }, error.message));
-    return [400, 404].includes(error.status) ? null : SEARCH_REFRESH_MS;
+async function pollOverview() {
+  for (let isFirst = true; ; isFirst = false) {
+    if (isFirst || !document.hidden) {
+      const overview = await fetchJson("api/overview", AbortSignal.timeout(OVERVIEW_TIMEOUT_MS)).catch(() => null);
+      Object.assign(server, { hasFailed: !overview }, overview && { overview, receivedMs: Date.now() });
+      renderPage();
+    }
+    await sleep(isFirst ? FIRST_REFRESH_MS : REFRESH_INTERVAL_MS);
   }
 }
 
-async function showPage() {
+/** Repeats a search until its result is final. After a failure, the last result stays. */
+async function pollSearch(state, parameters, signal) {
+  for (let isFirst = true; !signal.aborted; isFirst = false) {
+    try {
+      if (isFirst || !document.hidden) {
+        const requestSignal = AbortSignal.any([signal, AbortSignal.timeout(SEARCH_TIMEOUT_MS)]);
+        const result = await fetchJson(`api/search?${parameters}`, requestSignal).catch((error) =>
+          error.status === 404 ? EMPTY_RESULT : Promise.reject(error),
+        );
+        Object.assign(state, { result: mergeResults(state.result ?? EMPTY_RESULT, result), updatedMs: Date.now() });
+      }
+    } catch (error) {
+      if (error.status === 400) state.inputError = error.message;
+    }
+    renderPage();
+    if (state.inputError || (state.result && isResultFinal(state.result))) return;
+    await sleep(getSearchIntervalMs());
+  }
+}
+
+function showPage() {
   navigation.abort();
   navigation = new AbortController();
-  const { signal } = navigation;
-  const query = new URLSearchParams(location.hash.slice(1)).get("query") ?? "";
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  const query = parameters.get("query") ?? "";
+  search = query === search.query ? search : { query };
+  document.title = query ? `${shortenHash(query)} · Interlane explorer` : "Interlane explorer";
   document.getElementById("query").value = query;
   document.getElementById("overview").hidden = query !== "";
   document.getElementById("result").hidden = query === "";
-  setChildren("errors");
-  setChildren("result", "Searching…");
-  for (let isFirst = true; !signal.aborted; isFirst = false) {
-    let delayMs = REFRESH_INTERVAL_MS;
-    if (isFirst || !document.hidden)
-      delayMs = await (query ? refreshResult(signal, query) : refreshOverview(signal, isFirst));
-    if (delayMs === null) return;
-    await new Promise((resolve) => setTimeout(resolve, delayMs));
-  }
+  renderPage();
+  if (query) pollSearch(search, parameters, navigation.signal);
 }
 
 document.getElementById("search").onsubmit = (event) => {
@@ -75,6 +112,11 @@ document.getElementById("search").onsubmit = (event) => {
   history.pushState(null, "", `#${new URLSearchParams({ query: document.getElementById("query").value.trim() })}`);
   showPage();
 };
-document.getElementById("heat-metric").onchange = () => overview && renderOverview(overview, getChainName);
+document.getElementById("heat-metric").onchange = renderPage;
 window.onhashchange = showPage;
 showPage();
+pollOverview();
+setInterval(
+  () => !document.hidden && Date.now() - server.receivedMs > 2 * REFRESH_INTERVAL_MS && renderPage(),
+  REFRESH_INTERVAL_MS,
+);

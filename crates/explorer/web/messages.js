@@ -1,8 +1,9 @@
-/** Search results: a list of messages, or one message's timeline with its proofs. */
+/** One message's timeline with its proofs, and lists of messages. */
 
 import {
   createDefinition,
   createElement,
+  createSection,
   createTable,
   formatCount,
   formatDecimal,
@@ -23,7 +24,14 @@ const DELIVERY_TITLES = {
 const createCode = (text) => createElement("code", {}, text);
 const createLink = (query, text = query) =>
   createElement("a", { href: `#${new URLSearchParams({ query })}` }, createCode(text));
-const createBadge = (status) => createElement("span", { class: `status ${status}` }, status);
+
+export const isFinal = ({ status }) => ["executed", "returned", "refunded"].includes(status);
+
+function createBadge({ status, unavailableChain }) {
+  // A message whose destination does not answer may have executed, so `sent` would be a denial.
+  const text = status === "sent" && unavailableChain != null ? "outcome unknown" : status;
+  return createElement("span", { class: `status ${status}` }, text);
+}
 
 /** Lists the fields that have a value. */
 function createFields(fields) {
@@ -38,8 +46,8 @@ function formatAmount({ asset, amount }, assets) {
   return `${formatDecimal(digits.slice(0, pointIndex))}${`.${digits.slice(pointIndex)}`.replace(/\.?0*$/, "")} ${symbol}`;
 }
 
-function renderProof(proof) {
-  const download = { href: `data:text/plain,${proof.encoding}`, download: `${proof.method}.hex` };
+function renderProof(proof, { id }) {
+  const download = { href: `data:text/plain,${proof.encoding}`, download: `${id.slice(0, 18)}-${proof.method}.hex` };
   const fields = createFields({
     "Outbox root": createCode(proof.outboxRoot),
     Commitment: createCode(`block ${proof.blockNumber}, ${proof.blockHash}`),
@@ -68,7 +76,13 @@ function renderStep(title, step, proof, message, extraFields = {}) {
     ...extraFields,
     "Sent onward": followOnLinks && createElement("div", {}, ...followOnLinks),
   });
-  return createElement("li", {}, createElement("strong", {}, title + delay), fields, proof && renderProof(proof));
+  return createElement(
+    "li",
+    {},
+    createElement("strong", {}, title + delay),
+    fields,
+    proof && renderProof(proof, message),
+  );
 }
 
 function describeContent(content, assets) {
@@ -84,7 +98,45 @@ function describeContent(content, assets) {
   };
 }
 
-function renderMessage(message, { assets, proofs }, getChainName) {
+/** Returns the recipient's revert reason, or the selector and argument words of an error that the nodes cannot decode. */
+function describeRevert({ revertReason, revertData }) {
+  if (revertReason != null || revertData == null) return revertReason;
+  if (revertData.length < 10) return "The call failed without an error, as when it runs out of gas.";
+  const words = revertData.slice(10).match(/.{1,64}/g) ?? [];
+  const formatWord = (word) => (/^0{32}.{32}$/.test(word) ? BigInt(`0x${word}`) : `0x${word.replace(/^0{24}/, "")}`);
+  return createElement(
+    "span",
+    {},
+    "Contract error ",
+    createCode(`${revertData.slice(0, 10)}(${words.map(formatWord).join(", ")})`),
+  );
+}
+
+/** Returns what happens next to a message that is not final, and what its sender can do. */
+function describeNextStep({ id, status, content, unavailableChain, ...channel }, { getChainName, baseTimeMs }) {
+  const [source, destination] = [channel.source, channel.destination].map(getChainName);
+  if (unavailableChain != null) {
+    return [
+      `No node of ${getChainName(unavailableChain)} answers, so a later step may have happened. The steps above are final. Do not pay again. Retrying.`,
+    ];
+  }
+  if (status === "pending") {
+    return [
+      `Waiting for ${source} to finalize it. Nodes report this message, but it has no proof and can still be revoked.`,
+    ];
+  }
+  const remedy = [
+    " The value is safe in escrow. If no relayer acts, anyone can finish it with ",
+    createCode(`interlane status ${id} --relay`),
+  ];
+  if (status !== "sent") return [`Waiting for a relayer to deliver the return to ${source}.`, ...remedy];
+  const isLate = content.deadlineMs !== "0" && Number(content.deadlineMs) < baseTimeMs;
+  const deadlineNote = isLate ? " Its deadline has passed, so a delivery from now on can only refund it." : "";
+  return [`Waiting for a relayer to deliver it to ${destination}, and for finality there.${deadlineNote}`, ...remedy];
+}
+
+export function renderMessage(message, { assets, proofs }, context) {
+  const { getChainName } = context;
   const [source, destination] = [message.source, message.destination].map(getChainName);
   const fields = createFields({
     Id: createCode(message.id),
@@ -92,46 +144,42 @@ function renderMessage(message, { assets, proofs }, getChainName) {
     ...(message.content && describeContent(message.content, assets)),
     "Sent by message": message.parentMessage && createLink(message.parentMessage),
   });
-  const revertReason = message.revertReason ?? (message.revertData && createCode(message.revertData));
   const timeline = createElement(
     "ol",
     { class: "timeline" },
     renderStep(`Queued on ${source}`, message.queued, proofs[0], message),
     renderStep(`${DELIVERY_TITLES[message.status]} on ${destination}`, message.delivered, proofs[1], message, {
-      Reason: revertReason,
+      Reason: describeRevert(message),
     }),
     renderStep(`Paid back on ${source}`, message.returned, proofs[2], message),
-    message.waitingFor && createElement("li", { class: "waiting" }, `Waiting for ${message.waitingFor}.`),
+    isFinal(message)
+      ? createElement("li", {}, "This outcome is final.")
+      : createElement("li", { class: "waiting" }, createElement("span", {}, ...describeNextStep(message, context))),
   );
   const note =
     "The explorer checks each status but pending against the genesis. Blocks, times and reasons are as nodes report them.";
   return [
-    createElement(
-      "section",
-      {},
-      createElement("h2", {}, `Message from ${source} to ${destination}`),
-      createBadge(message.status),
-      fields,
-    ),
-    createElement("section", {}, createElement("h2", {}, "Timeline"), timeline, createElement("small", {}, note)),
+    createSection(`Message from ${source} to ${destination}`, createBadge(message), fields),
+    createSection("Timeline", timeline, createElement("small", {}, note)),
   ];
 }
 
-export function renderResult(result, getChainName) {
-  if (result.messages.length === 1) return renderMessage(result.messages[0], result, getChainName);
-  const rows = result.messages.map(({ id, source, destination, content, queued, status }) => [
-    createLink(id, shortenHash(id)),
-    `${getChainName(source)} → ${getChainName(destination)}`,
-    content && formatAmount(content, result.assets),
-    queued && formatTime(queued.timestampMs),
-    createBadge(status),
+/** Returns a table of `messages`. Directions are relative to `wallet`, if there is one. */
+export function renderMessageList({ messages, assets, wallet }, { getChainName }) {
+  const describeCounterparty = ({ sender, recipient }) => {
+    if (sender === recipient && wallet) return "to itself";
+    const isIncoming = recipient.toLowerCase() === wallet?.address.toLowerCase();
+    const address = isIncoming ? sender : recipient;
+    return createElement("span", {}, isIncoming ? "from " : "to ", createLink(address, shortenHash(address)));
+  };
+  const rows = messages.map((message) => [
+    createLink(message.id, shortenHash(message.id)),
+    `${getChainName(message.source)} → ${getChainName(message.destination)}`,
+    message.content && describeCounterparty(message.content),
+    message.content && formatAmount(message.content, assets),
+    message.queued && formatTime(message.queued.timestampMs),
+    createBadge(message),
   ]);
-  const table = createTable(
-    ["Message", "Channel", "Amount", "Queued", "Status"],
-    rows,
-    "This transaction or address has no cross-chain messages.",
-  );
-  return [
-    createElement("section", {}, createElement("h2", {}, "Messages"), createElement("div", { class: "scroll" }, table)),
-  ];
+  const table = createTable(["Message", "Channel", "Counterparty", "Amount", "Queued", "Status"], rows);
+  return createElement("div", { class: "scroll messages" }, table);
 }

@@ -12,12 +12,16 @@ import {
   setChildren,
   shortenHash,
 } from "./elements.js";
+import { describeAge } from "./outages.js";
 
 const WINDOW_SAMPLES = 60;
 const AVERAGED_SAMPLES = 5;
 const MAX_LISTED_WAITS = 5;
+/** The elements that show each sampler's data. */
+const SECTION_ELEMENTS = { nodes: ["figures", "nodes"], channels: ["heat-map", "waits"], supply: ["supply"] };
 
-function renderFigures({ base, series, backlog, intervalMs, nowMs }) {
+function renderFigures({ base, series, backlog, intervalMs, nowMs, sampledMs, stalls }) {
+  const haltMs = nowMs - (stalls.find(({ kind }) => kind === "baseHalted")?.sinceMs ?? nowMs);
   const computeMean = (points = []) => {
     const recent = points.filter(([time]) => time > nowMs - AVERAGED_SAMPLES * intervalMs);
     return recent.length ? recent.reduce((sum, [, value]) => sum + value, 0) / recent.length : null;
@@ -25,9 +29,9 @@ function renderFigures({ base, series, backlog, intervalMs, nowMs }) {
   const figures = {
     "Transactions/s": formatCount(computeMean(series.transactionRate)),
     "Messages/s": formatCount(computeMean(series.messageRate)),
-    "Open messages": formatCount(backlog),
+    "Open messages": formatCount(sampledMs.channels && backlog),
     "Finalized height": formatCount(base?.finalizedHeight),
-    "Finality lag": base ? formatDuration(base.headTimestampMs - base.finalizedTimestampMs) : "–",
+    "Finality lag": base ? formatDuration(base.headTimestampMs - base.finalizedTimestampMs + haltMs) : "–",
     Epoch: formatCount(base?.epoch),
     "Reorged blocks": formatCount(base?.droppedBlockCount),
   };
@@ -37,9 +41,10 @@ function renderFigures({ base, series, backlog, intervalMs, nowMs }) {
   );
 }
 
-function renderNodes({ nodes }) {
+function renderNodes(overview) {
+  const { nodes } = overview;
   const [unready, ready] = [nodes.filter(({ problem }) => problem), nodes.filter(({ problem }) => !problem)];
-  setChildren("node-count", `${ready.length} of ${nodes.length} ready`);
+  setChildren("node-count", `${ready.length} of ${nodes.length} ready${describeAge(overview, "nodes")}`);
   setChildren(
     "nodes",
     ...unready.map(({ name, problem }) => createElement("li", { class: "unready" }, `${name}: ${problem}`)),
@@ -47,7 +52,18 @@ function renderNodes({ nodes }) {
   );
 }
 
-function renderWaits({ channels, base }, getChainName) {
+/** Returns the text for an empty backlog, which is good news only if the data is current and complete. */
+function describeEmptyBacklog(overview) {
+  if (!overview.sampledMs.channels) return "Loading…";
+  const age = describeAge(overview, "channels");
+  if (age) return `No message was waiting${age}.`;
+  if (overview.stalls.length + overview.unfinalizedChainCount === 0 && !describeAge(overview, "nodes"))
+    return "Every sent message has its final outcome.";
+  return "No finalized message is waiting. Messages that are not final yet are not counted.";
+}
+
+function renderWaits(overview, getChainName) {
+  const { channels, base } = overview;
   const waiting = channels.filter((channel) => channel.backlog + channel.returnBacklog > 0);
   waiting.sort((left, right) => getOldestAgeMs(right, base) - getOldestAgeMs(left, base));
   const rows = waiting
@@ -60,16 +76,16 @@ function renderWaits({ channels, base }, getChainName) {
     ]);
   setChildren(
     "waits",
-    createTable(
-      ["Channel", "Undelivered", "Returns unpaid", "Oldest"],
-      rows,
-      "Every sent message has its final outcome.",
-    ),
+    createTable(["Channel", "Undelivered", "Returns unpaid", "Oldest"], rows, describeEmptyBacklog(overview)),
   );
 }
 
 export function renderOverview(overview, getChainName) {
   const { base, series, supply, events } = overview;
+  for (const [section, ids] of Object.entries(SECTION_ELEMENTS)) {
+    const isOld = describeAge(overview, section) !== "";
+    for (const id of ids) document.getElementById(id).classList.toggle("old", isOld);
+  }
   renderFigures(overview);
   renderNodes(overview);
   renderWaits(overview, getChainName);

@@ -1,14 +1,27 @@
 /** The explorer in headless Chromium. */
 
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
-import { numberToHex, parseEther } from "viem";
-import { interlaneActions } from "../src/index.js";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test, type TestContext } from "node:test";
+import { numberToHex, parseEther, type Hash } from "viem";
+import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
+import { interlaneActions, type NetworkFile, type SendParameters } from "../src/index.js";
 import { launchBrowser } from "./support/browser.js";
-import { startDevnet, waitUntil } from "./support/devnet.js";
+import { interlaneBinary, startDevnet, waitUntil } from "./support/devnet.js";
+import {
+  createProxy,
+  neverAnswer,
+  replaceEndpoints,
+  startLyingEndpoint,
+  type Answer,
+} from "./support/lying-endpoint.js";
+import { getResult } from "./support/rpc.js";
 import { createWallet, deployContract } from "./support/wallet.js";
 
-const { network, signalRole } = await startDevnet();
+const { directory, network, signalRole } = await startDevnet();
 const [source, shopWallet, rewardsWallet] = network.rollups.map((chain) => createWallet(network, chain));
 const wallet = source.extend(interlaneActions(network));
 const payment = { destination: "rollup-1", recipient: network.accounts[1].address, amount: parseEther("1.5") };
@@ -25,6 +38,34 @@ function waitForText(selector: string, hasText: string | RegExp) {
 async function submitSearch(query: string) {
   await page.fill("#query", query);
   await page.press("#query", "Enter");
+}
+
+const createAddress = () => privateKeyToAddress(generatePrivateKey());
+const sendPayment = async (parameters: Partial<SendParameters> = {}) =>
+  wallet.waitForMessageOutcome({ hash: await wallet.sendMessage({ ...payment, ...parameters }) });
+
+/** Pauses the first `count` nodes of `role` while `run` runs. */
+async function pauseNodes<T>(role: string, count: number, run: () => Promise<T>): Promise<T> {
+  const nodes = network.nodes.filter((node) => node.role === role).slice(0, count);
+  nodes.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
+  try {
+    return await run();
+  } finally {
+    nodes.forEach(({ pid }) => process.kill(pid, "SIGCONT"));
+  }
+}
+
+/** Starts another explorer, of `networkFile`, and opens its front page. */
+async function openExplorer(context: TestContext, networkFile: NetworkFile) {
+  const path = join(directory, "explorer-network.json");
+  writeFileSync(path, JSON.stringify({ ...networkFile, nodes: [] }));
+  const child = spawn(interlaneBinary, ["explorer", "--network", path, "--listen", "127.0.0.1:0"], {
+    stdio: ["ignore", "pipe", "ignore"],
+  });
+  context.after(() => child.kill("SIGKILL"));
+  const url = String(await once(child.stdout, "data")).match(/http\S+/)![0];
+  await page.goto(url);
+  return child;
 }
 
 test("the front page shows healthy nodes and the genesis supply", async () => {
@@ -100,6 +141,153 @@ test("search lists a wallet's messages, and shows other input as text", async ()
   await waitForText("#result", "actual: <b>bold</b>");
 });
 
+test("a hash that is searched before it executes is found once it has", async () => {
+  await pauseNodes("sequencer", Infinity, async () => {
+    const hash = await wallet.sendMessage(payment);
+    await submitSearch(wallet.account.address);
+    await waitForText("#result", "transactions on rollup-0 that are not final yet");
+    await submitSearch(hash);
+    await waitForText("#result", "do not pay again");
+  });
+  await waitForText(".status", "executed");
+  await waitForText(".timeline", "This outcome is final");
+});
+
+test("a return's hash shows its message, and a reverted send says that nothing was sent", async () => {
+  const message = await sendPayment({ payload: "0x01" });
+  const { returned } = await waitUntil("the return's step", async () => {
+    const status = await wallet.interlane.describeMessage(message);
+    return status?.returned ? status : null;
+  });
+  await submitSearch(returned!.transactionHash);
+  await waitForText(".fields", message.id);
+  await waitForText(".status", "returned");
+  await submitSearch(await source.sendTransaction({ to: network.gateway, data: "0x12345678", gas: 100_000n }));
+  await waitForText("#result", "failed on rollup-0, so nothing was sent");
+});
+
+test("an address lists an undelivered incoming payment, and follows it", async () => {
+  const recipient = createAddress();
+  await pauseNodes("relayer", Infinity, async () => {
+    await wallet.sendMessage({ ...payment, recipient });
+    await submitSearch(recipient);
+    await waitForText("#result tr", /from 0x.*1\.5 ETH.*sent/);
+    await page.click("#result tr a");
+    await waitForText(".waiting", /deliver it to rollup-1.*safe in escrow.*interlane status 0x\w+ --relay/);
+    await page.goBack();
+    await waitForText("#result tr", /sent/);
+  });
+  await waitForText("#result tr", /executed/);
+});
+
+test("an address with many payments offers the older ones, to concurrent searches too", async () => {
+  const recipient = createAddress();
+  const hashes: Hash[] = [];
+  while (hashes.length < 31) hashes.push(await wallet.sendMessage({ ...payment, recipient, amount: 1n }));
+  await wallet.waitForMessageOutcome({ hash: hashes[30] });
+  await submitSearch(recipient);
+  await page.click("text=Show older messages");
+  await waitUntil("31 rows", async () => (await page.locator("#result .status.executed").count()) === 31);
+  const searches = Array.from({ length: 24 }, () => fetch(`${network.explorerUrl}/api/search?query=${recipient}`));
+  assert.deepEqual(new Set((await Promise.all(searches)).map(({ status }) => status)), new Set([200]));
+});
+
+test("one lying endpoint can neither invent a payment nor hide one", async (context) => {
+  const [recipient, inventedId] = [createAddress(), generatePrivateKey()];
+  const [real, unrelated] = [await sendPayment({ recipient }), await sendPayment()];
+  const template = await getResult(network.rollups[0].rpcUrls[0], "interlane_getMessageStatus", unrelated.id);
+  const invented = { ...template, id: inventedId, status: "pending", content: { ...template.content, recipient } };
+  const lies: Record<string, Answer> = {
+    interlane_getMessageStatus: (_, [id]) => (id === inventedId ? invented : null),
+    interlane_getMessagesByTransaction: () => [invented],
+    interlane_getMessagesByWallet: () => ({ messages: [invented, template], nextCursor: null, earliestBlock: 1 }),
+    interlane_getOutcomeProof: () => null,
+    interlane_getTransactionProof: () => null,
+  };
+  const addLiar = async ({ rpcUrls }: NetworkFile["base"]) => [
+    await startLyingEndpoint(context, createProxy(rpcUrls[0], lies)),
+    ...rpcUrls.slice(1),
+  ];
+  await openExplorer(context, await replaceEndpoints(network, addLiar));
+  await submitSearch(inventedId);
+  await waitForText("#result", "No chain has a message or transaction");
+  await submitSearch(recipient);
+  await waitForText("#result tr", new RegExp(`${real.id.slice(0, 10)}.*executed`));
+  assert.equal(await page.locator("#result .status").count(), 1);
+});
+
+test("a hung or foreign endpoint is named without its password, and hides no payment", async (context) => {
+  const message = await sendPayment();
+  const hungUrl = (await startLyingEndpoint(context, neverAnswer)).replace("//", "//reader:secret%40word@");
+  const foreignUrl = await startLyingEndpoint(context, createProxy(network.rollups[2].rpcUrls[0]));
+  const getUrls = ({ name, rpcUrls }: NetworkFile["base"]) => [name === "rollup-0" ? foreignUrl : hungUrl, ...rpcUrls];
+  await openExplorer(context, await replaceEndpoints(network, getUrls));
+  await waitForText("#nodes .unready", `expected chain ${source.chain.id}`);
+  await waitForText("#nodes .unready", /^127\.0\.0\.1:\d+: no answer/);
+  assert.doesNotMatch(await (await fetch(`${page.url()}api/overview`)).text(), /secret/);
+  await submitSearch(message.id);
+  await waitForText(".status", "executed");
+});
+
+test("an unavailable chain moves no status back, and hides nothing on the others", async (context) => {
+  const [seen, unseen, other] = [
+    await sendPayment(),
+    await sendPayment(),
+    await sendPayment({ destination: "rollup-2" }),
+  ];
+  let isAvailable = true;
+  const addSwitch = async ({ name, rpcUrls }: NetworkFile["base"]) => {
+    const answer: Answer = (method, params) =>
+      isAvailable ? createProxy(rpcUrls[0])(method, params) : Promise.reject({ code: -32002, message: "not ready" });
+    return name === "rollup-1" ? [await startLyingEndpoint(context, answer)] : rpcUrls;
+  };
+  await openExplorer(context, await replaceEndpoints(network, addSwitch));
+  await submitSearch(seen.id);
+  await waitForText(".status", "executed");
+  isAvailable = false;
+  await page.reload();
+  assert.equal(await page.locator(".status").textContent(), "executed");
+  await waitForText("#errors", "No node of rollup-1 has been ready");
+  await submitSearch(wallet.account.address);
+  await waitForText("#result tr", new RegExp(`${other.id.slice(0, 10)}.*executed`));
+  await waitForText("#result", "No node of rollup-1 answers");
+  await submitSearch(generatePrivateKey());
+  await waitForText("#result", /search for this hash is incomplete.*No node of rollup-1 answers/);
+  await submitSearch(unseen.id);
+  await waitForText(".status", "outcome unknown");
+  isAvailable = true;
+  await waitForText(".status", "executed");
+});
+
+test("a frozen explorer shows the age of its data", async (context) => {
+  const child = await openExplorer(context, network);
+  await waitForText("#waits", "Every sent message has its final outcome");
+  child.kill("SIGSTOP");
+  await waitForText("#errors", /The explorer has not answered for [\d.]+ s/);
+  await waitForText("#node-count", /ready [\d.]+ s ago/);
+  await waitForText("#waits", /No message was waiting [\d.]+ s ago/);
+  child.kill("SIGCONT");
+  await page.locator("#errors").waitFor({ state: "hidden" });
+});
+
+test("a chain that cannot finalize and a halted base layer show as outages", async () => {
+  await page.goto(network.explorerUrl);
+  await pauseNodes("verifier", 2, async () => {
+    const hash = await wallet.sendMessage(payment);
+    await waitForText("#errors", /Blocks of rollup-0 have waited [\d.]+ s for finality/);
+    assert.doesNotMatch(await page.locator("#waits").innerText(), /Every sent message/);
+    await submitSearch(hash);
+    await waitForText(".waiting", "can still be revoked");
+  });
+  await waitForText(".status", "executed");
+  await page.click("h1 a");
+  await pauseNodes("base", 2, async () => {
+    await waitForText("#errors", /The base layer has finalized nothing for [\d.]+ s/);
+    await waitForText("#figures div", /Finality lag[\d.]+ s/);
+  });
+  await page.locator("#errors").waitFor({ state: "hidden" });
+});
+
 test("a change of the leading sequencer shows as a new epoch", async () => {
   await page.goto(network.explorerUrl);
   await waitForText("#leader", "Leader");
@@ -122,5 +310,8 @@ test("the page fits a phone, and no script has failed", async () => {
   await page.goto(network.explorerUrl);
   await waitForText("#supply tr", "ETH");
   assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 390);
+  await submitSearch(wallet.account.address);
+  const badge = (await page.locator("#result .status").first().boundingBox())!;
+  assert.ok(badge.x + badge.width <= 390, `the status ends at ${badge.x + badge.width} px`);
   assert.deepEqual(pageErrors, []);
 });

@@ -1,0 +1,131 @@
+//! Follows proved messages. A proved status is irrevocable, so the latest one outlives any outage or lagging node.
+
+use interlane_api::{InterlaneApiClient, MessageStatus, Status};
+use interlane_client::ClientError;
+use interlane_primitives::{ChainId, MessageId};
+use jsonrpsee::http_client::HttpClient;
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::unsync::Cache;
+use serde::Serialize;
+
+use crate::Explorer;
+use crate::proofs::StepProofs;
+
+const CACHE_BYTES: u64 = 64 << 20;
+/// An upper estimate for a message without a payload, with its three proofs.
+const ENTRY_BYTES: u64 = 16 << 10;
+
+/// A message's source chain and id.
+pub(crate) type MessageKey = (ChainId, MessageId);
+
+#[derive(Clone, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct TrackedMessage {
+    #[serde(flatten)]
+    pub message: MessageStatus,
+    /// The chain that could have a later step, and gave no answer. The status is then only a lower bound.
+    pub unavailable_chain: Option<ChainId>,
+    #[serde(skip)]
+    pub proofs: StepProofs,
+}
+
+impl From<MessageStatus> for TrackedMessage {
+    fn from(message: MessageStatus) -> Self {
+        Self { message, unavailable_chain: None, proofs: StepProofs::default() }
+    }
+}
+
+#[derive(Clone)]
+struct SizeEstimate;
+
+impl Weighter<MessageId, TrackedMessage> for SizeEstimate {
+    fn weight(&self, _: &MessageId, tracked: &TrackedMessage) -> u64 {
+        // The payload is also in the hexadecimal proof of the queued step.
+        ENTRY_BYTES + 3 * tracked.message.content.as_ref().map_or(0, |content| content.payload.len() as u64)
+    }
+}
+
+/// The latest proved status of recently shown messages.
+pub(crate) struct ProvedMessages(Mutex<Cache<MessageId, TrackedMessage, SizeEstimate>>);
+
+impl Default for ProvedMessages {
+    fn default() -> Self {
+        Self(Mutex::new(Cache::with_weighter((CACHE_BYTES / ENTRY_BYTES) as usize, CACHE_BYTES, SizeEstimate)))
+    }
+}
+
+impl ProvedMessages {
+    pub fn get(&self, id: MessageId) -> Option<TrackedMessage> {
+        self.0.lock().get(&id).cloned()
+    }
+
+    /// Stores `tracked`, unless a later status is stored. Returns the stored entry.
+    fn advance_status(&self, mut tracked: TrackedMessage) -> TrackedMessage {
+        let mut cache = self.0.lock();
+        if let Some(known) = cache.get(&tracked.message.id) {
+            if known.message.status > tracked.message.status {
+                return known.clone();
+            }
+            for (proof, known_proof) in tracked.proofs.iter_mut().zip(&known.proofs) {
+                *proof = proof.take().or_else(|| known_proof.clone());
+            }
+        }
+        cache.insert(tracked.message.id, tracked.clone());
+        tracked
+    }
+}
+
+/// Returns whether nodes can add nothing to `message`.
+fn is_complete(message: &MessageStatus) -> bool {
+    let has_last_step = message.status == Status::Executed || message.returned.is_some();
+    message.status.is_terminal() && message.queued.is_some() && message.delivered.is_some() && has_last_step
+}
+
+impl Explorer {
+    /// Returns the latest proved status of a message, or `None` if its source has not finalized it.
+    pub(crate) async fn track_message(&self, (source, id): MessageKey) -> Result<Option<TrackedMessage>, ClientError> {
+        let known = self.proved_messages.get(id).filter(|known| known.message.source == source);
+        if known.as_ref().is_some_and(|known| is_complete(&known.message)) {
+            return Ok(known);
+        }
+        let (mut tracked, is_source_available) = match (self.client.get_message(source, id).await, known) {
+            (Ok(Some(message)), _) => (self.proved_messages.advance_status(message.into()), true),
+            (_, Some(known)) => (known, false),
+            (result, None) => return result.map(|_| None),
+        };
+        tracked.unavailable_chain = match tracked.message.status {
+            Status::Sent => match self.is_delivered(&tracked.message).await {
+                Ok(false) => None,
+                // The delivery was finalized just now, or the destination has just come back.
+                Ok(true) => match self.client.get_message(source, id).await {
+                    Ok(Some(message)) if message.status > Status::Sent => {
+                        return Ok(Some(self.proved_messages.advance_status(message.into())));
+                    }
+                    _ => Some(if is_source_available { tracked.message.destination } else { source }),
+                },
+                Err(_) => Some(tracked.message.destination),
+            },
+            Status::Reverted | Status::Expired => (!is_source_available).then_some(source),
+            _ => None,
+        };
+        Ok(Some(tracked))
+    }
+
+    /// Returns the proofs of the steps of `tracked`, and keeps them for later searches.
+    pub(crate) async fn list_proofs(&self, tracked: &TrackedMessage) -> StepProofs {
+        let mut proved = TrackedMessage { unavailable_chain: None, ..tracked.clone() };
+        self.add_proofs(&tracked.message, &mut proved.proofs).await;
+        self.proved_messages.advance_status(proved.clone());
+        proved.proofs
+    }
+
+    async fn is_delivered(&self, message: &MessageStatus) -> Result<bool, ClientError> {
+        let &MessageStatus { source, destination, nonce, .. } = message;
+        let request = |rpc: HttpClient| async move {
+            let Some(proof) = rpc.get_outcome_proof(source, nonce).await? else { return Ok(None) };
+            Ok(Some(self.verifier.verify_outcome(source, destination, nonce, proof.0)?))
+        };
+        Ok(self.client.query_nodes(destination, request).await?.is_some())
+    }
+}

@@ -1,0 +1,188 @@
+//! Lists the messages that a wallet sent or is sent. Nodes only nominate them, and each is then proved.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use alloy_primitives::U64;
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream};
+use interlane_api::{InterlaneApiClient, MessagePage, MessageStatus, PageRequest};
+use interlane_client::{ChannelSummary, ClientError};
+use interlane_primitives::{Address, ChainId, QueueEntries, QueueId, QueueKind};
+use jsonrpsee::core::client::ClientT;
+use jsonrpsee::http_client::HttpClient;
+use serde::Serialize;
+use tokio::time::timeout;
+
+use crate::Explorer;
+use crate::search::{MAX_CONCURRENT_LOOKUPS, SearchResult};
+use crate::tracking::MessageKey;
+
+/// The largest page that a node serves.
+const MAX_PAGE_SIZE: usize = 100;
+/// A recipient is indexed only on delivery. Before that, this many channels' backlogs are read up to this length.
+const MAX_SCANNED_CHANNELS: usize = 16;
+const MAX_SCANNED_MESSAGES: u64 = 256;
+const SCAN_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct WalletSummary {
+    address: Address,
+    has_older_messages: bool,
+    /// The `limit` that lists more of them, unless the maximum has been reached.
+    next_limit: Option<usize>,
+    /// Whether every undelivered message was examined.
+    is_backlog_scanned: bool,
+    /// The chains on which some node reports transactions of the wallet that are not final.
+    pending_chains: BTreeSet<ChainId>,
+}
+
+/// What one endpoint reports about a wallet.
+struct WalletReport {
+    page: MessagePage,
+    has_pending_transactions: bool,
+}
+
+async fn fetch_report(rpc: HttpClient, wallet: Address, limit: usize) -> Result<WalletReport, ClientError> {
+    let pending_nonce: U64 = rpc.request("eth_getTransactionCount", (wallet, "pending")).await?;
+    let finalized_nonce: U64 = rpc.request("eth_getTransactionCount", (wallet, "latest")).await?;
+    let mut page = MessagePage { messages: Vec::new(), next_cursor: None, earliest_block: 1 };
+    for start in (0..limit).step_by(MAX_PAGE_SIZE) {
+        let size = MAX_PAGE_SIZE.min(limit - start);
+        let request = PageRequest { cursor: page.next_cursor, limit: Some(size) };
+        let next_page = rpc.get_messages_by_wallet(wallet, Some(request)).await?;
+        page.messages.extend(next_page.messages.into_iter().take(size));
+        (page.next_cursor, page.earliest_block) = (next_page.next_cursor, next_page.earliest_block);
+        if page.next_cursor.is_none() {
+            break;
+        }
+    }
+    Ok(WalletReport { page, has_pending_transactions: pending_nonce > finalized_nonce })
+}
+
+fn get_timestamp_ms(message: &MessageStatus) -> u64 {
+    message.queued.as_ref().or(message.delivered.as_ref()).map_or(0, |step| step.timestamp_ms)
+}
+
+/// Returns the newest `limit` messages that several endpoints list, then the newest `limit` that only one lists.
+/// A message is dated by its second latest report, so one endpoint can neither hide it nor displace it.
+fn select_newest(timestamps: BTreeMap<MessageKey, Vec<u64>>, limit: usize) -> Vec<MessageKey> {
+    let (mut shared, mut single) = (Vec::new(), Vec::new());
+    for (key, mut reported) in timestamps {
+        reported.sort_unstable();
+        match reported[..] {
+            [.., timestamp_ms, _] => shared.push((Reverse(timestamp_ms), key)),
+            [timestamp_ms] => single.push((Reverse(timestamp_ms), key)),
+            [] => {}
+        }
+    }
+    shared.sort_unstable();
+    single.sort_unstable();
+    shared.into_iter().take(limit).chain(single.into_iter().take(limit)).map(|(_, key)| key).collect()
+}
+
+impl Explorer {
+    /// Returns the newest `limit` messages of `wallet`, and those on their way to it.
+    pub(crate) async fn find_wallet(&self, wallet: Address, limit: usize, next_limit: usize) -> SearchResult {
+        // The backlogs are read first, so that a message that is delivered meanwhile is found in either place.
+        let scan = timeout(SCAN_TIMEOUT, self.scan_backlogs(wallet)).await;
+        let (mut keys, is_backlog_scanned) = scan.ok().flatten().unwrap_or_default();
+        keys.truncate(limit);
+        let fetch_reports = |chain| {
+            let reports = self.collect_answers(chain, move |rpc| fetch_report(rpc, wallet, limit));
+            reports.map(move |reports| (chain, reports)).boxed()
+        };
+        let requests: Vec<_> = self.list_chains().into_iter().map(fetch_reports).collect();
+        let answers: Vec<_> = stream::iter(requests).buffer_unordered(MAX_CONCURRENT_LOOKUPS).collect().await;
+
+        let mut result = SearchResult::default();
+        let (mut timestamps, mut pending_chains) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        let mut has_older_messages = false;
+        for (chain, reports) in answers {
+            let reports = reports.inspect_err(|error| result.record_failure(chain, error)).unwrap_or_default();
+            // One complete list is not enough, because it may be the false one.
+            let complete_count = reports.iter().filter(|report| report.page.earliest_block <= 1).count();
+            if complete_count < reports.len().min(2) {
+                result.pruned_chains.insert(chain);
+            }
+            for WalletReport { page, has_pending_transactions } in reports {
+                pending_chains.extend(has_pending_transactions.then_some(chain));
+                has_older_messages |= page.next_cursor.is_some();
+                let listed =
+                    page.messages.iter().map(|message| ((message.source, message.id), get_timestamp_ms(message)));
+                for (key, timestamp_ms) in listed.collect::<BTreeMap<_, _>>() {
+                    timestamps.entry(key).or_default().push(timestamp_ms);
+                }
+            }
+        }
+        let listed_count = timestamps.len();
+        let newest = select_newest(timestamps, limit);
+        has_older_messages |= newest.len() < listed_count;
+        keys.retain(|key| !newest.contains(key));
+        keys.extend(newest);
+
+        for ((source, _), tracked) in self.track_messages(keys).await {
+            match tracked {
+                Ok(tracked) => result.messages.extend(tracked.filter(|tracked| {
+                    let content = tracked.message.content.as_ref();
+                    content.is_some_and(|content| [content.sender, content.recipient].contains(&wallet))
+                })),
+                Err(error) if self.client.network().find_chain(source).is_some() => {
+                    result.record_failure(source, &error)
+                }
+                Err(_) => {}
+            }
+        }
+        result.messages.sort_by_key(|tracked| Reverse((get_timestamp_ms(&tracked.message), tracked.message.nonce)));
+        let next_limit = (has_older_messages && next_limit > limit).then_some(next_limit);
+        result.wallet =
+            Some(WalletSummary { address: wallet, has_older_messages, next_limit, is_backlog_scanned, pending_chains });
+        result
+    }
+
+    /// Returns the undelivered messages to `recipient`, and whether the scan covered every backlog.
+    async fn scan_backlogs(&self, recipient: Address) -> Option<(Vec<MessageKey>, bool)> {
+        let mut channels = self.client.list_channels().await.ok()?;
+        channels.retain(|channel| channel.backlog > 0);
+        channels.sort_by_key(|channel| Reverse(channel.backlog));
+        let scans = channels.iter().take(MAX_SCANNED_CHANNELS).map(|&channel| self.scan_backlog(channel, recipient));
+        let (mut keys, mut is_complete) = (Vec::new(), channels.len() <= MAX_SCANNED_CHANNELS);
+        for scan in join_all(scans.collect::<Vec<_>>()).await {
+            let (channel_keys, is_channel_complete) = scan.unwrap_or_default();
+            keys.extend(channel_keys);
+            is_complete &= is_channel_complete;
+        }
+        Some((keys, is_complete))
+    }
+
+    async fn scan_backlog(&self, channel: ChannelSummary, recipient: Address) -> Option<(Vec<MessageKey>, bool)> {
+        let ChannelSummary { source, destination, sent, backlog, .. } = channel;
+        let queue = QueueId { producer: source, consumer: destination, kind: QueueKind::Messages };
+        let (start, count) = (sent - backlog, backlog.min(MAX_SCANNED_MESSAGES));
+        let request = |rpc: HttpClient| async move {
+            let proof = rpc.get_delivery_proof(destination, QueueKind::Messages, start, count).await?.0;
+            Ok(Some(self.verifier.verify_delivery(queue, proof)?).filter(|proven| proven.delivery().start == start))
+        };
+        let proven = self.client.query_nodes(source, request).await.ok()??;
+        let QueueEntries::Messages(messages) = &proven.delivery().entries else { return None };
+        let incoming = messages.iter().zip(proven.leaves()).filter(|(message, _)| message.recipient == recipient);
+        Some((incoming.map(|(_, &id)| (source, id)).collect(), messages.len() as u64 >= backlog))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interlane_primitives::Hash;
+
+    use super::*;
+
+    #[test]
+    fn one_endpoint_can_neither_hide_nor_displace_a_message() {
+        let create_key = |byte| (ChainId(1), Hash::repeat_byte(byte));
+        let reports = [(1, vec![10, 10, 99]), (2, vec![20, 20, 0]), (3, vec![98]), (4, vec![97])];
+        let timestamps = reports.into_iter().map(|(byte, reported)| (create_key(byte), reported)).collect();
+        assert_eq!(select_newest(timestamps, 1), [create_key(2), create_key(3)]);
+    }
+}
