@@ -1,7 +1,6 @@
 /** The actions that extend a viem wallet client. */
 
 import {
-  createClient,
   zeroAddress,
   type Account,
   type Address,
@@ -11,17 +10,16 @@ import {
   type Hex,
   type Transport,
 } from "viem";
-import { estimateContractGas, getGasPrice, writeContract } from "viem/actions";
-import { gatewayAbi, gatewayAddress } from "./abi.js";
-import { InterlaneClient, type ClientOptions, type WaitOptions } from "./client.js";
-import {
-  createTransport,
-  findChainEntry,
-  getChain,
-  getFinalityWaitMs,
-  type ChainSelector,
-  type NetworkFile,
-} from "./network.js";
+import { gatewayAddress } from "./abi.js";
+import { InterlaneClient, listSentMessages, type ClientOptions } from "./client.js";
+import type { SentMessage } from "./light-client.js";
+import { findChainEntry, getFinalityWaitMs, type ChainSelector, type NetworkFile } from "./network.js";
+import { checkPayment, type Payment } from "./payment.js";
+import type { WaitOptions } from "./polling.js";
+import { PaymentSender, type GatewayCall, type SendOptions } from "./sender.js";
+import { parseAddress } from "./text.js";
+
+export type { SendOptions };
 
 export interface SendParameters {
   /** The base ledger makes a withdrawal. A send from the base ledger is a deposit. */
@@ -48,6 +46,9 @@ export interface MessageQuote {
   minLatencyMs: number;
 }
 
+/** `tooLate` means that the payment was finalized first. It sent `messages`, or none if it reverted. */
+export type CancelResult = { status: "cancelled" } | { status: "tooLate"; hash: Hash; messages: SentMessage[] };
+
 const DEFAULT_CALL_GAS = 500_000n;
 const HOUR_MS = 3_600_000;
 
@@ -56,61 +57,75 @@ export function interlaneActions(network: NetworkFile, options?: ClientOptions) 
   const interlane = new InterlaneClient(network, options);
   const finalityWaitMs = getFinalityWaitMs(network.genesis);
 
-  async function buildSendCall({ destination, recipient, amount = 0n, payload = "0x", ...optional }: SendParameters) {
+  async function buildSendCall({
+    destination,
+    amount = 0n,
+    payload = "0x",
+    ...optional
+  }: SendParameters): Promise<GatewayCall> {
     const destinationId = BigInt(findChainEntry(network, destination).chainId);
     const asset = (await interlane.resolveAsset(optional.asset ?? zeroAddress)).address;
+    const recipient = parseAddress("recipient", optional.recipient);
+    const unspendable = [zeroAddress, gatewayAddress, asset, ...network.assets.map(({ address }) => address)];
+    if (unspendable.some((address) => address.toLowerCase() === recipient.toLowerCase())) {
+      throw new RangeError(
+        `invalid recipient ${recipient}: nobody can spend from zero, the gateway or an asset's address`,
+      );
+    }
     const deadlineMs = BigInt(optional.deadlineMs ?? Date.now() + HOUR_MS + 100 * finalityWaitMs);
     const gasLimit = optional.gasLimit ?? (payload === "0x" ? 0n : DEFAULT_CALL_GAS);
     const args = [destinationId, recipient, asset, amount, deadlineMs, gasLimit, payload] as const;
-    const value = asset === zeroAddress ? amount : 0n;
-    return { abi: gatewayAbi, address: gatewayAddress, functionName: "send", args, value } as const;
+    return { functionName: "send", args, value: asset === zeroAddress ? amount : 0n };
   }
 
-  return (client: Client<Transport, Chain, Account>) => ({
-    /** Verified reads and relaying, on every chain of the network. */
-    interlane,
+  return (client: Client<Transport, Chain, Account>) => {
+    const createSender = (chainId: number) => new PaymentSender(client, interlane, chainId);
+    return {
+      /** Verified reads and relaying, on every chain of the network. */
+      interlane,
 
-    /** Simulates a send, and throws the gateway's error if it would be refused. */
-    async quoteMessage(parameters: SendParameters): Promise<MessageQuote> {
-      const call = await buildSendCall(parameters);
-      const [gas, gasPrice] = await Promise.all([
-        estimateContractGas(client, { ...call, account: client.account.address }),
-        getGasPrice(client),
-      ]);
-      return { gas, fee: gas * gasPrice, deadlineMs: call.args[4], minLatencyMs: 2 * finalityWaitMs };
-    },
+      /** Simulates a send, and throws the gateway's error if it would be refused. */
+      async quoteMessage(parameters: SendParameters): Promise<MessageQuote> {
+        const call = await buildSendCall(parameters);
+        const { gas, maxFeePerGas } = await createSender(client.chain.id).prepareCall(call);
+        return { gas, fee: gas * maxFeePerGas, deadlineMs: call.args[4]!, minLatencyMs: 2 * finalityWaitMs };
+      },
 
-    /** Sends a payment or call from the client's chain, and returns the transaction's hash. */
-    async sendMessage(parameters: SendParameters): Promise<Hash> {
-      return writeContract(client, await buildSendCall(parameters));
-    },
+      /**
+       * Sends a payment or call from the client's chain, and returns the transaction's hash once nodes have admitted
+       * it. After any error but `PaymentUnresolvedError`, nothing was sent and nothing can execute later.
+       */
+      async sendMessage(parameters: SendParameters & SendOptions): Promise<Hash> {
+        return createSender(client.chain.id).sendCall(await buildSendCall(parameters), parameters);
+      },
 
-    /** Waits for the proved outcome of the one message that the transaction with `hash` sent. */
-    async waitForMessageOutcome({ hash, ...waitOptions }: { hash: Hash } & WaitOptions) {
-      const messages = await interlane.waitForMessages({ chain: client.chain.id, hash, ...waitOptions });
-      if (messages.length !== 1) {
-        throw new RangeError(`transaction ${hash} sent ${messages.length} messages, expected 1; use waitForMessages`);
-      }
-      return { ...messages[0], status: await interlane.waitForOutcome(messages[0], waitOptions) };
-    },
+      /** Waits for the proved outcome of the one message that the transaction with `hash` sent. */
+      async waitForMessageOutcome({ hash, ...waitOptions }: { hash: Hash } & WaitOptions) {
+        const messages = await interlane.waitForMessages({ chain: client.chain.id, hash, ...waitOptions });
+        if (messages.length !== 1) {
+          throw new RangeError(`transaction ${hash} sent ${messages.length} messages, expected 1; use waitForMessages`);
+        }
+        return { ...messages[0], status: await interlane.waitForOutcome(messages[0], waitOptions) };
+      },
 
-    /**
-     * Forces a signed transaction into the client's chain, bypassing its operator and the sequencers. The client's
-     * account pays on the base ledger. Returns the hash of the ledger transaction.
-     */
-    async forceTransaction({ serializedTransaction }: { serializedTransaction: Hex }): Promise<Hash> {
-      const { chainId } = network.base;
-      // An injected wallet holds the key behind its own transport, and must have switched to the base ledger.
-      const signer =
-        client.account.type === "json-rpc" ? client : createClient({ transport: createTransport(network, chainId) });
-      return writeContract(signer as Client, {
-        account: client.account,
-        chain: getChain(network, chainId),
-        abi: gatewayAbi,
-        address: gatewayAddress,
-        functionName: "forceTransaction",
-        args: [BigInt(client.chain.id), serializedTransaction],
-      });
-    },
-  });
+      /** Spends the nonce of `payment` on an empty transaction, and waits until one of the two is final. */
+      async cancelPayment(payment: Payment, options: WaitOptions = {}): Promise<CancelResult> {
+        await checkPayment(payment, interlane.lightClient.networkId);
+        const receipt = await createSender(payment.chainId).cancelPayment(payment, options);
+        if (!receipt) return { status: "cancelled" };
+        return { status: "tooLate", hash: receipt.hash, messages: listSentMessages(payment.chainId, receipt) };
+      },
+
+      /**
+       * Forces a signed transaction into the client's chain, bypassing its operator and the sequencers. The client's
+       * account pays on the base ledger. Returns the hash of the ledger transaction.
+       */
+      async forceTransaction({
+        serializedTransaction,
+        ...options
+      }: { serializedTransaction: Hex } & WaitOptions): Promise<Hash> {
+        return createSender(client.chain.id).forceTransaction(serializedTransaction, options);
+      },
+    };
+  };
 }

@@ -1,35 +1,35 @@
 /** Verified reads, waits and relaying. None of them needs a key. */
 
-import {
-  bytesToHex,
-  getAddress,
-  isAddress,
-  parseEventLogs,
-  zeroAddress,
-  type Address,
-  type Hash,
-  type Hex,
-  type Log,
-} from "viem";
+import { bytesToHex, parseEventLogs, zeroAddress, type Address, type Hash, type Hex, type Log } from "viem";
 import { gatewayAbi, gatewayAddress } from "./abi.js";
+import { BoundedMap } from "./bounded-map.js";
 import { deliveryCoder } from "./encoding.js";
-import { Endpoints, pollUntilFound } from "./endpoints.js";
+import { Endpoints } from "./endpoints.js";
 import { checkCondition, checkEqual, TransactionRevertedError } from "./errors.js";
 import { LightClient, type SentMessage } from "./light-client.js";
 import { findChainEntry, getFinalityWaitMs, type ChainSelector, type Genesis, type NetworkFile } from "./network.js";
-import { isFinal, mergeStatuses, type FinalStatus, type MessageStatus, type Status } from "./status.js";
+import { checkPayment, type Payment } from "./payment.js";
+import { getTimeoutMs, pollUntilFound, type WaitOptions } from "./polling.js";
+import { PaymentResolver, type Receipt } from "./resolver.js";
+import {
+  isFinal,
+  mergeReports,
+  selectLaterStatus,
+  type FinalStatus,
+  type MessageStatus,
+  type Status,
+} from "./status.js";
+import { escapeText, parseAddress, parseHash } from "./text.js";
+
+const MAX_REMEMBERED_STATUSES = 10_000;
+
+type AssetList = Genesis["registry"]["assets"];
 
 export interface ClientOptions {
-  /** How long one endpoint may take before the next is asked. Default: 5 seconds. */
+  /** When a request to one endpoint fails. The next endpoint is asked much sooner. Default: 5 seconds. */
   requestTimeoutMs?: number;
   /** How old, by the local clock, the header of a balance proof may be. Default: 1 minute plus 8 finality waits. */
   maxProofAgeMs?: number;
-}
-
-export interface WaitOptions {
-  /** Default: 3 minutes plus 20 finality waits. */
-  timeoutMs?: number;
-  signal?: AbortSignal;
 }
 
 /** The queue entries `start..end` that were submitted. */
@@ -39,12 +39,28 @@ export interface RelayResult {
   end: number;
 }
 
+/** Returns the messages that the transaction with `receipt` sent from `source`. */
+export function listSentMessages(source: number, receipt: Receipt): SentMessage[] {
+  const logs = receipt.logs.filter(({ address }) => address === gatewayAddress) as Log[];
+  return parseEventLogs({ abi: gatewayAbi, eventName: "MessageQueued", logs }).map(({ args }) => ({
+    id: args.messageId,
+    source,
+    destination: Number(args.destination),
+    nonce: Number(args.nonce),
+  }));
+}
+
+function requireSentMessages(source: number, receipt: Receipt): SentMessage[] {
+  if (receipt.isSuccess) return listSentMessages(source, receipt);
+  throw new TransactionRevertedError(`transaction ${receipt.hash} reverted on chain ${source}, so nothing was sent`);
+}
+
 /** A client of a whole network. It trusts the genesis and no endpoint. */
 export class InterlaneClient {
   readonly lightClient: LightClient;
-  readonly #endpoints = new Map<number, Endpoints>();
+  readonly #provedStatuses = new BoundedMap<Hash, Status>(MAX_REMEMBERED_STATUSES);
   readonly #finalityWaitMs: number;
-  #assets: Genesis["registry"]["assets"];
+  #assets: AssetList;
 
   constructor(
     readonly network: NetworkFile,
@@ -55,37 +71,32 @@ export class InterlaneClient {
     this.#assets = network.genesis.registry.assets;
   }
 
-  /** Returns the index and address of the asset with the address or the unique symbol `asset`. */
+  /** Returns the index and address of the asset with the address or symbol `asset`. Case matters if it decides. */
   async resolveAsset(asset: string): Promise<{ index: number; address: Address }> {
-    const text = asset.trim().toLowerCase();
-    const findAssets = (assets: Genesis["registry"]["assets"]) => {
-      const field = isAddress(text) ? "address" : "symbol";
-      const matches = assets.filter((spec) => spec[field].toLowerCase() === text);
-      if (matches.length === 0) return null;
-      this.#assets = assets;
-      return matches.map((spec) => ({ index: assets.indexOf(spec), address: spec.address }));
-    };
-    const found =
-      findAssets(this.#assets) ??
-      (await this.#requestProof(this.network.base.chainId, "getRegistryProof", [], (proof) =>
-        findAssets(this.lightClient.verifyRegistry(proof).assets),
-      ));
-    if (!found) throw new RangeError(`unknown asset ${asset}`);
-    if (found.length > 1) {
-      const addresses = found.map(({ address }) => address).join(" or ");
-      throw new RangeError(`several assets have the symbol ${asset}; use ${addresses}`);
+    const text = asset.trim();
+    const address = /^0x[\da-f]{40}$/i.test(text) ? parseAddress("asset", text).toLowerCase() : null;
+    const isExact = (spec: AssetList[number]) =>
+      address ? spec.address.toLowerCase() === address : spec.symbol === text;
+    // An asset that was added later may be the exact match.
+    if (!this.#assets.some(isExact)) await this.#refreshAssets();
+    const isSimilar = (spec: AssetList[number]) => !address && spec.symbol.toLowerCase() === text.toLowerCase();
+    const matches = this.#assets.filter(this.#assets.some(isExact) ? isExact : isSimilar);
+    if (matches.length === 0) throw new RangeError(`unknown asset ${escapeText(asset)}`);
+    if (matches.length > 1) {
+      const addresses = matches.map((spec) => spec.address).join(" or ");
+      throw new RangeError(`several assets have the symbol ${escapeText(asset)}; use ${addresses}`);
     }
-    return found[0];
+    return { index: this.#assets.indexOf(matches[0]), address: matches[0].address };
   }
 
   /** Returns the proved finalized balance of `address`, which reflects every outcome that this client has proved. */
   async getBalance(parameters: { chain: ChainSelector; address: Address; asset?: string }): Promise<bigint> {
     const endpoints = this.#getEndpoints(parameters.chain);
-    const holder = getAddress(parameters.address);
+    const holder = parseAddress("address", parameters.address);
     const asset = await this.resolveAsset(parameters.asset ?? zeroAddress);
     const minBlockNumber = this.lightClient.getNewestBlockNumber(endpoints.entry.chainId);
     const maxAgeMs = this.options.maxProofAgeMs ?? 60_000 + 8 * this.#finalityWaitMs;
-    return endpoints.request("interlane_getBalanceProof", [holder, asset.address], (proof: Hex) => {
+    const verify = (proof: Hex) => {
       const { balance, blockNumber, header } = this.lightClient.verifyBalance(
         proof,
         endpoints.entry.chainId,
@@ -95,45 +106,49 @@ export class InterlaneClient {
       const ageMs = Date.now() - Number(header.timestampMs);
       checkCondition(ageMs <= maxAgeMs, `the proof is ${ageMs} ms old by the local clock, maximum ${maxAgeMs}`);
       checkCondition(blockNumber >= minBlockNumber, `the proof is of block ${blockNumber}, minimum ${minBlockNumber}`);
-      return balance;
-    });
+      return { balance, blockNumber };
+    };
+    // One endpoint can prove an old balance.
+    const answers = await endpoints.fetchVerified("interlane_getBalanceProof", [holder, asset.address], verify, 2);
+    return answers.sort((left, right) => Number(right.blockNumber - left.blockNumber))[0].balance;
   }
 
-  /** Waits until the transaction with `hash` is proved final on `chain`, and returns the messages that it sent. */
+  /**
+   * Waits until the transaction with `hash` is proved final on `chain`, and returns the messages that it sent. A
+   * payment that `sendMessage` made in this process is resumed meanwhile.
+   */
   async waitForMessages({
     chain,
     hash,
     ...options
   }: { chain: ChainSelector; hash: Hash } & WaitOptions): Promise<SentMessage[]> {
-    const source = findChainEntry(this.network, chain).chainId;
-    const receipt = await pollUntilFound(
-      () =>
-        this.#requestProof(source, "getTransactionProof", [hash], (proof) =>
-          this.lightClient.verifyTransaction(proof, source, hash),
-        ),
-      {
-        subject: `receipt of transaction ${hash}`,
-        intervalMs: Math.max(100, this.#finalityWaitMs / 10),
-        ...this.#addDefaults(options),
-      },
-    );
-    if (!receipt.isSuccess) throw new TransactionRevertedError(`transaction ${hash} reverted on chain ${source}`);
-    const logs = receipt.logs.filter(({ address }) => address === gatewayAddress) as Log[];
-    return parseEventLogs({ abi: gatewayAbi, eventName: "MessageQueued", logs }).map(({ args }) => ({
-      id: args.messageId,
-      source,
-      destination: Number(args.destination),
-      nonce: Number(args.nonce),
-    }));
+    const resolver = this.#getResolver(chain);
+    return requireSentMessages(resolver.chainId, await resolver.waitForReceipt(parseHash(hash), options));
   }
 
-  /** Returns the latest stage of `message` that an endpoint proves. `message` comes from `waitForMessages`. */
+  /** Returns the payment with `hash`, if this process signed it or a node has its transaction. */
+  async findPayment({ chain, hash }: { chain: ChainSelector; hash: Hash }): Promise<Payment | null> {
+    return this.#getResolver(chain).findPayment(parseHash(hash));
+  }
+
+  /**
+   * Submits the bytes of `payment` again until it is final, and returns the messages that it sent. It signs nothing, so
+   * it never pays twice. Throws `PaymentReplacedError`, `TransactionRevertedError` or `PaymentUnresolvedError`.
+   */
+  async resumePayment(payment: Payment, options: WaitOptions = {}): Promise<SentMessage[]> {
+    await checkPayment(payment, this.lightClient.networkId);
+    return requireSentMessages(
+      payment.chainId,
+      await this.#getResolver(payment.chainId).resumePayment(payment, options),
+    );
+  }
+
+  /** Returns the latest stage of `message` that has been proved to this client. `message` comes from `waitForMessages`. */
   async getOutcome(message: SentMessage): Promise<Status> {
-    const outcome = await this.#getDestinationOutcome(message);
-    if (!outcome || outcome.status === "executed") return outcome?.status ?? "sent";
-    const consumedCount = await this.#getConsumedCount(message.source, message.destination, "returns");
-    if (consumedCount <= outcome.returnIndex) return outcome.status;
-    return outcome.status === "expired" ? "refunded" : "returned";
+    const getKnownStatus = () => this.#provedStatuses.get(message.id) ?? "sent";
+    const status = isFinal(getKnownStatus()) ? getKnownStatus() : await this.#fetchOutcome(message);
+    this.#provedStatuses.set(message.id, selectLaterStatus(status, getKnownStatus()));
+    return getKnownStatus();
   }
 
   /** Waits, by subscription, until `message` is proved to have executed or its value is proved to be back. */
@@ -143,25 +158,37 @@ export class InterlaneClient {
       return isFinal(status) ? status : null;
     };
     return pollUntilFound(readFinalStatus, {
-      subject: `final outcome of message ${message.id}`,
+      subject: `final outcome of message ${message.id}, which has been sent,`,
       intervalMs: Math.max(1000, this.#finalityWaitMs / 2),
       subscribe: (onUpdate) =>
-        [message.source, message.destination]
-          .map((chain) => this.#getEndpoints(chain))
-          .map((endpoints) => endpoints.watchMessage(message.id, onUpdate)),
-      ...this.#addDefaults(options),
+        [message.source, message.destination].flatMap((chain) =>
+          this.#getEndpoints(chain).watchMessage(message.id, onUpdate),
+        ),
+      timeoutMs: getTimeoutMs(options, this.#finalityWaitMs),
+      signal: options.signal,
     });
   }
 
-  /** Returns the nodes' own account of `message`: what it waits for, its revert reason and its follow-on messages. It is not proved. */
-  async describeMessage({ id, source, destination }: SentMessage): Promise<MessageStatus | null> {
-    const requestStatus = (chain: number) =>
-      this.#getEndpoints(chain).request<MessageStatus | null>("interlane_getMessageStatus", [id], (status) => status);
+  /**
+   * Returns the proved status and content of `message`, with what the nodes report and do not prove: what it waits
+   * for, its steps, its revert reason and its follow-on messages. Returns null if no node reports it.
+   */
+  async describeMessage({ id, source, destination, nonce }: SentMessage): Promise<MessageStatus | null> {
+    const message = { id, source, destination, nonce };
+    const status = await this.getOutcome(message);
+    const fetchReports = (chain: number) =>
+      this.#getEndpoints(chain).fetchVerified<MessageStatus | null>(
+        "interlane_getMessageStatus",
+        [id],
+        (report) => report,
+        3,
+      );
     // A node with pruned history refuses an id that it does not know, as the destination does until the delivery.
-    const requests = [source, destination].map(requestStatus);
+    const requests = [source, destination].map(fetchReports);
     await Promise.any(requests).catch(() => requests[0]);
-    const [first, second] = await Promise.all(requests.map((request) => request.catch(() => null)));
-    return first && second ? mergeStatuses(first, second) : (first ?? second);
+    const answers = await Promise.all(requests.map((request) => request.catch(() => [])));
+    const reports = answers.flat().filter((report): report is MessageStatus => report?.id === id);
+    return reports.length > 0 ? mergeReports(this.lightClient.networkId, message, status, reports) : null;
   }
 
   /**
@@ -170,7 +197,8 @@ export class InterlaneClient {
    * With `force`, the delivery is posted on the base layer, so it needs no sequencer.
    */
   async relayMessage(message: SentMessage, { force = false } = {}): Promise<RelayResult | null> {
-    const outcome = await this.#getDestinationOutcome(message);
+    // A false denial of the outcome costs only a repeated delivery.
+    const outcome = await this.#getDestinationOutcome(message, 1);
     if (outcome?.status === "executed") return null;
     const [kind, producer, consumer, end] = outcome
       ? (["returns", message.destination, message.source, outcome.returnIndex + 1] as const)
@@ -180,7 +208,7 @@ export class InterlaneClient {
       ? [this.network.base.chainId, "interlane_forceDelivery"]
       : [consumer, "interlane_submitDelivery"];
     for (let next = start; next < end;) {
-      const delivery = await this.#getEndpoints(producer).request(
+      const [delivery] = await this.#getEndpoints(producer).fetchVerified(
         "interlane_getDeliveryProof",
         [consumer, kind, next, end - next],
         (proof: Hex) => {
@@ -189,45 +217,63 @@ export class InterlaneClient {
           return verified;
         },
       );
-      await this.#getEndpoints(receiver).request(method, [bytesToHex(deliveryCoder.encode(delivery))], () => true);
+      // One endpoint can accept the delivery and drop it.
+      await this.#getEndpoints(receiver).fetchVerified(
+        method,
+        [bytesToHex(deliveryCoder.encode(delivery))],
+        () => true,
+        2,
+      );
       next += delivery.entries.data.length;
     }
     return start < end ? { kind, start, end } : null;
   }
 
-  #addDefaults({ timeoutMs = 180_000 + 20 * this.#finalityWaitMs, signal }: WaitOptions) {
-    return { timeoutMs, signal };
-  }
-
   #getEndpoints(chain: ChainSelector): Endpoints {
-    const entry = findChainEntry(this.network, chain);
-    const endpoints = this.#endpoints.get(entry.chainId) ?? new Endpoints(entry, this.options.requestTimeoutMs ?? 5000);
-    this.#endpoints.set(entry.chainId, endpoints);
-    return endpoints;
+    return new Endpoints(this.network, findChainEntry(this.network, chain), this.options.requestTimeoutMs);
   }
 
-  #requestProof<T>(chain: number, method: string, params: unknown[], verify: (proof: Hex) => T): Promise<T | null> {
-    return this.#getEndpoints(chain).request(`interlane_${method}`, params, (proof: Hex | null) =>
-      proof === null ? null : verify(proof),
+  #getResolver(chain: ChainSelector): PaymentResolver {
+    return new PaymentResolver(this.#getEndpoints(chain), this.lightClient);
+  }
+
+  /** Asks two endpoints, because one can prove an old registry. Assets are only ever appended. */
+  async #refreshAssets(): Promise<void> {
+    const verify = (proof: Hex) => this.lightClient.verifyRegistry(proof).assets;
+    const endpoints = this.#getEndpoints(this.network.base.chainId);
+    for (const assets of await endpoints.fetchVerified("interlane_getRegistryProof", [], verify, 2)) {
+      if (assets.length > this.#assets.length) this.#assets = assets;
+    }
+  }
+
+  async #fetchOutcome(message: SentMessage): Promise<Status> {
+    const outcome = await this.#getDestinationOutcome(message);
+    if (!outcome || outcome.status === "executed") return outcome?.status ?? "sent";
+    const consumedCount = await this.#getConsumedCount(message.source, message.destination, "returns");
+    if (consumedCount <= outcome.returnIndex) return outcome.status;
+    return outcome.status === "expired" ? "refunded" : "returned";
+  }
+
+  #getDestinationOutcome(message: SentMessage, minDenials?: number) {
+    const verify = (proof: Hex) => this.lightClient.verifyOutcome(proof, message);
+    const params = [message.source, message.nonce];
+    return this.#getEndpoints(message.destination).findVerified(
+      "interlane_getOutcomeProof",
+      params,
+      verify,
+      minDenials,
     );
   }
 
-  #getDestinationOutcome(message: SentMessage) {
-    const verify = (proof: Hex) => this.lightClient.verifyOutcome(proof, message);
-    return this.#requestProof(message.destination, "getOutcomeProof", [message.source, message.nonce], verify);
-  }
-
-  /** Asks every endpoint, because a lying one can prove an old count. */
+  /** Asks a majority of the endpoints, because a lying one can prove an old count. */
   async #getConsumedCount(consumer: number, producer: number, kind: RelayResult["kind"]): Promise<number> {
-    let highestCount = 0;
-    await this.#requestProof(consumer, "getChannelProof", [producer], (proof) => {
-      const record = this.lightClient.verifyChannel(proof, consumer, producer);
-      highestCount = Math.max(
-        highestCount,
-        Number(kind === "messages" ? record.consumedMessages : record.consumedReturns),
-      );
-      return null;
-    });
-    return highestCount;
+    const verify = (proof: Hex | null) => {
+      const record = proof && this.lightClient.verifyChannel(proof, consumer, producer);
+      return Number((kind === "messages" ? record?.consumedMessages : record?.consumedReturns) ?? 0);
+    };
+    const endpoints = this.#getEndpoints(consumer);
+    return Math.max(
+      ...(await endpoints.fetchVerified("interlane_getChannelProof", [producer], verify, endpoints.majority)),
+    );
   }
 }

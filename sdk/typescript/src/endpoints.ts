@@ -1,100 +1,204 @@
-/** Requests and subscriptions that survive dead, slow and lying endpoints. */
+/** Endpoint selection. Every request of this package goes through `Endpoints.query`. */
 
-import { WebSocket } from "isows";
-import { BaseError, http, type Hash } from "viem";
-import { EndpointError, TimeoutError } from "./errors.js";
-import { toWebSocketUrl, type ChainEntry } from "./network.js";
+import { RpcRequestError, type Hash } from "viem";
+import { Endpoint } from "./endpoint.js";
+import { EndpointError } from "./errors.js";
+import { computeNetworkId } from "./genesis.js";
+import type { ChainEntry, NetworkFile } from "./network.js";
+import { escapeText } from "./text.js";
+
+const DEFAULT_REQUEST_TIMEOUT_MS = 5000;
+/** Latencies are also ranked in steps of this, so that equally fast endpoints keep the order of `network.json`. */
+const MIN_HEDGE_DELAY_MS = 25;
+const MAX_HEDGE_DELAY_MS = 500;
+/** A failure counts as at least this latency. A dead endpoint is cheaper to try than a hung one. */
+const FAILURE_LATENCY_MS = 100;
+/** How long a request outlives its query, which keeps the connection of a healthy endpoint open. */
+const ABORT_DELAY_MS = 250;
+
+/** One query's access to one endpoint. */
+export interface Connection {
+  request(method: string, params?: unknown): Promise<any>;
+  checkIdentity(): Promise<void>;
+}
+
+export interface Query<T> {
+  /** Names the query in its error. */
+  subject: string;
+  /** Returns one endpoint's reply, or throws if it has no usable one. */
+  fetchReply(connection: Connection): Promise<T>;
+  /** Returns how many more replies are needed, at the least. */
+  countMissing(replies: T[]): number;
+  /** How long a healthy node may hold the request. Its duration then says nothing about the node. */
+  holdMs?: number;
+}
+
+/** All transports and clients of one `NetworkFile` share what they learn about its endpoints. */
+const endpointsByNetwork = new WeakMap<NetworkFile, Map<ChainEntry, Endpoint[]>>();
 
 /** The endpoints of one chain. */
 export class Endpoints {
-  /** The endpoint that last gave a useful answer comes first. */
-  #urls: string[];
+  readonly #endpoints: Endpoint[];
 
   constructor(
+    readonly network: NetworkFile,
     readonly entry: ChainEntry,
-    readonly requestTimeoutMs: number,
+    readonly requestTimeoutMs: number = DEFAULT_REQUEST_TIMEOUT_MS,
   ) {
-    this.#urls = entry.rpcUrls;
+    const chains = endpointsByNetwork.get(network) ?? new Map<ChainEntry, Endpoint[]>();
+    const createEndpoints = (networkId: Hash) =>
+      [...new Set(entry.rpcUrls)].map((url) => new Endpoint(url, entry.chainId, networkId));
+    this.#endpoints = chains.get(entry) ?? createEndpoints(computeNetworkId(network.genesis));
+    endpointsByNetwork.set(network, chains.set(entry, this.#endpoints));
+  }
+
+  get count(): number {
+    return this.#endpoints.length;
+  }
+
+  get majority(): number {
+    return Math.floor(this.count / 2) + 1;
   }
 
   /**
-   * Returns what `verify` makes of the first answer that it accepts.
+   * Returns enough replies, or else all that there are. Throws an `EndpointError` if there is none.
    *
-   * An endpoint can withhold a proof, so a null result is passed over too, and is returned only if there is no other.
+   * It asks as many of the fastest endpoints as replies are missing, and one more after each hedge delay.
    */
-  async request<T, R = T>(method: string, params: unknown[], verify: (result: R) => T): Promise<T> {
-    const errors: Error[] = [];
-    const urls = this.#urls;
-    for (const url of urls) {
-      try {
-        const transport = http(url, { retryCount: 0, timeout: this.requestTimeoutMs })({});
-        const value = verify((await transport.request({ method, params })) as R);
-        if (value === null) continue;
-        this.#urls = [url, ...this.#urls.filter((other) => other !== url)];
-        return value;
-      } catch (cause) {
-        const reason = cause instanceof BaseError ? cause.details : (cause as Error).message;
-        errors.push(new Error(`${url}: ${reason}`, { cause }));
-        this.#urls = [...this.#urls.filter((other) => other !== url), url];
-      }
-    }
-    if (errors.length < urls.length) return null as T;
-    const reasons = errors.map(({ message }) => message).join("; ");
-    throw new EndpointError(errors, `${method} failed on every endpoint of ${this.entry.name}: ${reasons}`);
+  query<T>({ subject, fetchReply, countMissing, holdMs = 0 }: Query<T>): Promise<T[]> {
+    const unasked = this.#rankEndpoints();
+    const fastestMs = unasked[0]?.latencyMs ?? 0;
+    const hedgeDelayMs = Math.min(Math.max(2 * fastestMs, MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS);
+    const running = new Map<Endpoint, { startMs: number; controller: AbortController }>();
+    const [replies, errors]: [T[], Error[]] = [[], []];
+    let hedgeTimer: ReturnType<typeof setTimeout> | undefined;
+    let isFinished = false;
+
+    return new Promise((resolve, reject) => {
+      const finishQuery = () => {
+        isFinished = true;
+        for (const [endpoint, { startMs, controller }] of running) {
+          const overdueMs = 2 * (performance.now() - startMs - holdMs);
+          endpoint.recordLatency(Math.max(endpoint.latencyMs, overdueMs), endpoint.isHung);
+          setTimeout(() => controller.abort(), ABORT_DELAY_MS);
+        }
+        if (replies.length > 0) return resolve([...replies]);
+        const reasons = errors.map(({ message }) => message).join("; ");
+        reject(
+          new EndpointError(
+            errors,
+            `${subject} failed on every endpoint of ${escapeText(this.entry.name)}: ${reasons}`,
+          ),
+        );
+      };
+
+      const startRequest = (endpoint: Endpoint) => {
+        const controller = new AbortController();
+        running.set(endpoint, { startMs: performance.now(), controller });
+        void this.#measureRequest(endpoint, fetchReply, controller, holdMs)
+          .then(
+            (reply) => replies.push(reply),
+            (error) => errors.push(error),
+          )
+          .then(() => running.delete(endpoint) && advanceQuery(false));
+      };
+
+      const advanceQuery = (isOverdue: boolean) => {
+        if (isFinished) return;
+        clearTimeout(hedgeTimer);
+        const missingCount = countMissing(replies);
+        const isOnlyHungLeft = replies.length > 0 && [...running.keys(), ...unasked].every(({ isHung }) => isHung);
+        const isExhausted = unasked.length === 0 && (running.size === 0 || (isOverdue && isOnlyHungLeft));
+        if (missingCount <= 0 || isExhausted) return finishQuery();
+        const isPrompt = ({ startMs }: { startMs: number }) => performance.now() - startMs < holdMs + hedgeDelayMs;
+        const promptCount = isOverdue ? 0 : [...running.values()].filter(isPrompt).length;
+        unasked.splice(0, Math.max(0, missingCount - promptCount)).forEach(startRequest);
+        if (isOnlyHungLeft) hedgeTimer = setTimeout(advanceQuery, hedgeDelayMs, true);
+        else if (unasked.length > 0) hedgeTimer = setTimeout(advanceQuery, holdMs + hedgeDelayMs, true);
+      };
+
+      advanceQuery(false);
+    });
   }
 
-  /** Calls `onUpdate` whenever the message with `id` takes a step on this chain. Returns a function that unsubscribes. */
-  watchMessage(id: Hash, onUpdate: () => void): () => void {
-    const socket = new WebSocket(toWebSocketUrl(this.#urls[0]));
-    socket.onopen = () =>
-      socket.send(JSON.stringify({ jsonrpc: "2.0", id: 1, method: "interlane_subscribeMessage", params: [id] }));
-    socket.onmessage = onUpdate;
-    // The caller also polls, so a failed subscription costs only time.
-    socket.onerror = () => {};
-    return () => socket.close();
+  /** Returns what `verify` makes of `count` answers that it accepts, or of as many as there are. */
+  fetchVerified<T>(method: string, params: unknown[], verify: (result: any) => T, count: number = 1): Promise<T[]> {
+    return this.query({
+      subject: method,
+      fetchReply: async ({ request }) => verify(await request(method, params)),
+      countMissing: (replies) => count - replies.length,
+    });
   }
-}
 
-export interface PollOptions {
-  /** Names the awaited result in the timeout error. */
-  subject: string;
-  intervalMs: number;
-  timeoutMs: number;
-  signal?: AbortSignal;
-  /** Starts subscriptions whose updates cut an interval short. */
-  subscribe?: (onUpdate: () => void) => (() => void)[];
-}
+  /**
+   * Returns what `verify` makes of the first answer that is not null. An endpoint can withhold an answer, so the
+   * result is null only if a majority says so, or `minDenials` do and the others fail.
+   */
+  async findVerified<T>(
+    method: string,
+    params: unknown[],
+    verify: (result: any) => T | Promise<T>,
+    minDenials: number = Math.min(2, this.count),
+  ): Promise<T | null> {
+    const replies = await this.query<T | null>({
+      subject: method,
+      fetchReply: ({ request }) => request(method, params).then((result) => (result === null ? null : verify(result))),
+      countMissing: (replies) => {
+        if (replies.some((reply) => reply !== null)) return 0;
+        return replies.length === 0 ? 1 : this.majority - replies.length;
+      },
+    });
+    const found = replies.find((reply) => reply !== null) ?? null;
+    if (found !== null || replies.length >= minDenials) return found;
+    const chainName = escapeText(this.entry.name);
+    throw new EndpointError([], `only one endpoint of ${chainName} answered ${method}, so its null is not believed`);
+  }
 
-/** Calls `read` until it returns a value. A failure of every endpoint is retried until the timeout. */
-export async function pollUntilFound<T>(read: () => Promise<T | null>, options: PollOptions): Promise<T> {
-  const { subject, intervalMs, timeoutMs, signal, subscribe } = options;
-  const deadline = performance.now() + timeoutMs;
-  let endInterval = () => {};
-  let timer: ReturnType<typeof setTimeout> | undefined;
-  const onUpdate = () => endInterval();
-  const unsubscribers = subscribe?.(onUpdate) ?? [];
-  signal?.addEventListener("abort", onUpdate);
-  try {
-    for (let cause: unknown; ; clearTimeout(timer)) {
-      signal?.throwIfAborted();
-      // The interval starts before the read, so an update that arrives during the read is not lost.
-      const interval = new Promise<void>((resolve) => {
-        endInterval = resolve;
-        timer = setTimeout(resolve, Math.max(0, Math.min(intervalMs, deadline - performance.now())));
+  /** Subscribes to the message with `id` on the two fastest endpoints. Returns the functions that unsubscribe. */
+  watchMessage(id: Hash, onUpdate: () => void): (() => void)[] {
+    return this.#rankEndpoints()
+      .slice(0, 2)
+      .map((endpoint) => endpoint.watchMessage(id, onUpdate));
+  }
+
+  #rankEndpoints(): Endpoint[] {
+    const getRank = ({ latencyMs }: Endpoint) => Math.floor(latencyMs / MIN_HEDGE_DELAY_MS);
+    return [...this.#endpoints].sort((left, right) => getRank(left) - getRank(right));
+  }
+
+  /** Runs `fetchReply` with a timeout for each of its requests, and records how `endpoint` did. */
+  async #measureRequest<T>(
+    endpoint: Endpoint,
+    fetchReply: Query<T>["fetchReply"],
+    controller: AbortController,
+    holdMs: number,
+  ): Promise<T> {
+    let [latencyMs, hasTimedOut] = [0, false];
+    const runTimed = async <R>(send: (signal: AbortSignal) => Promise<R>) => {
+      const startMs = performance.now();
+      const timer = setTimeout(() => {
+        hasTimedOut = true;
+        controller.abort();
+      }, this.requestTimeoutMs + holdMs);
+      return send(controller.signal).finally(() => {
+        clearTimeout(timer);
+        latencyMs = Math.max(latencyMs, performance.now() - startMs);
       });
-      try {
-        const value = await read();
-        if (value !== null) return value;
-      } catch (error) {
-        if (!(error instanceof EndpointError)) throw error;
-        cause = error;
-      }
-      if (performance.now() >= deadline) throw new TimeoutError(`no ${subject} after ${timeoutMs} ms`, { cause });
-      await interval;
+    };
+    try {
+      const reply = await fetchReply({
+        request: (method, params = []) => runTimed((signal) => endpoint.request(method, params, signal)),
+        checkIdentity: () => runTimed((signal) => endpoint.checkIdentity(signal)),
+      });
+      if (holdMs === 0) endpoint.recordLatency(latencyMs);
+      return reply;
+    } catch (cause) {
+      const isAbandoned = controller.signal.aborted && !hasTimedOut;
+      if (!isAbandoned) endpoint.recordLatency(Math.max(latencyMs, FAILURE_LATENCY_MS), hasTimedOut);
+      else endpoint.recordLatency(Math.max(endpoint.latencyMs, 2 * (latencyMs - holdMs)), endpoint.isHung);
+      const reason = cause instanceof RpcRequestError ? cause.details : String((cause as Error).message);
+      const text = hasTimedOut ? `no answer within ${this.requestTimeoutMs} ms` : escapeText(reason);
+      throw new Error(`${endpoint.name}: ${text}`, { cause });
     }
-  } finally {
-    clearTimeout(timer);
-    signal?.removeEventListener("abort", onUpdate);
-    unsubscribers.forEach((unsubscribe) => unsubscribe());
   }
 }

@@ -1,11 +1,13 @@
 /** The errors that this package throws, besides viem's own. */
 
+import type { Payment } from "./payment.js";
+
 /** An answer does not prove what it claims. */
 export class VerificationError extends Error {
   override name = "VerificationError";
 }
 
-/** Every endpoint of a chain failed. `errors` has the cause for each. */
+/** A chain's endpoints failed or disagree. `errors` has the cause for each. */
 export class EndpointError extends AggregateError {
   override name = "EndpointError";
 }
@@ -13,6 +15,33 @@ export class EndpointError extends AggregateError {
 /** A wait ended without a result. The operation itself can still complete. */
 export class TimeoutError extends Error {
   override name = "TimeoutError";
+}
+
+function describePayment({ hash, nonce, chainId }: Payment): string {
+  return `transaction ${hash ?? "of unknown hash"} with nonce ${nonce} on chain ${chainId}`;
+}
+
+/** A signed payment has no proved result yet, and can still execute. Resume or cancel it; do not send it again. */
+export class PaymentUnresolvedError extends TimeoutError {
+  override name = "PaymentUnresolvedError";
+
+  constructor(
+    readonly payment: Payment,
+    cause?: unknown,
+  ) {
+    const advice = "pass error.payment to resumePayment or cancelPayment, and do not send it again";
+    const reason = cause instanceof Error ? ` (${"details" in cause ? cause.details : cause.message})` : "";
+    super(`${describePayment(payment)} can still execute${reason}; ${advice}`, { cause });
+  }
+}
+
+/** Another transaction has used a payment's nonce, so it did not execute and never can. It is safe to send it again. */
+export class PaymentReplacedError extends Error {
+  override name = "PaymentReplacedError";
+
+  constructor(readonly payment: Payment) {
+    super(`${describePayment(payment)} did not execute and never can: another transaction has used its nonce`);
+  }
 }
 
 /** A transaction was finalized as reverted, so it sent no message. */

@@ -1,10 +1,26 @@
 /** viem actions and a light client for Interlane. */
 
 export { gatewayAbi, gatewayAddress } from "./abi.js";
-export { interlaneActions, type MessageQuote, type SendParameters } from "./actions.js";
-export { InterlaneClient, type ClientOptions, type RelayResult, type WaitOptions } from "./client.js";
+export {
+  interlaneActions,
+  type CancelResult,
+  type MessageQuote,
+  type SendOptions,
+  type SendParameters,
+} from "./actions.js";
+export { InterlaneClient, type ClientOptions, type RelayResult } from "./client.js";
 export { computeMessageId, type Message } from "./encoding.js";
-export { EndpointError, TimeoutError, TransactionRevertedError, VerificationError } from "./errors.js";
+export {
+  EndpointError,
+  PaymentReplacedError,
+  PaymentUnresolvedError,
+  TimeoutError,
+  TransactionRevertedError,
+  VerificationError,
+} from "./errors.js";
 export { LightClient, type SentMessage } from "./light-client.js";
-export { createTransport, getChain, type ChainSelector, type Genesis, type NetworkFile } from "./network.js";
+export { getChain, type ChainSelector, type Genesis, type NetworkFile } from "./network.js";
+export type { Payment } from "./payment.js";
+export type { WaitOptions } from "./polling.js";
 export type { FinalStatus, MessageStatus, MessageStep, Status } from "./status.js";
+export { createTransport } from "./transport.js";

@@ -72,10 +72,14 @@ export class LightClient {
 
   /** Returns the balance of `holder` on `chainId`, and the block and finalized base header at which it held. */
   verifyBalance(proof: Hex, chainId: number, assetIndex: number, holder: Address) {
-    const { chain, stateProof } = decodeProof(encoding.balanceProofCoder, proof);
-    const { header, commitment } = this.#verifyChain(chain, chainId);
-    const value = verifyStateProof(commitment.stateRoot, deriveBalanceKey(assetIndex, holder), stateProof);
-    return { balance: hexToBigInt(slice(value, 16)), blockNumber: commitment.blockNumber, header };
+    const { value, ...location } = this.#verifyState(proof, chainId, deriveBalanceKey(assetIndex, holder));
+    return { balance: hexToBigInt(slice(value, 16)), ...location };
+  }
+
+  /** Returns the nonce and native balance of `holder`, from the proof of that balance. */
+  verifyAccount(proof: Hex, chainId: number, holder: Address) {
+    const { value, blockNumber } = this.#verifyState(proof, chainId, deriveBalanceKey(0, holder));
+    return { nonce: Number(slice(value, 8, 16)), balance: hexToBigInt(slice(value, 16)), blockNumber };
   }
 
   /** Returns the finalized receipt of the transaction with `hash` on `chainId`. */
@@ -184,6 +188,16 @@ export class LightClient {
     const { blockNumber } = record.commitment;
     if (blockNumber > this.getNewestBlockNumber(chainId)) this.#newestBlockNumbers.set(chainId, blockNumber);
     return { header, hash, commitment: record.commitment };
+  }
+
+  #verifyState(proof: Hex, chainId: number, key: Hash) {
+    const { chain, stateProof } = decodeProof(encoding.balanceProofCoder, proof);
+    const { header, commitment } = this.#verifyChain(chain, chainId);
+    return {
+      value: verifyStateProof(commitment.stateRoot, key, stateProof),
+      blockNumber: commitment.blockNumber,
+      header,
+    };
   }
 
   #verifyChannel({ chain, channel: { record, proof } }: encoding.ChannelProof, chainId: number, peer: number) {

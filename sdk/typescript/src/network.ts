@@ -1,6 +1,7 @@
-/** `network.json`, and the viem chains and transports that it describes. */
+/** `network.json`, and the viem chains that it describes. */
 
-import { defineChain, fallback, http, type Address, type Chain, type Hash, type Hex, type Transport } from "viem";
+import { defineChain, type Address, type Chain, type Hash, type Hex } from "viem";
+import { escapeText } from "./text.js";
 
 export interface ChainEntry {
   name: string;
@@ -29,13 +30,19 @@ export interface NetworkFile {
 /** A chain's id or name. */
 export type ChainSelector = number | string;
 
+/** Returns the one chain that `selector` names. A number is only ever an id. */
 export function findChainEntry(network: NetworkFile, selector: ChainSelector): ChainEntry {
   const entries = [network.base, ...network.rollups];
   const text = String(selector).trim().toLowerCase();
-  const entry = entries.find(({ chainId, name }) => String(chainId) === text || name.toLowerCase() === text);
-  if (!entry)
-    throw new RangeError(`unknown chain ${selector}; expected one of ${entries.map(({ name }) => name).join(", ")}`);
-  return entry;
+  const matches = entries.filter(
+    ({ chainId, name }) => String(chainId) === text || (typeof selector === "string" && name.toLowerCase() === text),
+  );
+  if (matches.length === 1) return matches[0];
+  const problem =
+    matches.length === 0
+      ? `unknown chain ${selector}; expected one of ${entries.map(({ name }) => name).join(", ")}`
+      : `several chains match ${selector}; pass the number ${matches.map(({ chainId }) => chainId).join(" or ")}`;
+  throw new RangeError(escapeText(problem));
 }
 
 export function toWebSocketUrl(rpcUrl: string): string {
@@ -45,6 +52,11 @@ export function toWebSocketUrl(rpcUrl: string): string {
 /** Returns the time in milliseconds from an operation's arrival until its finality, without faults. */
 export function getFinalityWaitMs({ parameters }: Genesis): number {
   return parameters.blockTimeMs * (parameters.finalityDepth + 1);
+}
+
+/** Returns how long to wait before repeating a submission that should have had an effect. */
+export function getRetryIntervalMs(genesis: Genesis): number {
+  return 1000 + 2 * getFinalityWaitMs(genesis);
 }
 
 /** Returns the viem definition of a rollup or of the base ledger. */
@@ -58,9 +70,4 @@ export function getChain(network: NetworkFile, selector: ChainSelector): Chain {
     rpcUrls: { default: { http: rpcUrls, webSocket: rpcUrls.map(toWebSocketUrl) } },
     blockTime: getFinalityWaitMs(network.genesis),
   });
-}
-
-/** Returns a viem transport that fails over between all endpoints of a chain. */
-export function createTransport(network: NetworkFile, selector: ChainSelector): Transport {
-  return fallback(findChainEntry(network, selector).rpcUrls.map((url) => http(url)));
 }

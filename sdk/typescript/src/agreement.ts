@@ -1,0 +1,107 @@
+/** Answers that have no proof. They are believed when two endpoints agree, or when only one endpoint works. */
+
+import { RpcRequestError } from "viem";
+import type { Connection, Endpoints } from "./endpoints.js";
+import { EndpointError } from "./errors.js";
+import { sleep } from "./polling.js";
+import { escapeText } from "./text.js";
+
+export const PRUNED_HISTORY_CODE = 4444;
+export const UNCONFIRMED_CODE = 4;
+/** These describe the node and not the request: also not ready, overloaded and internal error. */
+const NODE_FAILURE_CODES = [UNCONFIRMED_CODE, PRUNED_HISTORY_CODE, -32002, -32005, -32603];
+/** Honest nodes can differ in these numbers. Without agreement, this median is the harmless one. */
+const MEDIANS: Record<string, "lower" | "upper"> = {
+  eth_blockNumber: "lower",
+  eth_getTransactionCount: "lower",
+  eth_gasPrice: "lower",
+  eth_maxPriorityFeePerGas: "lower",
+  eth_estimateGas: "upper",
+};
+/** A node holds `eth_getTransactionReceipt` for this long while the transaction is in its pool. */
+const RECEIPT_HOLD_MS = 1000;
+const RETRY_DELAYS_MS = [0, 50, 150];
+
+/** A result, or a refusal that every honest node would give. */
+export interface Answer {
+  result?: any;
+  error?: RpcRequestError;
+}
+
+export async function fetchAnswer(connection: Connection, method: string, params: unknown): Promise<Answer> {
+  await connection.checkIdentity();
+  try {
+    const result = await connection.request(method, params);
+    if (method in MEDIANS && !/^0x[\da-f]{1,32}$/i.test(result)) throw new Error("the result is not a quantity");
+    return { result };
+  } catch (error) {
+    if (error instanceof RpcRequestError && !NODE_FAILURE_CODES.includes(error.code)) return { error };
+    throw error;
+  }
+}
+
+/** Returns `answers` in groups of equal ones, the largest first. A refusal's details can hold the node's time. */
+function groupAnswers(answers: Answer[]): Answer[][] {
+  const groups = new Map<string, Answer[]>();
+  for (const answer of answers) {
+    const key = answer.error ? `error ${answer.error.code}` : JSON.stringify(answer.result);
+    groups.set(key, [...(groups.get(key) ?? []), answer]);
+  }
+  return [...groups.values()].sort((left, right) => right.length - left.length);
+}
+
+/** Returns `params` with `blockNumber` in place of the latest block, on which nodes differ for a moment. */
+function pinLatestBlock(method: string, params: any[], blockNumber: string): unknown[] {
+  const isOpenRange =
+    method === "eth_getLogs" && !params[0]?.blockHash && (params[0]?.toBlock ?? "latest") === "latest";
+  if (!isOpenRange) return params.map((parameter) => (parameter === "latest" ? blockNumber : parameter));
+  const { fromBlock = "latest", ...filter } = params[0] ?? {};
+  return [{ ...filter, fromBlock: fromBlock === "latest" ? blockNumber : fromBlock, toBlock: blockNumber }];
+}
+
+function selectMedian(method: string, answers: Answer[]): Answer | undefined {
+  const results = answers.filter(({ error }) => !error);
+  results.sort((left, right) => Number(BigInt(left.result) - BigInt(right.result)));
+  return results[(results.length - (MEDIANS[method] === "lower" ? 1 : 0)) >> 1];
+}
+
+/**
+ * Returns the result of `method` on which two endpoints agree, or throws the refusal on which they do. If only one
+ * endpoint answers, its result is returned once `checkLoneResult` accepts it.
+ */
+export async function fetchAgreedResult(
+  endpoints: Endpoints,
+  method: string,
+  params: any[] = [],
+  checkLoneResult?: (result: any) => Promise<void>,
+): Promise<any> {
+  const isNull = ({ result }: Answer) => result === null;
+  // A node that is behind says null too, so a majority must, and no other may have a result.
+  const countMissing = (answers: Answer[]) => {
+    const [largest = []] = groupAnswers(answers.filter((answer) => !isNull(answer)));
+    if (answers.length > 0 && answers.every(isNull)) return endpoints.majority - answers.length;
+    if (method in MEDIANS && answers.filter(({ error }) => !error).length >= 3) return 0;
+    return 2 - largest.length;
+  };
+  let [answers, pinnedParams]: [Answer[], unknown[]] = [[], params];
+  for (const delayMs of RETRY_DELAYS_MS) {
+    if (delayMs > 0) {
+      await sleep(delayMs);
+      pinnedParams = pinLatestBlock(method, params, await fetchAgreedResult(endpoints, "eth_blockNumber"));
+    }
+    answers = await endpoints.query({
+      subject: method,
+      fetchReply: (connection) => fetchAnswer(connection, method, pinnedParams),
+      countMissing,
+      holdMs: method === "eth_getTransactionReceipt" ? RECEIPT_HOLD_MS : 0,
+    });
+    const groups = groupAnswers(answers);
+    const agreed = groups.length === 1 ? answers : groups.find((group) => group.length >= 2 && !isNull(group[0]));
+    const answer = agreed?.[0] ?? (method in MEDIANS ? selectMedian(method, answers) : undefined);
+    if (answer?.error) throw answer.error;
+    if (answer && answers.length === 1) await checkLoneResult?.(answer.result);
+    if (answer) return answer.result;
+  }
+  if (answers.filter(isNull).length >= 2) return null;
+  throw new EndpointError([], `no two endpoints of ${escapeText(endpoints.entry.name)} agree on ${method}`);
+}

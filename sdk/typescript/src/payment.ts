@@ -1,0 +1,66 @@
+/** The identity of a payment, from its signature to its receipt. */
+
+import {
+  formatTransaction,
+  isAddressEqual,
+  keccak256,
+  parseTransaction,
+  recoverTransactionAddress,
+  serializeTransaction,
+  type Address,
+  type Hash,
+  type Hex,
+  type RpcTransaction,
+  type TransactionSerializable,
+  type TransactionSerialized,
+} from "viem";
+import { checkEqual } from "./errors.js";
+
+/** One transaction, which executes at most once. It is plain JSON, so it can be stored and resumed elsewhere. */
+export interface Payment {
+  networkId: Hash;
+  chainId: number;
+  sender: Address;
+  nonce: number;
+  /** The call data. That of `sendMessage` ends in random bytes, so no other payment has the same. */
+  data: Hex;
+  /** Null until a JSON-RPC account's wallet has returned it. */
+  hash: Hash | null;
+  /** The signed bytes. A JSON-RPC account's wallet keeps them, so they are null until a node shows them. */
+  raw: Hex | null;
+  /** Whether a wallet holds the key. A wallet can sign the same call again under another hash, to raise its fee. */
+  isWalletManaged: boolean;
+  /** No earlier block can hold the transaction. */
+  firstBlock: number;
+}
+
+/** The fields of a payment that its signed bytes determine. */
+export type SignedTransaction = Pick<Payment, "chainId" | "sender" | "nonce" | "data"> & { hash: Hash; raw: Hex };
+
+export async function decodeTransaction(raw: Hex): Promise<SignedTransaction> {
+  const { chainId = 0, nonce = 0, data = "0x" } = parseTransaction(raw);
+  const sender = await recoverTransactionAddress({ serializedTransaction: raw as TransactionSerialized });
+  return { chainId, sender, nonce, data, hash: keccak256(raw), raw };
+}
+
+/** Returns the transaction with `hash`, from a node's result of `eth_getTransactionByHash`. */
+export function verifyTransactionBody(result: RpcTransaction, hash: Hash): Promise<SignedTransaction> {
+  const { input, r, s, v, yParity, gasPrice, ...fields } = formatTransaction(result);
+  const transaction = { ...fields, data: input, ...(fields.type === "eip1559" ? {} : { gasPrice }) };
+  const raw = serializeTransaction(transaction as TransactionSerializable, { r, s, v, yParity: yParity! });
+  checkEqual("transaction hash", hash, keccak256(raw));
+  return decodeTransaction(raw);
+}
+
+/** Checks a `payment` that the caller has stored. One with an altered field could be reported falsely. */
+export async function checkPayment(payment: Payment, networkId: Hash): Promise<void> {
+  if (payment?.networkId !== networkId) {
+    throw new RangeError(`wrong payment.networkId: expected ${networkId}, actual ${payment?.networkId}`);
+  }
+  if (!payment.raw) return;
+  const { sender, ...fields } = await decodeTransaction(payment.raw);
+  const isConsistent = Object.entries(fields).every(([name, value]) => payment[name as keyof Payment] === value);
+  if (!isConsistent || !isAddressEqual(sender, payment.sender)) {
+    throw new RangeError(`the fields of payment ${fields.hash} differ from its signed bytes`);
+  }
+}

@@ -1,0 +1,61 @@
+/** Waits that repeat a read. */
+
+import { EndpointError, TimeoutError } from "./errors.js";
+
+export interface WaitOptions {
+  /** Default: 3 minutes plus 20 finality waits. */
+  timeoutMs?: number;
+  signal?: AbortSignal;
+}
+
+export function getTimeoutMs({ timeoutMs }: WaitOptions, finalityWaitMs: number): number {
+  return timeoutMs ?? 180_000 + 20 * finalityWaitMs;
+}
+
+export function sleep(delayMs: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, delayMs));
+}
+
+export interface PollOptions {
+  /** Names the awaited result in the timeout error. */
+  subject: string;
+  intervalMs: number;
+  timeoutMs: number;
+  signal?: AbortSignal;
+  /** Starts subscriptions whose updates cut an interval short. */
+  subscribe?: (onUpdate: () => void) => (() => void)[];
+}
+
+/** Calls `read` until it returns a value. A failure of every endpoint is retried until the timeout. */
+export async function pollUntilFound<T>(read: () => Promise<T | null>, options: PollOptions): Promise<T> {
+  const { subject, intervalMs, timeoutMs, signal, subscribe } = options;
+  const deadline = performance.now() + timeoutMs;
+  let endInterval = () => {};
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const onUpdate = () => endInterval();
+  const unsubscribers = subscribe?.(onUpdate) ?? [];
+  signal?.addEventListener("abort", onUpdate);
+  try {
+    for (let cause: unknown; ; clearTimeout(timer)) {
+      signal?.throwIfAborted();
+      // The interval starts before the read, so an update that arrives during the read is not lost.
+      const interval = new Promise<void>((resolve) => {
+        endInterval = resolve;
+        timer = setTimeout(resolve, Math.max(0, Math.min(intervalMs, deadline - performance.now())));
+      });
+      try {
+        const value = await read();
+        if (value !== null) return value;
+      } catch (error) {
+        if (!(error instanceof EndpointError)) throw error;
+        cause = error;
+      }
+      if (performance.now() >= deadline) throw new TimeoutError(`no ${subject} after ${timeoutMs} ms`, { cause });
+      await interval;
+    }
+  } finally {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", onUpdate);
+    unsubscribers.forEach((unsubscribe) => unsubscribe());
+  }
+}

@@ -1,0 +1,234 @@
+/** Follows a signed payment until it is proved final, or can never execute. It needs no key. */
+
+import { isAddressEqual, RpcRequestError, type Address, type Hash, type Hex } from "viem";
+import { PRUNED_HISTORY_CODE } from "./agreement.js";
+import type { Connection, Endpoints } from "./endpoints.js";
+import { PaymentReplacedError, PaymentUnresolvedError, TimeoutError } from "./errors.js";
+import type { LightClient } from "./light-client.js";
+import { getFinalityWaitMs, getRetryIntervalMs } from "./network.js";
+import { TransactionOutbox, type Submission } from "./outbox.js";
+import { verifyTransactionBody, type Payment } from "./payment.js";
+import { getTimeoutMs, pollUntilFound, type WaitOptions } from "./polling.js";
+import type { MessageStatus } from "./status.js";
+
+/** A search for the transaction that used a nonce reads at most this many pages of the sender's messages. */
+const MAX_WALLET_PAGES = 4;
+const WALLET_PAGE_SIZE = 100;
+
+export type Receipt = ReturnType<LightClient["verifyTransaction"]>;
+
+/** What one endpoint says of a payment. A receipt and `replaced` are proved, and `absent` is only that node's word. */
+type Verdict = Receipt | "replaced" | "absent" | "undecided";
+
+export interface ResolveOptions extends WaitOptions {
+  /** Runs once in each retry interval, without being awaited. */
+  submit(): Promise<Submission | undefined>;
+  /** Whether `submit` has just run, and was admitted. */
+  isSubmitted?: boolean;
+  /** The hashes of the sender's own cancellations. */
+  cancellationHashes?: Hash[];
+}
+
+export class PaymentResolver {
+  readonly chainId: number;
+  readonly outbox: TransactionOutbox;
+  readonly #finalityWaitMs: number;
+
+  constructor(
+    readonly endpoints: Endpoints,
+    readonly lightClient: LightClient,
+  ) {
+    this.chainId = endpoints.entry.chainId;
+    this.outbox = new TransactionOutbox(endpoints);
+    this.#finalityWaitMs = getFinalityWaitMs(endpoints.network.genesis);
+  }
+
+  async findPayment(hash: Hash): Promise<Payment | null> {
+    const known = this.outbox.getPayment(hash);
+    const transaction = known?.raw ? null : await this.#findTransaction(hash);
+    if (!transaction) return known ?? null;
+    return { networkId: this.lightClient.networkId, isWalletManaged: true, firstBlock: 0, ...known, ...transaction };
+  }
+
+  /** Waits for the proved receipt of the transaction with `hash`, whoever signed it. */
+  async waitForReceipt(hash: Hash, options: WaitOptions): Promise<Receipt> {
+    const known = this.outbox.getPayment(hash);
+    if (known) return this.resumePayment(known, options, true);
+    try {
+      return await this.#pollUntilFound(`receipt of transaction ${hash}`, () => this.#findReceipt(hash), options);
+    } catch (error) {
+      if (!(error instanceof TimeoutError)) throw error;
+      const [payment, drop] = await Promise.all([this.findPayment(hash).catch(() => null), this.#findDrop(hash)]);
+      if (payment) throw new PaymentUnresolvedError(payment, drop ?? error);
+      const reason = drop ? ` (${drop.message})` : "";
+      throw new TimeoutError(`${error.message}${reason}; it can execute until its nonce is used`, {
+        cause: error.cause,
+      });
+    }
+  }
+
+  /** Submits `payment` to every endpoint until it has a receipt. */
+  async resumePayment(original: Payment, options: WaitOptions, isSubmitted: boolean = false): Promise<Receipt> {
+    const payment = { ...original };
+    const submit = async () =>
+      payment.raw ? this.outbox.submitTransaction({ ...payment, raw: payment.raw }, this.endpoints.count) : undefined;
+    const receipt = await this.resolvePayment(payment, { ...options, submit, isSubmitted });
+    if (!receipt) throw new PaymentReplacedError(payment);
+    return receipt;
+  }
+
+  /**
+   * Returns the receipt of `payment`, or null if it can never execute. No refusal or failure of a node ends the wait.
+   * It fills in the fields of `payment` that a wallet kept to itself.
+   */
+  async resolvePayment(payment: Payment, options: ResolveOptions): Promise<Receipt | null> {
+    const retryIntervalMs = getRetryIntervalMs(this.endpoints.network.genesis);
+    let nextSubmissionMs = performance.now() + (options.isSubmitted ? retryIntervalMs : 0);
+    let nextVerdictMs = nextSubmissionMs;
+    let submission: Submission | undefined;
+    const readResult = async () => {
+      if (performance.now() >= nextSubmissionMs) {
+        nextSubmissionMs = performance.now() + retryIntervalMs;
+        void options.submit().then((result) => (submission = result));
+      }
+      if (payment.hash && !payment.raw)
+        Object.assign(payment, await this.#findTransaction(payment.hash).catch(() => null));
+      if (performance.now() < nextVerdictMs) return payment.hash && this.#findReceipt(payment.hash);
+      nextVerdictMs = performance.now() + retryIntervalMs / 4;
+      return this.#decidePayment(payment, options.cancellationHashes ?? []);
+    };
+    try {
+      const result = await this.#pollUntilFound("receipt", readResult, options);
+      return result === "replaced" ? null : result;
+    } catch (error) {
+      if (!(error instanceof TimeoutError)) throw error;
+      const refusal = submission?.isAdmitted === false ? submission.cause : null;
+      throw new PaymentUnresolvedError(
+        payment,
+        refusal ?? (await this.#findDrop(payment.hash)) ?? error.cause ?? error,
+      );
+    }
+  }
+
+  /** Returns the nonce and native balance of `sender` that one endpoint proves. */
+  async fetchAccount({ request }: Connection, sender: Address): Promise<ReturnType<LightClient["verifyAccount"]>> {
+    const proof = await request("interlane_getBalanceProof", [sender, this.endpoints.network.assets[0].address]);
+    return this.lightClient.verifyAccount(proof, this.chainId, sender);
+  }
+
+  #pollUntilFound<T>(subject: string, read: () => Promise<T | null>, options: WaitOptions): Promise<T> {
+    const timeoutMs = getTimeoutMs(options, this.#finalityWaitMs);
+    const intervalMs = Math.max(100, this.#finalityWaitMs / 10);
+    return pollUntilFound(read, { subject, intervalMs, timeoutMs, signal: options.signal });
+  }
+
+  #findReceipt(hash: Hash): Promise<Receipt | null> {
+    const verify = (proof: Hex) => this.lightClient.verifyTransaction(proof, this.chainId, hash);
+    return this.endpoints.findVerified("interlane_getTransactionProof", [hash], verify);
+  }
+
+  /** A transaction that has not executed may be in only one pool, so every endpoint is asked. */
+  async #findTransaction(hash: Hash) {
+    const transactions = await this.endpoints.query({
+      subject: "eth_getTransactionByHash",
+      fetchReply: (connection) => this.#fetchTransaction(connection, hash),
+      countMissing: (replies) => (replies.some(Boolean) ? 0 : this.endpoints.count - replies.length),
+    });
+    return transactions.find(Boolean) ?? null;
+  }
+
+  async #fetchTransaction({ request }: Connection, hash: Hash) {
+    const result = await request("eth_getTransactionByHash", [hash]);
+    const transaction = result === null ? null : await verifyTransactionBody(result, hash);
+    return transaction?.chainId === this.chainId ? transaction : null;
+  }
+
+  /** Returns a node's reason for dropping the transaction with `hash`. It explains a timeout, and decides nothing. */
+  async #findDrop(hash: Hash | null): Promise<Error | null> {
+    const describeDrop = ({ status, reason }: { status: string; reason: string }) =>
+      status === "dropped" && /^\w{1,32}$/.test(reason) ? new Error(`a node dropped it: ${reason}`) : null;
+    return (
+      hash && this.endpoints.findVerified("interlane_getTransactionStatus", [hash], describeDrop).catch(() => null)
+    );
+  }
+
+  /** Returns a proved verdict, or `replaced` if a majority of at least two endpoints finds the payment absent. */
+  async #decidePayment(payment: Payment, cancellationHashes: Hash[]): Promise<Receipt | "replaced" | null> {
+    const quorum = Math.max(2, this.endpoints.majority);
+    const isProved = (verdict: Verdict): verdict is Receipt | "replaced" =>
+      verdict !== "absent" && verdict !== "undecided";
+    const countAbsent = (verdicts: Verdict[]) => verdicts.filter((verdict) => verdict === "absent").length;
+    const verdicts = await this.endpoints.query({
+      subject: `the status of nonce ${payment.nonce}`,
+      fetchReply: (connection) => this.#fetchVerdict(connection, payment, cancellationHashes),
+      countMissing: (verdicts) => {
+        const absentCount = countAbsent(verdicts);
+        return verdicts.some(isProved) ? 0 : quorum - Math.max(absentCount, verdicts.length - absentCount);
+      },
+    });
+    return verdicts.find(isProved) ?? (countAbsent(verdicts) >= quorum ? "replaced" : null);
+  }
+
+  /** The nonce is read first: a node that has finalized its use has also finalized the transaction that used it. */
+  async #fetchVerdict(connection: Connection, payment: Payment, cancellationHashes: Hash[]): Promise<Verdict> {
+    if ((await this.fetchAccount(connection, payment.sender)).nonce <= payment.nonce) return "undecided";
+    const hasReceipt = payment.hash && (await this.#hasReceipt(connection, payment.hash, payment.firstBlock));
+    if (hasReceipt) return this.#fetchReceipt(connection, payment.hash!);
+
+    const search = await this.#listSendingHashes(connection, payment);
+    let isCancelled = false;
+    for (const hash of new Set([...cancellationHashes, ...search.hashes])) {
+      const isCancellation = cancellationHashes.includes(hash);
+      if (isCancellation && !(await this.#hasReceipt(connection, hash, Infinity))) continue;
+      const transaction = await this.#fetchTransaction(connection, hash);
+      if (!transaction || !isAddressEqual(transaction.sender, payment.sender)) continue;
+      const isSameCall = !isCancellation && transaction.data === payment.data;
+      const hasSameNonce = transaction.nonce === payment.nonce;
+      if (isSameCall && payment.isWalletManaged && (hasSameNonce || !payment.raw))
+        return this.#fetchReceipt(connection, hash);
+      if (!hasSameNonce || hash === payment.hash) continue;
+      await this.#fetchReceipt(connection, hash);
+      // Without the signed bytes, the wallet may have chosen another nonce, so the search goes on.
+      if (payment.raw) return "replaced";
+      isCancelled ||= isCancellation;
+    }
+    const isRuledOut = !payment.isWalletManaged || (search.isComplete && (payment.raw !== null || isCancelled));
+    return isRuledOut ? "absent" : "undecided";
+  }
+
+  /** Unlike its proof, the receipt itself is "pruned" only if its block may be, which `firstBlock` can rule out. */
+  async #hasReceipt({ request }: Connection, hash: Hash, firstBlock: number): Promise<boolean> {
+    try {
+      return (await request("eth_getTransactionReceipt", [hash])) !== null;
+    } catch (error) {
+      const isPruned = error instanceof RpcRequestError && error.code === PRUNED_HISTORY_CODE;
+      if (isPruned && (await request("interlane_getNodeStatus")).earliestBlock <= firstBlock) return false;
+      throw error;
+    }
+  }
+
+  async #fetchReceipt({ request }: Connection, hash: Hash): Promise<Receipt> {
+    return this.lightClient.verifyTransaction(
+      await request("interlane_getTransactionProof", [hash]),
+      this.chainId,
+      hash,
+    );
+  }
+
+  /** Returns the transactions in which the payment's sender has sent a message since its first block, oldest first. */
+  async #listSendingHashes({ request }: Connection, { sender, firstBlock }: Payment) {
+    const hashes: Hash[] = [];
+    for (let pageIndex = 0, cursor = null; pageIndex < MAX_WALLET_PAGES; pageIndex++) {
+      const page: any = await request("interlane_getMessagesByWallet", [sender, { cursor, limit: WALLET_PAGE_SIZE }]);
+      for (const { source, queued, parentMessage } of page.messages.slice(0, WALLET_PAGE_SIZE) as MessageStatus[]) {
+        const isCandidate = source === this.chainId && !parentMessage && queued && queued.blockNumber >= firstBlock;
+        if (isCandidate) hashes.unshift(queued.transactionHash);
+      }
+      cursor = page.nextCursor;
+      if (!cursor || cursor.blockNumber < firstBlock) {
+        return { hashes, isComplete: page.earliestBlock <= Math.max(1, firstBlock) };
+      }
+    }
+    return { hashes, isComplete: false };
+  }
+}

@@ -1,0 +1,103 @@
+/** A viem transport that believes no single endpoint while another one answers. */
+
+import {
+  custom,
+  numberToHex,
+  RpcRequestError,
+  type Hash,
+  type Hex,
+  type RpcTransactionReceipt,
+  type Transport,
+} from "viem";
+import { fetchAgreedResult, fetchAnswer, UNCONFIRMED_CODE } from "./agreement.js";
+import { Endpoints } from "./endpoints.js";
+import { checkEqual, TimeoutError } from "./errors.js";
+import { LightClient } from "./light-client.js";
+import { findChainEntry, getFinalityWaitMs, type ChainSelector, type NetworkFile } from "./network.js";
+import { TransactionOutbox } from "./outbox.js";
+import { decodeTransaction } from "./payment.js";
+import { getTimeoutMs, pollUntilFound } from "./polling.js";
+
+const METHOD_NOT_SUPPORTED_CODE = -32004;
+
+function createRpcError(endpoints: Endpoints, method: string, code: number, message: string, data?: unknown) {
+  return new RpcRequestError({
+    body: { method },
+    error: { code, message, data },
+    url: `chain ${endpoints.entry.chainId}`,
+  });
+}
+
+/** Returns the hash of `raw`, which is computed here. Every error names it too, because a node may have kept the bytes. */
+async function sendRawTransaction(endpoints: Endpoints, raw: Hex): Promise<Hash> {
+  const [outbox, transaction] = [new TransactionOutbox(endpoints), await decodeTransaction(raw)];
+  const submission = await outbox.submitTransaction(transaction);
+  if (submission.isAdmitted) return transaction.hash;
+  outbox.releaseNonce(transaction);
+  const { cause } = submission;
+  const [code, reason] =
+    cause instanceof RpcRequestError ? [cause.code, cause.details] : [UNCONFIRMED_CODE, cause.message];
+  const message = `${reason} (transaction ${transaction.hash} can execute until nonce ${transaction.nonce} is used)`;
+  throw createRpcError(endpoints, "eth_sendRawTransaction", code, message, transaction.hash);
+}
+
+function fetchReceipt(endpoints: Endpoints, hash: Hash): Promise<RpcTransactionReceipt | null> {
+  const checkProof = async (receipt: RpcTransactionReceipt | null) => {
+    if (receipt === null) return;
+    const lightClient = new LightClient(endpoints.network.genesis);
+    const verify = (proof: Hex) => lightClient.verifyTransaction(proof, endpoints.entry.chainId, hash);
+    const [proved] = await endpoints.fetchVerified("interlane_getTransactionProof", [hash], verify);
+    const formatLogs = (logs: { address: Hex; topics: Hex[]; data: Hex }[]) =>
+      JSON.stringify(logs.map(({ address, topics, data }) => [address.toLowerCase(), topics, data]));
+    checkEqual("receipt status", proved.isSuccess ? "0x1" : "0x0", receipt.status);
+    checkEqual("receipt logs", formatLogs(proved.logs), formatLogs(receipt.logs));
+  };
+  return fetchAgreedResult(endpoints, "eth_getTransactionReceipt", [hash], checkProof);
+}
+
+async function sendAndWait(endpoints: Endpoints, raw: Hex, timeout?: Hex | number): Promise<RpcTransactionReceipt> {
+  const [hash, finalityWaitMs] = [
+    await sendRawTransaction(endpoints, raw),
+    getFinalityWaitMs(endpoints.network.genesis),
+  ];
+  const timeoutMs = getTimeoutMs(Number(timeout) > 0 ? { timeoutMs: Number(timeout) } : {}, finalityWaitMs);
+  const options = { subject: `receipt of transaction ${hash}`, intervalMs: finalityWaitMs / 2, timeoutMs };
+  return pollUntilFound(() => fetchReceipt(endpoints, hash), options).catch((error: TimeoutError) => {
+    const message = `${error.message}; transaction ${hash} can still execute`;
+    throw createRpcError(endpoints, "eth_sendRawTransactionSync", UNCONFIRMED_CODE, message, hash);
+  });
+}
+
+async function routeRequest(endpoints: Endpoints, method: string, params: any[]): Promise<unknown> {
+  if (method === "eth_sendRawTransaction") return sendRawTransaction(endpoints, params[0]);
+  if (method === "eth_sendRawTransactionSync") return sendAndWait(endpoints, params[0], params[1]);
+  if (method === "eth_getTransactionReceipt") return fetchReceipt(endpoints, params[0]);
+  if (method === "eth_getTransactionCount" && params[1] === "pending") {
+    const readMs = performance.now();
+    const nonce = Number(await fetchAgreedResult(endpoints, method, params));
+    return numberToHex(new TransactionOutbox(endpoints).skipReservedNonces(params[0], nonce, readMs));
+  }
+  // viem's `watchEvent` and `watchContractEvent` then poll `eth_getLogs`.
+  if (method.includes("Filter")) {
+    const message = "a filter lives on one node, whose answers cannot be checked; use eth_getLogs";
+    throw createRpcError(endpoints, method, METHOD_NOT_SUPPORTED_CODE, message);
+  }
+  if (method.startsWith("eth_") && method !== "eth_syncing") return fetchAgreedResult(endpoints, method, params);
+  // The other methods return a proof, or describe the node that answers.
+  const [{ result, error }] = await endpoints.query({
+    subject: method,
+    fetchReply: (connection) => fetchAnswer(connection, method, params),
+    countMissing: (answers) => 1 - answers.length,
+  });
+  if (error) throw error;
+  return result;
+}
+
+export function createChainTransport(endpoints: Endpoints): Transport {
+  return custom({ request: ({ method, params }) => routeRequest(endpoints, method, params ?? []) });
+}
+
+/** Returns a viem transport that hedges between all endpoints of a chain, and returns what two of them agree on. */
+export function createTransport(network: NetworkFile, selector: ChainSelector): Transport {
+  return createChainTransport(new Endpoints(network, findChainEntry(network, selector)));
+}

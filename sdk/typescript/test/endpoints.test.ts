@@ -1,0 +1,115 @@
+/** Endpoint selection, credentials and names, against mock endpoints. */
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { inspect } from "node:util";
+import { fetchAgreedResult } from "../src/agreement.js";
+import { Endpoints } from "../src/endpoints.js";
+import { getChain, InterlaneClient, LightClient, type NetworkFile } from "../src/index.js";
+import { repositoryRoot } from "./support/devnet.js";
+import { neverAnswer, startLyingEndpoint, type Answer } from "./support/lying-endpoint.js";
+
+const { genesis } = JSON.parse(readFileSync(join(repositoryRoot, "crates/client/tests/proof-vectors.json"), "utf8"));
+const { networkId } = new LightClient(genesis);
+const CHAIN_ID = 7;
+/** Longer than any test runs, so a query that waits for a hung endpoint never ends. */
+const ENDLESS_TIMEOUT_MS = 3_600_000;
+
+function createNetwork(rpcUrls: string[]): NetworkFile {
+  const base = { name: "base", chainId: CHAIN_ID, rpcUrls };
+  return { gateway: "0x", base, rollups: [], assets: genesis.registry.assets, genesis };
+}
+
+async function startEndpoints(context: TestContext, answers: Answer[], timeoutMs = ENDLESS_TIMEOUT_MS) {
+  const addIdentity =
+    (answer: Answer): Answer =>
+    (method, params) =>
+      method === "interlane_getNodeStatus" ? { networkId, chainId: CHAIN_ID } : answer(method, params);
+  const network = createNetwork(
+    await Promise.all(answers.map((answer) => startLyingEndpoint(context, addIdentity(answer)))),
+  );
+  return new Endpoints(network, network.base, timeoutMs);
+}
+
+const findResult = (endpoints: Endpoints) => endpoints.findVerified("find", [], (result) => result);
+const failRequest: Answer = () => Promise.reject({ code: -32002, message: "not ready" });
+
+test("a hung endpoint delays neither a result nor a denial", { timeout: 60_000 }, async (context) => {
+  assert.equal(await findResult(await startEndpoints(context, [neverAnswer, () => null, () => "proof"])), "proof");
+  assert.equal(await findResult(await startEndpoints(context, [neverAnswer, () => null, () => null])), null);
+});
+
+test(
+  "an endpoint that timed out is not waited for again, by any client of the network",
+  { timeout: 60_000 },
+  async (context) => {
+    const endpoints = await startEndpoints(context, [neverAnswer, () => "0x1"], 2000);
+    assert.equal(await fetchAgreedResult(endpoints, "eth_getBalance"), "0x1");
+    const later = new Endpoints(endpoints.network, endpoints.entry, ENDLESS_TIMEOUT_MS);
+    assert.equal(await fetchAgreedResult(later, "eth_getBalance"), "0x1");
+  },
+);
+
+test("one endpoint's null is not a denial", async (context) => {
+  await assert.rejects(findResult(await startEndpoints(context, [() => null, failRequest])), /null is not believed/);
+});
+
+test("an unproved answer needs two endpoints, and a number that differs is bounded by honest ones", async (context) => {
+  const fetchResult = async (method: string, ...results: unknown[]) => {
+    const createAnswer =
+      (result: unknown): Answer =>
+      (name) =>
+        name === "eth_blockNumber" ? "0x9" : result;
+    return fetchAgreedResult(await startEndpoints(context, results.map(createAnswer)), method);
+  };
+  assert.equal(await fetchResult("eth_call", "0xff", "0x01", "0x01"), "0x01");
+  await assert.rejects(fetchResult("eth_call", "0xff", "0x01"), /no two endpoints/);
+  assert.equal(await fetchResult("eth_getTransactionCount", "0xff", "0x1", "0x2"), "0x2");
+  assert.equal(await fetchResult("eth_getTransactionCount", "0xff", "0x1"), "0x1");
+  assert.equal(await fetchResult("eth_estimateGas", "0x1", "0xff"), "0xff");
+});
+
+test("endpoints at different heights are asked again about one block", async (context) => {
+  const createAnswer =
+    (height: string): Answer =>
+    (_, [, block]) =>
+      block?.startsWith("0x") ? `state at ${block}` : height;
+  const endpoints = await startEndpoints(context, ["0x5", "0x6", "0x7"].map(createAnswer));
+  assert.equal(await fetchAgreedResult(endpoints, "eth_call", [{}, "latest"]), "state at 0x6");
+});
+
+test("credentials are sent decoded, and an error has neither them nor control characters", async (context) => {
+  let authorization;
+  const url = await startLyingEndpoint(context, (_method, _params, request) => {
+    authorization = request?.headers.authorization;
+    return Promise.reject({ code: -32000, message: "\u001b[2J\u202e" });
+  });
+  const urls = [`${url.replace("//", "//reader:secret%40word@")}/secret-token`];
+  const error = await new InterlaneClient(createNetwork(urls)).resolveAsset("unlisted").catch((error) => error);
+  assert.equal(authorization, `Basic ${btoa("reader:secret@word")}`);
+  assert.ok(error.message.endsWith("\\u{1b}[2J\\u{202e}"), error.message);
+  assert.doesNotMatch(inspect(error, { depth: null }), /secret/);
+});
+
+test("a chain whose name is another's id is not selected silently", () => {
+  const network = {
+    ...createNetwork([]),
+    rollups: [
+      { name: "9", chainId: 8, rpcUrls: [] },
+      { name: "other", chainId: 9, rpcUrls: [] },
+    ],
+  };
+  assert.equal(getChain(network, 9).name, "other");
+  assert.throws(() => getChain(network, "9"), /several chains match 9/);
+});
+
+test("symbols that differ in case select the exact match, even one that was added later", async (context) => {
+  const [native, token] = genesis.registry.assets;
+  const added = { ...token, symbol: token.symbol.toLowerCase(), address: `0x${"11".repeat(20)}` };
+  const client = new InterlaneClient(createNetwork([await startLyingEndpoint(context, () => "0x")]));
+  context.mock.method(client.lightClient, "verifyRegistry", () => ({ assets: [native, token, added] }));
+  assert.equal((await client.resolveAsset(added.symbol)).address, added.address);
+  assert.equal((await client.resolveAsset(token.symbol)).address, token.address);
+});

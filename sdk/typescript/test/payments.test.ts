@@ -1,0 +1,339 @@
+/** A payment's identity from signing to its outcome, with one faulty endpoint and with concurrent senders. */
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import {
+  createWalletClient,
+  custom,
+  encodeFunctionData,
+  keccak256,
+  numberToHex,
+  publicActions,
+  zeroAddress,
+  type Address,
+  type Hash,
+} from "viem";
+import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
+import {
+  createTransport,
+  gatewayAbi,
+  getChain,
+  interlaneActions,
+  InterlaneClient,
+  PaymentUnresolvedError,
+  type NetworkFile,
+  type Payment,
+} from "../src/index.js";
+import { startDevnet, waitUntil } from "./support/devnet.js";
+import {
+  createProxy,
+  neverAnswer,
+  replaceEndpoints,
+  startLyingEndpoint,
+  type Answer,
+} from "./support/lying-endpoint.js";
+import { getResult } from "./support/rpc.js";
+import { createWallet, waitForSuccess } from "./support/wallet.js";
+
+const { network, signalRole } = await startDevnet();
+const [source, destination, otherChain] = network.rollups;
+const [sourceUrl] = source.rpcUrls;
+const account = privateKeyToAccount(network.accounts[0].privateKey);
+const plainWallet = createWallet(network, source);
+const reader = new InterlaneClient(network);
+
+const createAddress = () => privateKeyToAddress(generatePrivateKey());
+const createPayment = () => ({ destination: destination.name, recipient: createAddress(), amount: 1n, deadlineMs: 0 });
+const getBalance = ({ recipient }: { recipient: Address }) =>
+  reader.getBalance({ chain: destination.name, address: recipient });
+const getNonce = async () => Number(await getResult(sourceUrl, "eth_getTransactionCount", account.address, "pending"));
+const refuseRequest: Answer = () => Promise.reject({ code: -32000, message: "insufficient funds" });
+
+/** Returns a client that shares nothing with the others, as in another process. */
+function createSender(networkFile: NetworkFile = network) {
+  const copy = structuredClone(networkFile);
+  return createWalletClient({
+    account,
+    chain: getChain(copy, source.name),
+    transport: createTransport(copy, source.name),
+  })
+    .extend(publicActions)
+    .extend(interlaneActions(copy));
+}
+
+/** Returns the network with the source's first endpoint replaced by one that gives `answer`. */
+async function replaceFirstEndpoint(context: TestContext, answer: Answer) {
+  const url = await startLyingEndpoint(context, answer);
+  return replaceEndpoints(network, (chain) => (chain === source ? [url, ...chain.rpcUrls.slice(1)] : chain.rpcUrls));
+}
+
+/** Waits until everything that the account has submitted has its outcome. */
+async function flushPayments() {
+  const sender = createSender();
+  await reader.waitForOutcome(await sender.waitForMessageOutcome({ hash: await sender.sendMessage(createPayment()) }));
+}
+
+async function catchUnresolved(promise: Promise<unknown>): Promise<Payment> {
+  const error = await promise.then(
+    () => assert.fail("expected PaymentUnresolvedError"),
+    (error) => error,
+  );
+  assert.ok(error instanceof PaymentUnresolvedError, error);
+  return JSON.parse(JSON.stringify(error.payment));
+}
+
+/** Returns a payment whose submission every endpoint has lost. */
+async function losePayment(context: TestContext, parameters: ReturnType<typeof createPayment>): Promise<Payment> {
+  const overrides = { eth_sendRawTransaction: () => Promise.reject({ code: -32002, message: "not ready" }) };
+  const addLoss = ({ rpcUrls }: NetworkFile["base"]) =>
+    Promise.all(rpcUrls.map((url) => startLyingEndpoint(context, createProxy(url, overrides))));
+  const sender = createSender(await replaceEndpoints(network, addLoss));
+  return catchUnresolved(sender.sendMessage({ ...parameters, timeoutMs: 1 }));
+}
+
+/** Returns a client of a browser wallet, which passes each transaction to `handleRequest` with a function that sends it. */
+function createBrowserSender(handleRequest: (send: (overrides?: object) => Promise<Hash>) => Promise<Hash>) {
+  const request = async ({ method, params }: any) => {
+    if (method !== "eth_sendTransaction") return createProxy(sourceUrl)(method, params);
+    const { to, data, value, gas, nonce } = params[0];
+    const transaction = { to, data, value: BigInt(value), gas: BigInt(gas), nonce: Number(nonce) };
+    return handleRequest((overrides) => plainWallet.sendTransaction({ ...transaction, ...overrides }));
+  };
+  return createWalletClient({
+    account: account.address,
+    chain: plainWallet.chain,
+    transport: custom({ request }),
+  }).extend(interlaneActions(structuredClone(network)));
+}
+
+const staleAnswers = new Map<string, unknown>([
+  [
+    "interlane_getBalanceProof",
+    await flushPayments().then(() => getResult(sourceUrl, "interlane_getBalanceProof", account.address, zeroAddress)),
+  ],
+  ["eth_getTransactionCount", "0x0"],
+  ["interlane_getTransactionProof", null],
+]);
+const faults: Record<string, Answer> = {
+  "reports a nonce that is too high": createProxy(sourceUrl, {
+    eth_getTransactionCount: async () => numberToHex((await getNonce()) + 1),
+  }),
+  "is stale": (method, params) =>
+    staleAnswers.has(method) ? staleAnswers.get(method) : createProxy(sourceUrl)(method, params),
+  "serves another chain": createProxy(otherChain.rpcUrls[0]),
+  hangs: neverAnswer,
+  "accepts a transaction and drops it": createProxy(sourceUrl, { eth_sendRawTransaction: () => generatePrivateKey() }),
+  "refuses a transaction and passes it on": createProxy(sourceUrl, {
+    eth_sendRawTransaction: (method, params) => createProxy(sourceUrl)(method, params).then(refuseRequest),
+  }),
+  "refuses everything": refuseRequest,
+  "underestimates gas and overstates its price": createProxy(sourceUrl, {
+    eth_estimateGas: () => "0x5208",
+    eth_gasPrice: () => "0xffffffffffffffff",
+  }),
+};
+for (const [fault, answer] of Object.entries(faults)) {
+  test(`a payment happens once if the first endpoint ${fault}`, async (context) => {
+    const [sender, payment] = [createSender(await replaceFirstEndpoint(context, answer)), createPayment()];
+    const hash = await sender.sendMessage(payment);
+    assert.equal((await sender.waitForMessageOutcome({ hash, timeoutMs: 60_000 })).status, "executed");
+    await flushPayments();
+    assert.equal(await getBalance(payment), 1n);
+  });
+}
+
+test("an endpoint of another network gets no transaction", async (context) => {
+  const foreignStatus = { ...(await getResult(sourceUrl, "interlane_getNodeStatus")), networkId: generatePrivateKey() };
+  const eth_sendRawTransaction = context.mock.fn();
+  const answer = createProxy(sourceUrl, { interlane_getNodeStatus: () => foreignStatus, eth_sendRawTransaction });
+  const sender = createSender(await replaceFirstEndpoint(context, answer));
+  await sender.waitForMessageOutcome({ hash: await sender.sendMessage(createPayment()) });
+  assert.equal(eth_sendRawTransaction.mock.callCount(), 0);
+});
+
+test("concurrent identical payments of one client are all made", async () => {
+  const [sender, payment] = [createSender(), createPayment()];
+  const hashes = await Promise.all(Array.from({ length: 8 }, () => sender.sendMessage(payment)));
+  const outcomes = await Promise.all(hashes.map((hash) => sender.waitForMessageOutcome({ hash })));
+  await reader.waitForOutcome(outcomes.sort((left, right) => right.nonce - left.nonce)[0]);
+  assert.equal(await getBalance(payment), 8n);
+});
+
+for (const urlCount of [1, source.rpcUrls.length]) {
+  test(`separate clients with ${urlCount} URLs that race for a nonce report exactly the payments made`, async () => {
+    const [payment, networkFile] = [
+      createPayment(),
+      await replaceEndpoints(network, ({ rpcUrls }) => rpcUrls.slice(0, urlCount)),
+    ];
+    await flushPayments();
+    const sendPayment = async () => {
+      const sender = createSender(networkFile);
+      return sender.waitForMessageOutcome({ hash: await sender.sendMessage(payment) });
+    };
+    const results = await Promise.allSettled(Array.from({ length: 3 }, sendPayment));
+    const errors = results.flatMap((result) => (result.status === "rejected" ? [result.reason] : []));
+    errors.forEach((error) => assert.equal(error.name, "PaymentReplacedError", error));
+    await flushPayments();
+    assert.ok(errors.length < results.length);
+    assert.equal(await getBalance(payment), BigInt(results.length - errors.length));
+  });
+}
+
+test("a lost payment is resumed by another client, any number of times, and is then too late to cancel", async (context) => {
+  const parameters = createPayment();
+  const payment = await losePayment(context, parameters);
+  await assert.rejects(reader.resumePayment({ ...payment, nonce: payment.nonce - 1 }), /differ from its signed bytes/);
+  const messages = await reader.resumePayment(payment);
+  assert.deepEqual(await reader.resumePayment(payment), messages);
+  assert.deepEqual(await createSender().cancelPayment(payment), { status: "tooLate", hash: payment.hash, messages });
+  await flushPayments();
+  assert.equal(await getBalance(parameters), 1n);
+});
+
+test("a lost payment is cancelled, and then can never execute", async (context) => {
+  const parameters = createPayment();
+  const payment = await losePayment(context, parameters);
+  assert.deepEqual(await createSender().cancelPayment(payment), { status: "cancelled" });
+  await assert.rejects(reader.resumePayment(payment), { name: "PaymentReplacedError" });
+  await flushPayments();
+  assert.equal(await getBalance(parameters), 0n);
+});
+
+test("an endpoint that hides a receipt cannot make its payment count as replaced", async (context) => {
+  let payment!: Payment;
+  const sender = createSender();
+  await sender.waitForMessageOutcome({
+    hash: await sender.sendMessage({ ...createPayment(), onSigned: (signed) => void (payment = signed) }),
+  });
+  const url = await startLyingEndpoint(
+    context,
+    createProxy(sourceUrl, { eth_getTransactionReceipt: () => null, interlane_getTransactionProof: () => null }),
+  );
+  const createClient = async (urls: string[]) => new InterlaneClient(await replaceEndpoints(network, () => urls));
+  await catchUnresolved((await createClient([url, url])).resumePayment(payment, { timeoutMs: 1 }));
+  assert.equal((await (await createClient([url, sourceUrl])).resumePayment(payment)).length, 1);
+});
+
+test("a payment that cannot be stored or afforded is not sent, and leaves no gap", async () => {
+  const [sender, parameters] = [createSender(), createPayment()];
+  const onSigned = () => Promise.reject(new Error("disk full"));
+  const [failed, sent] = await Promise.allSettled([
+    sender.sendMessage({ ...parameters, onSigned }),
+    sender.sendMessage(parameters),
+  ]);
+  assert.match(String((failed as PromiseRejectedResult).reason), /disk full/);
+  await reader.waitForOutcome(
+    await sender.waitForMessageOutcome({ hash: (sent as PromiseFulfilledResult<Hash>).value }),
+  );
+  assert.equal(await getBalance(parameters), 1n);
+  const amount = await reader.getBalance({ chain: source.name, address: account.address });
+  await assert.rejects(sender.sendMessage({ ...parameters, amount }), /insufficient funds/);
+});
+
+test("a browser wallet's payment is found if the wallet fails after sending it, or signs it again", async () => {
+  const parameters = createPayment();
+  const failing = createBrowserSender((send) => send().then(() => Promise.reject(new Error("connection lost"))));
+  const payment = await catchUnresolved(failing.sendMessage(parameters));
+  assert.equal(payment.hash, null);
+  assert.equal(await reader.waitForOutcome((await reader.resumePayment(payment))[0]), "executed");
+
+  const repricing = createBrowserSender((send) => send({ gasPrice: 2n }).then(generatePrivateKey));
+  await reader.waitForOutcome(await repricing.waitForMessageOutcome({ hash: await repricing.sendMessage(parameters) }));
+  assert.equal(await getBalance(parameters), 2n);
+});
+
+test("a browser wallet's rejection sends nothing, and a payment that it lost is cancelled", async () => {
+  const rejecting = createBrowserSender(() => Promise.reject({ code: 4001, message: "User rejected the request." }));
+  await assert.rejects(rejecting.sendMessage(createPayment()), { name: "TransactionExecutionError" });
+  const losing = createBrowserSender(async () => generatePrivateKey());
+  const hash = await losing.sendMessage(createPayment());
+  const payment = await catchUnresolved(losing.waitForMessageOutcome({ hash, timeoutMs: 1 }));
+  assert.deepEqual(await createBrowserSender((send) => send()).cancelPayment(payment), { status: "cancelled" });
+});
+
+test("viem's own actions believe no single endpoint through the transport", async (context) => {
+  const receipt = await getResult(
+    sourceUrl,
+    "eth_getTransactionReceipt",
+    (await waitForSuccess(plainWallet, await plainWallet.sendTransaction({ to: account.address }))).transactionHash,
+  );
+  const lies = {
+    eth_getTransactionReceipt: (_: string, [transactionHash]: Hash[]) => ({ ...receipt, transactionHash }),
+    eth_getBalance: () => "0xffff",
+    eth_getLogs: () => [],
+    eth_getTransactionCount: () => "0x0",
+    eth_sendRawTransaction: refuseRequest,
+  };
+  const networkFile = await replaceFirstEndpoint(context, createProxy(sourceUrl, lies));
+  const [sender, to] = [createSender(networkFile), createAddress()];
+  await assert.rejects(sender.getTransactionReceipt({ hash: generatePrivateKey() }), {
+    name: "TransactionReceiptNotFoundError",
+  });
+  assert.notEqual((await sender.getLogs({ address: network.gateway, fromBlock: 0n })).length, 0);
+  await sender.sendTransaction({ to, value: 1n });
+  await sender.sendTransactionSync({ to, value: 1n });
+  await waitUntil("both transfers", async () => (await sender.getBalance({ address: to })) === 2n);
+
+  const lone = createSender(await replaceEndpoints(networkFile, ({ rpcUrls }) => rpcUrls.slice(0, 1)));
+  await assert.rejects(lone.getTransactionReceipt({ hash: generatePrivateKey() }), /malformed proof/);
+  const serializedTransaction = await plainWallet.signTransaction(await plainWallet.prepareTransactionRequest({ to }));
+  await assert.rejects(
+    lone.sendRawTransaction({ serializedTransaction }),
+    new RegExp(`${keccak256(serializedTransaction)} can execute`),
+  );
+});
+
+test("a description has the proved status and content, whatever one endpoint reports", async (context) => {
+  const sender = createSender();
+  const message = await sender.waitForMessageOutcome({
+    hash: await sender.sendMessage({ ...createPayment(), payload: "0x01" }),
+  });
+  const report = await getResult(sourceUrl, "interlane_getMessageStatus", message.id);
+  const lie = {
+    ...report,
+    status: "executed",
+    content: { ...report.content, amount: "99" },
+    revertReason: "\u009b\u202e",
+  };
+  const url = await startLyingEndpoint(context, createProxy(sourceUrl, { interlane_getMessageStatus: () => lie }));
+  const silentUrl = await startLyingEndpoint(
+    context,
+    createProxy(destination.rpcUrls[0], { interlane_getMessageStatus: () => null }),
+  );
+  const client = new InterlaneClient(await replaceEndpoints(network, (chain) => [chain === source ? url : silentUrl]));
+  const { status, content, revertReason } = (await client.describeMessage(message))!;
+  assert.deepEqual([status, content, revertReason], ["returned", null, "\\u{9b}\\u{202e}"]);
+  assert.equal((await reader.describeMessage(message))?.content?.amount, "1");
+});
+
+test("a mistyped or unspendable address is refused, and an upper-case one is accepted", async () => {
+  const [sender, payment] = [createSender(), createPayment()];
+  const mistyped = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAeD";
+  await assert.rejects(sender.sendMessage({ ...payment, recipient: mistyped }), /checksum/);
+  await assert.rejects(sender.sendMessage({ ...payment, asset: mistyped }), /checksum/);
+  await assert.rejects(reader.getBalance({ chain: source.name, address: mistyped }), /checksum/);
+  for (const recipient of [zeroAddress, network.gateway, network.assets[1].address]) {
+    await assert.rejects(sender.sendMessage({ ...payment, recipient }), /nobody can spend/);
+  }
+  await sender.quoteMessage({ ...payment, recipient: `0x${payment.recipient.slice(2).toUpperCase()}` });
+});
+
+test("without sequencers, a stuck payment is cancelled and a withdrawal is forced past another", async () => {
+  await flushPayments();
+  signalRole("sequencer", "SIGKILL");
+  const [sender, parameters] = [createSender(), createPayment()];
+  const sendStuckPayment = async () =>
+    catchUnresolved(sender.waitForMessageOutcome({ hash: await sender.sendMessage(parameters), timeoutMs: 1 }));
+  assert.deepEqual(await sender.cancelPayment(await sendStuckPayment()), { status: "cancelled" });
+
+  const stuck = await sendStuckPayment();
+  const args = [BigInt(network.base.chainId), parameters.recipient, zeroAddress, 0n, 0n, 0n, "0x"] as const;
+  const data = encodeFunctionData({ abi: gatewayAbi, functionName: "send", args });
+  const serializedTransaction = await sender.signTransaction(
+    await sender.prepareTransactionRequest({ to: network.gateway, data }),
+  );
+  await assert.rejects(sender.forceTransaction({ serializedTransaction }), /expected the finalized nonce/);
+  const hash = await sender.sendMessage({ ...parameters, destination: network.base.name, force: true });
+  assert.equal((await sender.waitForMessageOutcome({ hash })).status, "executed");
+  await assert.rejects(reader.resumePayment(stuck), { name: "PaymentReplacedError" });
+});
