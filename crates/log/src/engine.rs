@@ -21,7 +21,10 @@ use commonware_utils::ordered::Set;
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
 use interlane_network::Network;
 
-use crate::adapter::{BlobStore, Channel, Context, JOURNAL_PARTITION, MARSHAL_PARTITION_PREFIX, Transport};
+use crate::adapter::{
+    BLOCK_ARCHIVE, BlobStore, CERTIFICATE_ARCHIVE, Channel, CheckedArchive, Context, JOURNAL_PARTITION,
+    MARSHAL_PARTITION_PREFIX, Transport, check_completeness, scan_archives,
+};
 use crate::application::ApplicationAdapter;
 use crate::certificate::Scheme;
 use crate::entry::Entry;
@@ -116,9 +119,10 @@ impl Engine {
     async fn start_marshal(&self) -> Result<Marshal, LogError> {
         let context = || self.context.clone();
         let public_key = self.network.key().as_private_key().public_key();
-        let certificate_config = self.configure_archive("archive-certificates", self.scheme.participants().len());
-        let certificates = prunable::Archive::init(context(), certificate_config).await?;
-        let blocks = prunable::Archive::init(context(), self.configure_archive("archive-blocks", ())).await?;
+        let certificate_config = self.configure_archive(CERTIFICATE_ARCHIVE, self.scheme.participants().len());
+        let certificates = CheckedArchive::open(context(), CERTIFICATE_ARCHIVE, certificate_config).await?;
+        let blocks = CheckedArchive::open(context(), BLOCK_ARCHIVE, self.configure_archive(BLOCK_ARCHIVE, ())).await?;
+        let block_ranges = blocks.list_ranges();
         let marshal_config = marshal::Config {
             provider: ConstantProvider::new(self.scheme.clone()),
             epocher: self.epocher.clone(),
@@ -136,7 +140,10 @@ impl Engine {
             max_pending_acks: NZUsize!(64),
             strategy: Sequential,
         };
-        let (actor, mailbox, _) = marshal::core::Actor::init(context(), certificates, blocks, marshal_config).await;
+        let (actor, mailbox, floor) = marshal::core::Actor::init(context(), certificates, blocks, marshal_config).await;
+        let processed_index = floor.processed().map_or(0, |processed| processed.height().get());
+        check_completeness(self.context.blobs().directory(), &block_ranges, processed_index)?;
+        self.network.runtime().spawn(scan_archives(context(), mailbox.clone()));
 
         let broadcast_config = buffered::Config {
             public_key: public_key.clone(),

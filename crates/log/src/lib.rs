@@ -20,9 +20,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+pub use adapter::{LOG_DIRECTORY, has_unpruned_log, set_log_aside};
 pub use application::{Ancestry, Application};
 use commonware_consensus::types::Height;
-use commonware_storage::{archive, journal};
+use commonware_storage::journal;
 use futures::future::BoxFuture;
 use interlane_network::Network;
 use interlane_primitives::{Block, Bytes, CertificateError, CertificateVerifier, Hash, NodeId};
@@ -69,8 +70,11 @@ pub enum LogError {
     Io(#[from] std::io::Error),
     #[error("cannot read the consensus journal: {0}")]
     Journal(#[from] journal::Error),
-    #[error("cannot read the log's archive: {0}")]
-    Archive(#[from] archive::Error),
+    #[error(
+        "{} holds the votes of validator {actual}, not {expected}; set data_directory to this node's own directory, \
+         or to an empty one", directory.display()
+    )]
+    WrongValidator { directory: std::path::PathBuf, expected: NodeId, actual: NodeId },
 }
 
 /// An entry that a quorum has committed.

@@ -26,6 +26,8 @@ pub enum NodeError {
     NetworkFile(#[from] interlane_api::NetworkFileError),
     #[error("cannot start {component}: {cause}")]
     Start { component: String, cause: String },
+    #[error("{0}")]
+    Stopped(String),
 }
 
 impl NodeError {

@@ -9,6 +9,7 @@ use std::{
 use axum::{Json, Router, body::Body, http::StatusCode, routing::get};
 use hyper_util::{client::legacy::Client, rt::TokioExecutor};
 use interlane_primitives::NodeId;
+use interlane_runtime::DiskHealth;
 use metrics_exporter_prometheus::PrometheusBuilder;
 use serde::{Deserialize, Serialize};
 use tracing_subscriber::EnvFilter;
@@ -51,6 +52,7 @@ pub fn initialize_logging(settings: &ProcessSettings) -> Result<(), NodeError> {
 pub(crate) async fn start_server(
     address: &str,
     node_id: NodeId,
+    health: DiskHealth,
     services: Arc<OnceLock<Services>>,
 ) -> Result<(), NodeError> {
     let component = format!("the metrics server on {address}");
@@ -62,7 +64,8 @@ pub(crate) async fn start_server(
     metrics::gauge!("interlane_node_start_time_seconds").set(crate::get_unix_time_ms() as f64 / 1000.0);
 
     let get_reason = move || {
-        services.get().map_or(Some("the node is starting".to_owned()), |services| services.get_readiness().err())
+        let describe_start = || health.check_reports().and(Err("the node is starting".to_owned()));
+        services.get().map_or_else(describe_start, Services::get_readiness).err()
     };
     let (upkeep_recorder, get_metrics_reason) = (recorder.clone(), get_reason.clone());
     let render_metrics = async move || {

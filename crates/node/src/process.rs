@@ -11,19 +11,22 @@ use std::{
 
 use interlane_api::{NetworkFile, Role};
 use interlane_network::Network;
-use interlane_runtime::{Directory, Runtime, RuntimeConfig};
+use interlane_primitives::NodeKey;
+use interlane_runtime::{ExitRequest, Runtime, RuntimeConfig};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{NodeConfig, NodeError, NodeSetup, Services, allocation, keys, monitoring, pid_file::PidFile};
+use crate::{
+    NodeConfig, NodeError, NodeSetup, Services, allocation, identity::Identity, keys, monitoring, pid_file::PidFile,
+    restart::RestartThread,
+};
 
-/// Names the network that a data directory belongs to.
-const IDENTITY_FILE: &str = "identity";
 /// The threads of a validator's or verifier's RPC server.
 const RPC_THREADS: usize = 3;
 
 /// Runs the node that `config_path` describes until SIGINT or SIGTERM. Call it from a synchronous `main`: it configures
-/// the process's logs, metrics and thread pools, and makes any panic abort the process.
+/// the process's logs, metrics and thread pools, and makes any panic abort the process. To rebuild damaged data or to
+/// reopen its files, it executes the program again with the same arguments.
 pub fn run_node(config_path: &Path) -> Result<(), NodeError> {
     run_node_with(config_path, async |setup| Services::start(setup).await)
 }
@@ -39,20 +42,39 @@ pub fn run_node_with(
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report_panic(panic);
-        std::process::abort();
+        if !interlane_runtime::is_panic_caught() {
+            std::process::abort();
+        }
     }));
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum }).ok();
+    let restart_thread = RestartThread::start()?;
     let executor = start_threads(&config)?;
     executor.block_on(async {
         let termination = listen_for_termination()?;
+        let key = keys::read_key(&config.key_file)?;
+        // The lock must outlast every task, so only the end of the process releases it.
+        std::mem::forget(PidFile::acquire(&PidFile::get_node_path(&config.key_file))?);
+        let runtime_config = RuntimeConfig {
+            data_directory: config.data_directory.clone(),
+            key_directory: config.key_file.with_file_name(""),
+        };
+        let runtime = Runtime::new(runtime_config).map_err(NodeError::for_component(&config.name))?;
+        let node_runtime = runtime.clone();
         let node = async {
-            let _resources = start_node(config, start_services).await?;
+            let _resources = start_node(config, key, node_runtime, start_services).await?;
             std::future::pending().await
         };
         let node = Box::leak(Box::new(Box::pin(node)));
         tokio::select! {
             result = node => result,
+            request = runtime.wait_for_exit_request() => {
+                shut_down_sockets();
+                Err(match request {
+                    ExitRequest::Restart => restart_thread.restart_process(),
+                    ExitRequest::Error(message) => NodeError::Stopped(message),
+                })
+            }
             () = termination => {
                 shut_down_sockets();
                 Ok(())
@@ -118,25 +140,21 @@ fn count_threads(config: &NodeConfig) -> (usize, usize) {
 /// Returns the values that must live for as long as the node runs.
 async fn start_node(
     config: NodeConfig,
+    key: NodeKey,
+    runtime: Runtime,
     start_services: impl AsyncFnOnce(&NodeSetup) -> Result<Services, NodeError>,
 ) -> Result<impl Sized, NodeError> {
-    let NodeConfig {
-        name, role, network_file, key_file, data_directory, allocation_directory, listen, settings, ..
-    } = config;
+    let NodeConfig { name, role, network_file, allocation_directory, listen, settings, .. } = config;
     let genesis = Arc::new(NetworkFile::read(&network_file)?.genesis);
     interlane_settlement::validate_genesis(&genesis).map_err(NodeError::Genesis)?;
-    let key = keys::read_key(&key_file)?;
-    let pid_file = PidFile::acquire(&PidFile::get_node_path(&key_file))?;
-    let runtime_config =
-        RuntimeConfig { data_directory: data_directory.clone(), key_directory: key_file.with_file_name("") };
-    let runtime = Runtime::new(runtime_config).map_err(NodeError::for_component(&name))?;
     let network = Network::from_genesis(&runtime, &genesis, Some(key));
-    claim_data_directory(&data_directory, &network)?;
+    let identity = Identity::check_directory(&network, role)?;
     tracing::info!(name, %role, node_id = %network.node_id(), network_id = %network.network_id(), "starting node");
 
     let started_services = Arc::new(OnceLock::new());
     if let Some(address) = &listen.metrics {
-        monitoring::start_server(address, network.node_id(), started_services.clone()).await?;
+        monitoring::start_server(address, network.node_id(), runtime.disk_health().clone(), started_services.clone())
+            .await?;
     }
     if let Some(address) = &listen.peer {
         network.listen(address).map_err(NodeError::for_component(&name))?;
@@ -149,6 +167,7 @@ async fn start_node(
         settings,
     };
     let services = start_services(&setup).await?;
+    identity.claim_directory()?;
     if let (Some(listen_address), Some(rollup)) = (listen.rpc, services.rollup.clone()) {
         let rpc_config = interlane_rpc::Config { listen_address, ..setup.settings.rpc.clone() };
         // Clients' retries must not occupy the threads that a vote or an attestation needs. An operator has neither,
@@ -162,29 +181,7 @@ async fn start_node(
         server.await.expect("a panic aborts the process").map_err(NodeError::for_component(&name))?;
     }
     started_services.get_or_init(|| services);
-    Ok((pid_file, setup, started_services))
-}
-
-/// Refuses a data directory that a node of another network has written.
-fn claim_data_directory(path: &Path, network: &Network) -> Result<(), NodeError> {
-    let expected = format!("network {}", network.network_id());
-    let claim = || -> std::io::Result<Option<Vec<u8>>> {
-        let directory = Directory::open(path)?;
-        let identity = directory.read_file(IDENTITY_FILE)?;
-        if identity.is_none() {
-            directory.write_file(IDENTITY_FILE, expected.as_bytes())?;
-        }
-        Ok(identity)
-    };
-    let actual = claim()
-        .map_err(NodeError::for_path(path))?
-        .map_or(expected.clone(), |bytes| String::from_utf8_lossy(&bytes).into());
-    require!(
-        actual == expected,
-        "data directory {} belongs to another genesis: expected {expected}, actual {actual}",
-        path.display()
-    );
-    Ok(())
+    Ok((setup, started_services))
 }
 
 /// Installs handlers for SIGINT and SIGTERM now, and returns a future that completes on the first such signal.

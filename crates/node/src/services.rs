@@ -7,8 +7,9 @@ use interlane_follower::BaseClient;
 use interlane_network::Network;
 use interlane_primitives::Genesis;
 use interlane_rollup::RollupHandle;
+use interlane_runtime::DiskHealth;
 
-use crate::{AllocationLoader, NodeError, Settings, has_chains};
+use crate::{AllocationLoader, NodeError, Settings, disk, has_chains};
 
 /// What a node's services are started from.
 #[derive(Clone)]
@@ -30,11 +31,36 @@ pub struct Services {
     /// On a validator, it runs the ledger.
     pub rollup: Option<RollupHandle>,
     pub relayer: Option<interlane_relayer::Handle>,
+    disk_health: DiskHealth,
 }
 
 impl Services {
-    /// Starts the services of `setup.role`.
+    /// Starts the services of `setup.role`, and the monitor of the disk.
+    ///
+    /// The caller serves the runtime's exit requests. If damaged data or a full disk
+    /// prevents the start, the call waits for a restart.
     pub async fn start(setup: &NodeSetup) -> Result<Self, NodeError> {
+        let runtime = setup.network.runtime();
+        let data_directory = runtime.open_data_directory().map_err(NodeError::for_component("the node"))?;
+        let is_rebuilding = disk::prepare_data_directory(&data_directory, setup.role)?;
+        let monitored_services = disk::start_monitor(setup, data_directory, is_rebuilding);
+        let health = runtime.disk_health();
+        if health.get_damage().is_some() {
+            return std::future::pending().await;
+        }
+        let error = match Self::start_role(setup).await {
+            Ok(services) => return Ok(monitored_services.get_or_init(|| services).clone()),
+            Err(error) => error,
+        };
+        if health.get_resource_error().is_some_and(|error| error.is_disk_full()) {
+            health.report_fatal_write_error(error);
+        } else if health.get_damage().is_none() {
+            return Err(error);
+        }
+        std::future::pending().await
+    }
+
+    async fn start_role(setup: &NodeSetup) -> Result<Self, NodeError> {
         let NodeSetup { role, network, genesis, mut settings, .. } = setup.clone();
         settings.base.retention_ms = settings.base.retention_ms.or(settings.retention_ms);
         settings.storage.retention_ms = settings.storage.retention_ms.or(settings.retention_ms);
@@ -45,7 +71,7 @@ impl Services {
             network.node_id()
         );
 
-        let mut services = Self::default();
+        let mut services = Self { disk_health: network.runtime().disk_health().clone(), ..Self::default() };
         if role == Role::Base {
             let validator = interlane_base::start(&network, genesis.clone(), settings.base).await;
             services.validator = Some(validator.map_err(NodeError::for_component("the validator"))?);
@@ -70,6 +96,7 @@ impl Services {
 
     /// Succeeds if every service has caught up and does its job. The error says what one of them is waiting for.
     pub fn get_readiness(&self) -> Result<(), String> {
+        self.disk_health.check_reports()?;
         let results = [
             self.validator.as_ref().map(|handle| handle.get_readiness()),
             self.storage.as_ref().map(|handle| handle.get_readiness()),

@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::{Batch, ChainId, Hash, Height, codec};
+use interlane_primitives::{Batch, ChainId, Hash, Hashable, Height, codec};
 use interlane_runtime::{Keyspace, RecordLocation, Runtime, SegmentLog, Store, WriteBatch};
 use parking_lot::Mutex;
 use tracing::warn;
 
+use crate::corruption::count_corrupt_read;
 use crate::retention::Progress;
 
 /// Version of every record, value and descriptor file that this crate stores.
@@ -62,32 +63,77 @@ pub(crate) struct BatchStore {
 }
 
 impl BatchStore {
+    /// Opens the store. If synced batches are lost, it resets the progress, so that repair fetches them again.
     pub fn open(runtime: &Runtime, segment_size_bytes: u32) -> io::Result<Self> {
-        let log = SegmentLog::open(runtime.open_directory("batches")?, segment_size_bytes, None)?;
         let store = runtime.open_store()?;
-        let batches = Self {
-            log,
-            keyspace: store.open_keyspace("batches")?,
-            store,
-            recent: Mutex::default(),
-            tail: Mutex::default(),
-        };
+        let keyspace = store.open_keyspace("batches")?;
+        let tail = keyspace.get(TAIL_KEY)?.map(|tail| decode_stored(&tail)).transpose()?;
+        let directory = runtime.open_directory("batches")?.without_damage_reports();
+        let log = SegmentLog::open(directory, segment_size_bytes, tail)?;
+        let batches = Self { log, keyspace, store, recent: Mutex::default(), tail: Mutex::default() };
+
+        let mut damaged_segments = BTreeSet::from_iter(batches.log.damaged_segments().iter().copied());
+        for summary in batches.iter_summaries() {
+            damaged_segments.extend(Some(summary?.segment).filter(|&segment| !batches.log.contains_segment(segment)));
+        }
+        if !damaged_segments.is_empty() {
+            batches.reset_progress()?;
+            damaged_segments.iter().try_for_each(|&segment| batches.remove_index(segment))?;
+            batches.store.sync()?;
+            batches.log.accept_damage()?;
+        }
         for segment in batches.log.list_segments() {
             if batches.keyspace.get(create_summary_key(segment))?.is_none() {
-                for (location, payload) in batches.log.read_segment(segment)? {
-                    batches.index_record(location, &decode_stored(&payload)?);
-                }
+                batches.index_segment(segment)?;
             }
         }
-        // The log cannot tell a corrupt record in its last segment from a torn write, and drops everything after it.
-        if let Some(tail) = batches.keyspace.get(TAIL_KEY)?
-            && batches.log.read(decode_stored(&tail)?).is_err()
-        {
-            warn!("synced batches are lost; comparing the storage with the base layer again");
-            batches.write_progress(&Progress::default())?;
-            batches.store.sync()?;
-        }
         Ok(batches)
+    }
+
+    /// Indexes the intact records of `segment`, which has no summary.
+    fn index_segment(&self, segment: u32) -> io::Result<()> {
+        let (records, has_corrupt_records) = self.log.read_intact_records(segment)?;
+        if has_corrupt_records {
+            self.reset_progress()?;
+        }
+        for (location, payload) in records {
+            match decode_stored::<BatchRecord>(&payload) {
+                Ok(record) if !has_corrupt_records || record.batch.compute_hash() == record.digest => {
+                    self.index_record(location, &record);
+                }
+                Err(error) if !has_corrupt_records => return Err(error),
+                _ => {}
+            }
+        }
+        // A segment without records gets a summary too, and is then pruned.
+        self.recent.lock().entry(segment).or_default();
+        // After a loss of the store, the indexes of all segments would not fit in memory.
+        self.flush_indexes()
+    }
+
+    fn remove_index(&self, segment: u32) -> io::Result<()> {
+        let mut writes = WriteBatch::new();
+        writes.remove(&self.keyspace, create_summary_key(segment));
+        for digest in self.list_digests(segment)? {
+            writes.remove(&self.keyspace, create_location_key(digest, segment));
+        }
+        self.store.commit(writes)
+    }
+
+    fn reset_progress(&self) -> io::Result<()> {
+        warn!("synced batches are lost; comparing the storage with the base layer again");
+        count_corrupt_read();
+        self.write_progress(&Progress::default())
+    }
+
+    /// Removes the newest copy of the batch with `digest` from the index, together with the stored progress.
+    pub fn discard_batch(&self, digest: Hash) -> io::Result<()> {
+        let Some(RecordLocation { segment, .. }) = self.find_location(digest)? else { return Ok(()) };
+        self.reset_progress()?;
+        self.recent.lock().get_mut(&segment).map(|index| index.locations.remove(&digest));
+        let mut writes = WriteBatch::new();
+        writes.remove(&self.keyspace, create_location_key(digest, segment));
+        self.store.commit(writes)
     }
 
     /// Stores `records` durably. There must be only one caller at a time.
@@ -126,7 +172,7 @@ impl BatchStore {
     pub fn read_batch(&self, digest: Hash, report_corruption: impl FnOnce()) -> io::Result<Option<Batch>> {
         let Some(location) = self.find_location(digest)? else { return Ok(None) };
         let record = self.log.read(location).and_then(|payload| decode_stored::<BatchRecord>(&payload));
-        if record.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+        if record.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
             report_corruption();
         }
         Ok(record.ok().map(|record| record.batch))
@@ -137,7 +183,8 @@ impl BatchStore {
             return Ok(Some(location));
         }
         let newest = self.keyspace.scan_prefix([LOCATION_PREFIX, digest.as_slice()].concat()).next_back();
-        newest.map(|entry| decode_stored(&entry?.1)).transpose()
+        let location: Option<RecordLocation> = newest.map(|entry| decode_stored(&entry?.1)).transpose()?;
+        Ok(location.filter(|location| self.log.contains_segment(location.segment)))
     }
 
     /// Returns the digests of the batches in `segment`, without reading it. This scans the whole index.

@@ -1,16 +1,19 @@
-//! Scans for corrupt batches and snapshot chunks, and replaces them by copies from the rest of the group.
+//! Scans for corrupt batches and snapshots, and replaces them by copies from the rest of the group.
+//!
+//! Each one is repaired by itself, so a node keeps serving the others. It is not ready meanwhile.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_primitives::{ChainId, Hash};
-use interlane_runtime::SegmentScan;
+use interlane_runtime::{FIRST_SCAN_DELAY, SegmentScan};
 use tracing::warn;
 
 use crate::batch_store::{BatchRecord, UNKNOWN_CHAIN};
 use crate::node::StorageNode;
-use crate::repair::RepairError;
+use crate::repair::{RepairError, copy_chain_snapshots};
+use crate::retention::Progress;
 use crate::uploads::store_records;
 use crate::{fetch_batches, fetch_snapshot_chunk};
 
@@ -23,6 +26,8 @@ const MAX_PENDING_CORRUPTIONS: usize = 4096;
 pub(crate) enum Corruption {
     Batch(Hash),
     Chunk(ChainId, Hash),
+    /// A snapshot descriptor of the chain.
+    Descriptor(ChainId),
 }
 
 pub(crate) fn count_corrupt_read() {
@@ -30,7 +35,7 @@ pub(crate) fn count_corrupt_read() {
 }
 
 impl StorageNode {
-    /// A report that is dropped, or whose repair fails, is repeated by the next read or scan.
+    /// A report that is dropped is repeated by the next read or scan.
     pub fn report_corruption(&self, corruption: Corruption) {
         count_corrupt_read();
         let mut corruptions = self.corruptions.lock();
@@ -58,8 +63,10 @@ pub(crate) async fn scan_batches(node: Arc<StorageNode>) {
 }
 
 pub(crate) async fn scan_chunks(node: Arc<StorageNode>) {
+    let interval = Duration::from_millis(node.config.scan_interval_ms).max(PAUSE_PER_CHUNK);
+    let mut pause = interval.min(FIRST_SCAN_DELAY);
     loop {
-        node.runtime().sleep(Duration::from_millis(node.config.scan_interval_ms).max(PAUSE_PER_CHUNK)).await;
+        node.runtime().sleep(std::mem::replace(&mut pause, interval)).await;
         let chains = Vec::from_iter(node.iter_rollups(&node.get_registry()).map(|(_, spec)| spec.id));
         for chain in chains {
             let descriptors = node.snapshots.list_descriptors(chain).into_iter();
@@ -69,9 +76,7 @@ pub(crate) async fn scan_chunks(node: Arc<StorageNode>) {
                 let read_chunk = move |node: &StorageNode| {
                     node.snapshots.read_chunk(chain, hash, || node.report_corruption(corruption))
                 };
-                if node.access_disk(read_chunk).await.is_err() {
-                    node.report_corruption(corruption);
-                }
+                node.access_disk(read_chunk).await.ok();
             }
         }
     }
@@ -80,10 +85,16 @@ pub(crate) async fn scan_chunks(node: Arc<StorageNode>) {
 pub(crate) async fn replace_corrupt_data(node: Arc<StorageNode>) {
     loop {
         node.runtime().sleep(CHECK_INTERVAL).await;
-        let corruptions = std::mem::take(&mut *node.corruptions.lock());
+        if node.base.get().is_none() {
+            continue;
+        }
+        let corruptions = node.corruptions.lock().clone();
         for corruption in corruptions {
             match fetch_replacement(&node, corruption).await {
-                Ok(()) => warn!(?corruption, "replaced corrupt data"),
+                Ok(()) => {
+                    warn!(?corruption, "repaired corrupt data");
+                    node.corruptions.lock().remove(&corruption);
+                }
                 Err(error) => warn!(?corruption, %error, "cannot replace corrupt data"),
             }
         }
@@ -96,11 +107,24 @@ async fn fetch_replacement(node: &Arc<StorageNode>, corruption: Corruption) -> R
     let members = Vec::from_iter(BTreeSet::from_iter(groups.flatten().copied()));
     match corruption {
         Corruption::Batch(digest) => {
-            let batch = fetch_batches(&node.network, &members, &[digest]).await?.remove(0);
+            let Ok(Some(batch)) = fetch_batches(&node.network, &members, &[digest]).await.map(|mut found| found.pop())
+            else {
+                // Only a comparison with the base layer tells whether the batch was ordered and is still needed.
+                let discard_batch = move |node: &StorageNode| {
+                    *node.progress.lock() = Progress::default();
+                    node.batches.discard_batch(digest)
+                };
+                return Ok(node.access_disk(discard_batch).await?);
+            };
             let head_height = node.get_head_height().max(node.progress.lock().height);
             let last_height = node.parameters().get_max_expiry_height(head_height);
             Ok(store_records(node, vec![BatchRecord { chain: UNKNOWN_CHAIN, digest, last_height, batch }]).await?)
         }
+        Corruption::Descriptor(chain) => match node.find_rollup(&registry, chain) {
+            Ok(spec) => copy_chain_snapshots(node, &registry, spec).await,
+            Err(_) => Ok(()),
+        },
+        Corruption::Chunk(chain, hash) if !node.snapshots.needs_chunk(chain, hash) => Ok(()),
         Corruption::Chunk(chain, hash) => {
             let chunk = fetch_snapshot_chunk(&node.network, &members, chain, hash).await?;
             Ok(node.write_snapshots(move |snapshots| snapshots.replace_chunk(chain, &chunk)).await?)

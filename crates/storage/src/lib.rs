@@ -39,7 +39,7 @@ pub struct Config {
     pub retention_ms: Option<u64>,
     /// Size of one file of batches, which is the unit of deletion.
     pub segment_size_bytes: u32,
-    /// Pause before each scan of all batches and snapshots for corruption.
+    /// Pause between two scans of all batches and snapshots for corruption.
     pub scan_interval_ms: u64,
 }
 
@@ -63,7 +63,8 @@ pub enum StartError {
 pub struct Handle(Arc<StorageNode>);
 
 impl Handle {
-    /// Succeeds if the node holds the batches of all but the newest finalized blocks. It takes uploads regardless.
+    /// Succeeds if the node holds the batches of all but the newest finalized blocks, and knows of no corrupt data.
+    /// It takes uploads regardless.
     pub fn get_readiness(&self) -> Result<(), String> {
         self.0.get_readiness()
     }

@@ -50,19 +50,18 @@ impl StorageNode {
         writes: mpsc::Sender<Write>,
     ) -> Result<Self, StartError> {
         let batches = BatchStore::open(network.runtime(), config.segment_size_bytes)?;
+        let directory = network.runtime().open_directory("stored-snapshots")?.without_damage_reports();
+        let snapshots = SnapshotStore::open(directory, network.network_id())?;
         Ok(Self {
             network: network.clone(),
             client: BaseClient::new(network, genesis)?,
             config,
             progress: Mutex::new(batches.read_progress()?),
             batches,
-            snapshots: SnapshotStore::open(
-                network.runtime().open_directory("stored-snapshots")?,
-                network.network_id(),
-            )?,
+            corruptions: Mutex::new(snapshots.list_lost_files()?),
+            snapshots,
             writes,
             quota: Mutex::default(),
-            corruptions: Mutex::default(),
             base: OnceLock::new(),
             genesis_registry: Arc::new(genesis.registry.clone()),
             disk_requests: Semaphore::new(DISK_REQUEST_COUNT),
@@ -121,6 +120,9 @@ impl StorageNode {
 
     pub fn get_readiness(&self) -> Result<(), String> {
         let view = self.base.get().ok_or("storage has not reached the head of the base layer")?.get_view();
+        if let Some(corruption) = self.corruptions.lock().first() {
+            return Err(format!("storage is replacing corrupt data from its group: {corruption:?}"));
+        }
         let (repaired_height, finalized_height) = (self.progress.lock().height, view.finalized().header.height);
         if finalized_height > repaired_height + MAX_READY_LAG_MS.div_ceil(self.parameters().block_time_ms) {
             return Err(format!("storage holds the batches up to height {repaired_height} of {finalized_height}"));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use interlane_follower::{BaseBlock, BaseEvent, FeedError, FinalizedState};
-use interlane_primitives::{BatchInfo, ChainId, ChainSpec, Height, InputContent, NodeId, Signed};
+use interlane_primitives::{BatchInfo, ChainId, ChainSpec, Height, InputContent, NodeId, Registry, Signed};
 use interlane_wire::Refusal;
 use interlane_wire::base::ChainFilter;
 use interlane_wire::storage::SnapshotDescriptor;
@@ -22,6 +22,8 @@ use crate::uploads::store_records;
 use crate::{FetchError, fetch_batches, fetch_snapshot_chunk, list_snapshots};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A node that keeps everything skips the blocks below its snapshots only after this many failures at one height.
+const MAX_FAILURES_BEFORE_SKIP: u32 = 4;
 const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// An unpaced copy fills the link that a validator's votes and new uploads also use (`journal/retention.md`).
 const SNAPSHOT_COPY_BYTES_PER_SECOND: f64 = 25e6;
@@ -34,6 +36,8 @@ const MAX_FETCHED_BYTES: u64 = 8 << 20;
 pub(crate) enum RepairError {
     #[error("a validator omitted inputs of chain {chain} at height {height}")]
     OmittedInputs { chain: ChainId, height: Height },
+    #[error("a stored batch was lost, so the comparison starts again")]
+    ProgressReset,
     #[error(transparent)]
     Base(#[from] interlane_follower::FetchError),
     #[error(transparent)]
@@ -54,13 +58,18 @@ struct OrderedBatch {
 pub(crate) async fn repair_batches(node: Arc<StorageNode>) {
     let base = node.client.watch_latest(ChainFilter::Only(Default::default())).await;
     node.base.get_or_init(|| base);
+    let (mut failed_height, mut failure_count) = (0, 0);
     loop {
         let Err(error) = follow_blocks(&node).await;
+        let height = node.progress.lock().height;
+        failure_count = if std::mem::replace(&mut failed_height, height) == height { failure_count + 1 } else { 1 };
         warn!(%error, "repair of the batch storage was interrupted");
         node.runtime().sleep(RETRY_DELAY).await;
         // Peers and validators delete only what a snapshot replaces.
         copy_snapshots(&node).await;
-        if let Ok(latest) = node.client.fetch_latest_state(&create_filter(&node)).await {
+        if (node.config.retention_ms.is_some() || failure_count >= MAX_FAILURES_BEFORE_SKIP)
+            && let Ok(latest) = node.client.fetch_latest_state(&create_filter(&node)).await
+        {
             skip_covered_blocks(&node, &latest);
         }
     }
@@ -87,7 +96,7 @@ fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState) {
 }
 
 async fn follow_blocks(node: &Arc<StorageNode>) -> Result<Infallible, RepairError> {
-    let (filter, height) = (create_filter(node), node.progress.lock().height);
+    let (filter, mut height) = (create_filter(node), node.progress.lock().height);
     let mut feed = node.client.follow(node.client.fetch_state_at(height, &filter).await?, filter, true);
     loop {
         let mut blocks = record_ordered_batches(node, feed.next().await?);
@@ -103,8 +112,12 @@ async fn follow_blocks(node: &Arc<StorageNode>) -> Result<Infallible, RepairErro
         }
 
         let mut progress = node.progress.lock();
+        if progress.height != height {
+            return Err(RepairError::ProgressReset);
+        }
+        height = last.header.height;
         progress.block_numbers.extend(block_numbers);
-        progress.height = last.header.height;
+        progress.height = height;
         metrics::gauge!("interlane_storage_repaired_height").set(progress.height as f64);
     }
 }
@@ -213,15 +226,27 @@ pub(crate) async fn repair_snapshots(node: Arc<StorageNode>) {
 async fn copy_snapshots(node: &Arc<StorageNode>) {
     let registry = node.get_registry();
     for (_, spec) in node.iter_rollups(&registry).collect::<Vec<_>>() {
-        let group = &registry.storage_groups[usize::from(spec.storage_group)];
-        for descriptor in list_snapshots(&node.network, group, spec.id).await {
-            if !node.snapshots.is_superseded(&descriptor)
-                && let Err(error) = copy_snapshot(node, spec, group, descriptor).await
-            {
-                debug!(chain = %spec.id, %error, "cannot copy a snapshot");
-            }
+        if let Err(error) = copy_chain_snapshots(node, &registry, spec).await {
+            debug!(chain = %spec.id, %error, "cannot copy a snapshot");
         }
     }
+}
+
+/// Copies the snapshots of the chain `spec` that are newer than this node's. An error is returned only if the
+/// node is left without a snapshot from enough verifiers.
+pub(crate) async fn copy_chain_snapshots(
+    node: &Arc<StorageNode>,
+    registry: &Registry,
+    spec: &ChainSpec,
+) -> Result<(), RepairError> {
+    let (group, mut result) = (&registry.storage_groups[usize::from(spec.storage_group)], Ok(()));
+    for descriptor in list_snapshots(&node.network, group, spec.id).await {
+        if !node.snapshots.is_superseded(&descriptor) {
+            result = result.and(copy_snapshot(node, spec, group, descriptor).await);
+        }
+    }
+    // A faulty member can list a snapshot that nobody holds.
+    result.or_else(|error| if node.snapshots.get_coverage(spec).block_number > 0 { Ok(()) } else { Err(error) })
 }
 
 async fn copy_snapshot(

@@ -13,7 +13,10 @@ use parking_lot::Mutex;
 use tracing::warn;
 
 use crate::batch_store::{decode_stored, encode_stored};
-use crate::corruption::count_corrupt_read;
+use crate::corruption::{Corruption, count_corrupt_read};
+
+/// Lists the chain and the signer of each descriptor.
+const MANIFEST_NAME: &str = "descriptors.v1";
 
 /// A position up to which a correct snapshot replaces a rollup's input. The default is the genesis.
 #[derive(Clone, Copy, Default)]
@@ -34,7 +37,9 @@ impl SnapshotStore {
     pub fn open(directory: Directory, network_id: NetworkId) -> io::Result<Self> {
         let store = Self { directory, complete: Mutex::default(), offered: Mutex::default() };
         for name in store.directory.list_files()? {
-            match decode_stored::<Signed<SnapshotDescriptor>>(&store.directory.read_file(&name)?.unwrap_or_default()) {
+            match decode_stored::<Signed<SnapshotDescriptor>>(
+                &read_intact_file(&store.directory, &name)?.unwrap_or_default(),
+            ) {
                 Ok(descriptor) if descriptor.verify(&network_id).is_ok() => store.insert_complete(descriptor),
                 _ => {
                     warn!(name, "ignoring a corrupt snapshot descriptor");
@@ -43,6 +48,37 @@ impl SnapshotStore {
             }
         }
         Ok(store)
+    }
+
+    /// Returns the descriptors and chunks that were stored and no longer are.
+    pub fn list_lost_files(&self) -> io::Result<BTreeSet<Corruption>> {
+        let (held, mut lost) = (self.list_descriptor_keys(), BTreeSet::new());
+        let listed: Option<BTreeSet<(ChainId, NodeId)>> = self.directory.read_manifest(MANIFEST_NAME)?;
+        match listed {
+            Some(listed) => lost.extend(listed.difference(&held).map(|&(chain, _)| Corruption::Descriptor(chain))),
+            None => self.directory.write_manifest(MANIFEST_NAME, &held)?,
+        }
+        for chain in BTreeSet::from_iter(held.iter().map(|&(chain, _)| chain)) {
+            let stored = self.list_stored_chunks(chain)?;
+            let hashes = self.list_descriptors(chain).into_iter().flat_map(|descriptor| descriptor.value.chunk_hashes);
+            lost.extend(hashes.filter(|hash| !stored.contains(hash)).map(|hash| Corruption::Chunk(chain, hash)));
+        }
+        Ok(lost)
+    }
+
+    fn list_descriptor_keys(&self) -> BTreeSet<(ChainId, NodeId)> {
+        let complete = self.complete.lock();
+        complete.iter().flat_map(|(&chain, signers)| signers.keys().map(move |&signer| (chain, signer))).collect()
+    }
+
+    fn list_stored_chunks(&self, chain: ChainId) -> io::Result<BTreeSet<Hash>> {
+        Ok(self.open_chunk_directory(chain)?.list_files()?.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
+    /// Returns whether a stored snapshot of `chain` has the chunk with `hash`.
+    pub fn needs_chunk(&self, chain: ChainId, hash: Hash) -> bool {
+        let complete = self.complete.lock();
+        complete.get(&chain).into_iter().flat_map(BTreeMap::values).any(|held| held.value.chunk_hashes.contains(&hash))
     }
 
     fn insert_complete(&self, descriptor: Signed<SnapshotDescriptor>) {
@@ -90,17 +126,21 @@ impl SnapshotStore {
             return Ok(Vec::new());
         }
         let chunk_directory = self.open_chunk_directory(chain)?;
-        let mut stored: BTreeSet<Hash> =
-            chunk_directory.list_files()?.iter().filter_map(|name| name.parse().ok()).collect();
+        let mut stored = self.list_stored_chunks(chain)?;
         let chunk_hashes = &descriptor.value.chunk_hashes;
         let missing: Vec<_> = chunk_hashes.iter().copied().filter(|hash| !stored.contains(hash)).collect();
         let offers = offered.entry(chain).or_default();
         offers.insert(signer, chunk_hashes.clone());
         if missing.is_empty() {
             self.directory.write_file(&format_descriptor_name(chain, signer), &encode_stored(&descriptor))?;
+            let previous_keys = self.list_descriptor_keys();
             self.insert_complete(descriptor);
             offers.retain(|other, _| *other != signer && spec.verifiers.contains(other));
             self.remove_retired_descriptors(spec)?;
+            let keys = self.list_descriptor_keys();
+            if keys != previous_keys {
+                self.directory.write_manifest(MANIFEST_NAME, &keys)?;
+            }
         }
 
         let complete = self.list_descriptors(chain);
@@ -135,15 +175,17 @@ impl SnapshotStore {
         self.open_chunk_directory(chain)?.write_file(&hash.to_string(), chunk)
     }
 
-    /// Returns the chunk with `hash`. An altered file counts as absent, and causes a call of `report_corruption`.
+    /// Returns the chunk with `hash`. An altered file counts as absent. A needed chunk that is absent causes a call of
+    /// `report_corruption`.
     pub fn read_chunk(
         &self,
         chain: ChainId,
         hash: Hash,
         report_corruption: impl FnOnce(),
     ) -> io::Result<Option<Vec<u8>>> {
-        let mut chunk = self.open_chunk_directory(chain)?.read_file(&hash.to_string())?;
-        if chunk.take_if(|chunk| SnapshotDescriptor::hash_chunk(chunk) != hash).is_some() {
+        let chunk = read_intact_file(&self.open_chunk_directory(chain)?, &hash.to_string())?;
+        let chunk = chunk.filter(|chunk| SnapshotDescriptor::hash_chunk(chunk) == hash);
+        if chunk.is_none() && self.needs_chunk(chain, hash) {
             report_corruption();
         }
         Ok(chunk)
@@ -157,4 +199,12 @@ impl SnapshotStore {
 
 fn format_descriptor_name(chain: ChainId, signer: NodeId) -> String {
     format!("{chain}-{signer}")
+}
+
+/// A file that the device cannot read counts as absent.
+fn read_intact_file(directory: &Directory, name: &str) -> io::Result<Option<Vec<u8>>> {
+    match directory.read_file(name) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
+        result => result,
+    }
 }

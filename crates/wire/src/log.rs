@@ -9,6 +9,7 @@ crate::define_methods! {
     152: BackfillMessage => (),
     153: GetHighestCertificate => Option<Bytes>,
     154: GetReceivedVotes => Vec<Bytes>; max_elements = MAX_RECEIVED_VOTES,
+    160: HasIntactLog => bool,
 }
 
 /// Votes in one answer to [`GetReceivedVotes`].
@@ -40,3 +41,7 @@ pub struct GetHighestCertificate;
 /// Call: the newest distinct votes that the validator has received from the caller, since it started.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetReceivedVotes;
+
+/// Call: whether the validator holds the log, knows of no damage to its data, and is not being rebuilt.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct HasIntactLog;

@@ -50,7 +50,7 @@ impl Context {
         &self.0.runtime
     }
 
-    pub(super) fn blobs(&self) -> &BlobStore {
+    pub fn blobs(&self) -> &BlobStore {
         &self.0.blobs
     }
 }

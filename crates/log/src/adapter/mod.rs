@@ -2,6 +2,7 @@
 //!
 //! Consensus therefore shares the node's port and threads, and sees every fault that a simulation injects.
 
+mod archive;
 mod clock;
 mod context;
 mod memory_directory;
@@ -9,6 +10,9 @@ mod storage;
 mod transport;
 mod write_ahead_log;
 
+pub(crate) use archive::{BLOCK_ARCHIVE, CERTIFICATE_ARCHIVE, CheckedArchive, check_completeness, scan_archives};
+pub use archive::{has_unpruned_log, set_log_aside};
 pub(crate) use context::Context;
+pub use storage::LOG_DIRECTORY;
 pub(crate) use storage::{BlobStore, JOURNAL_PARTITION, MARSHAL_PARTITION_PREFIX};
 pub(crate) use transport::{Channel, Inbound, Transport};

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use alloy_primitives::hex;
 use commonware_runtime::{BlobVersion, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions};
-use interlane_runtime::{Directory, File, Runtime};
+use interlane_runtime::{Directory, File, Runtime, is_resource_error};
 use rand::Rng;
 
 use super::Context;
@@ -18,9 +18,10 @@ use super::memory_directory::MemoryDirectory;
 
 pub(crate) const JOURNAL_PARTITION: &str = "journal";
 pub(crate) const MARSHAL_PARTITION_PREFIX: &str = "marshal";
-/// The suffix is the version of the stored format. The library's own blobs are all unversioned.
-const DIRECTORY_NAME: &str = "log-v1";
-const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The log's subdirectory of the data directory. The suffix is the version of the stored format. The library's own blobs are
+/// all unversioned.
+pub const LOG_DIRECTORY: &str = "log-v1";
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct BlobStore {
     directory: Directory,
@@ -30,7 +31,7 @@ pub(crate) struct BlobStore {
 
 impl BlobStore {
     pub fn open(runtime: &Runtime) -> io::Result<Self> {
-        let directory = runtime.open_directory(DIRECTORY_NAME)?;
+        let directory = runtime.open_directory(LOG_DIRECTORY)?;
         let mut memory_directories = Vec::new();
         for prefix in [JOURNAL_PARTITION, MARSHAL_PARTITION_PREFIX] {
             memory_directories
@@ -39,18 +40,25 @@ impl BlobStore {
         Ok(Self { directory, memory_directories })
     }
 
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
     fn find_memory_directory(&self, partition: &str) -> Option<&Arc<MemoryDirectory>> {
         self.memory_directories.iter().find(|(prefix, _)| partition.starts_with(prefix)).map(|(_, memory)| memory)
     }
 }
 
-fn format_file_name(partition: &str, blob_name: &[u8]) -> String {
+pub(super) fn format_file_name(partition: &str, blob_name: &[u8]) -> String {
     format!("{partition}.{}", hex::encode(blob_name))
 }
 
-/// Starts `attempt` at once, and repeats it while the disk is full. The library panics on any storage error, which
-/// is right for a broken disk only.
-fn retry_while_full<T, A, F>(runtime: &Runtime, attempt: A) -> impl Future<Output = Result<T, Error>> + use<T, A, F>
+/// Starts `attempt` at once, and repeats it while the operating system refuses a resource, because the library
+/// panics on any storage error.
+pub(super) fn retry_while_refused<T, A, F>(
+    runtime: &Runtime,
+    attempt: A,
+) -> impl Future<Output = Result<T, Error>> + use<T, A, F>
 where
     A: Fn() -> F,
     F: Future<Output = io::Result<T>>,
@@ -59,12 +67,12 @@ where
     async move {
         loop {
             match result.await {
-                Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
-                    tracing::error!(%error, "consensus is paused until the disk has space");
+                Err(error) if is_resource_error(&error) => {
+                    tracing::error!(%error, "consensus is paused until the resource is available");
                 }
                 result => return Ok(result?),
             }
-            runtime.sleep(FULL_DISK_RETRY_DELAY).await;
+            runtime.sleep(RETRY_DELAY).await;
             result = attempt();
         }
     }
@@ -96,7 +104,7 @@ impl Storage for Context {
         let memory = self.blobs().find_memory_directory(partition);
         let file = match memory {
             Some(memory) => memory.open_file(name)?,
-            None => retry_while_full(&runtime, open_on_disk).await?,
+            None => retry_while_refused(&runtime, open_on_disk).await?,
         };
         let length = file.get_length()?;
         Ok((Blob { runtime, file, is_in_memory: memory.is_some() }, length, *versions.end()))
@@ -111,7 +119,13 @@ impl Storage for Context {
             let (directory, name) = (self.blobs().directory.clone(), format_file_name(partition, &name));
             match self.blobs().find_memory_directory(partition) {
                 Some(memory) => memory.remove_file(&name)?,
-                None => self.runtime().run_blocking(move || directory.remove_file(&name)).await?,
+                None => {
+                    let remove_file = || {
+                        let (directory, name) = (directory.clone(), name.clone());
+                        self.runtime().run_blocking(move || directory.remove_file(&name))
+                    };
+                    retry_while_refused(self.runtime(), remove_file).await?
+                }
             }
         }
         Ok(())
@@ -121,7 +135,9 @@ impl Storage for Context {
         let prefix = format_file_name(partition, &[]);
         let files = match self.blobs().find_memory_directory(partition) {
             Some(memory) => memory.list_files(),
-            None => self.blobs().directory.list_files()?,
+            None => {
+                retry_while_refused(self.runtime(), || std::future::ready(self.blobs().directory.list_files())).await?
+            }
         };
         Ok(files.iter().filter_map(|file| hex::decode(file.strip_prefix(&prefix)?).ok()).collect())
     }
@@ -159,12 +175,12 @@ impl commonware_runtime::Blob for Blob {
         options: WriteOptions,
     ) -> Result<(), Error> {
         let bytes = buffers.into().coalesce();
-        retry_while_full(&self.runtime, || std::future::ready(self.file.write_at(offset, bytes.as_ref()))).await?;
+        retry_while_refused(&self.runtime, || std::future::ready(self.file.write_at(offset, bytes.as_ref()))).await?;
         if options.contains(WriteOptions::SYNC) { self.sync().await } else { Ok(()) }
     }
 
     async fn resize(&self, length: u64) -> Result<(), Error> {
-        Ok(self.file.set_length(length)?)
+        retry_while_refused(&self.runtime, || std::future::ready(self.file.set_length(length))).await
     }
 
     async fn sync(&self) -> Result<(), Error> {
@@ -173,11 +189,20 @@ impl commonware_runtime::Blob for Blob {
 
     async fn start_sync(&self) -> Handle<()> {
         let (runtime, file, is_in_memory) = (self.runtime.clone(), self.file.clone(), self.is_in_memory);
-        // The kernel may discard dirty pages after a failed sync, so only a file that is written anew may retry.
-        let convert_error = move |error| if is_in_memory { error } else { io::Error::other(error) };
-        Handle::from_future(retry_while_full(&self.runtime, move || {
-            let file = file.clone();
-            runtime.run_blocking(move || file.sync().map_err(convert_error))
+        Handle::from_future(retry_while_refused(&self.runtime, move || {
+            let (file, health) = (file.clone(), runtime.disk_health().clone());
+            let sync = runtime.run_blocking(move || file.sync());
+            async move {
+                match sync.await {
+                    // The kernel may discard dirty pages after a failed sync, so only a file that is written anew may
+                    // retry.
+                    Err(error) if !is_in_memory => {
+                        health.report_fatal_write_error(format!("cannot sync {error}"));
+                        std::future::pending().await
+                    }
+                    result => result,
+                }
+            }
         }))
     }
 }

@@ -31,10 +31,16 @@ pub(super) struct WriteAheadLog {
     can_append: bool,
 }
 
+/// Returns the files of the log `name`.
+pub(super) fn list_file_names(name: &str) -> [String; 2] {
+    [0, 1].map(|parity| format!("{name}-{parity}.wal"))
+}
+
 impl WriteAheadLog {
     /// Opens the log `name`, and returns it with the newest image followed by the payloads after that image.
     pub fn open(directory: &Directory, name: &str, salt: u64) -> io::Result<(Self, Vec<Bytes>)> {
-        let files = [directory.open_file(&format!("{name}-0.wal"))?, directory.open_file(&format!("{name}-1.wal"))?];
+        let [even_name, odd_name] = list_file_names(name);
+        let files = [directory.open_file(&even_name)?, directory.open_file(&odd_name)?];
         let turns = [read_turn(&*files[0])?, read_turn(&*files[1])?];
         let (generation, payloads) = turns.into_iter().max_by_key(|(generation, _)| *generation).unwrap_or_default();
         Ok((Self { files, generation, salt, offset: 0, checksum: 0, can_append: false }, payloads))

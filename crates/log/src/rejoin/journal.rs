@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use commonware_consensus::Viewable;
-use commonware_consensus::simplex::types::Artifact;
+use commonware_consensus::simplex::types::{Artifact, Attributable};
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::sha256::Digest;
 use commonware_runtime::ReadOptions;
 use commonware_runtime::buffer::paged::CacheRef;
 use commonware_storage::journal::segmented::variable::{self, Journal};
+use interlane_primitives::NodeId;
 
 use super::RejoinGuard;
 use crate::LogError;
@@ -30,6 +31,19 @@ impl JournalSummary {
 }
 
 impl RejoinGuard {
+    /// Simplex journals only its own votes, and panics when it replays another validator's.
+    fn check_signer(&self, signer_index: u32) -> Result<(), LogError> {
+        let expected = self.network.node_id();
+        match self.scheme.participants().iter().nth(signer_index as usize).map(NodeId::from) {
+            Some(actual) if actual != expected => Err(LogError::WrongValidator {
+                directory: self.context.blobs().directory().path().into(),
+                expected,
+                actual,
+            }),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the journaled votes, and observes the journaled certificates.
     pub async fn read_journal(&self, page_cache: CacheRef) -> Result<JournalSummary, LogError> {
         let config = variable::Config {
@@ -46,11 +60,14 @@ impl RejoinGuard {
         while let Some(item) = replay.next().await {
             let (_, _, _, artifact) = item?;
             let view = artifact.view().get();
-            let mut add_vote = |kind| _ = votes.insert(VoteId { view, kind });
+            let mut add_vote = |kind, signer_index| {
+                votes.insert(VoteId { view, kind });
+                self.check_signer(signer_index)
+            };
             match artifact {
-                Artifact::Notarize(_) => add_vote(VoteKind::Notarize),
-                Artifact::Nullify(_) => add_vote(VoteKind::Nullify),
-                Artifact::Finalize(_) => add_vote(VoteKind::Finalize),
+                Artifact::Notarize(vote) => add_vote(VoteKind::Notarize, vote.signer().get())?,
+                Artifact::Nullify(vote) => add_vote(VoteKind::Nullify, vote.signer().get())?,
+                Artifact::Finalize(vote) => add_vote(VoteKind::Finalize, vote.signer().get())?,
                 Artifact::Notarization(value) => self.progress.observe_certificate(Certificate::Notarization(value)),
                 Artifact::Nullification(value) => self.progress.observe_certificate(Certificate::Nullification(value)),
                 Artifact::Finalization(value) => {

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use interlane_network::Direction;
-use interlane_runtime::simulation::Simulation;
+use interlane_runtime::simulation::{FileDamage, Simulation};
 use interlane_storage::{fetch_snapshot_chunk, list_snapshots};
 use interlane_wire::base::SubscribeBase;
-use interlane_wire::storage::SnapshotDescriptor;
+use interlane_wire::storage::{GetBatches, SnapshotDescriptor};
 
-use crate::harness::{CHAIN, Group, create_batch, create_chunks};
+use crate::harness::{CHAIN, Group, TIMEOUT, create_batch, create_chunks};
 
 const REPAIR_DELAY: Duration = Duration::from_secs(3);
 
@@ -93,6 +93,71 @@ fn a_scan_replaces_corrupt_data_that_nobody_reads() {
         assert!(group.has_batch(0, &create_batch(0)).await);
         let chunk = fetch_snapshot_chunk(&group.sequencer, &group.members[..1], CHAIN, hash).await;
         assert_eq!(chunk.unwrap(), create_chunks(1)[0]);
+    });
+}
+
+#[test]
+fn batches_and_snapshots_survive_the_same_damage_on_each_member_in_turn() {
+    let chunk_path = format!("data/stored-snapshots/{CHAIN}/{}", SnapshotDescriptor::hash_chunk(&create_chunks(1)[0]));
+    for (prefix, damage) in [
+        ("data/batches/0000000000", FileDamage::Delete),
+        ("data/batches/0000000000", FileDamage::Truncate { offset: 0 }),
+        ("data/batches/0000000001", FileDamage::Delete),
+        ("data/batches/0000000001", FileDamage::Truncate { offset: 50 }),
+        ("data/batches/0000000001", FileDamage::FlipBit { bit_offset: 3 }),
+        (&chunk_path, FileDamage::Delete),
+        (&format!("data/stored-snapshots/{CHAIN}-"), FileDamage::Delete),
+    ] {
+        Simulation::run(1, |simulation| async move {
+            let group = Group::start(simulation.clone(), None).await;
+            for seed in 0..2 {
+                group.order_batch(&create_batch(seed)).await;
+            }
+            group.upload_snapshot(&group.keys.verifiers[0], 1, 1).await.unwrap();
+            simulation.sleep(REPAIR_DELAY).await;
+            for index in 0..group.members.len() {
+                let host = format!("base-{index}");
+                simulation.kill_process(&host);
+                let path = simulation.list_files(&host).into_iter().find(|path| path.starts_with(prefix)).unwrap();
+                simulation.damage_file(&host, &path, &damage);
+                group.restart_member(index).await;
+
+                let member = &group.members[index..=index];
+                assert_eq!(list_snapshots(&group.sequencer, member, CHAIN).await.len(), 1, "{path} on {host}");
+                let hash = SnapshotDescriptor::hash_chunk(&create_chunks(1)[0]);
+                assert!(fetch_snapshot_chunk(&group.sequencer, member, CHAIN, hash).await.is_ok(), "{path} on {host}");
+                for seed in 0..2 {
+                    assert!(group.has_batch(index, &create_batch(seed)).await, "{path} on {host}, batch {seed}");
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_member_is_not_ready_while_no_peer_supplies_its_corrupt_batch() {
+    Simulation::run(1, |simulation| async move {
+        let group = Group::start(simulation.clone(), None).await;
+        for seed in 0..2 {
+            group.order_batch(&create_batch(seed)).await;
+        }
+        simulation.sleep(REPAIR_DELAY).await;
+        simulation.damage_file(
+            "base-0",
+            "data/batches/0000000000.v1.segment",
+            &FileDamage::FlipBit { bit_offset: 800 },
+        );
+        let (runtime, end_time) = (simulation.runtime().clone(), simulation.runtime().now() + 5 * REPAIR_DELAY);
+        let start = group.start_prepared_member(0, |network| {
+            network.intercept_responses::<GetBatches>(Direction::Incoming, move |_, batches| {
+                Some(if runtime.now() < end_time { vec![None; batches.len()] } else { batches })
+            });
+        });
+        let member = start.await;
+        simulation.sleep(4 * REPAIR_DELAY).await;
+        assert!(member.get_readiness().is_err());
+        simulation.wait_until(TIMEOUT, || member.get_readiness().is_ok()).await;
+        assert!(group.has_batch(0, &create_batch(0)).await);
     });
 }
 

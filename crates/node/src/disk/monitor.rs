@@ -1,0 +1,182 @@
+//! The task that acts on the reports in a process's [`DiskHealth`](interlane_runtime::DiskHealth).
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::future::join_all;
+use interlane_api::Role;
+use interlane_primitives::get_fault_tolerance;
+use interlane_runtime::{
+    Damage, Directory, ExitRequest, FIRST_SCAN_DELAY, ResourceError, Runtime, SCAN_INTERVAL, ScanPace, scan_store,
+};
+use interlane_wire::log::HasIntactLog;
+use rand::RngCore;
+use tracing::{error, info, warn};
+
+use super::rebuild::{RebuildPlan, finish_rebuild, remove_rebuilt_copy};
+use crate::{NodeSetup, Services};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const CHECKS_PER_ERROR: u64 = 40;
+const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time that the operator has to examine what was set aside.
+const REBUILT_COPY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+const PROBE_FILE: &str = "probe";
+/// With less space than this, the node would soon fail again.
+const DATA_PROBE_BYTES: usize = 8 << 20;
+const KEY_PROBE_BYTES: usize = 4096;
+
+struct Monitor {
+    setup: NodeSetup,
+    runtime: Runtime,
+    data_directory: Directory,
+    services: Arc<OnceLock<Services>>,
+    is_rebuilding: AtomicBool,
+}
+
+/// Starts the monitor and the scan of the store. The caller sets the returned cell once the services have started.
+pub(crate) fn start_monitor(
+    setup: &NodeSetup,
+    data_directory: Directory,
+    is_rebuilding: bool,
+) -> Arc<OnceLock<Services>> {
+    let (runtime, services) = (setup.network.runtime().clone(), Arc::new(OnceLock::new()));
+    let monitor = Arc::new(Monitor {
+        setup: setup.clone(),
+        runtime: runtime.clone(),
+        data_directory,
+        services: services.clone(),
+        is_rebuilding: is_rebuilding.into(),
+    });
+    if setup.role == Role::Base {
+        let monitor = monitor.clone();
+        setup.network.serve_calls(move |_, HasIntactLog| std::future::ready(Ok(monitor.has_intact_log())));
+    }
+    runtime.spawn(monitor.run_checks());
+    runtime.clone().spawn(async move {
+        runtime.sleep(FIRST_SCAN_DELAY).await;
+        loop {
+            scan_store(&runtime, ScanPace::Background).await.ok();
+            runtime.sleep(SCAN_INTERVAL).await;
+        }
+    });
+    services
+}
+
+impl Monitor {
+    fn has_intact_log(&self) -> bool {
+        let validator = self.services.get().and_then(|services| services.validator.as_ref());
+        validator.is_some_and(|validator| validator.get_head().height > 0)
+            && self.runtime.disk_health().get_damage().is_none()
+            && !self.is_rebuilding.load(Ordering::Relaxed)
+    }
+
+    async fn run_checks(self: Arc<Self>) {
+        let mut failure_count = 0;
+        let mut copy_expiry = Some(self.runtime.now() + REBUILT_COPY_LIFETIME);
+        while self.runtime.get_exit_request().is_none() {
+            self.runtime.sleep(CHECK_INTERVAL).await;
+            match self.resolve_reports().await {
+                Ok(()) => failure_count = 0,
+                Err(cause) => {
+                    if failure_count % CHECKS_PER_ERROR == 0 {
+                        error!(cause, "the node cannot use its disk");
+                    }
+                    failure_count += 1;
+                }
+            }
+            let is_ready = || self.services.get().is_some_and(|services| services.get_readiness().is_ok());
+            if self.is_rebuilding.load(Ordering::Relaxed) {
+                if is_ready() && self.access_disk(finish_rebuild).await.is_ok() {
+                    info!("rebuilt the damaged data");
+                    self.is_rebuilding.store(false, Ordering::Relaxed);
+                    copy_expiry = Some(self.runtime.now() + REBUILT_COPY_LIFETIME);
+                }
+            } else if copy_expiry.take_if(|expiry| self.runtime.now() > *expiry).is_some() {
+                self.access_disk(remove_rebuilt_copy).await.ok();
+            }
+        }
+    }
+
+    async fn access_disk<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Directory) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, String> {
+        let directory = self.data_directory.clone();
+        self.runtime.run_blocking(move || job(&directory)).await.map_err(|error| error.to_string())
+    }
+
+    /// Takes the next step, if there is a report. The error says what the step waits for.
+    async fn resolve_reports(&self) -> Result<(), String> {
+        let health = self.runtime.disk_health();
+        let (resource_error, fatal_write_error) = (health.get_resource_error(), health.get_fatal_write_error());
+        // A failed write of one of the store's threads has no known cause.
+        if resource_error.is_some() || fatal_write_error.is_some() {
+            self.probe_disk(resource_error.as_ref())
+                .await
+                .map_err(|error| format!("{error}; the node resumes once the operating system grants the resource"))?;
+            health.clear_resource_error();
+        }
+        if fatal_write_error.is_some() && resource_error.is_none() && health.get_damage().is_none() {
+            // A compaction that cannot read a table would fail again after each restart.
+            scan_store(&self.runtime, ScanPace::Unlimited).await.ok();
+        }
+        if let Some(damage) = health.get_damage() {
+            self.schedule_rebuild(damage).await?;
+            self.runtime.request_exit(ExitRequest::Restart);
+        } else if let Some(cause) = fatal_write_error {
+            warn!(cause, "the disk takes writes again; restarting to reopen the files");
+            self.runtime.request_exit(ExitRequest::Restart);
+        }
+        Ok(())
+    }
+
+    /// Creates, syncs and removes a file, which takes a descriptor, space and a working device.
+    async fn probe_disk(&self, resource_error: Option<&ResourceError>) -> Result<(), String> {
+        let key_directory = self.runtime.open_key_directory().map_err(|error| error.to_string())?;
+        let is_key_error = resource_error.is_some_and(|error| error.path.parent() == Some(key_directory.path()));
+        let mut rng = self.runtime.create_rng();
+        self.access_disk(move |data_directory| {
+            let (directory, length) =
+                if is_key_error { (&key_directory, KEY_PROBE_BYTES) } else { (data_directory, DATA_PROBE_BYTES) };
+            // A file system may compress anything else.
+            let mut contents = vec![0; length];
+            rng.fill_bytes(&mut contents);
+            let result = directory.write_file(PROBE_FILE, &contents).and_then(|()| directory.remove_file(PROBE_FILE));
+            if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
+                remove_rebuilt_copy(data_directory)?;
+            }
+            result
+        })
+        .await
+    }
+
+    async fn schedule_rebuild(&self, damage: Damage) -> Result<(), String> {
+        let (role, description) = (self.setup.role, damage.to_string());
+        let plan = self.access_disk(move |directory| RebuildPlan::create(directory, role, &damage)).await?;
+        if plan.includes_log() {
+            self.check_peers().await.map_err(|cause| format!("{description}; {cause}"))?;
+        }
+        self.access_disk(move |directory| plan.schedule(directory)).await
+    }
+
+    /// Succeeds if the other validators can supply the log. Until then, this one's damaged copy may be the best there is.
+    async fn check_peers(&self) -> Result<(), String> {
+        let NodeSetup { network, genesis, settings, .. } = &self.setup;
+        // Entries are certified, but a snapshot is trusted only if f+1 validators list it.
+        let prunes_log = settings.base.retention_ms.or(settings.retention_ms).is_some();
+        let expected = if prunes_log { get_fault_tolerance(genesis.validators.len()) + 1 } else { 1 };
+        let peers = genesis.validators.iter().filter(|&&peer| peer != network.node_id());
+        let answers = join_all(peers.map(|&peer| network.call(peer, &HasIntactLog, PEER_TIMEOUT))).await;
+        let actual = answers.iter().filter(|answer| matches!(answer, Ok(true))).count();
+        if actual < expected {
+            return Err(format!(
+                "too few other validators have an intact log to rebuild from: expected {expected}, actual {actual}; \
+                 start them, or restore the data directory from a backup"
+            ));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! Binds a data directory to one network, role and key.
+//!
+//! A checksummed manifest holds all three. The text file `identity` names the network, and is all that a directory of
+//! release 0.4.0 has. Either one restores the other.
+
+use std::io;
+
+use interlane_api::Role;
+use interlane_log::LOG_DIRECTORY;
+use interlane_network::Network;
+use interlane_runtime::{Directory, STORE_DIRECTORY};
+
+use crate::NodeError;
+
+const IDENTITY_FILE: &str = "identity";
+const IDENTITY_MANIFEST: &str = "identity.v1";
+const REMEDY: &str = "set data_directory to this node's own directory, or to an empty one";
+
+/// The owner of a data directory.
+pub(crate) struct Identity {
+    directory: Directory,
+    /// The network, the role and the key, as they appear in errors.
+    fields: [String; 3],
+    role: Role,
+}
+
+impl Identity {
+    /// Refuses the data directory of `network` if another network, role or key has written it. Claims it if it is new.
+    pub fn check_directory(network: &Network, role: Role) -> Result<Self, NodeError> {
+        let directory = network.runtime().open_data_directory().map_err(NodeError::for_component("the node"))?;
+        let fields = [format!("network {}", network.network_id()), role.to_string(), network.node_id().to_string()];
+        let identity = Self { directory: directory.without_damage_reports(), fields, role };
+        let path = identity.directory.path();
+        if let Some(mismatch) = identity.find_mismatch().map_err(NodeError::for_path(path))? {
+            return Err(NodeError::Configuration(format!("data directory {} {mismatch}; {REMEDY}", path.display())));
+        }
+        if !identity.has_data().map_err(NodeError::for_path(path))? {
+            identity.claim_directory()?;
+        }
+        Ok(identity)
+    }
+
+    fn has_data(&self) -> io::Result<bool> {
+        Ok(self.directory.contains_entry(STORE_DIRECTORY)? || self.directory.contains_entry(LOG_DIRECTORY)?)
+    }
+
+    fn find_mismatch(&self) -> io::Result<Option<String>> {
+        let describe = |owner: &str, expected: &str, actual: &str| {
+            (expected != actual).then(|| format!("belongs to another {owner}: expected {expected}, actual {actual}"))
+        };
+        if let Some(actual) = self.directory.read_manifest::<[String; 3]>(IDENTITY_MANIFEST)? {
+            let mut fields = ["genesis", "role", "node key"].into_iter().zip(self.fields.iter().zip(&actual));
+            return Ok(fields.find_map(|(owner, (expected, actual))| describe(owner, expected, actual)));
+        }
+        let Some(text) = self.directory.read_file(IDENTITY_FILE)? else {
+            let mismatch = format!("has data but no file `{IDENTITY_FILE}`, so it may belong to another network");
+            return Ok(self.has_data()?.then_some(mismatch));
+        };
+        let actual = String::from_utf8_lossy(&text).escape_default().to_string();
+        if let Some(mismatch) = describe("genesis", &self.fields[0], &actual) {
+            return Ok(Some(format!("{mismatch} in the file `{IDENTITY_FILE}`")));
+        }
+        let is_validator = self.directory.contains_entry(LOG_DIRECTORY)?;
+        let has_chains = self.directory.contains_entry("history")?;
+        let actual_role = match (is_validator, has_chains) {
+            (true, _) if self.role != Role::Base => "base",
+            (false, true) if !matches!(self.role, Role::Operator | Role::Verifier) => "operator or verifier",
+            _ => return Ok(None),
+        };
+        Ok(describe("role", &self.fields[1], actual_role))
+    }
+
+    /// Records the identity. For a directory with data, call it once the services have accepted that data.
+    pub fn claim_directory(&self) -> Result<(), NodeError> {
+        let write_files = || {
+            if self.directory.read_manifest(IDENTITY_MANIFEST)?.as_ref() != Some(&self.fields) {
+                self.directory.write_manifest(IDENTITY_MANIFEST, &self.fields)?;
+            }
+            if self.directory.read_file(IDENTITY_FILE)?.as_deref() != Some(self.fields[0].as_bytes()) {
+                self.directory.write_file(IDENTITY_FILE, self.fields[0].as_bytes())?;
+            }
+            Ok(())
+        };
+        write_files().map_err(NodeError::for_path(self.directory.path()))
+    }
+}
