@@ -59,6 +59,9 @@ pub fn assemble_genesis(args: GenesisArgs) -> anyhow::Result<()> {
     for risk in topology.describe_zone_risks(&topology.compute_placement()?) {
         eprintln!("warning: {risk}");
     }
+    if topology.governors.is_empty() {
+        eprintln!("warning: the topology has no governors, so no rollup, asset, key or address can ever be changed");
+    }
     let (network_path, now_ms) = (args.output_dir.join("network.json"), get_unix_time_ms());
     let timestamp_ms = args.timestamp_ms.unwrap_or(now_ms);
     ensure!(timestamp_ms <= now_ms, "--timestamp-ms is {timestamp_ms}, which is after the current time, {now_ms}");

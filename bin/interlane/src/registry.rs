@@ -70,6 +70,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         NetworkFile { base, rollups, assets, ..file }.write(&args.network.path)?;
     } else {
         print_text(&escape_json(&serde_json::to_string_pretty(&registry)?))?;
+        crate::output::print_diagnostic(crate::change::activation::describe_rules(&registry));
     }
     Ok(())
 }

@@ -8,7 +8,9 @@ use std::{
 };
 
 use interlane_execution::{AccountGroup, Allocation};
-use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, ChainGenesis, Hash, Hashable};
+use interlane_primitives::{
+    Address, Amount, AssetIndex, AssetSpec, ChainGenesis, Hash, Hashable, is_reserved_address, parse_checked_address,
+};
 
 use crate::{
     NodeError,
@@ -88,11 +90,14 @@ fn parse_balances(input: impl io::Read, assets: &[AssetSpec]) -> Result<Allocati
         if fields.iter().all(|field| field.is_empty()) || fields[0].eq_ignore_ascii_case("address") {
             continue;
         }
-        let describe_error = |cause| format!("row {:?}: {cause}", fields.join(","));
+        let describe_error = |cause: String| format!("row {:?}: {cause}", fields.join(","));
         let (address, asset, amount) = parse_row(&fields, assets).map_err(describe_error)?;
         if balances.insert((address, asset), amount).is_some() {
-            return Err(describe_error("an earlier row has the same address and asset"));
+            return Err(describe_error("an earlier row has the same address and asset".into()));
         }
+    }
+    if balances.values().all(|&amount| amount == 0) {
+        return Err("the file has no balance; to start a chain empty, remove its allocation from the topology".into());
     }
     let mut groups: BTreeMap<Vec<(AssetIndex, Amount)>, Vec<Address>> = BTreeMap::new();
     for rows in Vec::from_iter(balances).chunk_by(|left, right| left.0.0 == right.0.0) {
@@ -103,16 +108,17 @@ fn parse_balances(input: impl io::Read, assets: &[AssetSpec]) -> Result<Allocati
     })
 }
 
-fn parse_row(fields: &[&str], assets: &[AssetSpec]) -> Result<(Address, AssetIndex, Amount), &'static str> {
-    let [address_text, symbol, amount] = fields else { return Err("expected 3 fields: address, asset, amount") };
-    let address: Address = address_text.parse().map_err(|_| "the address is not 40 hexadecimal digits")?;
-    let digits = &address_text[address_text.len() - 40..];
-    let has_checksum = digits.contains(char::is_lowercase) && digits.contains(char::is_uppercase);
-    if has_checksum && !address.to_checksum(None).ends_with(digits) {
-        return Err("the address has mixed case but a wrong checksum");
+fn parse_row(fields: &[&str], assets: &[AssetSpec]) -> Result<(Address, AssetIndex, Amount), String> {
+    let [address, symbol, amount] = fields else { return Err("expected 3 fields: address, asset, amount".into()) };
+    let address = parse_checked_address(address).map_err(|error| format!("invalid address: {error}"))?;
+    if is_reserved_address(address) {
+        return Err("nobody can spend from the address".into());
     }
-    let index =
-        assets.iter().position(|asset| asset.symbol.eq_ignore_ascii_case(symbol)).ok_or("unknown asset symbol")?;
+    let mut matches = (0..=u16::MAX).zip(assets).filter(|(_, asset)| asset.symbol.eq_ignore_ascii_case(symbol));
+    let (index, _) = matches.next().ok_or("unknown asset symbol")?;
+    if matches.next().is_some() {
+        return Err("several assets have the same symbol, ignoring case".into());
+    }
     let amount = amount.parse().map_err(|_| "the amount is not a whole number of the asset's smallest unit")?;
-    Ok((address, AssetIndex(index as u16), amount))
+    Ok((address, AssetIndex(index), amount))
 }

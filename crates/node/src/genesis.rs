@@ -1,20 +1,16 @@
 //! Builds the genesis and `network.json` from a topology, public keys and the chains' initial states.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::Path,
-};
+use std::{collections::BTreeMap, path::Path};
 
 use interlane_api::{AssetEntry, ChainEntry, NETWORK_FILE_VERSION, NetworkFile, format_rpc_url};
 use interlane_primitives::{
     ChainGenesis, ChainSpec, GATEWAY_ADDRESS, Genesis, NodeId, Registry, RulesSchedule, RulesVersion,
     codec::PROTOCOL_VERSION, get_fault_tolerance,
 };
+use interlane_settlement::safety::{PUBLIC_ACCOUNTS, list_risks};
 
 use crate::{
-    AllocationFile, NodeError,
-    local::list_devnet_accounts,
-    read_allocation,
+    AllocationFile, NodeError, read_allocation,
     topology::{ChainPlacement, Port, Topology, TopologyNode},
 };
 
@@ -98,6 +94,9 @@ pub(crate) fn assemble_network_with_rules(
         },
     };
     interlane_settlement::validate_genesis(&genesis).map_err(NodeError::Genesis)?;
+    if let Some(risk) = list_risks(&genesis.registry).first() {
+        require!(topology.test_network, "{risk}; that needs test_network = true");
+    }
     Ok(create_network_file(&genesis, &genesis.registry))
 }
 
@@ -136,7 +135,6 @@ pub fn create_network_file(genesis: &Genesis, registry: &Registry) -> NetworkFil
 
 /// Checks the allocation of each chain, writes its encoded form to `directory`, and returns the chains' initial states.
 pub fn import_allocations(topology: &Topology, directory: &Path) -> Result<Vec<ChainGenesis>, NodeError> {
-    let public_accounts: BTreeSet<_> = list_devnet_accounts().iter().map(|account| account.address).collect();
     let mut chain_geneses = Vec::new();
     for chain in topology.iter_chains() {
         let allocation = chain
@@ -145,8 +143,8 @@ pub fn import_allocations(topology: &Topology, directory: &Path) -> Result<Vec<C
             .map(|path| read_allocation(path, &topology.list_assets()))
             .transpose()?
             .unwrap_or_default();
-        let mut addresses = allocation.groups.iter().flat_map(|group| &group.addresses).chain([&chain.fee_account]);
-        if let Some(address) = addresses.find(|address| public_accounts.contains(*address)) {
+        let mut addresses = allocation.groups.iter().flat_map(|group| &group.addresses);
+        if let Some(address) = addresses.find(|address| PUBLIC_ACCOUNTS.contains(address)) {
             require!(
                 topology.test_network,
                 "chain {} funds {address}, whose private key is public; that needs test_network = true",
@@ -155,5 +153,9 @@ pub fn import_allocations(topology: &Topology, directory: &Path) -> Result<Vec<C
         }
         chain_geneses.push(AllocationFile::write(directory, &allocation)?.genesis);
     }
+    require!(
+        chain_geneses.iter().any(|genesis| genesis.supplies.first().is_some_and(|&supply| supply > 0)),
+        "no chain's allocation holds the native asset, which cannot be issued later, so nobody could pay for gas"
+    );
     Ok(chain_geneses)
 }

@@ -80,3 +80,35 @@ proptest! {
         }
     }
 }
+
+/// Checks that `extended` is `plain` with the flag at `flag_index` and a suffix, and that neither has a second encoding.
+fn check_extension<T>(plain: T, extended: T, flag_index: usize, empty_extension: &[u8])
+where
+    T: borsh::BorshSerialize + borsh::BorshDeserialize + PartialEq + std::fmt::Debug,
+{
+    let (mut plain_bytes, extended_bytes) = (codec::encode(&plain), codec::encode(&extended));
+    assert_eq!(codec::decode::<T>(&plain_bytes).unwrap(), plain);
+    assert_eq!(codec::decode::<T>(&extended_bytes).unwrap(), extended);
+    plain_bytes[flag_index] |= 0x80;
+    assert!(extended_bytes.starts_with(&plain_bytes));
+    assert!(codec::decode::<T>(&plain_bytes).is_err());
+    assert!(codec::decode::<T>(&[&plain_bytes, empty_extension].concat()).is_err());
+}
+
+#[test]
+fn an_extension_is_flagged_and_absent_while_empty() {
+    let header = Header { log_index: 7, ..Header::default() };
+    let rules = Rules { added_fields: Bytes::from_static(b"later"), ..Rules::new(RulesVersion(3)) };
+    check_extension(header.clone(), Header { rules, ..header }, 7, &codec::encode(&Rules::default()));
+
+    let rules = RulesSchedule::from_genesis_version(RulesVersion::V2);
+    let empty_schedule = codec::encode(&RulesSchedule::default());
+    check_extension(Registry::default(), Registry { rules, ..Registry::default() }, 7, &empty_schedule);
+
+    let key = NodeKey::from_secret([1; 32]);
+    let request = key.sign(NetworkId::default(), FaultRequest { sequence: 1, fault: Fault::Reorg { depth: 1 } });
+    for fault in [None, Some(request.clone())] {
+        let body = Body { fault, ..Body::default() };
+        check_extension(body.clone(), Body { rules_signal: Some(request.signature), ..body }, 0, &[0]);
+    }
+}

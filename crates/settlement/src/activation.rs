@@ -65,15 +65,14 @@ impl BlockBuilder<'_> {
     }
 }
 
-/// Makes `activation`, which the change `sequence` approves, the pending one.
+/// Makes `activation`, which the change `sequence` approves, the pending one. `limits` are the current ones.
 pub(crate) fn schedule_activation(
     schedule: &mut RulesSchedule,
-    genesis: &Parameters,
+    limits: &Limits,
     sequence: u64,
     activation: RulesActivation,
 ) -> Result<(), SettlementError> {
-    let limits = schedule.get_target_limits().unwrap_or(genesis.to_limits());
-    validate_activation(&activation, schedule.get_current_version(), &limits)?;
+    validate_activation(&activation, schedule.get_current_version(), limits)?;
     schedule.pending = Some(PendingActivation { sequence, activation, supporters: Vec::new() });
     Ok(())
 }

@@ -1,49 +1,34 @@
 //! The rules for threshold-signed changes of the registry.
 
-use interlane_primitives::{ApprovedChange, ChainId, ChainSpec, Hashable, Registry, RegistryOperation};
+use std::collections::BTreeSet;
+
+use interlane_primitives::{
+    ApprovedChange, ChainId, ChainSpec, Genesis, Hashable, Header, Height, NodeId, Parameters, Registry,
+    RegistryChange, RegistryOperation, RulesVersion,
+};
 
 use crate::activation::schedule_activation;
 use crate::builder::Phase;
+use crate::defects::list_defects;
+use crate::safety::{is_test_network, list_risks};
 use crate::validation::validate_registry;
 use crate::{BlockBuilder, ConfigurationError, SettlementError};
 
 impl BlockBuilder<'_> {
-    /// Applies all operations of `approved`, or none. A new verifier set is only scheduled.
+    /// Applies all operations of `approved`, or none. Those that users must be able to withdraw from are only scheduled.
     pub fn add_change(&mut self, approved: ApprovedChange) -> Result<(), SettlementError> {
         self.add_operation(Phase::Changes, approved, |builder, approved| {
-            let ApprovedChange { change, signatures } = &approved;
+            let (ApprovedChange { change, signatures }, parent) = (&approved, &builder.parent);
             let current = &builder.state.registry;
-            if change.sequence != current.change_count {
-                return Err(SettlementError::ChangeSequence {
-                    expected: current.change_count,
-                    actual: change.sequence,
-                });
-            }
-            let is_activation = |operation| matches!(operation, &RegistryOperation::ActivateRules(_));
-            let only_activates = !change.operations.is_empty() && change.operations.iter().all(is_activation);
-            if current.governors.is_empty() && !only_activates {
-                return Err(SettlementError::NoGovernors);
-            }
+            check_sequence(current, change)?;
             let (approvers, threshold) = current.get_approvers();
             builder.verifier.verify_quorum(change.compute_hash(), signatures, approvers, threshold)?;
 
-            let mut registry = Registry::clone(current);
-            registry.change_count += 1;
-            let effective_height = builder.height().saturating_add(builder.parent.parameters().verifier_change_delay);
-            for operation in &change.operations {
-                match operation {
-                    RegistryOperation::SetVerifiers { .. } => {
-                        registry.scheduled.push((effective_height, operation.clone()));
-                    }
-                    &RegistryOperation::ActivateRules(activation) => {
-                        let genesis = builder.parent.genesis_parameters();
-                        schedule_activation(&mut registry.rules, genesis, change.sequence, activation)?;
-                    }
-                    _ => apply_operation(&mut registry, operation.clone())?,
-                }
+            let registry = apply_change(current, change, parent.genesis_parameters(), builder.height())?;
+            if builder.rules_version() >= RulesVersion::V2 {
+                check_new_problems(current, &registry, parent.fault_key())?;
             }
-            validate_schedule(&registry)?;
-            builder.state.set_registry(builder.parent.network_id(), registry);
+            builder.state.set_registry(parent.network_id(), registry);
             builder.body.changes.push(approved);
             Ok(())
         })
@@ -60,6 +45,81 @@ impl BlockBuilder<'_> {
         }
         self.state.set_registry(self.parent.network_id(), registry);
     }
+}
+
+/// Returns the registry that `change` would make of `registry`, which is that of `header`.
+///
+/// It checks everything but the signatures, and applies the checks of the newest rules under any version.
+pub fn preview_change(
+    genesis: &Genesis,
+    header: &Header,
+    registry: &Registry,
+    change: &RegistryChange,
+) -> Result<Registry, SettlementError> {
+    check_sequence(registry, change)?;
+    let changed = apply_change(registry, change, &genesis.parameters, header.height + 1)?;
+    check_new_problems(registry, &changed, genesis.fault_key)?;
+    Ok(changed)
+}
+
+fn check_sequence(registry: &Registry, change: &RegistryChange) -> Result<(), SettlementError> {
+    let (expected, actual) = (registry.change_count, change.sequence);
+    if actual == expected { Ok(()) } else { Err(SettlementError::ChangeSequence { expected, actual }) }
+}
+
+fn apply_change(
+    current: &Registry,
+    change: &RegistryChange,
+    genesis_parameters: &Parameters,
+    height: Height,
+) -> Result<Registry, SettlementError> {
+    let is_activation = |operation| matches!(operation, &RegistryOperation::ActivateRules(_));
+    let only_activates = !change.operations.is_empty() && change.operations.iter().all(is_activation);
+    if current.governors.is_empty() && !only_activates {
+        return Err(SettlementError::NoGovernors);
+    }
+    let limits = current.rules.get_target_limits().unwrap_or(genesis_parameters.to_limits());
+    let effective_height = height.saturating_add(limits.verifier_change_delay);
+    let mut registry = current.clone();
+    registry.change_count += 1;
+    for operation in change.operations.iter().cloned() {
+        match operation {
+            RegistryOperation::ActivateRules(activation) => {
+                schedule_activation(&mut registry.rules, &limits, change.sequence, activation)?;
+            }
+            RegistryOperation::SetVerifiers { .. } => registry.scheduled.push((effective_height, operation)),
+            // An added rollup brings verifiers, who can forge messages to every other chain.
+            RegistryOperation::AddChain(_) if current.rules.get_current_version() >= RulesVersion::V2 => {
+                registry.scheduled.push((effective_height, operation));
+            }
+            _ => apply_operation(&mut registry, operation)?,
+        }
+    }
+    validate_schedule(&registry)?;
+    Ok(registry)
+}
+
+/// Refuses what a genesis would be refused for, unless `current` has it too: older rules may have admitted it.
+fn check_new_problems(
+    current: &Registry,
+    changed: &Registry,
+    fault_key: Option<NodeId>,
+) -> Result<(), SettlementError> {
+    let includes_risks = !is_test_network(current, fault_key);
+    let known = BTreeSet::from_iter(list_problems(current, includes_risks)?);
+    let problem = list_problems(changed, includes_risks)?.into_iter().find(|problem| !known.contains(problem));
+    problem.map_or(Ok(()), |problem| Err(ConfigurationError(problem).into()))
+}
+
+/// Lists the problems of `registry` as it is, and as it will be at each scheduled height.
+fn list_problems(registry: &Registry, includes_risks: bool) -> Result<Vec<String>, SettlementError> {
+    let (mut future, mut problems) = (registry.clone(), Vec::new());
+    for operations in std::iter::once(&[][..]).chain(registry.scheduled.chunk_by(|left, right| left.0 == right.0)) {
+        operations.iter().try_for_each(|(_, operation)| apply_operation(&mut future, operation.clone()))?;
+        problems.extend(list_defects(&future));
+        problems.extend(includes_risks.then(|| list_risks(&future)).into_iter().flatten());
+    }
+    Ok(problems)
 }
 
 /// Validates `registry` as it is, and as it will be after each scheduled operation.

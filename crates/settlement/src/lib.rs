@@ -7,17 +7,21 @@
 mod activation;
 mod builder;
 mod commitments;
+mod defects;
 mod epochs;
 mod error;
 mod governance;
 mod inputs;
 mod log;
+pub mod safety;
 mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod validation;
 
 pub use builder::{BlockBuilder, Transition};
+pub use defects::{is_loopback_host, is_reachable_host};
 pub use error::SettlementError;
+pub use governance::preview_change;
 pub use log::Settlement;
 pub use validation::{ConfigurationError, validate_genesis};

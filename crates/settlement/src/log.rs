@@ -198,6 +198,10 @@ impl Settlement {
         self.network_id
     }
 
+    pub(crate) fn fault_key(&self) -> Option<NodeId> {
+        self.fault_key
+    }
+
     pub(crate) fn genesis_parameters(&self) -> &Parameters {
         &self.genesis_parameters
     }

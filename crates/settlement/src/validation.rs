@@ -13,6 +13,8 @@ use interlane_primitives::{
     RulesVersion, derive_asset_address, get_fault_tolerance,
 };
 
+use crate::defects::list_defects;
+
 /// What is wrong with a genesis or a registry.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -60,7 +62,8 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), ConfigurationError> {
         "threshold {} of the ledger must exceed the {tolerance} tolerated faulty validators",
         ledger.threshold
     );
-    Ok(())
+    let defect = (rules_version >= RulesVersion::V2).then(|| list_defects(registry).into_iter().next()).flatten();
+    defect.map_or(Ok(()), |defect| Err(ConfigurationError(defect)))
 }
 
 fn validate_parameters(parameters: &Parameters) -> Result<(), ConfigurationError> {

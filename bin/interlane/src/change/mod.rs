@@ -1,5 +1,6 @@
-//! `interlane change`: a change file collects operations, then the governors' signatures, and is then submitted.
+//! `interlane change`: a change file collects operations, then its approvers' signatures, and is then submitted.
 
+pub mod activation;
 mod operation;
 
 use std::{
@@ -10,12 +11,15 @@ use std::{
 use anyhow::{Context, ensure};
 use futures::future::join_all;
 use interlane_api::NetworkFile;
-use interlane_follower::VerificationError;
+use interlane_client::text::escape_json;
+use interlane_follower::{FinalizedState, VerificationError};
 use interlane_network::NetworkError;
 use interlane_node::{files, keys};
 use interlane_primitives::{ApprovedChange, Block, Genesis, Hash, Hashable, Height, RegistryChange, SignatureVerifier};
+use interlane_settlement::preview_change;
 use interlane_wire::base::{ChainFilter, GetBlocks, PostChange};
 
+use crate::output::print_text;
 use crate::registry::{Validators, retry_fetch};
 
 /// The time allowed for a change to be finalized, on top of a few finality waits.
@@ -38,10 +42,10 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     #[command(flatten)]
-    Draft(operation::Operation),
-    /// Print the change and add a governor's signature. Needs no connection
+    Draft(Box<operation::Operation>),
+    /// Print the change and add a signature. Needs no connection
     Sign {
-        /// The governor's key
+        /// A governor's key or, if the network has no governors, a validator's
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
     },
@@ -52,14 +56,14 @@ enum Action {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let genesis = NetworkFile::read(&args.network)?.genesis;
     match args.action {
-        Action::Draft(operation) => draft_operation(&genesis, &args.file, operation).await,
+        Action::Draft(operation) => draft_operation(&genesis, &args.file, *operation).await,
         Action::Sign { key } => sign_change(&genesis, &args.file, &key),
         Action::Submit => submit_change(&genesis, files::read_json(&args.file)?).await,
     }
 }
 
 async fn draft_operation(genesis: &Genesis, path: &Path, operation: operation::Operation) -> anyhow::Result<()> {
-    let registry = Validators::new(genesis)?.fetch_state().await?.registry;
+    let FinalizedState { header, registry, .. } = Validators::new(genesis)?.fetch_state().await?;
     let mut change = RegistryChange { sequence: registry.change_count, operations: Vec::new() };
     if path.exists() {
         let draft: ApprovedChange = files::read_json(path)?;
@@ -70,19 +74,22 @@ async fn draft_operation(genesis: &Genesis, path: &Path, operation: operation::O
         );
         change.operations = draft.change.operations;
     }
-    operation.append_to(&mut change.operations, &registry)?;
+    operation.append_to(&mut change.operations, &genesis.parameters, &registry)?;
+    preview_change(genesis, header.header(), &registry, &change).context("the operation was not drafted")?;
     println!("{} holds change {} with {} operations.", path.display(), change.sequence, change.operations.len());
     Ok(files::write_json(path, &ApprovedChange { change, signatures: Vec::new() })?)
 }
 
 fn sign_change(genesis: &Genesis, path: &Path, key_path: &Path) -> anyhow::Result<()> {
     let (mut approved, key): (ApprovedChange, _) = (files::read_json(path)?, keys::read_key(key_path)?);
-    ensure!(genesis.registry.governors.contains(&key.id()), "{} is not a governor of this network", key.id());
+    let (approvers, threshold) = genesis.registry.get_approvers();
+    let role = if genesis.registry.governors.is_empty() { "validator" } else { "governor" };
+    ensure!(approvers.contains(&key.id()), "{} is not a {role} of this network", key.id());
     approved.signatures.retain(|signature| signature.signer != key.id());
     approved.signatures.push(key.sign_hash(genesis.compute_network_id(), approved.change.compute_hash()));
     files::write_json(path, &approved)?;
-    println!("{}", serde_json::to_string_pretty(&approved.change)?);
-    println!("Signed: {} of {} required signatures.", approved.signatures.len(), genesis.registry.governor_threshold);
+    print_text(&escape_json(&serde_json::to_string_pretty(&approved.change)?))?;
+    println!("Signed: {} of {threshold} required signatures.", approved.signatures.len());
     Ok(())
 }
 
@@ -95,8 +102,9 @@ async fn submit_change(genesis: &Genesis, approved: ApprovedChange) -> anyhow::R
         sequence == expected,
         "the change has sequence {sequence}, expected {expected}: it, or another change, was already applied"
     );
-    let (hash, threshold) = (approved.change.compute_hash(), registry.governor_threshold.max(1).into());
-    genesis.compute_network_id().verify_quorum(hash, &approved.signatures, &registry.governors, threshold)?;
+    let (hash, (approvers, threshold)) = (approved.change.compute_hash(), registry.get_approvers());
+    genesis.compute_network_id().verify_quorum(hash, &approved.signatures, approvers, threshold)?;
+    preview_change(genesis, state.header.header(), &registry, &approved.change)?;
 
     let request = PostChange(approved);
     let results =
@@ -128,7 +136,10 @@ async fn submit_change(genesis: &Genesis, approved: ApprovedChange) -> anyhow::R
     );
     println!("Change {sequence} is finalized at base height {height}.");
     if let Some((effective_height, _)) = block.registry.scheduled.last() {
-        println!("Scheduled changes of verifiers take effect by height {effective_height}.");
+        println!("Scheduled verifiers and rollups take effect by height {effective_height}.");
+    }
+    if block.registry.rules.pending.is_some() {
+        println!("{} `interlane registry` shows its progress.", activation::describe_rules(&block.registry));
     }
     Ok(())
 }

@@ -3,10 +3,14 @@
 use std::str::FromStr;
 
 use anyhow::{Context, ensure};
+use interlane_client::parse::{parse_address, parse_amount};
 use interlane_execution::{Allocation, abi::derive_asset_address};
 use interlane_primitives::{
-    Address, Amount, AssetIndex, AssetSpec, ChainId, ChainSpec, NodeId, Registry, RegistryOperation,
+    Address, AssetIndex, AssetSpec, ChainId, ChainSpec, NodeId, Parameters, Registry, RegistryOperation,
+    is_reserved_address,
 };
+
+use super::activation::ActivationArgs;
 
 const BATCHER_COUNT: usize = 3;
 
@@ -27,18 +31,35 @@ impl FromStr for NodeArgument {
     }
 }
 
+fn parse_account(text: &str) -> anyhow::Result<Address> {
+    let address = parse_address(text)?;
+    ensure!(!is_reserved_address(address), "nobody can spend from {address}");
+    Ok(address)
+}
+
+fn parse_name(text: &str) -> anyhow::Result<String> {
+    ensure!(!text.trim().is_empty(), "it is empty");
+    Ok(text.trim().into())
+}
+
+fn parse_chain_id(text: &str) -> anyhow::Result<ChainId> {
+    let text = text.trim().to_ascii_lowercase().replace('_', "");
+    let id = text.strip_prefix("0x").map_or_else(|| text.parse(), |digits| u64::from_str_radix(digits, 16));
+    id.map(ChainId).context("expected a positive decimal or 0x-prefixed integer")
+}
+
 #[derive(clap::Subcommand)]
 pub enum Operation {
-    /// Add an empty rollup
+    /// Add an empty rollup, after the delay that lets users withdraw
     AddRollup {
         /// The rollup's name
-        #[arg(long)]
+        #[arg(long, value_parser = parse_name)]
         name: String,
         /// Its EIP-155 chain id
-        #[arg(long)]
-        chain_id: u64,
+        #[arg(long, value_parser = parse_chain_id)]
+        chain_id: ChainId,
         /// Receives its gas fees
-        #[arg(long, value_name = "ADDRESS")]
+        #[arg(long, value_name = "ADDRESS", value_parser = parse_account)]
         fee_account: Address,
         /// Its operators
         #[arg(long, value_name = "KEY[@HOST:PORT]", num_args = 1..)]
@@ -49,26 +70,26 @@ pub enum Operation {
     /// Add an asset, and credit its whole supply to the issuer on the base ledger
     AddAsset {
         /// The asset's ERC-20 symbol
-        #[arg(long)]
+        #[arg(long, value_parser = parse_name)]
         symbol: String,
         /// Its ERC-20 name
-        #[arg(long)]
+        #[arg(long, value_parser = parse_name)]
         name: String,
         /// Its ERC-20 decimals
         #[arg(long)]
         decimals: u8,
         /// Receives the supply
-        #[arg(long, value_name = "ADDRESS")]
+        #[arg(long, value_name = "ADDRESS", value_parser = parse_account)]
         issuer: Address,
         /// The supply in whole units
         #[arg(long)]
-        supply: Amount,
+        supply: String,
     },
-    /// Move a node to another address
+    /// Move nodes to other addresses
     MoveNode {
-        /// The node and its new address
-        #[arg(value_name = "KEY@HOST:PORT")]
-        node: NodeArgument,
+        /// Each node and its new address
+        #[arg(value_name = "KEY@HOST:PORT", required = true)]
+        nodes: Vec<NodeArgument>,
     },
     /// Replace a rollup's operators
     SetOperators {
@@ -91,6 +112,8 @@ pub enum Operation {
     ReplaceVerifier(Replacement),
     /// Replace a sequencer's key
     ReplaceSequencer(Replacement),
+    /// Adopt a rules version, and optionally raise limits. It replaces a pending activation
+    ActivateRules(ActivationArgs),
 }
 
 #[derive(clap::Args)]
@@ -128,10 +151,12 @@ fn register_nodes(operations: &mut Vec<RegistryOperation>, nodes: &[NodeArgument
 }
 
 fn find_rollup(registry: &Registry, name: &str) -> anyhow::Result<ChainId> {
-    let mut rollups = registry.chains.iter().skip(1);
-    let rollup =
-        rollups.find(|chain| chain.name.eq_ignore_ascii_case(name.trim()) || name.trim().parse() == Ok(chain.id.0));
-    Ok(rollup.with_context(|| format!("the registry has no rollup {name:?}"))?.id)
+    let id = parse_chain_id(name).ok();
+    let rollups = registry.iter_future_chains().skip(1);
+    let mut matches = rollups.filter(|chain| chain.name.eq_ignore_ascii_case(name.trim()) || id == Some(chain.id));
+    let rollup = matches.next().with_context(|| format!("the registry has no rollup {name:?}"))?;
+    ensure!(matches.next().is_none(), "{name:?} is the name of one rollup and the chain id of another");
+    Ok(rollup.id)
 }
 
 /// Returns the verifiers and the threshold that `chain` has once every scheduled and `drafted` operation is in effect.
@@ -148,13 +173,19 @@ fn get_future_verifiers(registry: &Registry, drafted: &[RegistryOperation], chai
 
 impl Operation {
     /// Appends the registry operations that carry out `self` to the drafted `operations`.
-    pub fn append_to(self, operations: &mut Vec<RegistryOperation>, registry: &Registry) -> anyhow::Result<()> {
+    pub fn append_to(
+        self,
+        operations: &mut Vec<RegistryOperation>,
+        genesis: &Parameters,
+        registry: &Registry,
+    ) -> anyhow::Result<()> {
         match self {
             Self::AddRollup { name, chain_id, fee_account, operators, verifiers } => {
                 // The registry has no load figures, so new rollups take batchers and storage groups in turn.
-                let (turn, sequencer_count) = (registry.chains.len() + operations.len(), registry.sequencers.len());
+                let (turn, sequencer_count) =
+                    (registry.iter_future_chains().count() + operations.len(), registry.sequencers.len());
                 let spec = ChainSpec {
-                    id: ChainId(chain_id),
+                    id: chain_id,
                     name,
                     genesis: Allocation::default().compute_genesis()?,
                     fee_account,
@@ -173,9 +204,8 @@ impl Operation {
                 let drafted_count =
                     operations.iter().filter(|operation| matches!(operation, RegistryOperation::AddAsset(_))).count();
                 let address = derive_asset_address(AssetIndex((registry.assets.len() + drafted_count) as u16));
-                let issued_amount = Amount::checked_pow(10, decimals.into()).and_then(|unit| unit.checked_mul(supply));
-                let issued_amount = issued_amount
-                    .with_context(|| format!("a supply of {supply} with {decimals} decimals does not fit 128 bits"))?;
+                let issued_amount = parse_amount(&supply, decimals)?;
+                ensure!(issued_amount > 0, "--supply is 0, and an asset's supply can never grow");
                 operations.push(RegistryOperation::AddAsset(AssetSpec {
                     symbol,
                     name,
@@ -185,13 +215,21 @@ impl Operation {
                     issued_amount,
                 }));
             }
-            Self::MoveNode { node } => {
-                ensure!(node.address.is_some(), "expected the new address after the key: {}@HOST:PORT", node.id);
-                register_nodes(operations, &[node]);
+            Self::MoveNode { nodes } => {
+                for NodeArgument { id, address } in &nodes {
+                    ensure!(address.is_some(), "expected the new address after the key: {id}@HOST:PORT");
+                    ensure!(registry.addresses.contains_key(id), "the registry has no node {id}");
+                }
+                register_nodes(operations, &nodes);
             }
             Self::SetOperators { rollup, operators } => {
                 let operators = register_nodes(operations, &operators);
-                operations.push(RegistryOperation::SetOperators { chain: find_rollup(registry, &rollup)?, operators });
+                let chain = find_rollup(registry, &rollup)?;
+                ensure!(
+                    registry.find_chain(chain).is_some(),
+                    "rollup {rollup} is only scheduled; set its operators once it exists"
+                );
+                operations.push(RegistryOperation::SetOperators { chain, operators });
             }
             Self::SetVerifiers { rollup, verifiers } => {
                 let (threshold, verifiers) =
@@ -204,7 +242,7 @@ impl Operation {
             }
             Self::ReplaceVerifier(Replacement { old, new }) => {
                 let (new_id, operation_count) = (register_nodes(operations, &[new])[0], operations.len());
-                for chain in &registry.chains[1..] {
+                for chain in registry.iter_future_chains().skip(1) {
                     let (mut verifiers, threshold) = get_future_verifiers(registry, operations, chain);
                     if let Some(verifier) = verifiers.iter_mut().find(|verifier| **verifier == old.id) {
                         *verifier = new_id;
@@ -217,7 +255,61 @@ impl Operation {
                 let new = register_nodes(operations, &[new])[0];
                 operations.push(RegistryOperation::ReplaceSequencer { old: old.id, new });
             }
+            Self::ActivateRules(args) => {
+                operations.retain(|operation| !matches!(operation, RegistryOperation::ActivateRules(_)));
+                operations.push(RegistryOperation::ActivateRules(args.to_activation(genesis, registry)));
+            }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    const ADDRESS: &str = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed";
+
+    #[derive(Parser)]
+    struct Command {
+        #[command(subcommand)]
+        operation: Operation,
+    }
+
+    fn draft_operation(arguments: &str) -> anyhow::Result<RegistryOperation> {
+        let command = Command::try_parse_from(format!("change {arguments}").split(' '))?;
+        let mut operations = Vec::new();
+        command.operation.append_to(&mut operations, &Parameters::default(), &Registry::default())?;
+        Ok(operations.remove(0))
+    }
+
+    #[test]
+    fn a_mistyped_or_unspendable_account_is_refused() {
+        let add_rollup = format!("add-rollup --name a --chain-id 0x7 --verifiers {} --fee-account", NodeId::default());
+        for command in ["add-asset --symbol A --name A --decimals 2 --supply 1 --issuer", &add_rollup] {
+            let draft = |address: &str| draft_operation(&format!("{command} {address}"));
+            assert_eq!(draft(ADDRESS).unwrap(), draft(&ADDRESS.to_lowercase()).unwrap());
+            for (address, expected) in [
+                (ADDRESS.replace("Aed", "Aee"), "checksum"),
+                (Address::ZERO.to_string(), "nobody can spend"),
+                (derive_asset_address(AssetIndex(9)).to_string(), "nobody can spend"),
+            ] {
+                let message = draft(&address).unwrap_err().to_string();
+                assert!(message.contains(expected), "{message}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_supply_is_a_positive_amount_of_whole_units() {
+        let draft = |supply| {
+            draft_operation(&format!("add-asset --symbol A --name A --decimals 2 --issuer {ADDRESS} --supply {supply}"))
+        };
+        let RegistryOperation::AddAsset(asset) = draft("1,000,000.50").unwrap() else { panic!("expected an asset") };
+        assert_eq!(asset.issued_amount, 100_000_050);
+        assert!(draft("0").unwrap_err().to_string().contains("can never grow"));
+        assert!(draft("0.001").unwrap_err().to_string().contains("2 decimals"));
     }
 }

@@ -118,14 +118,13 @@ async fn add_rollup_and_asset(deployment: &Deployment) {
     let (keys, wallet, recipient) = (&deployment.public_keys, get_wallet(0), Address::repeat_byte(0xaa));
     let verifiers = ["verifier-0", "verifier-1", "verifier-2"].map(|name| keys[name].to_string()).join(" ");
     let nodes = format!("--fee-account {recipient} --operators {} --verifiers {verifiers}", keys["operator-1"]);
-    for action in [
-        &format!("add-rollup --name games --chain-id 52004 {nodes}"),
-        "sign --key governor-0.key",
-        "sign --key governor-1.key",
+    for (operation, expected) in [
+        (format!("add-rollup --name games --chain-id 52004 {nodes}"), "games appears twice"),
+        (format!("add-asset --symbol usd --name Other --decimals 2 --supply 1 --issuer {recipient}"), "same symbol"),
     ] {
-        deployment.workspace.run_command(&format!("change --file duplicate.json {action}")).await;
+        deployment.workspace.assert_failure(&format!("change {operation}"), expected).await;
+        assert!(!deployment.workspace.get_path("change.json").exists());
     }
-    deployment.workspace.assert_failure("change --file duplicate.json submit", "games appears twice").await;
 
     let add_asset =
         format!("add-asset --symbol GOLD --name Gold --decimals 2 --supply 100 --issuer {}", wallet.address());

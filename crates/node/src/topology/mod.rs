@@ -38,7 +38,7 @@ pub struct Topology {
     pub test_network: bool,
     pub block_time_ms: u64,
     pub finality_depth: u64,
-    /// Blocks between the approval of a new verifier set and its effect. The default is seven days.
+    /// Blocks between the approval of a new verifier set or rollup and its effect. The default is seven days.
     pub verifier_change_delay: Option<u64>,
     pub operators_per_rollup: usize,
     pub verifiers_per_rollup: usize,
@@ -99,6 +99,7 @@ pub struct Asset {
 pub struct Chain {
     pub name: String,
     pub chain_id: ChainId,
+    #[serde(deserialize_with = "interlane_primitives::deserialize_checked_address")]
     pub fee_account: Address,
     /// The file with the chain's initial balances and contracts. Without it the chain starts empty.
     pub allocation: Option<PathBuf>,

@@ -6,12 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use interlane_api::Role;
+use interlane_settlement::safety::MIN_GROUP_SIZE;
 
 use super::{Topology, TopologyNode};
 use crate::NodeError;
 
-/// 3f+1 for f = 1.
-pub(super) const MIN_GROUP_SIZE: usize = 4;
 const BATCHERS_PER_ROLLUP: usize = 3;
 /// With this many other sequencers for each leader, the leaders cut no batches, whose uploads would delay their slots.
 const FOLLOWERS_PER_DEDICATED_LEADER: usize = 8;

@@ -1,10 +1,14 @@
 //! Refuses wrong or unsafe topologies. `interlane_settlement::validate_genesis` checks the protocol's own rules.
 
-use std::{collections::BTreeSet, net::IpAddr};
+use std::collections::BTreeSet;
 
 use interlane_primitives::{get_fault_tolerance, get_quorum};
+use interlane_settlement::{
+    is_loopback_host, is_reachable_host,
+    safety::{MIN_GROUP_SIZE, find_dominant_holder},
+};
 
-use super::{Host, PORTS_PER_NODE, Placement, TOPOLOGY_VERSION, Topology, TopologyNode, placement::MIN_GROUP_SIZE};
+use super::{Host, PORTS_PER_NODE, Placement, TOPOLOGY_VERSION, Topology, TopologyNode};
 use crate::NodeError;
 
 /// Nodes that act together.
@@ -15,19 +19,6 @@ struct Group<'a> {
     quorum: usize,
     /// How many must lie to break a promise. `None` if no number can.
     unsafe_count: Option<usize>,
-}
-
-fn is_loopback(host: &Host) -> bool {
-    host.address.eq_ignore_ascii_case("localhost") || host.address.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
-}
-
-fn is_host_address(address: &str) -> bool {
-    let is_label = |label: &str| {
-        !label.is_empty() && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
-    };
-    address
-        .parse()
-        .map_or_else(|_| address.trim_end_matches('.').split('.').all(is_label), |ip: IpAddr| !ip.is_unspecified())
 }
 
 impl Topology {
@@ -54,7 +45,7 @@ impl Topology {
         for host @ Host { name, address, .. } in &self.hosts {
             require!(host_names.insert(name), "host name {name} appears twice");
             require!(
-                is_host_address(address),
+                is_reachable_host(address),
                 "address {address:?} of host {name} is not a reachable IP address or a DNS name without a port"
             );
             let capacity = host.capacity();
@@ -64,7 +55,7 @@ impl Topology {
             );
             let first = &self.hosts[0];
             require!(
-                is_loopback(host) == is_loopback(first),
+                is_loopback_host(address) == is_loopback_host(&first.address),
                 "hosts {} and {name} cannot reach each other: only one has a loopback address",
                 first.name
             );
@@ -134,13 +125,10 @@ impl Topology {
             );
         }
         for Group { description, nodes, unsafe_count, .. } in self.list_groups(placement) {
-            for member in nodes.iter().map(|node| node.host.member()) {
-                let key_count = nodes.iter().filter(|node| node.host.member() == member).count();
-                require!(
-                    unsafe_count.is_none_or(|unsafe_count| key_count < unsafe_count),
-                    "member {member} holds {key_count} of the {} keys of {description}, enough to break safety alone",
-                    nodes.len()
-                );
+            let holders =
+                Vec::from_iter(nodes.iter().map(|node| format!("member {}", node.host.member().trim().to_lowercase())));
+            if let Some(risk) = unsafe_count.and_then(|count| find_dominant_holder(&description, &holders, count)) {
+                return Err(NodeError::Configuration(risk));
             }
         }
         Ok(())

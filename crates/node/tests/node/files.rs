@@ -2,7 +2,8 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use interlane_node::{NodeConfig, keys, read_allocation};
+use interlane_node::{NodeConfig, keys, read_allocation, topology::Topology};
+use interlane_primitives::{Address, GATEWAY_ADDRESS};
 
 use crate::{assert_error, read_example};
 
@@ -28,11 +29,40 @@ fn balances_from_a_spreadsheet_equal_clean_ones_and_bad_rows_are_named() {
         (format!("{ADDRESS},ETH,1,000"), "expected 3 fields"),
         (format!("{ADDRESS},BTC,1"), "unknown asset"),
         (format!("{ADDRESS},ETH,1\n{ADDRESS},eth,1"), "same address and asset"),
-        (format!("{},ETH,1", ADDRESS.replace("Aed", "Aee")), "wrong checksum"),
+        (format!("{},ETH,1", ADDRESS.replace("Aed", "Aee")), "checksum is wrong"),
+        (format!("{},ETH,1", Address::ZERO), "nobody can spend"),
+        (format!("{GATEWAY_ADDRESS},ETH,1"), "nobody can spend"),
+        (String::new(), "has no balance"),
+        ("address,asset,amount\r\n,,\r\n".into(), "has no balance"),
+        (format!("{ADDRESS},ETH,0"), "has no balance"),
         ("0x12,ETH,1".into(), "row \"0x12,ETH,1\""),
     ] {
         assert_error(read_rows(text), expected);
     }
+}
+
+#[test]
+fn a_balance_row_never_picks_among_assets_with_one_symbol() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("balances.csv");
+    fs::write(&path, format!("{ADDRESS},USD,1")).unwrap();
+    let mut assets = read_example().list_assets();
+    assets[0].symbol = "usd".into();
+    assert_error(read_allocation(&path, &assets), "several assets have the same symbol");
+}
+
+#[test]
+fn a_fee_account_with_a_wrong_checksum_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let read_topology = |address: &str| {
+        let path = directory.path().join("topology.toml");
+        fs::write(&path, format!("ledger = {{ name = 'base', chain_id = 1, fee_account = '{address}' }}")).unwrap();
+        Topology::read(&path)
+    };
+    for text in [ADDRESS.into(), ADDRESS.to_lowercase(), ADDRESS.to_uppercase()] {
+        assert_eq!(read_topology(&text).unwrap().ledger.fee_account.to_string(), ADDRESS);
+    }
+    assert_error(read_topology(&ADDRESS.replace("Aed", "Aee")), "checksum is wrong");
 }
 
 #[test]

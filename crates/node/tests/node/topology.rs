@@ -9,7 +9,7 @@ use interlane_node::{
     local::{LocalNetwork, LocalSpec, create_chain, list_devnet_accounts},
     topology::{Chain, Host, Topology},
 };
-use interlane_primitives::{NodeId, NodeKey, hash_value};
+use interlane_primitives::{Address, ChainId, NodeId, NodeKey, RulesVersion, hash_value};
 
 use crate::{assert_error, read_example};
 
@@ -27,6 +27,7 @@ fn example_gives_a_reproducible_genesis_without_secrets() {
     let topology = read_example();
     let file = assemble(&topology, &derive_public_keys(&topology)).unwrap();
     assert_eq!(file, assemble(&topology, &derive_public_keys(&topology)).unwrap());
+    assert_eq!(file.genesis.registry.rules.get_current_version(), RulesVersion::NEWEST);
     assert!(file.genesis.fault_key.is_none() && file.accounts.is_empty());
     assert_eq!(file.genesis.registry.chains[0].genesis.supplies, [1_000_001 * 10_u128.pow(18), 5_000_000_000_000]);
     assert_eq!(
@@ -69,6 +70,16 @@ fn wrong_or_unsafe_topology_is_refused_with_its_cause() {
         (|topology| topology.hosts[1].capacity = Some(0.0), "capacity of host beta is 0"),
         (|topology| topology.rollups[1].operators = vec!["relayer-0".into()], "which no host has"),
         (|topology| topology.rollups[1].fee_account = list_devnet_accounts()[3].address, "private key is public"),
+        (|topology| topology.rollups[1].fee_account = Address::ZERO, "nobody can spend from its fee account"),
+        (|topology| topology.rollups[1].chain_id = ChainId(0), "chain id 0"),
+        (|topology| topology.rollups[1].chain_id = ChainId(1 << 53), "JavaScript"),
+        (|topology| topology.rollups[1].name = "Pay-ments".into(), "only in case or separators"),
+        (|topology| topology.assets.extend_from_within(1..), "have the same symbol"),
+        (|topology| topology.governors = vec![NodeId::default()], "not a usable Ed25519 public key"),
+        (|topology| topology.ledger.allocation = None, "nobody could pay for gas"),
+        (|topology| topology.hosts[1].member = Some("Alpha ".into()), "alpha holds 2 of the 4 keys"),
+        (|topology| topology.hosts[1].address = "alpha.example.org.".into(), "both have port"),
+        (|topology| topology.hosts[1].address = "10.0.0.256".into(), "not a reachable IP address"),
     ];
     for (mutate, expected) in cases {
         let mut topology = read_example();
@@ -81,6 +92,12 @@ fn wrong_or_unsafe_topology_is_refused_with_its_cause() {
     assert_error(assemble(&topology, &public_keys), "the same public key");
     public_keys.remove("verifier-0");
     assert_error(assemble(&topology, &public_keys), "verifier-0 of host beta has no public key");
+}
+
+#[test]
+fn every_devnet_account_is_known_to_be_public() {
+    let addresses = Vec::from_iter(list_devnet_accounts().iter().map(|account| account.address));
+    assert_eq!(addresses, interlane_settlement::safety::PUBLIC_ACCOUNTS);
 }
 
 #[test]

@@ -66,6 +66,11 @@ fn add_rollup(cluster: &Cluster, mut operations: Vec<RegistryOperation>) -> Chai
     id
 }
 
+/// Lets an added rollup start after the shortest notice that a genesis permits.
+fn shorten_change_delay(config: &mut interlane_rollup::Config) {
+    Arc::make_mut(&mut config.genesis).parameters.verifier_change_delay = 10;
+}
+
 fn post_change(cluster: &Cluster, change: RegistryChange) {
     let signatures =
         cluster.keys.governors.iter().map(|key| key.sign_hash(cluster.keys.id(), change.compute_hash())).collect();
@@ -75,7 +80,10 @@ fn post_change(cluster: &Cluster, change: RegistryChange) {
 #[test]
 fn rollup_added_after_pruning_replays_input_that_precedes_its_nodes() {
     run_configured_cluster(
-        |config| config.retention = Some(Duration::from_secs(2)),
+        |config| {
+            config.retention = Some(Duration::from_secs(2));
+            shorten_change_delay(config);
+        },
         async |mut cluster| {
             for host in ROLLUP_HOSTS.into_iter().chain(SEQUENCERS) {
                 cluster.simulation.kill_process(host);
@@ -121,7 +129,7 @@ async fn assert_source_is_undisturbed(cluster: &mut Cluster) {
 
 #[test]
 fn hosted_chains_follow_the_registry() {
-    run_cluster(async |mut cluster| {
+    run_configured_cluster(shorten_change_delay, async |mut cluster| {
         let operators = vec![cluster.get_node_id(VERIFIERS[0])];
         let added = add_rollup(&cluster, vec![RegistryOperation::SetOperators { chain: DESTINATION, operators }]);
 
@@ -161,7 +169,7 @@ fn scheduled_verifier_runs_the_chain_during_the_delay() {
         add_rollup(&cluster, vec![RegistryOperation::SetOperators { chain: SOURCE, operators }, set_verifiers]);
         cluster.send_payments(OPERATOR, SOURCE, SOURCE, 100).await;
         cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 100).await;
-        assert_eq!(cluster.nodes[OPERATOR].get_registry().scheduled.len(), 1);
+        assert_eq!(cluster.nodes[OPERATOR].get_registry().scheduled.len(), 2);
     });
 }
 

@@ -22,9 +22,32 @@ pub fn create_forced(chain: ChainId) -> ForcedBatch {
 
 impl Harness {
     pub fn new() -> Self {
+        Self::with_genesis(|_| {})
+    }
+
+    pub fn with_genesis(alter: impl FnOnce(&mut Genesis)) -> Self {
         let mut network = TestNetwork::new(2);
         network.genesis.parameters.verifier_change_delay = 10;
+        alter(&mut network.genesis);
         Self { settlement: Settlement::from_genesis(&network.genesis).unwrap(), network }
+    }
+
+    pub fn sign_change(&self, operations: Vec<RegistryOperation>, signers: &[NodeKey]) -> ApprovedChange {
+        let change = RegistryChange { sequence: self.settlement.registry().change_count, operations };
+        let signatures = signers.iter().map(|key| key.sign_hash(self.network.id(), change.compute_hash())).collect();
+        ApprovedChange { change, signatures }
+    }
+
+    /// Appends a block with a change that all governors have signed.
+    pub fn apply_change(&mut self, operations: Vec<RegistryOperation>) -> Result<Transition, SettlementError> {
+        let approved = self.sign_change(operations, &self.network.governors);
+        self.append_with_fault(None, |_, builder| builder.add_change(approved))
+    }
+
+    /// Returns an empty rollup with the nodes of [`ROLLUP_A`].
+    pub fn create_rollup(&self, id: u64) -> ChainSpec {
+        let (id, name, genesis) = (ChainId(id), format!("added-{id}"), ChainGenesis::default());
+        ChainSpec { id, name, genesis, ..self.settlement.registry().chains[1].clone() }
     }
 
     /// Builds a block, and checks that a voter restored from a snapshot reaches the same state.

@@ -1,7 +1,9 @@
 //! The settlement rules, through the builder that proposers use and the check that voters use.
 
+mod activation;
 mod commitments;
 mod finality;
 mod harness;
 mod registry;
+mod safety;
 mod slots;

@@ -5,10 +5,7 @@ use interlane_settlement::{SettlementError as Error, validate_genesis};
 use crate::harness::*;
 
 fn approve_operation(harness: &Harness, operation: RegistryOperation, signer_count: usize) -> ApprovedChange {
-    let change = RegistryChange { sequence: harness.settlement.registry().change_count, operations: vec![operation] };
-    let signers = &harness.network.governors[..signer_count];
-    let signatures = signers.iter().map(|key| key.sign_hash(harness.network.id(), change.compute_hash())).collect();
-    ApprovedChange { change, signatures }
+    harness.sign_change(vec![operation], &harness.network.governors[..signer_count])
 }
 
 #[test]
@@ -23,9 +20,36 @@ fn a_rollup_is_added_once_by_a_quorum_and_without_funds() {
     assert!(matches!(harness.get_refusal(|builder| builder.add_change(by_minority)), Error::Signature(_)));
 
     let approved = approve_operation(&harness, empty, 2);
-    let header = harness.append(|_, builder| builder.add_change(approved.clone())).block.header;
+    harness.append(|_, builder| builder.add_change(approved.clone()));
+    harness.append_empty(harness.settlement.parameters().verifier_change_delay);
+    let header = harness.settlement.header();
     assert_eq!((header.chain_count, header.changed_chains.iter().collect()), (4, vec![ChainIndex(3)]));
     assert!(matches!(harness.get_refusal(|builder| builder.add_change(approved)), Error::ChangeSequence { .. }));
+    harness.commit_totals(ChainId(9), 0, 0).unwrap();
+}
+
+#[test]
+fn an_added_rollup_is_public_for_the_whole_delay_before_it_gets_input() {
+    let mut harness = Harness::new();
+    let spec = harness.create_rollup(9);
+    harness.apply_change(vec![RegistryOperation::AddChain(spec.clone())]).unwrap();
+    let again = harness.apply_change(vec![RegistryOperation::AddChain(spec.clone())]);
+    assert!(again.err().unwrap().to_string().contains("9 appears twice"));
+    for _ in 0..harness.settlement.parameters().verifier_change_delay {
+        assert_eq!(harness.settlement.registry().iter_future_chains().last(), Some(&spec));
+        assert_eq!(
+            harness.get_refusal(|builder| builder.add_forced(create_forced(spec.id))),
+            Error::UnknownChain(spec.id)
+        );
+        harness.append_empty(1);
+    }
+    harness.commit_totals(spec.id, 0, 0).unwrap();
+}
+
+#[test]
+fn rules_version_1_adds_a_rollup_at_once() {
+    let mut harness = Harness::with_genesis(|genesis| genesis.registry.rules = RulesSchedule::default());
+    harness.apply_change(vec![RegistryOperation::AddChain(harness.create_rollup(9))]).unwrap();
     harness.commit_totals(ChainId(9), 0, 0).unwrap();
 }
 

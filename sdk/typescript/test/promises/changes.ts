@@ -31,9 +31,13 @@ async function applyChange(cluster: Cluster, operation: string) {
   cluster.recorder.addEvent("change", operation);
 }
 
-/** The new rollup gets no traffic, but the readiness of its nodes depends on it from now on. */
+/** The new rollup gets no traffic, but the readiness of its nodes depends on it once its notice has passed. */
 export async function addRollup(cluster: Cluster, operator: Node) {
-  const { id, feeAccount } = (await readRegistry(cluster)).chains.at(-1);
+  const { chains, scheduled } = await readRegistry(cluster);
+  const scheduledChains = scheduled.flatMap(
+    ([, operation]: [number, { addChain?: object }]) => operation.addChain ?? [],
+  );
+  const { id, feeAccount } = [...chains, ...scheduledChains].at(-1);
   const verifiers = await readKeys(cluster, ...cluster.getNodes("verifier"));
   const nodes = `--operators ${await readKeys(cluster, operator)} --verifiers ${verifiers}`;
   await applyChange(
