@@ -11,7 +11,7 @@ use interlane_network::Network;
 use interlane_node::{ProcessSettings, listen_for_termination, monitoring};
 use interlane_primitives::{ChainId, Hash};
 use interlane_relayer::ClearingReport;
-use interlane_runtime::Runtime;
+use interlane_runtime::{ExitRequest, Runtime};
 
 use crate::network_path::NetworkPath;
 use crate::wallet::get_chain_name;
@@ -45,6 +45,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     tokio::select! {
         () = listen_for_termination()? => Ok(()),
         () = log_status_changes(&relayer) => Ok(()),
+        ExitRequest::Error(message) = network.runtime().wait_for_exit_request() => Err(anyhow::anyhow!(message)),
     }
 }
 

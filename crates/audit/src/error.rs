@@ -59,7 +59,7 @@ pub enum AuditError {
     Genesis(#[from] GenesisError),
     #[error(transparent)]
     Fetch(#[from] FetchError),
-    #[error("{0}; an audit needs the whole log")]
+    #[error("cannot read the whole log: {0}")]
     Feed(#[from] FeedError),
     #[error("no validator has sent a block for {timeout_s} s, at finalized height {height}")]
     FeedTimeout { height: Height, timeout_s: u64 },

@@ -205,11 +205,11 @@ impl Replayer {
     /// Keeps the proof window below the lowest anchor that an unexecuted block can have.
     fn prune_headers(&mut self) {
         let Some((_, (_, newest))) = self.base.headers.last_key_value() else { return };
-        let future_anchor = newest.finalized.height.saturating_sub(self.base.parameters.max_anchor_lag);
+        let parameters = self.base.parameters.get_effective(newest);
+        let future_anchor = newest.finalized.height.saturating_sub(parameters.max_anchor_lag);
         let pending_anchors = self.chains.iter().filter_map(|chain| Some(chain.uncommitted.front()?.0.anchor.height));
         let lowest_anchor = pending_anchors.fold(future_anchor, Height::min);
-        self.base.headers =
-            self.base.headers.split_off(&lowest_anchor.saturating_sub(self.base.parameters.proof_window));
+        self.base.headers = self.base.headers.split_off(&lowest_anchor.saturating_sub(parameters.proof_window));
     }
 }
 

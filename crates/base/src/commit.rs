@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_log::CommittedEntry;
-use interlane_primitives::{Block, Hashable, Header, codec};
+use interlane_primitives::{Block, Hashable, Header, UnsupportedRules, codec};
+use interlane_runtime::ExitRequest;
 use interlane_settlement::SettlementError;
 
 use crate::archiver::ArchiveWrite;
@@ -33,6 +34,7 @@ pub(crate) async fn apply_log(validator: Arc<Validator>) {
                     validator.archive_writes.send(ArchiveWrite::Append(block)).await.ok();
                 }
             }
+            Err(SettlementError::UnsupportedRules(unsupported)) => return validator.request_upgrade(unsupported),
             // More than f validators are faulty. The entry stays in the log, so a restart halts here again.
             Err(error) => {
                 metrics::gauge!("interlane_base_halted").set(1.0);
@@ -46,6 +48,12 @@ pub(crate) async fn apply_log(validator: Arc<Validator>) {
 }
 
 impl Validator {
+    /// Stops the process, because the next block follows rules that it lacks.
+    pub fn request_upgrade(&self, unsupported: UnsupportedRules) {
+        self.progress.lock().halt_reason = Some(unsupported.to_string());
+        self.runtime().request_exit(ExitRequest::Error(unsupported.to_string()));
+    }
+
     /// Makes `entry` the head, and returns the blocks that it finalizes.
     fn commit_entry(&self, entry: CommittedEntry) -> Result<Vec<Arc<CommittedBlock>>, SettlementError> {
         let CommittedEntry { block, certificate } = entry;

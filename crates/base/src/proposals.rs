@@ -55,8 +55,11 @@ impl Validator {
         let started_at = runtime.now();
         let timestamp_ms = self.clock.lock().read_time_ms().max(earliest_ms);
         let transition =
-            self.pools.build_block(&parent, timestamp_ms, started_at, self.network.key(), &self.signatures).ok()?;
-        let (branch, block) = self.extend_branch(&parent, transition);
+            self.pools.build_block(&parent, timestamp_ms, started_at, self.network.key(), &self.signatures);
+        if let Err(SettlementError::UnsupportedRules(unsupported)) = transition {
+            self.request_upgrade(unsupported);
+        }
+        let (branch, block) = self.extend_branch(&parent, transition.ok()?);
         self.insert_proposal(branch);
         metrics::histogram!("interlane_base_build_seconds").record(runtime.now() - started_at);
         Some(Arc::new(block))

@@ -80,7 +80,8 @@ async fn certify_forgeries(liar: Arc<Liar>, view: Arc<BaseView>, storage_group: 
         (BatchInfo { chain, digest: batch.compute_hash(), usage, min_anchor }, batch)
     };
     let (infos, batches) = forgeries.into_iter().map(create_batch).unzip();
-    let expiry_height = view.head().header.height + liar.genesis.parameters.certificate_lifetime;
+    let expiry_height = view.head().header.height
+        + liar.genesis.parameters.get_effective(&view.finalized().header).certificate_lifetime;
     let upload = UploadBatches { manifest: Manifest { storage_group, expiry_height, batches: infos }, batches };
 
     let members = &view.registry().storage_groups[usize::from(storage_group)];

@@ -1,7 +1,7 @@
 //! Why data about the base layer was refused or could not be fetched.
 
 use interlane_network::NetworkError;
-use interlane_primitives::{CertificateError, ChainIndex, Hash, Height};
+use interlane_primitives::{CertificateError, ChainIndex, Hash, Height, UnsupportedRules};
 
 /// A failed check of data that came from an untrusted node.
 #[derive(Debug, thiserror::Error)]
@@ -22,6 +22,9 @@ pub enum VerificationError {
     WrongInputs { index: ChainIndex, height: Height },
     #[error("the registry does not match the registry_hash at height {height}")]
     WrongRegistry { height: Height },
+    /// The header is authentic, so no other node can give a usable answer.
+    #[error(transparent)]
+    UnsupportedRules(#[from] UnsupportedRules),
 }
 
 /// Why the last of the validators that were asked gave no valid answer.
@@ -41,4 +44,7 @@ pub enum FeedError {
     /// The updates of f+1 validators failed verification. One of them is correct, so the feed's own view is wrong.
     #[error("the validators' blocks do not extend the local view, whose head at height {height} has hash {hash}")]
     Diverged { height: Height, hash: Hash },
+    /// A checkpoint does not help, so the feed has also asked its process to exit.
+    #[error(transparent)]
+    UnsupportedRules(UnsupportedRules),
 }

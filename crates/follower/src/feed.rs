@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use interlane_network::{NetworkError, Subscription};
 use interlane_primitives::{Hashable, NodeId, get_fault_tolerance};
-use interlane_runtime::Sleep;
+use interlane_runtime::{ExitRequest, Sleep};
 use interlane_wire::Refusal;
 use interlane_wire::base::BaseUpdate;
 use tracing::{debug, warn};
@@ -47,6 +47,8 @@ impl Source {
         }
         if let Some(certificate) = &update.certificate {
             light_client.verify_certificate(update.header.compute_hash(), certificate)?;
+            // No ancestor has a later version, so this also covers the updates that the certificate authenticates.
+            update.header.rules.version.check_supported()?;
         }
         self.updates.push_back(update);
         Ok(())
@@ -171,6 +173,10 @@ impl BaseFeed {
         *source = Source::new(self.client.runtime().sleep(RETRY_DELAY));
         self.idle_validators.push_back(validator);
         match &error {
+            &FetchError::Verification(VerificationError::UnsupportedRules(unsupported)) => {
+                self.client.runtime().request_exit(ExitRequest::Error(unsupported.to_string()));
+                return Err(FeedError::UnsupportedRules(unsupported));
+            }
             FetchError::Network(error) => debug!(%validator, %error, "base subscription ended"),
             FetchError::Verification(error) => warn!(%validator, %error, "validator sent an invalid base update"),
         }

@@ -67,7 +67,7 @@ impl LightClient {
         self.genesis.network_id()
     }
 
-    /// Returns the protocol parameters.
+    /// Returns the parameters of the genesis. A header states the limits that have been raised since.
     pub fn parameters(&self) -> &Parameters {
         self.genesis.parameters()
     }
@@ -112,6 +112,7 @@ impl LightClient {
                 return Err(VerificationError::NotFinalized);
             }
             self.verify_certificate(hash, &proof.certificate)?;
+            first.rules.version.check_supported()?;
         }
         Ok(FinalizedHeader { header: first.clone(), block })
     }

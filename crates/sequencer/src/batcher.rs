@@ -138,5 +138,5 @@ pub(crate) fn get_finalized_time_ms(view: &BaseView, parameters: &Parameters) ->
 /// Returns whether `header` is canonical, and will still be in the proof window when its batch is ordered.
 pub(crate) fn has_usable_header(view: &BaseView, parameters: &Parameters, header: BlockRef) -> bool {
     let age = view.finalized().header.height.saturating_sub(header.height);
-    age <= parameters.proof_window / 2 && view.get_chains_root(header).is_some()
+    age <= parameters.get_effective(&view.finalized().header).proof_window / 2 && view.get_chains_root(header).is_some()
 }

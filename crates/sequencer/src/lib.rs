@@ -61,6 +61,7 @@ impl Sequencer {
         self.network.runtime()
     }
 
+    /// Returns the parameters of the genesis. A header states the limits that have been raised since.
     fn parameters(&self) -> &Parameters {
         &self.genesis.parameters
     }

@@ -84,7 +84,9 @@ fn cut_batches(sequencer: &Sequencer) -> (Arc<BaseView>, Vec<CutBatch>) {
 
 /// Encodes `batches` into as few uploads as the limits allow, each with the size of its batches.
 fn pack_uploads(sequencer: &Sequencer, view: &BaseView, batches: Vec<CutBatch>) -> Vec<(UploadBatches, usize)> {
-    let expiry_height = view.head().header.height.saturating_add(sequencer.parameters().certificate_lifetime);
+    // Storage nodes can be behind the head, so a raised lifetime is used only once its activation is finalized.
+    let lifetime = sequencer.parameters().get_effective(&view.finalized().header).certificate_lifetime;
+    let expiry_height = view.head().header.height.saturating_add(lifetime);
     let mut groups = BTreeMap::<u16, Vec<(UploadBatches, usize)>>::new();
     for CutBatch { chain, items, gas, min_anchor, .. } in batches {
         // A reorg can drop the block that added the chain.

@@ -103,13 +103,12 @@ impl Watchdog {
     /// batcher that omits the leader ends an epoch.
     fn check_censorship(&mut self, sequencer: &Sequencer, order_book: &OrderBook, start_height: Height) -> bool {
         let limit = count_blocks(sequencer, sequencer.config.censorship_timeout_ms).max(4);
+        let lifetime = sequencer.parameters().get_effective(order_book.head()).certificate_lifetime;
         let previous = std::mem::take(&mut self.waiting_blocks);
         let mut overdue = BTreeMap::new();
         for (key, pooled) in order_book.select_batches() {
             // This sequencer's previous process may have ordered an older batch, in a slot that nobody sends again.
-            if pooled.certificate.manifest.expiry_height
-                <= start_height.saturating_add(sequencer.parameters().certificate_lifetime)
-            {
+            if pooled.certificate.manifest.expiry_height <= start_height.saturating_add(lifetime) {
                 continue;
             }
             let block_count = previous.get(&key).map_or(1, |count| count + 1);

@@ -4,4 +4,5 @@ mod deployment;
 mod devnet;
 mod load;
 mod program;
+mod rules;
 mod upgrade;

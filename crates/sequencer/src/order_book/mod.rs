@@ -46,6 +46,8 @@ impl KnownSlot {
 
 pub(crate) struct OrderBook {
     network_id: NetworkId,
+    genesis_parameters: Parameters,
+    /// Those in effect at the head of `view`.
     parameters: Parameters,
     view: Arc<BaseView>,
     view_received_at: Instant,
@@ -65,13 +67,15 @@ pub(crate) struct OrderBook {
 }
 
 impl OrderBook {
-    pub fn new(network_id: NetworkId, parameters: Parameters, view: Arc<BaseView>, now: Instant) -> Self {
+    pub fn new(network_id: NetworkId, genesis_parameters: Parameters, view: Arc<BaseView>, now: Instant) -> Self {
+        let parameters = genesis_parameters.get_effective(&view.head().header);
         let (certificates, known_slots, signer_bytes, chain, gaps) = Default::default();
         let finalized_tips = [get_finalized_tip(&view)].into();
         let chain_indexes = index_rollups(&view);
         Self {
             min_expiry_height: view.finalized().header.height.saturating_add(parameters.certificate_lifetime),
             network_id,
+            genesis_parameters,
             parameters,
             view,
             view_received_at: now,
@@ -205,6 +209,7 @@ impl OrderBook {
         if self.head().registry_hash != view.head().header.registry_hash {
             self.chain_indexes = index_rollups(&view);
         }
+        self.parameters = self.genesis_parameters.get_effective(&view.head().header);
         (self.view, self.view_received_at) = (view, now);
 
         for known in self.chain.split_off(&(common_number + 1)).into_values() {

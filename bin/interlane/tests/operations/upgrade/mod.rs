@@ -2,17 +2,20 @@
 //!
 //! An archive in `tests/releases` holds a killed devnet with its throwaway keys, and the answers that its nodes gave.
 
+mod activation;
 mod recording;
 
 use std::path::{Path, PathBuf};
 
-use interlane_api::{InterlaneApiClient, NodeEntry, Role};
+use alloy_primitives::{U64, hex, keccak256};
+use interlane_api::{ChainEntry, InterlaneApiClient, NodeEntry, Role};
 use interlane_client::{Client, NetworkFile, SendRequest, Status};
+use interlane_execution::UnsignedTransaction;
 use interlane_node::{files, local::PortReservation, topology::Topology};
-use interlane_primitives::{Address, MessageId};
+use interlane_primitives::{Address, AssetIndex, MessageId, derive_asset_address};
 use jsonrpsee::{core::client::ClientT, http_client::HttpClient};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::{
     load::get_wallet,
@@ -104,6 +107,27 @@ async fn check_answers(answers: &[Answer]) {
             "{method} {parameters:?} at {url}: expected {expected}, actual {actual}"
         );
     }
+}
+
+/// Executes a token's `transferFrom(0, RECIPIENT, 0)` on `chain`. It succeeds only under rules version 1.
+async fn transfer_from_zero_address(chain: &ChainEntry) -> bool {
+    let (url, wallet) = (&chain.rpc_urls[0], get_wallet(0));
+    let selector = &keccak256("transferFrom(address,address,uint256)")[..4];
+    let nonce = call_method(url, "eth_getTransactionCount", &[json!(wallet.address()), json!("pending")]).await;
+    let transaction = wallet.sign_transaction(UnsignedTransaction {
+        chain: chain.chain_id,
+        nonce: serde_json::from_value::<U64>(nonce).unwrap().to(),
+        gas_limit: 100_000,
+        to: Some(derive_asset_address(AssetIndex(1))),
+        value: Default::default(),
+        input: [selector, &[0; 32], RECIPIENT.into_word().as_slice(), &[0; 32]].concat().into(),
+    });
+    let hash = call_method(url, "eth_sendRawTransaction", &[json!(hex::encode_prefixed(transaction))]).await;
+    wait_until(async || {
+        let receipt = call_method(url, "eth_getTransactionReceipt", std::slice::from_ref(&hash)).await;
+        receipt["status"].as_str().map(|status| status == "0x1").ok_or("the transaction has no receipt")
+    })
+    .await
 }
 
 impl Release {

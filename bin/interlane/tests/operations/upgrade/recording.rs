@@ -10,7 +10,10 @@ use interlane_primitives::Address;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::{ARCHIVE_DIRECTORY, Answer, BASE_PORT, RECIPIENT, Recording, call_method, create_workspace, run_tar};
+use super::{
+    ARCHIVE_DIRECTORY, Answer, BASE_PORT, RECIPIENT, Recording, call_method, create_workspace, run_tar,
+    transfer_from_zero_address,
+};
 use crate::{
     load::{execute_payment, get_wallet},
     program::{Workspace, send_signal, wait_until},
@@ -106,6 +109,8 @@ async fn record_release() {
     let client = Client::new(network.clone()).unwrap();
     let (source, destination) = (network.rollups[0].chain_id, network.rollups[1].chain_id);
     let payment = SendRequest { source, destination, recipient: RECIPIENT, amount: 5, ..Default::default() };
+    // Its result depends on the rules version, so an audit shows that old blocks keep their rules.
+    transfer_from_zero_address(&network.rollups[1]).await;
     let contract = create_history(&workspace, &client, &payment).await;
 
     let (relayers, other_nodes): (Vec<_>, Vec<_>) = network.nodes.iter().partition(|node| node.role == Role::Relayer);

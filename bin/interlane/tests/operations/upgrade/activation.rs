@@ -1,0 +1,81 @@
+//! A network of release 0.4.0 adopts the newest rules while payments flow on every channel.
+
+use std::path::Path;
+
+use interlane_api::Role;
+use interlane_client::Client;
+use interlane_primitives::{Registry, RulesVersion};
+
+use super::{ARCHIVE_DIRECTORY, RECIPIENT, Release, check_answers, transfer_from_zero_address};
+use crate::{load::Load, program::wait_until};
+
+const RAISED_LIMITS: &str = "--max-anchor-lag 100 --proof-window 700 --leader-timeout 30 --certificate-lifetime 1500 \
+    --max-unfinalized-blocks 300 --max-uncommitted-gas 20000000000";
+
+impl Release {
+    async fn fetch_registry(&self) -> Registry {
+        serde_json::from_str(&self.workspace.run_command("registry --network devnet/network.json").await).unwrap()
+    }
+
+    async fn apply_change(&self, operation: &str) {
+        for action in [operation, "sign --key devnet/keys/governor.key", "submit"] {
+            self.workspace.run_command(&format!("change --network devnet/network.json {action}")).await;
+        }
+        std::fs::remove_file(self.workspace.get_path("change.json")).unwrap();
+    }
+
+    /// Returns whether the approved rollup exists at once.
+    async fn add_rollup(&self, chain_id: u64) -> bool {
+        let verifiers = self.network.genesis.registry.chains[1].verifiers.iter().map(ToString::to_string);
+        let nodes = format!("--fee-account {RECIPIENT} --verifiers {}", Vec::from_iter(verifiers).join(" "));
+        self.apply_change(&format!("add-rollup --name added-{chain_id} --chain-id {chain_id} {nodes}")).await;
+        wait_until(async || {
+            let registry = self.fetch_registry().await;
+            let index = registry.iter_future_chains().position(|chain| chain.id.0 == chain_id);
+            index.map(|index| index < registry.chains.len()).ok_or("the registry lacks the rollup")
+        })
+        .await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_released_network_activates_the_newest_rules_under_load() {
+    let mut release = Release::unpack(&Path::new(ARCHIVE_DIRECTORY).join("0.4.0.tar.xz")).await;
+    // A wallet's list of messages grows, but blocks, receipts and logs never change.
+    release.recording.history_answers.retain(|answer| answer.method.starts_with("eth_"));
+    let (network, recording) = (&release.network, &release.recording);
+    let nodes = release.start_nodes(|_| true);
+    check_answers(&recording.history_answers).await;
+    let client = Client::new(network.clone()).unwrap();
+    for &(id, expected) in &recording.unresolved_messages {
+        assert_eq!(client.wait_for_outcome(network.rollups[0].chain_id, id).await.unwrap().status, expected);
+    }
+
+    let load = Load::start(network);
+    load.wait_for_progress().await;
+    release.apply_change(&format!("activate-rules {RAISED_LIMITS}")).await;
+    assert!(transfer_from_zero_address(&network.rollups[0]).await);
+    assert!(release.add_rollup(7).await);
+    let registry = wait_until(async || {
+        let registry = release.fetch_registry().await;
+        if registry.rules.activations.is_empty() { Err(registry.rules) } else { Ok(registry) }
+    })
+    .await;
+    assert_eq!(registry.rules.get_current_version(), RulesVersion::NEWEST);
+    assert_eq!(registry.rules.get_target_limits().unwrap().certificate_lifetime, 1500);
+    load.wait_for_progress().await;
+    assert!(!transfer_from_zero_address(&network.rollups[0]).await);
+    assert!(!release.add_rollup(8).await);
+    load.finish().await;
+    check_answers(&recording.history_answers).await;
+
+    // The nodes that keep their data restart from states under the new rules. The others replay across the activation.
+    drop(nodes);
+    for role in [Role::Base, Role::Operator] {
+        let node = network.nodes.iter().find(|node| node.role == role).unwrap();
+        std::fs::remove_dir_all(release.workspace.get_path(&format!("devnet/data/{}", node.name))).unwrap();
+    }
+    let _nodes = release.start_nodes(|_| true);
+    check_answers(&recording.history_answers).await;
+    release.check_progress().await;
+}
