@@ -8,6 +8,12 @@ use jsonrpsee::types::ErrorObjectOwned;
 pub enum ErrorCode {
     /// A call reverted. The error's `data` holds the revert data.
     ExecutionReverted = 3,
+    /// The transaction was admitted, or may have been, and its outcome is unknown. `data` holds its hash (EIP-7966).
+    TransactionUnconfirmed = 4,
+    /// `eth_sendRawTransactionSync` did not admit the transaction, for a temporary cause. `data` holds its hash.
+    TransactionNotAdmitted = 5,
+    /// `eth_sendRawTransactionSync` did not admit the transaction. `data` holds the expected nonce.
+    NonceGap = 6,
     /// The node has pruned the data, or started from a later snapshot.
     PrunedHistory = 4444,
     /// The request can never succeed as it is.
@@ -16,6 +22,8 @@ pub enum ErrorCode {
     NotFound = -32001,
     /// The node has not caught up with the finalized head. Ask another node, or retry.
     NotReady = -32002,
+    /// The node has dropped the transaction. `data` holds its [`crate::TransactionStatus`].
+    TransactionDropped = -32003,
     /// The node or chain is overloaded, or a block that is not final has used the nonce. Retry.
     Overloaded = -32005,
     /// A finalized block has used the transaction's nonce.
@@ -25,12 +33,16 @@ pub enum ErrorCode {
 }
 
 impl ErrorCode {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 13] = [
         Self::ExecutionReverted,
+        Self::TransactionUnconfirmed,
+        Self::TransactionNotAdmitted,
+        Self::NonceGap,
         Self::PrunedHistory,
         Self::InvalidInput,
         Self::NotFound,
         Self::NotReady,
+        Self::TransactionDropped,
         Self::Overloaded,
         Self::NonceTooLow,
         Self::InvalidParameters,
@@ -44,7 +56,15 @@ impl ErrorCode {
 
     /// Returns whether the same request can succeed later.
     pub fn is_retryable(self) -> bool {
-        matches!(self, Self::NotReady | Self::Overloaded | Self::Internal)
+        matches!(
+            self,
+            Self::TransactionUnconfirmed
+                | Self::TransactionNotAdmitted
+                | Self::NonceGap
+                | Self::NotReady
+                | Self::Overloaded
+                | Self::Internal
+        )
     }
 
     /// Returns a JSON-RPC error with this code.

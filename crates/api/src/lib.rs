@@ -10,6 +10,7 @@ mod network;
 mod outcome;
 mod proof;
 mod status;
+mod transaction;
 
 pub use encoded::Encoded;
 pub use error::ErrorCode;
@@ -19,3 +20,4 @@ pub use network::*;
 pub use outcome::*;
 pub use proof::*;
 pub use status::*;
+pub use transaction::*;

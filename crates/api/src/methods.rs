@@ -8,7 +8,7 @@ use jsonrpsee::proc_macros::rpc;
 use crate::{
     AssetSupply, BalanceProof, BalancesProof, BlockOutcomes, ChainProof, ChannelCounters, ChannelProof, DeliveryProof,
     Encoded, MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeProof, PageRequest, RegistryProof,
-    SubmittedDelivery, TransactionProof,
+    SubmittedDelivery, TransactionProof, TransactionStatus,
 };
 
 #[rpc(client, server, namespace = "interlane")]
@@ -33,7 +33,12 @@ pub trait InterlaneApi {
     #[method(name = "getMessageByNonce")]
     async fn get_message_by_nonce(&self, destination: ChainId, nonce: u64) -> RpcResult<Option<MessageStatus>>;
 
-    /// Returns the messages that a finalized or speculative transaction sent, or null if it has not executed.
+    /// Returns the status of a signed transaction, or null if the node does not know it.
+    #[method(name = "getTransactionStatus")]
+    async fn get_transaction_status(&self, hash: Hash) -> RpcResult<Option<TransactionStatus>>;
+
+    /// Returns the messages that a finalized or speculative transaction sent, or null if it has not executed. A dropped
+    /// one gets [`crate::ErrorCode::TransactionDropped`].
     #[method(name = "getMessagesByTransaction")]
     async fn get_messages_by_transaction(&self, hash: Hash) -> RpcResult<Option<Vec<MessageStatus>>>;
 

@@ -21,6 +21,8 @@ pub struct Config {
     pub retention: Option<Duration>,
     /// Memory for one chain's admitted and unfinalized transactions.
     pub pool_capacity_bytes: usize,
+    /// How long a transaction waits in the pool for a lower nonce, after its sender last advanced.
+    pub gap_timeout: Duration,
     /// Memory for the states of all chains together. What does not fit is kept in a scratch file.
     pub state_memory_bytes: usize,
     /// Time between writes of finalized state. A longer one merges more writes and replays more after a crash.
@@ -37,11 +39,13 @@ impl Config {
     pub fn new(genesis: Arc<Genesis>, load_allocation: AllocationLoader) -> Self {
         // About 100,000 transactions per second, for one finality wait and for clients' retries to close nonce gaps.
         let buffered_seconds = genesis.parameters.finality_wait().as_secs().min(60) as usize + 6;
+        let gap_timeout = Duration::from_secs(180) + 8 * genesis.parameters.finality_wait();
         Self {
             genesis,
             load_allocation,
             retention: None,
             pool_capacity_bytes: buffered_seconds * 64 * 1024 * 1024,
+            gap_timeout,
             state_memory_bytes: *DEFAULT_STATE_MEMORY_BYTES,
             checkpoint_interval: Duration::from_secs(2),
             snapshot_interval: Duration::from_secs(600),

@@ -1,6 +1,6 @@
 //! The environment that every service of a process reads: its settings, its peers and the base layer.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use interlane_follower::BaseClient;
@@ -25,6 +25,8 @@ pub(crate) struct NodeContext {
     pub base: BaseMonitor,
     pub headers: Arc<FinalizedHeaders>,
     pub state_budget: Arc<MemoryBudget>,
+    /// How long a replaced finalized state is kept. Unset on a node that serves no clients.
+    pub state_retention: OnceLock<Duration>,
     registry: watch::Sender<Arc<Registry>>,
 }
 
@@ -39,6 +41,7 @@ impl NodeContext {
             headers: Arc::new(FinalizedHeaders::new(base_client.clone())),
             base_client,
             state_budget: crate::state_memory::start_budget(runtime, config.state_memory_bytes)?,
+            state_retention: OnceLock::new(),
             registry: watch::Sender::new(Arc::new(config.genesis.registry.clone())),
             config,
         })

@@ -40,6 +40,8 @@ pub enum Overload {
     AdmissionQueueFull { limit: usize },
     #[error("too many transactions are waiting for a lower nonce")]
     GapQueueFull,
+    #[error("too many transactions are waiting to force an item into chain {chain}")]
+    ForcedQueueFull { chain: ChainId },
     #[error("no sequencer has accepted transactions for {lag:?}")]
     SubmissionLag { lag: Duration },
     #[error("execution lags by {lag:?}")]
@@ -58,6 +60,7 @@ impl Overload {
             Self::PoolFull => "pool_full",
             Self::AdmissionQueueFull { .. } => "admission_queue_full",
             Self::GapQueueFull => "gap_queue_full",
+            Self::ForcedQueueFull { .. } => "forced_queue_full",
             Self::SubmissionLag { .. } => "submission_lag",
             Self::ExecutionLag { .. } => "execution_lag",
             Self::CommitmentLag { .. } => "commitment_lag",
@@ -73,6 +76,9 @@ pub enum AdmissionError {
     NotReady(#[from] NotReady),
     #[error("overloaded, retry later: {0}")]
     Overloaded(#[from] Overload),
+    /// Not a refusal: the transaction may have been sent for ordering.
+    #[error("the chain stopped on this node during the transaction's admission")]
+    Interrupted,
     /// The transaction is invalid in every state.
     #[error(transparent)]
     Invalid(#[from] TransactionError),
@@ -85,6 +91,8 @@ pub enum AdmissionError {
     NonceUsedSpeculatively(u64),
     #[error("nonce too high: expected at most {expected}, actual {actual}")]
     NonceTooHigh { expected: u64, actual: u64 },
+    #[error("nonce too high: nonce gap, expected {expected}, actual {actual}; the transaction was not admitted")]
+    NonceGap { sender: Address, expected: u64, actual: u64 },
     #[error("replacement transaction underpriced: nonce {nonce} of {sender} has already been sent to a sequencer")]
     NonceInUse { sender: Address, nonce: u64 },
     #[error("insufficient funds for gas * price + value: expected {expected}, actual {actual}")]
@@ -94,7 +102,7 @@ pub enum AdmissionError {
 impl AdmissionError {
     /// Returns whether the same bytes can succeed later or elsewhere.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::NotReady(_) | Self::Overloaded(_) | Self::NonceUsedSpeculatively(_))
+        matches!(self, Self::NotReady(_) | Self::Overloaded(_) | Self::Interrupted | Self::NonceUsedSpeculatively(_))
     }
 }
 

@@ -1,6 +1,7 @@
 //! The interface of a running node, for RPC servers and monitoring.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use interlane_execution::{ChainBlock, ChainState, Transaction};
 use interlane_follower::{BaseBlock, BaseClient};
@@ -16,7 +17,7 @@ use tokio::sync::watch;
 use crate::chain::ChainTracker;
 use crate::node::{ChainServices, Node};
 use crate::pool::ChainPool;
-use crate::{AdmissionError, HeaderAge, NotReady, ProvedState, deliveries};
+use crate::{AdmissionError, DroppedTransaction, HeaderAge, NotReady, ProvedState, deliveries};
 
 /// A running rollup node. Clones are cheap.
 #[derive(Clone)]
@@ -57,6 +58,11 @@ impl RollupHandle {
     /// Returns the network's genesis.
     pub fn genesis(&self) -> &Arc<Genesis> {
         &self.0.context.config.genesis
+    }
+
+    /// Keeps each finalized state for `retention` after the next one, from now on. Only the first call has an effect.
+    pub fn set_state_retention(&self, retention: Duration) {
+        self.0.context.state_retention.get_or_init(|| retention);
     }
 
     /// Returns the node's client of the base validators.
@@ -124,6 +130,11 @@ impl ChainHandle {
         self.tracker().get_finalized_state()
     }
 
+    /// Returns the state after the finalized block `number`, within [`RollupHandle::set_state_retention`].
+    pub fn find_recent_state(&self, number: u64) -> Option<ChainState> {
+        self.tracker().lock_recent_states().find_state(number)
+    }
+
     /// Returns the revocable state after the newest executed block, if the chain is ready.
     pub fn get_pending_state(&self) -> Result<ChainState, NotReady> {
         self.tracker().get_pending_state()
@@ -150,17 +161,27 @@ impl ChainHandle {
         self.pool().lock().get_transaction(hash).cloned()
     }
 
+    /// Returns a transaction that this node will not submit again. It may still have executed through another node.
+    pub fn find_dropped_transaction(&self, hash: &Hash) -> Option<DroppedTransaction> {
+        self.pool().lock().find_dropped(self.id(), hash)
+    }
+
     /// Admits signed transactions, and returns the hash or the refusal of each.
     ///
     /// The node resubmits an admitted transaction until its nonce is finalized, but does not store it on disk.
     pub async fn submit_transactions(&self, transactions: Vec<Bytes>) -> Vec<Result<Hash, AdmissionError>> {
-        self.services.admission.submit_transactions(transactions).await
+        self.services.admission.submit_transactions(transactions, true).await
+    }
+
+    /// Like [`Self::submit_transactions`], but refuses a transaction that would have to wait for a lower nonce.
+    pub async fn submit_next_transaction(&self, transaction: Bytes) -> Result<Hash, AdmissionError> {
+        self.services.admission.submit_transactions(vec![transaction], false).await.remove(0)
     }
 
     /// Waits briefly until the admitted transactions among `results` are executed, and so are on the storage group and
     /// outlive this node and its batcher. An overloaded chain does not wait, nor do refusals that open a nonce gap.
     ///
-    /// If the chain stops meanwhile, its pool is lost, and every result becomes that refusal.
+    /// If the chain stops meanwhile, its pool is lost, and each hash becomes [`AdmissionError::Interrupted`].
     pub async fn wait_for_execution(&self, results: &mut [Result<Hash, AdmissionError>]) {
         self.services.admission.wait_for_execution(results).await;
     }

@@ -1,10 +1,12 @@
-//! Periodic work: gauges, expiry of cached batches, and pruning.
+//! Periodic work: gauges, expiry of cached batches and states, and pruning.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_history::HistoryError;
+use interlane_primitives::QueueId;
+use interlane_runtime::Instant;
 use metrics::gauge;
 use tracing::warn;
 
@@ -13,6 +15,8 @@ use crate::consumption::list_queues;
 use crate::node::Node;
 
 const GAUGE_INTERVAL: Duration = Duration::from_millis(500);
+/// Samples of the consumed counts in one retention period.
+const CONSUMPTION_SAMPLE_COUNT: u32 = 16;
 
 pub(crate) async fn update_gauges(node: Arc<Node>) {
     let batch_lifetime = Duration::from_secs(5) + 2 * node.context.parameters.finality_wait();
@@ -21,8 +25,17 @@ pub(crate) async fn update_gauges(node: Arc<Node>) {
         node.batches.remove_expired(node.context.runtime.now(), batch_lifetime);
         for handle in node.list_chains() {
             handle.services().proofs.expire_proved_state();
+            expire_recent_states(&node, &handle);
             record_gauges(&handle);
         }
+    }
+}
+
+fn expire_recent_states(node: &Node, handle: &ChainHandle) {
+    let (runtime, Some(&retention)) = (&node.context.runtime, node.context.state_retention.get()) else { return };
+    let expired = handle.tracker().lock_recent_states().take_expired(retention, runtime.now());
+    if !expired.is_empty() {
+        drop(runtime.compute(move || drop(expired)));
     }
 }
 
@@ -39,8 +52,25 @@ fn record_gauges(handle: &ChainHandle) {
         .set(input_number.saturating_sub(progress.get_committed_number()) as f64);
 }
 
-/// Deletes the blocks, and the consumed outbox entries, that are older than `retention`.
+/// Samples of the consumed counts, oldest first. An outbox entry proves its message's outcome, so its retention starts
+/// when it is consumed, however long it has waited.
+#[derive(Default)]
+struct ConsumptionHistory(VecDeque<(Instant, BTreeMap<QueueId, u64>)>);
+
+impl ConsumptionHistory {
+    /// Records the current `counts`, and returns the newest sample that is `retention` old, once.
+    fn advance(&mut self, counts: BTreeMap<QueueId, u64>, retention: Duration, now: Instant) -> BTreeMap<QueueId, u64> {
+        if self.0.back().is_none_or(|&(sampled_at, _)| now >= sampled_at + retention / CONSUMPTION_SAMPLE_COUNT) {
+            self.0.push_back((now, counts));
+        }
+        let old_samples = std::iter::from_fn(|| self.0.pop_front_if(|(sampled_at, _)| now >= *sampled_at + retention));
+        old_samples.last().map(|(_, counts)| counts).unwrap_or_default()
+    }
+}
+
+/// Deletes the blocks that are older than `retention`, and the outbox entries that were consumed as long ago.
 pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
+    let mut consumption = ConsumptionHistory::default();
     loop {
         node.context.runtime.sleep((retention / 8).clamp(Duration::from_secs(1), Duration::from_secs(60))).await;
         let mut histories = BTreeMap::new();
@@ -51,6 +81,8 @@ pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
         }
         let consumers = histories.keys().map(|queue| queue.consumer).collect();
         node.consumed.refresh_counts(consumers, Duration::ZERO).await;
+        let counts = histories.keys().map(|&queue| (queue, node.consumed.get_count(queue))).collect();
+        let old_counts = consumption.advance(counts, retention, node.context.runtime.now());
 
         let before_ms =
             node.context.base.get_finalized().header.timestamp_ms.saturating_sub(retention.as_millis() as u64);
@@ -58,7 +90,7 @@ pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
         let prune_all = move || -> Result<(), HistoryError> {
             pruner.history.prune_blocks(before_ms)?;
             histories.into_iter().try_for_each(|(queue, history)| {
-                history.prune_queue(queue, pruner.consumed.get_count(queue), before_ms)
+                history.prune_queue(queue, old_counts.get(&queue).copied().unwrap_or(0), before_ms)
             })
         };
         if let Err(error) = node.context.runtime.run_blocking(prune_all).await {

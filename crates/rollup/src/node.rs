@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 
 use interlane_follower::BaseClient;
 use interlane_history::History;
@@ -18,6 +17,7 @@ use crate::batches::{BatchCache, BatchService};
 use crate::chain::{ChainDriver, ChainTracker, DriverDependencies, RecoveryLimits};
 use crate::consumption::ConsumedCounts;
 use crate::context::NodeContext;
+use crate::mempool::SharedPoolState;
 use crate::persistence::StateStore;
 use crate::pool::ChainPool;
 use crate::proofs::ProofService;
@@ -39,7 +39,7 @@ pub(crate) struct Node {
     pub consumed: Arc<ConsumedCounts>,
     senders: Arc<SenderCache>,
     /// The size of the transactions of all chains that wait for a lower nonce.
-    total_gapped_bytes: Arc<AtomicUsize>,
+    shared_pool_state: Arc<SharedPoolState>,
     reports: Arc<ReportQueue>,
     recovery_limits: Arc<RecoveryLimits>,
     export_permits: Arc<Semaphore>,
@@ -71,7 +71,7 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
         store: Arc::new(store),
         consumed: Arc::new(ConsumedCounts::new(context.clone())),
         senders: Arc::default(),
-        total_gapped_bytes: Arc::default(),
+        shared_pool_state: Arc::default(),
         reports: Arc::default(),
         recovery_limits: Arc::default(),
         export_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_EXPORTS)),
@@ -105,7 +105,7 @@ impl Node {
     fn create_services(&self, id: ChainId, index: ChainIndex) -> ChainServices {
         let node = &self.context;
         let tracker = Arc::new(ChainTracker::new(node.clone(), id, index));
-        let pool = Arc::new(ChainPool::new(node, id, self.submissions.clone(), self.total_gapped_bytes.clone()));
+        let pool = Arc::new(ChainPool::new(node, id, self.submissions.clone(), self.shared_pool_state.clone()));
         let admission = Arc::new(Admission::new(node.clone(), tracker.clone(), pool.clone(), self.senders.clone()));
         let batches =
             Arc::new(BatchService::new(node.clone(), tracker.clone(), admission.clone(), self.batches.clone()));

@@ -1,17 +1,16 @@
 //! Shares one chain's [`Mempool`] between admission, submission and execution.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
-use interlane_execution::{ChainBlock, Origin, Receipt};
-use interlane_primitives::{Address, ChainId, Hash};
+use interlane_execution::{ChainBlock, Origin, Receipt, Transaction, TransactionError};
+use interlane_primitives::{ChainId, Hash};
 use interlane_runtime::Instant;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use crate::context::{NodeContext, wait_until};
-use crate::mempool::{Mempool, PoolLimits};
+use crate::mempool::{Mempool, PoolLimits, SharedPoolState};
 use crate::submission::SubmissionQueue;
 
 /// I/O threads, which all chains share, also take the pool's lock.
@@ -29,14 +28,14 @@ impl ChainPool {
         node: &NodeContext,
         id: ChainId,
         submissions: Arc<SubmissionQueue>,
-        total_gapped_bytes: Arc<AtomicUsize>,
+        shared: Arc<SharedPoolState>,
     ) -> Self {
         let limits = PoolLimits {
             capacity_bytes: node.config.pool_capacity_bytes,
             resubmit_timeout: Duration::from_millis(750) + 3 * node.parameters.block_time(),
-            gap_timeout: Duration::from_secs(180) + 8 * node.parameters.finality_wait(),
+            gap_timeout: node.config.gap_timeout,
         };
-        let mempool = Mutex::new(Mempool::new(limits, total_gapped_bytes));
+        let mempool = Mutex::new(Mempool::new(limits, shared));
         Self { id, mempool, submissions, block_executed: Notify::new() }
     }
 
@@ -56,14 +55,23 @@ impl ChainPool {
     }
 
     pub fn apply_executed(&self, block: &ChainBlock, executed_at: Instant) {
-        self.update(|mempool| mempool.apply_executed(iter_nonces(&block.receipts), executed_at));
+        let nonces = iter_transactions(&block.receipts).map(|transaction| (transaction.sender, transaction.nonce));
+        self.update(|mempool| mempool.apply_executed(nonces, executed_at));
         self.block_executed.notify_waiters();
     }
 
     pub fn apply_finalized(&self, block: &ChainBlock) {
         for receipts in block.receipts.chunks(MAX_REMOVALS_PER_LOCK) {
-            self.mempool.lock().apply_finalized(iter_nonces(receipts));
+            self.mempool.lock().apply_finalized(iter_transactions(receipts));
         }
+    }
+
+    /// Records the transactions of the finalized, forced `block` that had no effect. No pool submits them again.
+    pub fn record_skipped(&self, block: &ChainBlock) {
+        // One with a used nonce may have executed in any earlier block.
+        let skipped =
+            block.skipped.iter().filter(|skipped| !matches!(skipped.error, TransactionError::NonceTooLow { .. }));
+        skipped.for_each(|skipped| self.mempool.lock().record_skipped(&skipped.transaction, block.header.number));
     }
 
     /// Drops every transaction of a chain that has stopped.
@@ -84,10 +92,9 @@ impl ChainPool {
     }
 }
 
-/// Returns the sender and nonce of each executed transaction.
-fn iter_nonces(receipts: &[Receipt]) -> impl DoubleEndedIterator<Item = (Address, u64)> {
+fn iter_transactions(receipts: &[Receipt]) -> impl DoubleEndedIterator<Item = &Transaction> {
     receipts.iter().filter_map(|receipt| match &receipt.origin {
-        Origin::Transaction(transaction) => Some((transaction.sender, transaction.nonce)),
+        Origin::Transaction(transaction) => Some(&**transaction),
         Origin::Message { .. } | Origin::Return { .. } | Origin::Issuance(_) => None,
     })
 }

@@ -190,11 +190,12 @@ impl Submitter {
     fn check_timers(&mut self) {
         let now = self.node.context.runtime.now();
         let disconnected = std::mem::take(&mut *self.node.submissions.disconnected_batchers.lock());
-        for (&chain, route) in &mut self.routes {
-            let Some(handle) = self.node.get_chain(chain) else { continue };
+        for handle in self.node.list_chains() {
             if handle.pool().lock().is_idle() {
                 continue;
             }
+            // A pool that has only ever held gapped transactions has no route yet, and still has timers.
+            let route = self.routes.entry(handle.id()).or_default();
             if route.outstanding_count == 0 {
                 for part in std::mem::take(&mut route.refused).into_values().rev() {
                     handle.pool().update(|mempool| mempool.return_outgoing(part.transactions, part.released_at));
@@ -214,7 +215,7 @@ impl Submitter {
             } else if route.batcher.is_some_and(|key| key != batchers[route.generation % batcher_count]) {
                 // The registry has replaced the batcher's key, and the former holder drops what it had accepted.
                 route.change_batcher(&handle, route.generation + batcher_count, now);
-            } else if route.generation % batcher_count != 0 && now > route.changed_at + FALLBACK_DURATION {
+            } else if !route.generation.is_multiple_of(batcher_count) && now > route.changed_at + FALLBACK_DURATION {
                 route.change_batcher(&handle, route.generation.next_multiple_of(batcher_count), now);
             }
         }

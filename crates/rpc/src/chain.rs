@@ -1,23 +1,24 @@
 //! The server's access to the rollup node, and the limits that keep one chain's queries from starving the others.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use alloy_rpc_types_eth::Header;
 use interlane_api::{BaseProgress, ErrorCode};
-use interlane_execution::ChainState;
-use interlane_primitives::{Address, Bytes, ChainId, Hash, Registry};
+use interlane_primitives::{Address, ChainId, Hash, Registry};
 use interlane_rollup::{ChainHandle, RollupHandle};
 use interlane_runtime::Runtime;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Config;
+use crate::caller::Caller;
 use crate::error::{Result, RpcError};
-use crate::eth::Filters;
+use crate::eth::{Filters, ReceiptLocation};
 use crate::query_pool::run_with_low_priority;
+use crate::quota::{Permit, Quota, Resource};
 use crate::view::{HistoryReader, Indexes, View};
+use crate::waiters::Waiters;
 
 /// The kinds of work that have threads of their own, so that an excess of one does not delay the others.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,10 +31,20 @@ pub(crate) enum JobClass {
 }
 
 /// By [`JobClass`].
-type ThreadPermits = [Arc<Semaphore>; 3];
+pub(crate) struct ThreadPermits([Arc<Semaphore>; 3]);
 
-fn create_thread_permits(thread_count: usize) -> ThreadPermits {
-    std::array::from_fn(|_| Arc::new(Semaphore::new(thread_count)))
+impl ThreadPermits {
+    fn new(thread_count: usize) -> Self {
+        Self(std::array::from_fn(|_| Arc::new(Semaphore::new(thread_count))))
+    }
+
+    pub fn for_chain(config: &Config) -> Self {
+        Self::new(config.query_threads.get().div_ceil(2))
+    }
+
+    async fn acquire_permit(&self, class: JobClass) -> OwnedSemaphorePermit {
+        self.0[class as usize].clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
 }
 
 /// What all chains of the server share.
@@ -43,6 +54,7 @@ pub(crate) struct Node {
     pub config: Config,
     indexes: Mutex<BTreeMap<ChainId, Arc<Indexes>>>,
     threads: ThreadPermits,
+    waiting_calls: Arc<Quota>,
 }
 
 impl Node {
@@ -50,7 +62,8 @@ impl Node {
         Self {
             runtime,
             rollup,
-            threads: create_thread_permits(config.query_threads.get()),
+            threads: ThreadPermits::new(config.query_threads.get()),
+            waiting_calls: Quota::new(Resource::WaitingCalls, config.max_waiting_calls),
             config,
             indexes: Mutex::default(),
         }
@@ -104,15 +117,16 @@ impl Node {
 struct ChainData {
     node: Arc<Node>,
     id: ChainId,
-    queued_queries: Semaphore,
+    queued_queries: Arc<Quota>,
     threads: ThreadPermits,
-    subscriptions: Arc<Semaphore>,
-    outcome_streams: Semaphore,
+    subscriptions: Arc<Quota>,
+    outcome_streams: Arc<Quota>,
     filters: Filters,
     /// The newest items of `newHeads`, by block number.
     recent_headers: Mutex<BTreeMap<u64, Header>>,
-    /// States that were served as `latest`, oldest first, each with the time at which it last was.
-    retained_states: Mutex<VecDeque<(Instant, ChainState)>>,
+    receipt_waiters: Waiters<Hash, ReceiptLocation>,
+    /// Transactions that wait, outside the pool, for their sender to reach their nonce.
+    nonce_waiters: Waiters<(Address, u64), ()>,
 }
 
 /// One chain's endpoint. It implements both RPC namespaces.
@@ -121,15 +135,17 @@ pub(crate) struct Chain(Arc<ChainData>);
 
 impl Chain {
     pub fn new(node: Arc<Node>, id: ChainId) -> Self {
+        let config = &node.config;
         Self(Arc::new(ChainData {
             id,
-            queued_queries: Semaphore::new(node.config.max_queued_queries as usize),
-            threads: create_thread_permits(node.config.query_threads.get().div_ceil(2)),
-            subscriptions: Arc::new(Semaphore::new(node.config.max_subscriptions_per_chain as usize)),
-            outcome_streams: Semaphore::new(node.config.max_outcome_streams_per_chain as usize),
-            filters: Filters::default(),
+            queued_queries: Quota::new(Resource::Queries, config.max_queued_queries as usize),
+            threads: ThreadPermits::for_chain(config),
+            subscriptions: Quota::new(Resource::Subscriptions, config.max_subscriptions_per_chain as usize),
+            outcome_streams: Quota::new(Resource::OutcomeStreams, config.max_outcome_streams_per_chain as usize),
+            filters: Filters::new(config.max_filters_per_chain),
             recent_headers: Mutex::default(),
-            retained_states: Mutex::default(),
+            receipt_waiters: Waiters::default(),
+            nonce_waiters: Waiters::default(),
             node,
         }))
     }
@@ -154,6 +170,14 @@ impl Chain {
         &self.0.recent_headers
     }
 
+    pub fn receipt_waiters(&self) -> &Waiters<Hash, ReceiptLocation> {
+        &self.0.receipt_waiters
+    }
+
+    pub fn nonce_waiters(&self) -> &Waiters<(Address, u64), ()> {
+        &self.0.nonce_waiters
+    }
+
     pub fn get_handle(&self) -> Result<ChainHandle> {
         self.node().get_chain_handle(self.id())
     }
@@ -162,51 +186,20 @@ impl Chain {
         self.node().get_view(self.id())
     }
 
-    /// Returns the newest view, and keeps its state for clients that come back with its block number.
-    pub fn get_retained_view(&self) -> Result<View> {
-        let view = self.get_view()?;
-        let mut states = self.0.retained_states.lock();
-        match states.binary_search_by_key(&view.number(), |(_, state)| state.header().number) {
-            Ok(position) => states[position].0 = Instant::now(),
-            Err(position) => states.insert(position, (Instant::now(), view.state.clone())),
-        }
-        Ok(view)
+    pub fn reserve_subscription(&self) -> Result<Permit> {
+        Caller::get_current().acquire_permit(&self.0.subscriptions)
     }
 
-    pub fn find_retained_state(&self, number: u64) -> Option<ChainState> {
-        let states = self.0.retained_states.lock();
-        let position = states.binary_search_by_key(&number, |(_, state)| state.header().number).ok()?;
-        Some(states[position].1.clone())
+    pub fn reserve_outcome_stream(&self) -> Result<Permit> {
+        Caller::get_current().acquire_permit(&self.0.outcome_streams)
     }
 
-    /// Drops idle filters and old states.
-    pub fn remove_expired_entries(&self) {
-        self.0.filters.remove_expired();
-        let retention = Duration::from_millis(self.config().state_retention_ms);
-        // Each state is dropped outside the lock.
-        let pop_expired = || self.0.retained_states.lock().pop_front_if(|(time, _)| time.elapsed() > retention);
-        while pop_expired().is_some() {}
+    pub fn reserve_query(&self) -> Result<Permit> {
+        Caller::get_current().acquire_permit(&self.0.queued_queries)
     }
 
-    pub fn reserve_subscription(&self) -> Result<OwnedSemaphorePermit> {
-        self.0.subscriptions.clone().try_acquire_owned().map_err(|_| {
-            let limit = self.config().max_subscriptions_per_chain;
-            RpcError::new(ErrorCode::Overloaded, format!("the chain already has {limit} subscriptions"))
-        })
-    }
-
-    pub fn reserve_outcome_stream(&self) -> Result<SemaphorePermit<'_>> {
-        self.0.outcome_streams.try_acquire().map_err(|_| {
-            let limit = self.config().max_outcome_streams_per_chain;
-            RpcError::new(ErrorCode::Overloaded, format!("the chain already has {limit} streams of all transactions"))
-        })
-    }
-
-    pub fn reserve_query(&self) -> Result<SemaphorePermit<'_>> {
-        self.0.queued_queries.try_acquire().map_err(|_| {
-            let limit = self.config().max_queued_queries;
-            RpcError::new(ErrorCode::Overloaded, format!("overloaded, retry later: {limit} queries are waiting"))
-        })
+    pub fn reserve_waiting_call(&self) -> Result<Permit> {
+        Caller::get_current().acquire_permit(&self.node().waiting_calls)
     }
 
     /// Runs `job` on a query thread with the newest view, unless too many queries are waiting.
@@ -218,8 +211,12 @@ impl Chain {
 
     /// Runs `job` once a thread of `class` is free. The caller bounds the number of waiting jobs.
     pub async fn run_job<T: Send + 'static>(&self, class: JobClass, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let acquire_permit = |permits: &ThreadPermits| permits[class as usize].clone().acquire_owned();
-        let permits = (acquire_permit(&self.0.threads).await, acquire_permit(&self.node().threads).await);
+        let client_permit = match Caller::find_current() {
+            Some(caller) => Some(caller.threads.acquire_permit(class).await),
+            None => None,
+        };
+        let chain_permit = self.0.threads.acquire_permit(class).await;
+        let permits = (client_permit, chain_permit, self.node().threads.acquire_permit(class).await);
         // The job holds the permits, because it runs on after its client disconnects.
         let job = move || {
             let _permits = permits;
@@ -236,20 +233,5 @@ impl Chain {
         let mut finalized = self.get_handle()?.subscribe_finalized();
         let result = finalized.wait_for(|&newest| newest >= number).await.map(|newest| *newest);
         result.map_err(|_| RpcError::new(ErrorCode::NotReady, format!("this node no longer hosts chain {}", self.id())))
-    }
-
-    /// Returns one result for each of `transactions`, once they are executed speculatively.
-    ///
-    /// A sender of batches has many nonces in flight. If an answered one were lost with this node, all later ones would
-    /// wait for the sender's timeout (`journal/catching-up-under-load.md`).
-    pub async fn submit_batch(&self, transactions: Vec<Bytes>) -> Vec<Result<Hash>> {
-        match self.get_handle() {
-            Ok(handle) => {
-                let mut results = handle.submit_transactions(transactions).await;
-                handle.wait_for_execution(&mut results).await;
-                results.into_iter().map(|result| Ok(result?)).collect()
-            }
-            Err(error) => transactions.iter().map(|_| Err(error.0.clone().into())).collect(),
-        }
     }
 }

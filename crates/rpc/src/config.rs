@@ -12,7 +12,8 @@ pub struct Config {
     pub listen_address: String,
     /// Web origins that may read answers, or `*` for all. The server holds no keys and has no privileged method.
     pub cors_origins: Vec<String>,
-    pub max_connections: u32,
+    /// Like the other limits that clients share, it has a reserve for clients that hold little of it.
+    pub max_connections: NonZeroU32,
     pub max_request_bytes: u32,
     pub max_response_bytes: u32,
     /// Requests and unsent answers of all connections together. Each connection may buffer 256 KiB regardless.
@@ -23,6 +24,8 @@ pub struct Config {
     /// Subscriptions that report every transaction. Each is serialized separately, so they are the costly ones.
     pub max_outcome_streams_per_chain: u32,
     pub max_filters_per_chain: usize,
+    /// Calls that wait for a receipt, over all chains.
+    pub max_waiting_calls: usize,
     /// Low-priority threads that run calls and read history at one time. One chain can occupy half of them.
     /// The `eth_` and the `interlane_` subscriptions each have as many again.
     pub query_threads: NonZeroUsize,
@@ -37,8 +40,12 @@ pub struct Config {
     /// How long `eth_getTransactionReceipt` waits for a transaction that the node knows to be pending. With 0, wallet
     /// libraries see a receipt only at their next poll, by default after 4 seconds. See `journal/rpc-server.md`.
     pub receipt_wait_ms: u64,
-    /// How long a state that was served as `latest` stays readable by its block number.
+    /// The default and the maximum of the timeout of `eth_sendRawTransactionSync`.
+    pub sync_timeout_ms: NonZeroU64,
+    /// How long a block's state stays readable after the next block is finalized.
     pub state_retention_ms: u64,
+    /// An HTTP request whose body takes longer to arrive is refused.
+    pub body_timeout_ms: NonZeroU64,
     /// A connection that accepts no bytes of a pending answer for this long is closed.
     pub write_timeout_ms: u64,
     /// A connection that transfers no bytes for this long is closed. Pings keep WebSocket connections open.
@@ -50,7 +57,7 @@ impl Default for Config {
         Self {
             listen_address: "127.0.0.1:8545".into(),
             cors_origins: vec!["*".into()],
-            max_connections: 4096,
+            max_connections: const { NonZeroU32::new(4096).unwrap() },
             max_request_bytes: 16 << 20,
             max_response_bytes: 64 << 20,
             max_buffered_bytes: 1 << 30,
@@ -59,13 +66,16 @@ impl Default for Config {
             max_subscriptions_per_chain: 4096,
             max_outcome_streams_per_chain: 32,
             max_filters_per_chain: 4096,
+            max_waiting_calls: 200_000,
             query_threads: const { NonZeroUsize::new(4).unwrap() },
             max_queued_queries: 1024,
             max_queries_per_second: const { NonZeroU32::new(5_000).unwrap() },
             max_logs: 10_000,
             max_log_blocks: 2_000,
             receipt_wait_ms: 1_000,
+            sync_timeout_ms: const { NonZeroU64::new(60_000).unwrap() },
             state_retention_ms: 10_000,
+            body_timeout_ms: const { NonZeroU64::new(30_000).unwrap() },
             write_timeout_ms: 30_000,
             idle_timeout_ms: const { NonZeroU64::new(120_000).unwrap() },
         }

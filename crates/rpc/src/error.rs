@@ -1,9 +1,10 @@
 //! Gives each failure its JSON-RPC error code.
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{Bytes, U64};
 use interlane_api::ErrorCode;
 use interlane_execution::{CallError, TransactionError};
 use interlane_history::HistoryError;
+use interlane_primitives::Hash;
 use interlane_rollup::{AdmissionError, NotReady};
 use interlane_wire::Refusal;
 use jsonrpsee::types::ErrorObjectOwned;
@@ -11,13 +12,23 @@ use jsonrpsee::types::ErrorObjectOwned;
 pub(crate) type Result<T> = std::result::Result<T, RpcError>;
 
 /// A JSON-RPC error, with conversions from the errors of other crates.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("{}", .0.message())]
 pub(crate) struct RpcError(#[from] pub ErrorObjectOwned);
 
 impl RpcError {
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
         Self(code.with_message(message))
+    }
+
+    /// Returns the only error that a transaction may get once it has been admitted, or may have been.
+    pub fn describe_unconfirmed(hash: Hash, cause: impl std::fmt::Display) -> Self {
+        let message = format!("transaction {hash} {cause}; ask for its receipt, and do not sign it again");
+        Self::new(ErrorCode::TransactionUnconfirmed, message).with_data(&hash)
+    }
+
+    pub fn append_message(&self, suffix: impl std::fmt::Display) -> Self {
+        Self(ErrorObjectOwned::owned(self.0.code(), format!("{self}{suffix}"), self.0.data()))
     }
 
     pub fn with_data(self, data: &impl serde::Serialize) -> Self {
@@ -66,7 +77,10 @@ impl From<HistoryError> for RpcError {
 impl From<AdmissionError> for RpcError {
     fn from(error: AdmissionError) -> Self {
         let code = match error {
-            AdmissionError::NotReady(_) => ErrorCode::NotReady,
+            AdmissionError::NonceGap { expected, .. } => {
+                return Self::new(ErrorCode::NonceGap, &error).with_data(&U64::from(expected));
+            }
+            AdmissionError::NotReady(_) | AdmissionError::Interrupted => ErrorCode::NotReady,
             AdmissionError::Overloaded(_) | AdmissionError::NonceUsedSpeculatively(_) => ErrorCode::Overloaded,
             AdmissionError::NonceTooLow { .. } => ErrorCode::NonceTooLow,
             _ => ErrorCode::InvalidInput,

@@ -3,6 +3,7 @@
 //! One listener serves all chains, and the URL's path selects one. Answers come from finalized state unless a request
 //! names the `pending` tag. `docs/rpc.md` is the reference.
 
+mod caller;
 mod chain;
 mod config;
 mod error;
@@ -10,10 +11,13 @@ mod eth;
 mod interlane;
 mod memory;
 mod query_pool;
+mod quota;
 mod receipt_index;
 mod server;
+mod size;
 mod subscription;
 mod view;
+mod waiters;
 
 pub use config::Config;
 pub use server::{RpcHandle, start};

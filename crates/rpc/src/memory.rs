@@ -1,16 +1,13 @@
 //! The bound on the requests and answers that the server buffers, over all connections.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use interlane_api::ErrorCode;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::error::{Result, RpcError};
+use crate::error::Result;
+use crate::quota::{Quota, Usage};
 
 /// What a connection may buffer even if the budget is exhausted, so that small requests are always served.
 const GUARANTEED_BYTES: usize = 256 << 10;
@@ -18,83 +15,70 @@ const GUARANTEED_BYTES: usize = 256 << 10;
 const MAX_UNSENT_BYTES: usize = 256 << 10;
 const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The bytes that all connections share.
-pub(crate) struct MemoryBudget {
-    limit_bytes: usize,
-    used_bytes: AtomicUsize,
-}
-
-impl MemoryBudget {
-    pub fn new(limit_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { limit_bytes, used_bytes: 0.into() })
-    }
-
-    pub fn add_connection(self: &Arc<Self>) -> Arc<ConnectionMemory> {
-        Arc::new(ConnectionMemory { budget: self.clone(), usage: Mutex::default(), drained: Notify::new() })
-    }
-}
-
 #[derive(Default)]
-struct Usage {
-    total_bytes: usize,
-    /// Answers that jsonrpsee has queued for the socket.
-    unsent_bytes: usize,
-    /// The sizes of the WebSocket messages whose calls are running.
-    message_sizes: BinaryHeap<Reverse<usize>>,
+struct ByteCounts {
+    total: usize,
+    /// Answers that are queued for the socket.
+    unsent: usize,
 }
 
 /// One connection's share of the budget, which is released when the connection closes.
 pub(crate) struct ConnectionMemory {
-    budget: Arc<MemoryBudget>,
-    usage: Mutex<Usage>,
+    budget: Arc<Quota>,
+    client_usage: Arc<Usage>,
+    counts: Mutex<ByteCounts>,
     drained: Notify,
 }
 
 impl ConnectionMemory {
+    pub fn new(budget: Arc<Quota>, client_usage: Arc<Usage>) -> Arc<Self> {
+        Arc::new(Self { budget, client_usage, counts: Mutex::default(), drained: Notify::new() })
+    }
+
+    pub fn client_usage(&self) -> &Arc<Usage> {
+        &self.client_usage
+    }
+
     /// Returns an empty reservation.
     pub fn create_reservation(self: &Arc<Self>) -> Reservation {
         Reservation { memory: self.clone(), byte_count: 0 }
     }
 
-    fn has_capacity(&self, usage: &Usage, used_bytes: usize, byte_count: usize) -> bool {
-        usage.total_bytes + byte_count <= GUARANTEED_BYTES || used_bytes + byte_count <= self.budget.limit_bytes
+    /// Counts an answer that can no longer be refused, until the connection has written as many bytes.
+    pub fn add_unsent_bytes(&self, byte_count: usize) {
+        let counts = &mut *self.counts.lock();
+        self.budget.add(&self.client_usage, byte_count);
+        counts.total += byte_count;
+        counts.unsent += byte_count;
     }
 
-    fn release_bytes(&self, usage: &mut Usage, byte_count: usize) {
-        usage.total_bytes -= byte_count;
-        self.budget.used_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+    fn release_bytes(&self, counts: &mut ByteCounts, byte_count: usize) {
+        counts.total -= byte_count;
+        self.budget.subtract(&self.client_usage, byte_count);
     }
 
-    /// Releases `byte_count` bytes that [`Reservation::hold_until_sent`] has held.
+    /// Releases up to `byte_count` unsent bytes.
     pub fn release_sent_bytes(&self, byte_count: usize) {
-        let usage = &mut *self.usage.lock();
-        let (byte_count, was_congested) = (byte_count.min(usage.unsent_bytes), usage.unsent_bytes > MAX_UNSENT_BYTES);
-        usage.unsent_bytes -= byte_count;
-        self.release_bytes(usage, byte_count);
-        if was_congested && usage.unsent_bytes <= MAX_UNSENT_BYTES {
+        let counts = &mut *self.counts.lock();
+        let (byte_count, was_congested) = (byte_count.min(counts.unsent), counts.unsent > MAX_UNSENT_BYTES);
+        counts.unsent -= byte_count;
+        self.release_bytes(counts, byte_count);
+        if was_congested && counts.unsent <= MAX_UNSENT_BYTES {
             self.drained.notify_waiters();
-        }
-    }
-
-    /// Releases one message that [`Reservation::hold_until_answered`] has held. jsonrpsee does not say which message a
-    /// call came from, so this is the smallest, which never undercounts.
-    pub fn release_message(&self) {
-        let usage = &mut *self.usage.lock();
-        if let Some(Reverse(byte_count)) = usage.message_sizes.pop() {
-            self.release_bytes(usage, byte_count);
         }
     }
 
     /// Returns whether the peer has too much left to read for its subscriptions to continue.
     pub fn is_congested(&self) -> bool {
-        self.usage.lock().unsent_bytes > MAX_UNSENT_BYTES
+        self.counts.lock().unsent > MAX_UNSENT_BYTES
     }
 
     /// Waits until the connection is not congested, and could reserve `byte_count` bytes.
     pub async fn wait_for_capacity(&self, byte_count: usize) {
         loop {
-            let (drained, used_bytes) = (self.drained.notified(), self.budget.used_bytes.load(Ordering::Relaxed));
-            if !self.is_congested() && self.has_capacity(&self.usage.lock(), used_bytes, byte_count) {
+            let drained = self.drained.notified();
+            let is_guaranteed = self.counts.lock().total + byte_count <= GUARANTEED_BYTES;
+            if !self.is_congested() && (is_guaranteed || self.budget.has_capacity(&self.client_usage, byte_count)) {
                 return;
             }
             // Other connections release the budget without a notification.
@@ -105,7 +89,7 @@ impl ConnectionMemory {
 
 impl Drop for ConnectionMemory {
     fn drop(&mut self) {
-        self.budget.used_bytes.fetch_sub(self.usage.get_mut().total_bytes, Ordering::Relaxed);
+        self.budget.subtract(&self.client_usage, self.counts.get_mut().total);
     }
 }
 
@@ -117,48 +101,62 @@ pub(crate) struct Reservation {
 
 impl Reservation {
     pub fn add_bytes(&mut self, byte_count: usize) -> Result<()> {
-        let (budget, usage) = (&self.memory.budget, &mut *self.memory.usage.lock());
-        let add = |used_bytes| self.memory.has_capacity(usage, used_bytes, byte_count).then(|| used_bytes + byte_count);
-        if budget.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).is_err() {
-            metrics::counter!("interlane_rpc_refused_buffers_total").increment(1);
-            let limit = budget.limit_bytes;
-            let message = format!("overloaded, retry later: requests and answers exceed max_buffered_bytes = {limit}");
-            return Err(RpcError::new(ErrorCode::Overloaded, message));
+        let ConnectionMemory { budget, client_usage, counts, .. } = &*self.memory;
+        let counts = &mut *counts.lock();
+        if counts.total + byte_count <= GUARANTEED_BYTES {
+            budget.add(client_usage, byte_count);
+        } else {
+            let count_refusal = |_: &_| metrics::counter!("interlane_rpc_refused_buffers_total").increment(1);
+            budget.try_add(client_usage, byte_count).inspect_err(count_refusal)?;
         }
-        usage.total_bytes += byte_count;
+        counts.total += byte_count;
         self.byte_count += byte_count;
         Ok(())
     }
 
     /// Keeps the reserved bytes until the connection has written as many.
     pub fn hold_until_sent(&mut self) {
-        self.memory.usage.lock().unsent_bytes += std::mem::take(&mut self.byte_count);
+        self.memory.counts.lock().unsent += std::mem::take(&mut self.byte_count);
     }
 
-    /// Keeps the reserved bytes, those of one WebSocket message, until a call of the connection ends.
-    pub fn hold_until_answered(&mut self) {
-        self.memory.usage.lock().message_sizes.push(Reverse(std::mem::take(&mut self.byte_count)));
+    /// Moves the reserved bytes to a new reservation.
+    pub fn take_bytes(&mut self) -> Self {
+        Self { memory: self.memory.clone(), byte_count: std::mem::take(&mut self.byte_count) }
+    }
+
+    pub fn clear(&mut self) {
+        if self.byte_count > 0 {
+            self.memory.release_bytes(&mut self.memory.counts.lock(), std::mem::take(&mut self.byte_count));
+        }
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.memory.release_bytes(&mut self.memory.usage.lock(), self.byte_count);
+        self.clear();
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use futures::FutureExt;
+    use interlane_api::ErrorCode;
 
     use super::*;
+    use crate::quota::Resource;
 
     const LIMIT_BYTES: usize = 1 << 20;
 
+    /// Returns the only connection of a budget of `limit_bytes`.
+    pub fn create_memory(limit_bytes: usize) -> Arc<ConnectionMemory> {
+        ConnectionMemory::new(Quota::new(Resource::BufferedBytes, limit_bytes), Arc::default())
+    }
+
     #[test]
     fn an_exhausted_budget_leaves_each_connection_its_guaranteed_bytes() {
-        let budget = MemoryBudget::new(LIMIT_BYTES);
-        let [mut first, mut second] = [(); 2].map(|()| budget.add_connection().create_reservation());
+        let budget = Quota::new(Resource::BufferedBytes, LIMIT_BYTES);
+        let [mut first, mut second] =
+            [(); 2].map(|()| ConnectionMemory::new(budget.clone(), Arc::default()).create_reservation());
         first.add_bytes(LIMIT_BYTES).unwrap();
         second.add_bytes(GUARANTEED_BYTES).unwrap();
         assert_eq!(second.add_bytes(1).unwrap_err().0.code(), ErrorCode::Overloaded as i32);
@@ -169,8 +167,7 @@ mod tests {
 
     #[tokio::test]
     async fn unsent_answers_pause_subscriptions_until_they_are_written() {
-        let budget = MemoryBudget::new(LIMIT_BYTES);
-        let memory = budget.add_connection();
+        let memory = create_memory(LIMIT_BYTES);
         let mut answer = memory.create_reservation();
         answer.add_bytes(LIMIT_BYTES).unwrap();
         answer.hold_until_sent();
@@ -179,6 +176,6 @@ mod tests {
         assert!(wait.as_mut().now_or_never().is_none());
         memory.release_sent_bytes(2 * LIMIT_BYTES);
         assert!(wait.now_or_never().is_some());
-        assert_eq!(budget.used_bytes.load(Ordering::Relaxed), 0);
+        assert!(memory.budget.has_capacity(&memory.client_usage, LIMIT_BYTES));
     }
 }

@@ -1,65 +1,76 @@
 //! Streams finalized blocks to a subscriber.
 //!
 //! A subscription is a cursor into history. It holds the items of one step at most, so a slow subscriber takes
-//! bounded memory, blocks nobody else and misses no block.
+//! bounded memory, blocks nobody else and misses no block. The items of a large block take several steps.
 
-use std::ops::{ControlFlow, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use interlane_execution::ChainBlock;
 use interlane_history::{ChainHistory, FinalizedHeader};
 use jsonrpsee::core::SubscriptionResult;
-use jsonrpsee::{Extensions, PendingSubscriptionSink, SubscriptionSink};
+use jsonrpsee::{PendingSubscriptionSink, SubscriptionSink};
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 
+use crate::caller::Caller;
 use crate::chain::{Chain, JobClass};
 use crate::error::Result;
 use crate::memory::{ConnectionMemory, Reservation};
+use crate::size::estimate_block_bytes;
 
-/// One step reads blocks until it has this many blocks and receipts.
-const MAX_STEP_ITEMS: usize = 4096;
+/// A step takes no further block, and no further item, once it has this size.
+const MAX_STEP_BYTES: usize = 8 << 20;
+/// What a block counts for beside its receipts.
+const HEADER_BYTES: usize = 2048;
 
 /// Consecutive finalized blocks.
-pub(crate) type Blocks = Vec<(FinalizedHeader, Arc<ChainBlock>)>;
+pub(crate) type Blocks = [(FinalizedHeader, Arc<ChainBlock>)];
 
 /// Where a subscription starts.
-pub(crate) struct Start<T> {
+pub(crate) struct Start {
     pub next_number: u64,
     /// Sent before any block is read.
-    pub initial_items: Items<T>,
+    pub initial_step: StepBuilder,
 }
 
-/// Items to send. `Break` ends the subscription after them.
-pub(crate) type Items<T> = ControlFlow<Vec<T>, Vec<T>>;
-
-impl<T> Start<T> {
+impl Start {
     /// Starts at `from_block`, or else after the newest finalized block.
     pub fn at_block(chain: &Chain, from_block: Option<u64>) -> Result<Self> {
         let view = chain.get_view()?;
         let next_number = from_block.unwrap_or(view.number() + 1);
         view.history.check_retained(next_number)?;
-        Ok(Self { next_number, initial_items: ControlFlow::Continue(Vec::new()) })
+        Ok(Self { next_number, initial_step: StepBuilder::default() })
     }
 }
 
-/// The serialized items of `block_count` blocks.
-struct Step {
+/// The serialized items of some blocks.
+#[derive(Default)]
+pub(crate) struct StepBuilder {
     block_count: u64,
+    /// The first items of the blocks, which earlier steps have sent.
+    skipped_count: usize,
     items: Vec<Box<RawValue>>,
-    is_last: bool,
+    byte_count: usize,
+    /// Whether the blocks have further items.
+    is_truncated: bool,
+    /// Ends the subscription after this step.
+    pub is_last: bool,
 }
 
-impl Step {
-    fn new<T: Serialize>(block_count: usize, items: Items<T>) -> Result<Self> {
-        let is_last = items.is_break();
-        let (ControlFlow::Continue(items) | ControlFlow::Break(items)) = items;
-        let items = items.iter().map(to_raw_value).collect::<serde_json::Result<_>>()?;
-        Ok(Self { block_count: block_count as u64, items, is_last })
-    }
-
-    fn count_bytes(&self) -> usize {
-        self.items.iter().map(|item| item.get().len()).sum()
+impl StepBuilder {
+    /// Takes as many as fit of `items`, which are all the items of the step's blocks.
+    pub fn add_items(&mut self, items: impl IntoIterator<Item = impl Serialize>) -> Result<()> {
+        for item in items.into_iter().skip(self.skipped_count) {
+            if self.byte_count >= MAX_STEP_BYTES {
+                self.is_truncated = true;
+                break;
+            }
+            let item = to_raw_value(&item)?;
+            self.byte_count += item.get().len();
+            self.items.push(item);
+        }
+        Ok(())
     }
 
     async fn send_items(
@@ -68,7 +79,7 @@ impl Step {
         memory: &ConnectionMemory,
         reservation: &mut Reservation,
     ) -> SubscriptionResult {
-        let mut remaining_bytes = self.count_bytes();
+        let mut remaining_bytes = self.byte_count;
         reservation.hold_until_sent();
         for item in self.items {
             let byte_count = item.get().len();
@@ -79,23 +90,21 @@ impl Step {
     }
 }
 
-/// Accepts `pending` unless `start` is an error, and sends what `list_items` makes of each run of new blocks.
+/// Accepts `pending` unless `start` is an error, and sends what `add_items` makes of each run of new blocks.
 ///
-/// `list_items` gets the same blocks again if their items did not fit the memory budget.
-pub(crate) async fn stream_blocks<T: Serialize>(
+/// `add_items` gets the same blocks again if their items did not fit one step, or the memory budget.
+pub(crate) async fn stream_blocks(
     chain: &Chain,
     pending: PendingSubscriptionSink,
-    extensions: &Extensions,
     class: JobClass,
-    start: Result<Start<T>>,
-    mut list_items: impl FnMut(Blocks) -> Items<T> + Send + 'static,
+    start: Result<Start>,
+    mut add_items: impl FnMut(&Blocks, &mut StepBuilder) -> Result<()> + Send + 'static,
 ) -> SubscriptionResult {
-    let memory: &Arc<ConnectionMemory> = extensions.get().expect("the middleware adds it to each call");
+    let memory = &Caller::get_current().memory.clone();
     let mut reservation = memory.create_reservation();
-    let accepted = start.and_then(|Start { next_number, initial_items }| {
-        let step = Step::new(0, initial_items)?;
-        reservation.add_bytes(step.count_bytes())?;
-        Ok((next_number, step, chain.reserve_subscription()?))
+    let accepted = start.and_then(|Start { next_number, initial_step }| {
+        reservation.add_bytes(initial_step.byte_count)?;
+        Ok((next_number, initial_step, chain.reserve_subscription()?))
     });
     let (mut next_number, mut step, _permit) = match accepted {
         Ok(accepted) => accepted,
@@ -106,7 +115,9 @@ pub(crate) async fn stream_blocks<T: Serialize>(
     };
     let sink = pending.accept().await?;
     while !step.is_last {
-        next_number += step.block_count;
+        let (block_count, skipped_count) =
+            if step.is_truncated { (0, step.skipped_count + step.items.len()) } else { (step.block_count, 0) };
+        next_number += block_count;
         step.send_items(&sink, memory, &mut reservation).await?;
         let mut required_bytes = 0;
         step = loop {
@@ -120,9 +131,9 @@ pub(crate) async fn stream_blocks<T: Serialize>(
                 last_number = wait_for_work => next_number..=last_number?,
             };
             let built;
-            (list_items, built) = build_step(chain, class, memory.clone(), numbers, list_items).await?;
+            (add_items, built) = build_step(chain, class, memory.clone(), numbers, skipped_count, add_items).await?;
             let Some(built) = built else { continue };
-            required_bytes = built.count_bytes();
+            required_bytes = built.byte_count;
             if reservation.add_bytes(required_bytes).is_ok() {
                 break built;
             }
@@ -132,36 +143,43 @@ pub(crate) async fn stream_blocks<T: Serialize>(
 }
 
 /// Returns the items of a prefix of `numbers`, unless the connection's other subscriptions have congested it meanwhile.
-async fn build_step<T: Serialize, F: FnMut(Blocks) -> Items<T> + Send + 'static>(
+async fn build_step<F: FnMut(&Blocks, &mut StepBuilder) -> Result<()> + Send + 'static>(
     chain: &Chain,
     class: JobClass,
     memory: Arc<ConnectionMemory>,
     numbers: RangeInclusive<u64>,
-    mut list_items: F,
-) -> Result<(F, Option<Step>)> {
+    skipped_count: usize,
+    mut add_items: F,
+) -> Result<(F, Option<StepBuilder>)> {
     let history: ChainHistory = chain.get_handle()?.get_history()?.clone();
-    let mut blocks = collect_step(numbers.clone().map(|number| Ok(history.get_unsynced_block(number))))?;
     // A subscriber to outcomes that keeps up is served from memory, without a thread switch.
-    let is_inline = class == JobClass::OutcomeStream && !blocks.is_empty();
+    let mut blocks = match class {
+        JobClass::OutcomeStream => collect_step(numbers.clone().map(|number| Ok(history.get_unsynced_block(number))))?,
+        JobClass::Query | JobClass::BulkStream => Vec::new(),
+    };
+    let is_inline = !blocks.is_empty();
     let job = move || {
         if memory.is_congested() {
-            return Ok((list_items, None));
+            return Ok((add_items, None));
         } else if blocks.is_empty() {
             blocks =
                 collect_step(numbers.map(|number| Ok(history.get_header(number)?.zip(history.get_block(number)?))))?;
         }
-        let step = Step::new(blocks.len(), list_items(blocks))?;
-        Ok((list_items, Some(step)))
+        let mut step = StepBuilder { block_count: blocks.len() as u64, skipped_count, ..StepBuilder::default() };
+        add_items(&blocks, &mut step)?;
+        Ok((add_items, Some(step)))
     };
     if is_inline { job() } else { chain.run_job(class, job).await }
 }
 
-fn collect_step(mut reads: impl Iterator<Item = Result<Option<(FinalizedHeader, Arc<ChainBlock>)>>>) -> Result<Blocks> {
-    let (mut blocks, mut item_count) = (Vec::new(), 0);
-    while item_count < MAX_STEP_ITEMS
+fn collect_step(
+    mut reads: impl Iterator<Item = Result<Option<(FinalizedHeader, Arc<ChainBlock>)>>>,
+) -> Result<Vec<(FinalizedHeader, Arc<ChainBlock>)>> {
+    let (mut blocks, mut byte_count) = (Vec::new(), 0);
+    while byte_count < MAX_STEP_BYTES
         && let Some((header, block)) = reads.next().transpose()?.flatten()
     {
-        item_count += 1 + block.receipts.iter().map(|receipt| 1 + receipt.logs.len()).sum::<usize>();
+        byte_count += HEADER_BYTES + estimate_block_bytes(&block);
         blocks.push((header, block));
     }
     Ok(blocks)

@@ -63,6 +63,11 @@ fn check_location(block: Arc<ChainBlock>, index: usize, hash: Hash) -> Option<Lo
     (block.receipts.get(index)?.hash == hash).then_some((block, index))
 }
 
+fn scan_block(block: Arc<ChainBlock>, hash: Hash) -> Option<LocatedReceipt> {
+    let index = block.receipts.iter().position(|receipt| receipt.hash == hash)?;
+    Some((block, index))
+}
+
 /// What one query reads. History can be ahead of `state`, and a view ignores those blocks, so a client that has seen a
 /// receipt also sees its effects under `latest`.
 pub(crate) struct View {
@@ -102,11 +107,16 @@ impl View {
         Err(RpcError::new(ErrorCode::PrunedHistory, message))
     }
 
+    /// Returns whether the pool holds the transaction with `hash`, and no finalized block has used its nonce.
+    pub fn has_unused_nonce(&self, hash: Hash) -> bool {
+        let pooled = self.handle.get_pool_transaction(&hash);
+        pooled.is_some_and(|transaction| transaction.nonce >= self.state.get_account(transaction.sender).nonce)
+    }
+
     /// Returns the block and index of the finalized receipt with `hash`.
     pub fn find_receipt(&self, hash: Hash) -> Result<Option<LocatedReceipt>> {
         // Clients poll for pending transactions, whose unused nonce saves the search.
-        let pooled = self.handle.get_pool_transaction(&hash);
-        if pooled.is_some_and(|transaction| transaction.nonce >= self.state.get_account(transaction.sender).nonce) {
+        if self.has_unused_nonce(hash) {
             return Ok(None);
         }
         let location = self.indexes.receipts.lock().get_location(hash);
@@ -116,14 +126,20 @@ impl View {
         {
             return Ok(Some(receipt));
         }
-        Ok(self.history.find_blocks_by_hash(hash, self.number())?.into_iter().find_map(|block| {
-            let index = block.receipts.iter().position(|receipt| receipt.hash == hash)?;
-            Some((block, index))
-        }))
+        let blocks = self.history.find_blocks_by_hash(hash, self.number())?;
+        Ok(blocks.into_iter().find_map(|block| scan_block(block, hash)))
     }
 
-    /// Returns the block and index of the speculative receipt with `hash`.
+    /// Returns the block and index of the receipt with `hash`, if it is after this view's block.
     pub fn find_pending_receipt(&self, hash: Hash) -> Option<LocatedReceipt> {
+        // A block enters the history before it leaves the speculative ones, so this order misses none.
+        self.find_speculative_receipt(hash).or_else(|| {
+            let mut numbers = self.number() + 1..=self.history.get_latest_number();
+            numbers.find_map(|number| scan_block(self.history.get_block(number).ok()??, hash))
+        })
+    }
+
+    fn find_speculative_receipt(&self, hash: Hash) -> Option<LocatedReceipt> {
         let (blocks, mut receipts) = (self.handle.list_pending_blocks(), self.indexes.receipts.lock());
         receipts.update_blocks(&blocks);
         let (number, index) = receipts.get_location(hash)?;

@@ -1,6 +1,7 @@
 /** Replies, error codes, filters and subscriptions, as `docs/rpc.md` states them. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { test } from "node:test";
 import {
   decodeErrorResult,
@@ -15,6 +16,7 @@ import {
   type TransactionSerializable,
 } from "viem";
 import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
+import WebSocket from "ws";
 import { gatewayAbi } from "../src/index.js";
 import { startDevnet, waitUntil } from "./support/devnet.js";
 import { assertError, createRequest, getResult, openSubscription, postJson } from "./support/rpc.js";
@@ -125,6 +127,55 @@ test("a state that was served as latest stays readable by its number", async () 
   await assertError(url, -32001, /header not found/, "eth_getBalance", recipient, "0xffffffffffffffff");
 });
 
+test("the state of every block that a receipt has announced is readable, on every node", async () => {
+  const [recipient, receipts] = [createAddress(), [] as any[]];
+  for (let count = 0; count < 4; count++) receipts.push(await runTransaction({ to: recipient, value: 1n }));
+  for (const nodeUrl of rpcUrls) {
+    await waitUntil("the receipt", () => getResult(nodeUrl, "eth_getTransactionReceipt", receipts[3].transactionHash));
+    const blocks = receipts.flatMap(({ blockNumber, blockHash }) => [blockNumber, { blockHash }]);
+    const balances = await Promise.all(blocks.map((block) => getResult(nodeUrl, "eth_getBalance", recipient, block)));
+    assert.deepEqual(balances.map(Number), [1, 1, 2, 2, 3, 3, 4, 4]);
+  }
+});
+
+test("empty blocks and deliveries pass the checks of go-ethereum's client", async () => {
+  const emptyTrieRoot = keccak256("0x80");
+  const genesis = await call("eth_getBlockByNumber", "0x0", true);
+  assert.deepEqual([genesis.transactionsRoot, genesis.sha3Uncles], [emptyTrieRoot, keccak256("0xc0")]);
+  const { transactionHash } = await runTransaction(buildSend(createAddress()));
+  const [{ id }] = await call("interlane_getMessagesByTransaction", transactionHash);
+  const delivery = await waitUntil("the delivery", () => getResult(peer.rpcUrls[1], "eth_getTransactionByHash", id));
+  assert.deepEqual([delivery.type, delivery.v, delivery.r, delivery.s], ["0x0", "0x0", "0x0", "0x0"]);
+  for (const name of ["nonce", "gas", "gasPrice", "value", "input"]) assert.match(delivery[name], /^0x/, name);
+  const block = await getResult(peer.rpcUrls[1], "eth_getBlockByHash", delivery.blockHash, true);
+  assert.deepEqual(block.transactions, [delivery]);
+  assert.notEqual(block.transactionsRoot, emptyTrieRoot);
+});
+
+test("any number is an id, and a subscription has one answer, also in a batch", async (context) => {
+  assert.equal((await postJson(url, createRequest("eth_chainId", [], -1))).id, -1);
+  await assertError(url, -32601, /over WebSocket/, "eth_subscribe", "newHeads");
+  const [socket, messages] = [new WebSocket(url.replace(/^http/, "ws")), [] as any[]];
+  context.after(() => socket.terminate());
+  await once(
+    socket.on("message", (data) => messages.push(JSON.parse(String(data)))),
+    "open",
+  );
+  const subscriptions = [["newHeads"], ["unknown"], ["interlaneOutcomes", { fromBlock: 1 }]];
+  socket.send(JSON.stringify(subscriptions.map((params, index) => createRequest("eth_subscribe", params, -index - 1))));
+  await waitUntil("an answer and a notification", () => messages.length >= 2);
+  const [replies, notification] = messages;
+  assert.deepEqual(
+    replies.map(({ id, error }: any) => [id, error?.code]),
+    [
+      [-1, undefined],
+      [-2, -32602],
+      [-3, undefined],
+    ],
+  );
+  assert.equal(notification.params.subscription, replies[2].result);
+});
+
 test("storage is read by one key or by several", async () => {
   // The creation code stores 7 at key 1.
   const { contractAddress } = await runTransaction({ to: undefined, data: "0x6007600155" });
@@ -165,6 +216,7 @@ test("a refused transaction gets an error that names the cause, and moves no fun
     [-32000, /invalid chain id/, await signTransaction({ chainId: peer.chainId })],
     [-32000, /intrinsic gas too low/, await signTransaction({ gas: 20_000n })],
     [-32000, /less than block base fee/, await signTransaction({ maxFeePerGas: 0n })],
+    [-32000, /too large.*gas prices 128/, await signTransaction({ gasPrice: 2n ** 128n })],
     [-32000, /oversized/, await signTransaction({ data: pad("0x", { size: 200_000 }) })],
     [-32000, /insufficient funds/, await signTransaction({}, 0, privateKeyToAccount(generatePrivateKey()))],
     [-32021, /nonce too low/, await signTransaction({ nonce: 0, value: 77n })],

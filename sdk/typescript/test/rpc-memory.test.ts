@@ -36,6 +36,17 @@ test("answered requests release their memory", async (context) => {
   }
 });
 
+test("invalid WebSocket messages release their memory", async (context) => {
+  const socket = await openSocket(context);
+  const padding = " ".repeat(300_000);
+  for (const message of [`{${padding}`, `x${padding}`, `[${"1,".repeat(150_000)}1]`, `{}${padding}`, `[]${padding}`]) {
+    socket.send(message);
+    const [reply] = await Promise.race([once(socket, "message"), once(socket, "close")]);
+    assert.ok(JSON.parse(String(reply)).error);
+  }
+  assert.ok((await postJson(url, largeRequest)).result);
+});
+
 test("while the memory is taken, small calls succeed, large ones are refused, and no log is skipped", async (context) => {
   const filterId = await getResult(url, "eth_newFilter", {});
   const { items } = await openSubscription(context, url, "eth_subscribe", "logs", {});

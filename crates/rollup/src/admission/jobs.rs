@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use interlane_execution::{Transaction, UnrecoveredTransaction};
-use interlane_primitives::{Bytes, ChainIndex};
+use interlane_primitives::{Bytes, ChainId, ChainIndex};
 use rayon::prelude::*;
 
 use super::Admission;
@@ -57,14 +57,17 @@ impl Admission {
         recovered.into_iter().flatten().collect()
     }
 
-    fn check_ledger_rules(&self, transaction: &Transaction) -> Result<(), AdmissionError> {
-        if self.chain.index() == ChainIndex::LEDGER
-            && let Some(forced) = transaction.validate_for_ledger()?
-            && (forced.chain == self.chain.id() || self.node.get_registry().find_chain(forced.chain).is_none())
-        {
-            return Err(AdmissionError::UnknownRollup(forced.chain));
+    /// Returns the chain into which a transaction of the ledger forces an item.
+    fn check_ledger_rules(&self, transaction: &Transaction) -> Result<Option<ChainId>, AdmissionError> {
+        if self.chain.index() != ChainIndex::LEDGER {
+            return Ok(None);
         }
-        Ok(())
+        match transaction.validate_for_ledger()?.map(|forced| forced.chain) {
+            Some(chain) if chain == self.chain.id() || self.node.get_registry().find_chain(chain).is_none() => {
+                Err(AdmissionError::UnknownRollup(chain))
+            }
+            forced_chain => Ok(forced_chain),
+        }
     }
 
     /// Adds `recovered` to the pool and answers `requests`.
@@ -111,16 +114,18 @@ fn recover_chunk(admission: &Admission, items: &[(&Request, &Bytes)]) -> Vec<Rec
             Some(transaction) => transaction,
             None => Arc::new(recovered.next().expect("recover_all returns one result for each transaction")?),
         };
-        admission.check_ledger_rules(&transaction).map(|()| transaction)
+        admission.check_ledger_rules(&transaction).map(|forced_chain| (transaction, forced_chain))
     }));
     let mut accounts =
-        state.get_accounts(transactions.iter().flatten().map(|transaction| transaction.sender)).into_iter();
-    let mut create_candidate = |transaction: Arc<Transaction>| {
+        state.get_accounts(transactions.iter().flatten().map(|(transaction, _)| transaction.sender)).into_iter();
+    let mut create_candidate = |(transaction, forced_chain): (Arc<Transaction>, _), allows_gap| {
         let account = accounts.next().expect("get_accounts returns one account for each sender");
         let Transaction { sender, nonce, .. } = *transaction;
         // The first comparison spares nearly every transaction the second read.
         let is_nonce_finalized = nonce < account.nonce && nonce < finalized_state.get_account(sender).nonce;
-        Candidate { transaction, account, is_nonce_finalized }
+        let finalized_number = finalized_state.header().number;
+        Candidate { transaction, account, is_nonce_finalized, finalized_number, forced_chain, allows_gap }
     };
-    transactions.into_iter().map(|result| result.map(&mut create_candidate)).collect()
+    let results = transactions.into_iter().zip(items);
+    results.map(|(result, (request, _))| Ok(create_candidate(result?, request.allows_gaps))).collect()
 }

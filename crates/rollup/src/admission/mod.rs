@@ -89,14 +89,19 @@ impl Admission {
     }
 
     /// See [`crate::ChainHandle::submit_transactions`].
-    pub async fn submit_transactions(&self, transactions: Vec<Bytes>) -> Vec<Result<Hash, AdmissionError>> {
+    pub async fn submit_transactions(
+        &self,
+        transactions: Vec<Bytes>,
+        allows_gaps: bool,
+    ) -> Vec<Result<Hash, AdmissionError>> {
         let admitted_share = self.record_arrival(&transactions);
         if admitted_share >= 1.0 || self.chain.check_ready().is_err() {
-            return self.admit_transactions(transactions).await;
+            return self.admit_transactions(transactions, allows_gaps).await;
         }
         let is_admitted = self.select_admitted(&transactions, admitted_share);
         let admitted = transactions.into_iter().zip(&is_admitted).filter(|(_, is_admitted)| **is_admitted);
-        let mut results = self.admit_transactions(admitted.map(|(raw, _)| raw).collect()).await.into_iter();
+        let mut results =
+            self.admit_transactions(admitted.map(|(raw, _)| raw).collect(), allows_gaps).await.into_iter();
         let refusal = AdmissionError::from(Overload::LowPriority);
         record_refusals(&refusal, is_admitted.len() - results.len());
         let get_result =
@@ -116,8 +121,11 @@ impl Admission {
         let hashes = Vec::from_iter(results.iter().flatten().copied());
         let execution = self.pool.wait_for_execution(&hashes);
         self.node.runtime.timeout(EXECUTION_TIMEOUT, execution).await.ok();
-        if let Err(error @ NotReady::Halted { .. }) = self.chain.check_ready() {
-            results.fill(Err(error.into()));
+        if let Err(NotReady::Halted { .. }) = self.chain.check_ready() {
+            results
+                .iter_mut()
+                .filter(|result| result.is_ok())
+                .for_each(|result| *result = Err(AdmissionError::Interrupted));
         }
     }
 
@@ -162,13 +170,13 @@ impl Admission {
         priorities.iter().map(|priority| priority.and_then(|_| selection.next()).unwrap_or(true)).collect()
     }
 
-    async fn admit_transactions(&self, transactions: Vec<Bytes>) -> Vec<AdmissionResult> {
+    async fn admit_transactions(&self, transactions: Vec<Bytes>, allows_gaps: bool) -> Vec<AdmissionResult> {
         if transactions.is_empty() {
             return Vec::new();
         }
         let transaction_count = transactions.len();
-        let result = match self.queue_request(transactions) {
-            Ok(receiver) => receiver.await.map_err(|_| NotReady::Starting.into()),
+        let result = match self.queue_request(transactions, allows_gaps) {
+            Ok(receiver) => receiver.await.map_err(|_| AdmissionError::Interrupted),
             Err(error) => Err(error),
         };
         result.unwrap_or_else(|error| {
@@ -180,6 +188,7 @@ impl Admission {
     fn queue_request(
         &self,
         transactions: Vec<Bytes>,
+        allows_gaps: bool,
     ) -> Result<oneshot::Receiver<Vec<AdmissionResult>>, AdmissionError> {
         let (finalized_state, state) = (self.chain.get_finalized_state()?, self.chain.get_pending_state()?);
         let received_at = self.node.runtime.now();
@@ -189,6 +198,7 @@ impl Admission {
             state,
             finalized_state,
             transactions,
+            allows_gaps,
             received_at,
             expects_retries,
             reply,

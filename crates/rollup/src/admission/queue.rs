@@ -21,6 +21,7 @@ pub(super) struct Request {
     pub state: ChainState,
     pub finalized_state: ChainState,
     pub transactions: Vec<Bytes>,
+    pub allows_gaps: bool,
     pub received_at: Instant,
     pub expects_retries: bool,
     pub reply: oneshot::Sender<Vec<AdmissionResult>>,

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 
 use interlane_execution::ChainState;
 use interlane_history::BlockCommitment;
-use interlane_primitives::{Commitment, Height};
+use interlane_primitives::{Commitment, Height, InputContent};
 
 use super::{ChainDriver, Halt, Progress};
 
@@ -52,6 +52,11 @@ impl ChainDriver {
             let commitment = (block.number() == number).then_some(commitment);
             history.append(block.executed.block.clone(), &block.executed.outbox, commitment)?;
         }
+        let parent = self.chain.read_progress().finalized().map(|block| block.state.clone());
+        if let Some(parent) = parent.filter(|_| self.node.state_retention.get().is_some()) {
+            let executed = blocks.iter().map(|block| &block.executed);
+            self.chain.lock_recent_states().push_blocks(&parent, executed, self.node.runtime.now());
+        }
         let previous = self.chain.update_progress(|progress| progress.finalize_blocks(last, commit_height));
 
         // Freeing trie nodes and pool entries takes about as long as creating them, so it runs in the background.
@@ -61,6 +66,9 @@ impl ChainDriver {
             for block in blocks {
                 batches.remove_batches(&block.input.input);
                 pool.apply_finalized(&block.executed.block);
+                if let InputContent::Forced(_) = block.input.input.content {
+                    pool.record_skipped(&block.executed.block);
+                }
             }
         }));
         Ok(())

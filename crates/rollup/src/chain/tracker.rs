@@ -6,13 +6,14 @@ use interlane_execution::{ChainState, GenesisError};
 use interlane_follower::BaseEvent;
 use interlane_history::ChainHistory;
 use interlane_primitives::{BlockRef, ChainId, ChainIndex, ChainRecord, Inclusion, NodeId};
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, watch};
 
 use super::{BaseRecord, FinalizedBlock, Halt, Progress};
 use crate::NotReady;
 use crate::context::{NodeContext, wait_until};
+use crate::recent_states::RecentStates;
 
 /// The lock of `progress` and that of the chain's pool are never held together.
 pub(crate) struct ChainTracker {
@@ -21,6 +22,7 @@ pub(crate) struct ChainTracker {
     index: ChainIndex,
     progress: RwLock<Progress>,
     history: OnceLock<ChainHistory>,
+    recent_states: Mutex<RecentStates>,
     finalized_number: watch::Sender<u64>,
     progress_changed: Notify,
     commitment_changed: Notify,
@@ -34,6 +36,7 @@ impl ChainTracker {
             id,
             index,
             history: OnceLock::new(),
+            recent_states: Mutex::default(),
             finalized_number: watch::Sender::new(0),
             progress_changed: Notify::new(),
             commitment_changed: Notify::new(),
@@ -46,6 +49,10 @@ impl ChainTracker {
 
     pub fn index(&self) -> ChainIndex {
         self.index
+    }
+
+    pub fn lock_recent_states(&self) -> MutexGuard<'_, RecentStates> {
+        self.recent_states.lock()
     }
 
     pub fn read_progress(&self) -> RwLockReadGuard<'_, Progress> {

@@ -4,8 +4,12 @@
 //! the batcher. Each sender has one timer. If a transaction that was released before the timer started is still not
 //! executed when it fires, the sender's transactions are released again.
 
+mod dropped;
+mod shares;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -13,10 +17,14 @@ use std::time::Duration;
 use alloy_primitives::U256;
 use alloy_primitives::map::{AddressHashMap, B256HashMap};
 use interlane_execution::{Account, Transaction};
-use interlane_primitives::{Address, Hash};
+use interlane_primitives::{Address, ChainId, Hash};
 use interlane_runtime::Instant;
 use interlane_wire::sequencer::AdmittedTransaction;
+use parking_lot::Mutex;
 
+use self::dropped::DropLog;
+pub use self::dropped::{DropCause, DroppedTransaction};
+use self::shares::{Share, Shares};
 use crate::error::{AdmissionError, Overload};
 
 /// How far a gapped nonce may be above the sender's next nonce.
@@ -25,6 +33,8 @@ const MAX_NONCE_GAP: u64 = 65_536;
 const TRANSACTION_OVERHEAD_BYTES: usize = 512;
 /// A chain's gapped transactions may always fill its capacity divided by this, whatever other chains hold.
 const RESERVED_GAP_DIVISOR: usize = 512;
+/// On the ledger, the senders that force items into one chain may fill its capacity divided by this.
+const FORCED_CHAIN_DIVISOR: usize = 16;
 /// The resubmission timeout doubles at most this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 /// Further timers wait for the next check. Each reads the state twice, on a task that all chains share.
@@ -39,6 +49,13 @@ pub(crate) struct PoolLimits {
     pub gap_timeout: Duration,
 }
 
+/// What the pools of one process share.
+#[derive(Default)]
+pub(crate) struct SharedPoolState {
+    gapped_bytes: AtomicUsize,
+    drops: Mutex<DropLog>,
+}
+
 /// A transaction for the pool, with what the chain's states say of its sender.
 pub(crate) struct Candidate {
     pub transaction: Arc<Transaction>,
@@ -46,6 +63,12 @@ pub(crate) struct Candidate {
     pub account: Account,
     /// Whether the finalized state has used the transaction's nonce.
     pub is_nonce_finalized: bool,
+    /// The number of that finalized state.
+    pub finalized_number: u64,
+    /// On the ledger: the chain into which the transaction forces an item.
+    pub forced_chain: Option<ChainId>,
+    /// Whether the transaction may wait in the pool for a lower nonce.
+    pub allows_gap: bool,
 }
 
 struct SenderQueue {
@@ -63,6 +86,14 @@ struct SenderQueue {
     /// `next_nonce` when the timer started.
     timer_nonce: u64,
     timeout_count: u32,
+    /// None of the transactions is in a block below this one.
+    first_block: u64,
+    byte_count: usize,
+    gapped_bytes: usize,
+    /// The targets of the transactions that force an item, by nonce.
+    forced_chains: BTreeMap<u64, ChainId>,
+    /// What [`Shares`] has recorded for the sender.
+    share: Share,
 }
 
 impl SenderQueue {
@@ -76,7 +107,17 @@ impl SenderQueue {
             timer_deadline: now,
             timer_nonce: nonce,
             timeout_count: 0,
+            first_block: u64::MAX,
+            byte_count: 0,
+            gapped_bytes: 0,
+            forced_chains: BTreeMap::new(),
+            share: Share::default(),
         }
+    }
+
+    fn update_share(&mut self, sender: Address, shares: &mut Shares) {
+        let forced = self.forced_chains.first_key_value().map(|(_, &chain)| (chain, self.byte_count));
+        shares.update_share(sender, &mut self.share, Share { gapped_bytes: self.gapped_bytes, forced });
     }
 
     fn set_state_nonce(&mut self, nonce: u64) {
@@ -96,8 +137,8 @@ pub(crate) struct Mempool {
     outgoing: VecDeque<(Instant, AdmittedTransaction)>,
     used_bytes: usize,
     gapped_bytes: usize,
-    /// The sum of `gapped_bytes` over the pools of the process.
-    total_gapped_bytes: Arc<AtomicUsize>,
+    shares: Shares,
+    shared: Arc<SharedPoolState>,
 }
 
 fn get_footprint(transaction: &Transaction) -> usize {
@@ -105,9 +146,9 @@ fn get_footprint(transaction: &Transaction) -> usize {
 }
 
 impl Mempool {
-    pub fn new(limits: PoolLimits, total_gapped_bytes: Arc<AtomicUsize>) -> Self {
-        let (by_hash, senders, timers, outgoing) = Default::default();
-        Self { limits, by_hash, senders, timers, outgoing, used_bytes: 0, gapped_bytes: 0, total_gapped_bytes }
+    pub fn new(limits: PoolLimits, shared: Arc<SharedPoolState>) -> Self {
+        let (by_hash, senders, timers, outgoing, shares) = Default::default();
+        Self { limits, by_hash, senders, timers, outgoing, used_bytes: 0, gapped_bytes: 0, shares, shared }
     }
 
     pub fn get_transaction_count(&self) -> usize {
@@ -121,6 +162,16 @@ impl Mempool {
 
     pub fn get_transaction(&self, hash: &Hash) -> Option<&Arc<Transaction>> {
         self.by_hash.get(hash)
+    }
+
+    /// Returns the record of a transaction of `chain` that left the pool without executing, and has not come back.
+    pub fn find_dropped(&self, chain: ChainId, hash: &Hash) -> Option<DroppedTransaction> {
+        self.shared.drops.lock().find_drop(chain, hash).filter(|_| !self.by_hash.contains_key(hash))
+    }
+
+    /// Records that `transaction` was forced into the finalized block `number`, and had no effect.
+    pub fn record_skipped(&self, transaction: &Transaction, number: u64) {
+        self.shared.drops.lock().record_drop(transaction, DropCause::Skipped, number);
     }
 
     /// Returns whether the pool holds the transaction with `hash`, and no executed block has used its nonce.
@@ -141,16 +192,20 @@ impl Mempool {
             return Ok(());
         }
         self.check_insertion(&candidate)?;
-        let Candidate { transaction, account: state, .. } = candidate;
-        self.remove_transaction(sender, nonce);
+        let Candidate { transaction, account: state, finalized_number, forced_chain, .. } = candidate;
+        self.remove_transaction(sender, nonce, |_| Some(DropCause::Replaced));
         let is_new_sender = !self.senders.contains_key(&sender);
         let queue = self.senders.entry(sender).or_insert_with(|| SenderQueue::new(state.nonce, now));
         queue.transactions.insert(nonce, transaction.clone());
         queue.reserved_cost += transaction.compute_max_cost();
         let footprint = get_footprint(&transaction);
         self.used_bytes += footprint;
+        queue.byte_count += footprint;
+        queue.first_block = queue.first_block.min(finalized_number + 1);
+        queue.forced_chains.extend(forced_chain.map(|chain| (nonce, chain)));
         let next_nonce = queue.next_nonce;
         if nonce >= next_nonce {
+            queue.gapped_bytes += footprint;
             self.set_gapped_bytes(self.gapped_bytes + footprint);
         }
         // `nonce` is below `next_nonce` if a rollback has reopened a gap.
@@ -164,7 +219,7 @@ impl Mempool {
     }
 
     fn check_insertion(&mut self, candidate: &Candidate) -> Result<(), AdmissionError> {
-        let Candidate { ref transaction, account: state, is_nonce_finalized } = *candidate;
+        let Candidate { ref transaction, account: state, is_nonce_finalized, allows_gap, .. } = *candidate;
         let Transaction { sender, nonce, .. } = **transaction;
         if is_nonce_finalized {
             return Err(AdmissionError::NonceTooLow { expected: state.nonce, actual: nonce });
@@ -185,6 +240,9 @@ impl Mempool {
                 total_cost = total_cost.saturating_add(queue.reserved_cost - replaced_cost.unwrap_or_default());
             }
         }
+        if nonce > next_nonce && !allows_gap {
+            return Err(AdmissionError::NonceGap { sender, expected: next_nonce, actual: nonce });
+        }
         if total_cost > U256::from(state.balance) {
             return Err(AdmissionError::InsufficientFunds {
                 expected: total_cost.saturating_to(),
@@ -198,8 +256,40 @@ impl Mempool {
         if self.used_bytes + footprint > self.limits.capacity_bytes {
             return Err(Overload::PoolFull.into());
         }
-        if nonce > next_nonce && !self.has_gap_capacity(footprint) {
-            return Err(Overload::GapQueueFull.into());
+        self.check_forced_capacity(candidate, footprint)?;
+        if nonce > next_nonce {
+            self.free_gap_capacity(sender, footprint)?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the calls that wait for a stopped rollup, and their senders' other transactions, from filling the ledger's pool.
+    fn check_forced_capacity(&self, candidate: &Candidate, footprint: usize) -> Result<(), Overload> {
+        let Candidate { ref transaction, account, forced_chain, .. } = *candidate;
+        if forced_chain.is_none() && transaction.nonce == account.nonce {
+            return Ok(());
+        }
+        let queue = self.senders.get(&transaction.sender);
+        let (chain, added_bytes) = match (queue.and_then(|queue| queue.share.forced), forced_chain) {
+            (Some((chain, _)), _) => (chain, footprint),
+            (None, Some(chain)) => (chain, footprint + queue.map_or(0, |queue| queue.byte_count)),
+            (None, None) => return Ok(()),
+        };
+        let ((chain_bytes, total_bytes), capacity) = (self.shares.get_forced_bytes(chain), self.limits.capacity_bytes);
+        if chain_bytes + added_bytes > capacity / FORCED_CHAIN_DIVISOR || total_bytes + added_bytes > capacity / 2 {
+            return Err(Overload::ForcedQueueFull { chain });
+        }
+        Ok(())
+    }
+
+    /// Makes room for a gapped transaction of `sender`, by evicting the highest nonces of senders that have more.
+    fn free_gap_capacity(&mut self, sender: Address, footprint: usize) -> Result<(), Overload> {
+        let own_bytes = self.senders.get(&sender).map_or(0, |queue| queue.gapped_bytes) + footprint;
+        while !self.has_gap_capacity(footprint) {
+            let largest = self.shares.find_largest_gapped().filter(|&(byte_count, _)| byte_count > own_bytes);
+            let (_, victim) = largest.ok_or(Overload::GapQueueFull)?;
+            let (&nonce, _) = self.senders[&victim].transactions.last_key_value().ok_or(Overload::GapQueueFull)?;
+            self.remove_transaction(victim, nonce, |_| Some(DropCause::Evicted));
         }
         Ok(())
     }
@@ -207,13 +297,13 @@ impl Mempool {
     /// Gapped transactions can stay for minutes. The number of the others follows the chain's throughput.
     fn has_gap_capacity(&self, footprint: usize) -> bool {
         let (capacity, own_bytes) = (self.limits.capacity_bytes, self.gapped_bytes + footprint);
-        let total_bytes = self.total_gapped_bytes.load(Ordering::Relaxed) + footprint;
+        let total_bytes = self.shared.gapped_bytes.load(Ordering::Relaxed) + footprint;
         own_bytes <= capacity / RESERVED_GAP_DIVISOR || (own_bytes <= capacity / 2 && total_bytes <= capacity)
     }
 
     fn set_gapped_bytes(&mut self, byte_count: usize) {
         // The addition wraps, so it also subtracts.
-        self.total_gapped_bytes.fetch_add(byte_count.wrapping_sub(self.gapped_bytes), Ordering::Relaxed);
+        self.shared.gapped_bytes.fetch_add(byte_count.wrapping_sub(self.gapped_bytes), Ordering::Relaxed);
         self.gapped_bytes = byte_count;
     }
 
@@ -230,20 +320,33 @@ impl Mempool {
         let crossed = queue.transactions.range(next_nonce.min(queue.next_nonce)..next_nonce.max(queue.next_nonce));
         let crossed_bytes: usize = crossed.map(|(_, transaction)| get_footprint(transaction)).sum();
         let has_advanced = next_nonce > std::mem::replace(&mut queue.next_nonce, next_nonce);
-        self.set_gapped_bytes(if has_advanced {
-            self.gapped_bytes - crossed_bytes
-        } else {
-            self.gapped_bytes + crossed_bytes
-        });
+        let update_bytes =
+            |byte_count| if has_advanced { byte_count - crossed_bytes } else { byte_count + crossed_bytes };
+        queue.gapped_bytes = update_bytes(queue.gapped_bytes);
+        queue.update_share(sender, &mut self.shares);
+        self.set_gapped_bytes(update_bytes(self.gapped_bytes));
     }
 
-    fn remove_transaction(&mut self, sender: Address, nonce: u64) -> Option<()> {
+    /// Removes a transaction, and records it as dropped unless `find_cause` returns `None` for its hash.
+    fn remove_transaction(
+        &mut self,
+        sender: Address,
+        nonce: u64,
+        find_cause: impl Fn(Hash) -> Option<DropCause>,
+    ) -> Option<()> {
         let queue = self.senders.get_mut(&sender)?;
         let transaction = queue.transactions.remove(&nonce)?;
         self.by_hash.remove(&transaction.hash);
         let footprint = get_footprint(&transaction);
         self.used_bytes -= footprint;
+        if let Some(cause) = find_cause(transaction.hash) {
+            self.shared.drops.lock().record_drop(&transaction, cause, queue.first_block);
+        }
         let is_gapped = nonce >= queue.next_nonce;
+        queue.byte_count -= footprint;
+        queue.gapped_bytes -= if is_gapped { footprint } else { 0 };
+        queue.forced_chains.remove(&nonce);
+        queue.update_share(sender, &mut self.shares);
         if nonce >= queue.state_nonce {
             queue.reserved_cost -= transaction.compute_max_cost();
         }
@@ -256,10 +359,15 @@ impl Mempool {
         Some(())
     }
 
-    fn remove_range(&mut self, sender: Address, nonces: std::ops::RangeInclusive<u64>) {
+    fn remove_range(
+        &mut self,
+        sender: Address,
+        nonces: RangeInclusive<u64>,
+        find_cause: impl Fn(Hash) -> Option<DropCause>,
+    ) {
         let find_nonce = |pool: &Self| Some(*pool.senders.get(&sender)?.transactions.range(nonces.clone()).next()?.0);
         while let Some(nonce) = find_nonce(self) {
-            self.remove_transaction(sender, nonce);
+            self.remove_transaction(sender, nonce, &find_cause);
         }
     }
 
@@ -287,13 +395,13 @@ impl Mempool {
         }
     }
 
-    /// Removes the transactions up to each finalized `(sender, nonce)` pair.
-    pub fn apply_finalized(&mut self, finalized: impl Iterator<Item = (Address, u64)>) {
-        for (sender, nonce) in finalized {
+    /// Removes the transactions up to the nonce of each `finalized` one.
+    pub fn apply_finalized<'a>(&mut self, finalized: impl Iterator<Item = &'a Transaction>) {
+        for &Transaction { sender, nonce, hash, .. } in finalized {
             if self.senders.is_empty() {
                 return;
             }
-            self.remove_range(sender, 0..=nonce);
+            self.remove_range(sender, 0..=nonce, |removed| (removed != hash).then_some(DropCause::NonceUsed));
         }
     }
 
@@ -325,13 +433,13 @@ impl Mempool {
                     if state.nonce > next_nonce {
                         self.release_from(sender, state.nonce, now);
                     } else if now - queue.released_at > self.limits.gap_timeout {
-                        self.remove_range(sender, next_nonce..=u64::MAX);
+                        self.remove_range(sender, next_nonce..=u64::MAX, |_| Some(DropCause::Expired));
                     }
                 }
                 // A nonce can be finalized during its transaction's admission, or by a snapshot.
-                self.apply_finalized(
-                    get_finalized_nonce(sender).checked_sub(1).map(|nonce| (sender, nonce)).into_iter(),
-                );
+                if let Some(nonce) = get_finalized_nonce(sender).checked_sub(1) {
+                    self.remove_range(sender, 0..=nonce, |_| Some(DropCause::NonceUsed));
+                }
                 self.start_timer(sender, now);
             }
             self.timers.pop();
@@ -355,7 +463,7 @@ impl Mempool {
     fn resubmit_sender(&mut self, sender: Address, state: Account, now: Instant) -> bool {
         let first = self.senders.get(&sender).and_then(|queue| queue.transactions.get(&state.nonce));
         if first.is_some_and(|transaction| transaction.compute_max_cost() > U256::from(state.balance)) {
-            self.remove_transaction(sender, state.nonce);
+            self.remove_transaction(sender, state.nonce, |_| Some(DropCause::InsufficientFunds));
         }
         let queued_count = self.outgoing.len();
         self.release_from(sender, state.nonce, now);
@@ -384,10 +492,16 @@ impl Mempool {
         }
     }
 
-    /// Removes every transaction.
+    /// Drops every transaction.
     pub fn clear(&mut self) {
+        for queue in self.senders.values() {
+            let mut drops = self.shared.drops.lock();
+            for transaction in queue.transactions.values() {
+                drops.record_drop(transaction, DropCause::ChainStopped, queue.first_block);
+            }
+        }
         self.set_gapped_bytes(0);
-        *self = Self::new(self.limits, self.total_gapped_bytes.clone());
+        *self = Self::new(self.limits, self.shared.clone());
     }
 }
 

@@ -40,7 +40,21 @@ fn create_state(nonce: u64) -> Account {
 /// The last used nonce is not finalized.
 fn create_candidate(nonce: u64, max_cost: Amount, state_nonce: u64) -> Candidate {
     let (transaction, account) = (create_transaction(nonce, max_cost), create_state(state_nonce));
-    Candidate { transaction, account, is_nonce_finalized: nonce < state_nonce.saturating_sub(1) }
+    let is_nonce_finalized = nonce < state_nonce.saturating_sub(1);
+    Candidate { transaction, account, is_nonce_finalized, finalized_number: 4, forced_chain: None, allows_gap: true }
+}
+
+/// Returns a transaction of the sender with `sender_index`, which is not [`SENDER`].
+fn create_other_candidate(sender_index: u8, nonce: u64) -> Candidate {
+    let mut candidate = create_candidate(nonce, 0, 0);
+    let transaction = Arc::make_mut(&mut candidate.transaction);
+    transaction.sender = Address::with_last_byte(sender_index);
+    transaction.hash = interlane_primitives::hash_value("test", &(sender_index, nonce));
+    candidate
+}
+
+fn find_cause(pool: &Mempool, nonce: u64, max_cost: Amount) -> Option<DropCause> {
+    pool.find_dropped(1.into(), &create_transaction(nonce, max_cost).hash).map(|dropped| dropped.cause)
 }
 
 fn insert_nonces(pool: &mut Mempool, nonces: impl IntoIterator<Item = u64>) -> Result<(), AdmissionError> {
@@ -113,14 +127,14 @@ fn f27_capacity_is_bounded_and_freed_by_finalization() {
     assert_eq!(insert_nonces(&mut pool, 20..25), Err(Overload::GapQueueFull.into()));
     assert_eq!(insert_nonces(&mut pool, 0..7), Err(Overload::PoolFull.into()));
     assert_eq!(pool.get_transaction_count(), 8);
-    pool.apply_finalized([(SENDER, 23)].into_iter());
+    pool.apply_finalized([&*create_transaction(23, 1)].into_iter());
     assert_eq!((pool.used_bytes, pool.gapped_bytes, pool.senders.len()), (0, 0, 0));
 }
 
 #[test]
 fn f27_gapped_transactions_are_bounded_over_all_chains() {
     let mut first = create_pool();
-    let [mut second, mut third] = [(); 2].map(|()| Mempool::new(first.limits, first.total_gapped_bytes.clone()));
+    let [mut second, mut third] = [(); 2].map(|()| Mempool::new(first.limits, first.shared.clone()));
     insert_nonces(&mut first, 20..24).unwrap();
     insert_nonces(&mut second, 20..24).unwrap();
     assert_eq!(insert_nonces(&mut third, [20]), Err(Overload::GapQueueFull.into()));
@@ -172,4 +186,92 @@ fn drops_unpayable_and_expired_gapped_transactions() {
     assert_eq!((pool.get_transaction_count(), pool.gapped_bytes), (1, FOOTPRINT));
     fire_timers(&mut pool, 20, Account::default());
     assert_eq!((pool.used_bytes, pool.senders.len()), (0, 0));
+}
+
+#[test]
+fn records_why_each_unexecuted_transaction_left() {
+    let mut pool = create_pool();
+    insert_nonces(&mut pool, [0, 1, 2, 3, 4]).unwrap();
+    take_nonces(&mut pool);
+    pool.insert(create_candidate(6, 1, 0), Instant::default()).unwrap();
+    pool.insert(create_candidate(6, 2, 0), Instant::default()).unwrap();
+    pool.apply_finalized([&*create_transaction(0, 1), &*create_transaction(1, 9)].into_iter());
+    fire_timers(&mut pool, 1, create_state(2));
+    fire_timers(&mut pool, 2, Account { balance: 0, ..create_state(2) });
+    assert_eq!(find_cause(&pool, 3, 1), None);
+    fire_timers(&mut pool, 20, create_state(2));
+    let causes = [(0, 1), (1, 1), (2, 1), (3, 1), (6, 1), (6, 2)].map(|(nonce, cost)| find_cause(&pool, nonce, cost));
+    use DropCause::*;
+    assert_eq!(causes, [None, Some(NonceUsed), Some(InsufficientFunds), Some(Expired), Some(Replaced), Some(Expired)]);
+    let hash = create_transaction(3, 1).hash;
+    let expected = DroppedTransaction { sender: SENDER, nonce: 3, cause: Expired, first_block: 5 };
+    assert_eq!([1, 2].map(|chain| pool.find_dropped(chain.into(), &hash)), [Some(expected), None]);
+
+    insert_nonces(&mut pool, [3]).unwrap();
+    assert_eq!(find_cause(&pool, 3, 1), None);
+    pool.clear();
+    assert_eq!(find_cause(&pool, 3, 1), Some(ChainStopped));
+}
+
+#[test]
+fn the_newest_900_000_drops_outlast_any_number_of_replacements() {
+    let (mut log, mut transaction) = (DropLog::default(), (*create_transaction(0, 0)).clone());
+    let create_hash = |index: u64| Hash::right_padding_from(&index.to_le_bytes());
+    for (indexes, cause) in [(0..2_000_000, DropCause::Expired), (2_000_000..4_000_000, DropCause::Replaced)] {
+        for index in indexes {
+            transaction.hash = create_hash(index);
+            log.record_drop(&transaction, cause, 1);
+        }
+    }
+    let is_recorded = |index| log.find_drop(1.into(), &create_hash(index)).is_some();
+    assert!((1_100_000..2_000_000).chain(3_900_000..4_000_000).all(is_recorded));
+    assert!(!(0..100_000).chain(2_000_000..2_100_000).any(is_recorded));
+}
+
+#[test]
+fn a_sender_that_fills_the_gap_capacity_yields_its_highest_nonces_to_others() {
+    let mut pool = create_pool();
+    insert_nonces(&mut pool, 20..24).unwrap();
+    let results = [5, 6, 7].map(|nonce| pool.insert(create_other_candidate(1, nonce), Instant::default()));
+    assert_eq!(results, [Ok(()), Ok(()), Err(Overload::GapQueueFull.into())]);
+    let evicted = Some(DropCause::Evicted);
+    assert_eq!([20, 21, 22, 23].map(|nonce| find_cause(&pool, nonce, 1)), [None, None, evicted, evicted]);
+    assert_eq!(insert_nonces(&mut pool, [22]), Err(Overload::GapQueueFull.into()));
+    assert_eq!(pool.gapped_bytes, 4 * FOOTPRINT);
+}
+
+#[test]
+fn a_transaction_that_allows_no_gap_is_not_pooled_behind_one() {
+    let mut pool = create_pool();
+    let mut insert =
+        |nonce| pool.insert(Candidate { allows_gap: false, ..create_candidate(nonce, 1, 0) }, Instant::default());
+    let gap = AdmissionError::NonceGap { sender: SENDER, expected: 1, actual: 2 };
+    assert_eq!([0, 2, 1].map(&mut insert), [Ok(()), Err(gap), Ok(())]);
+    assert_eq!(take_nonces(&mut pool), [0, 1]);
+}
+
+#[test]
+fn calls_that_wait_for_one_rollup_leave_the_ledger_pool_to_others() {
+    let limits = PoolLimits { capacity_bytes: 3 * FORCED_CHAIN_DIVISOR * FOOTPRINT, ..create_pool().limits };
+    let mut pool = Mempool::new(limits, Arc::default());
+    let insert = |pool: &mut Mempool, sender_index, nonce, forced_chain: Option<u64>| {
+        let candidate =
+            Candidate { forced_chain: forced_chain.map(ChainId), ..create_other_candidate(sender_index, nonce) };
+        pool.insert(candidate, Instant::default())
+    };
+    let refusal = Err(Overload::ForcedQueueFull { chain: ChainId(8) }.into());
+    for (sender_index, nonce, forced_chain, expected) in [
+        (1, 0, Some(8), Ok(())),
+        (1, 1, None, Ok(())),
+        (2, 0, Some(8), Ok(())),
+        (1, 2, None, refusal.clone()),
+        (3, 0, Some(8), refusal),
+        (3, 0, Some(9), Ok(())),
+        (4, 0, None, Ok(())),
+        (4, 1, None, Ok(())),
+    ] {
+        assert_eq!(insert(&mut pool, sender_index, nonce, forced_chain), expected, "{sender_index} {nonce}");
+    }
+    pool.apply_finalized([&*create_other_candidate(1, 0).transaction].into_iter());
+    assert_eq!(pool.shares.get_forced_bytes(ChainId(8)), (FOOTPRINT, 2 * FOOTPRINT));
 }

@@ -118,7 +118,7 @@ fn replace_sequencer(cluster: &Cluster, index: usize) {
 }
 
 #[test]
-fn a_replaced_operator_refuses_the_transactions_that_it_still_awaits() {
+fn a_replaced_operator_reports_the_transactions_that_it_still_awaits_as_interrupted() {
     run_cluster(async |mut cluster| {
         let operator = NodeKey::from_secret([99; 32]).id();
         let operations = vec![
@@ -133,7 +133,8 @@ fn a_replaced_operator_refuses_the_transactions_that_it_still_awaits() {
         assert!(results[0].is_ok());
         cluster.sleep_ms(2_000).await;
         handle.wait_for_execution(&mut results).await;
-        assert!(matches!(results[0], Err(AdmissionError::NotReady(NotReady::Halted { .. }))), "{results:?}");
+        assert_eq!(results, [Err(AdmissionError::Interrupted)]);
+        assert!(matches!(handle.check_ready(), Err(NotReady::Halted { .. })));
     });
 }
 

@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, B256, Bytes, U64, U128, U256};
 use alloy_rpc_types_eth::{
-    Block, FeeHistory, Filter, FilterChanges, Header, Index, Log, SyncStatus, Transaction, TransactionReceipt,
-    TransactionRequest,
+    FeeHistory, Filter, FilterChanges, Header, Index, Log, SyncStatus, TransactionReceipt, TransactionRequest,
 };
 use jsonrpsee::core::{RpcResult, SubscriptionResult};
 use jsonrpsee::proc_macros::rpc;
 use serde::Deserialize;
+
+use super::format::{Block, Transaction};
+use super::logs::{LogCursor, LogPage};
 
 /// State or block overrides. They are refused, because ignoring them would give a wrong answer.
 pub(super) type Overrides = serde_json::Map<String, serde_json::Value>;
@@ -75,7 +77,7 @@ pub trait EthApi {
     async fn get_transaction_by_index(&self, block: BlockId, index: Index) -> RpcResult<Option<Transaction>>;
     #[method(name = "eth_getTransactionByHash")]
     async fn get_transaction(&self, hash: B256) -> RpcResult<Option<Transaction>>;
-    #[method(name = "eth_getTransactionReceipt", with_extensions)]
+    #[method(name = "eth_getTransactionReceipt")]
     async fn get_receipt(&self, hash: B256) -> RpcResult<Option<TransactionReceipt>>;
 
     #[method(name = "eth_getBalance")]
@@ -115,11 +117,13 @@ pub trait EthApi {
     async fn send_transaction_and_wait(
         &self,
         transaction: Bytes,
-        timeout_ms: Option<U64>,
+        timeout_ms: Option<serde_json::Value>,
     ) -> RpcResult<TransactionReceipt>;
 
     #[method(name = "eth_getLogs")]
     async fn get_logs(&self, filter: Filter) -> RpcResult<Vec<Log>>;
+    #[method(name = "interlane_getLogPage")]
+    async fn get_log_page(&self, filter: Filter, cursor: Option<LogCursor>) -> RpcResult<LogPage>;
     #[method(name = "eth_newFilter")]
     fn install_log_filter(&self, filter: Filter) -> RpcResult<U128>;
     #[method(name = "eth_newBlockFilter")]

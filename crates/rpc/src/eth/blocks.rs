@@ -1,17 +1,23 @@
 //! Resolves block tags, numbers and hashes to blocks and states.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::Log;
-use alloy_rpc_types_eth::{Block, BlockTransactions, Header};
+use alloy_rpc_types_eth::{BlockTransactions, Header};
 use interlane_api::ErrorCode;
 use interlane_execution::{BlockHeader, ChainBlock, ChainState};
 
-use super::format::{format_block, format_header_with_logs};
+use super::format::{Block, format_block, format_header_with_logs};
+use crate::caller::Caller;
 use crate::chain::Chain;
 use crate::error::{Result, RpcError};
+use crate::size::{HASH_BYTES, estimate_transaction_bytes, reserve_block_answer};
 use crate::view::View;
+
+/// How long a read waits for a speculative block, which another node may already have announced as final.
+const FINALIZATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl View {
     /// Returns the finalized block number that `tag` means. Only finalized blocks have logs and fee history.
@@ -43,13 +49,23 @@ impl View {
     }
 
     /// Returns the block with `id` in Ethereum's form.
-    pub(super) fn get_formatted_block(&self, id: BlockId, has_full_transactions: bool) -> Result<Option<Block>> {
+    pub(super) fn get_formatted_block(
+        &self,
+        id: BlockId,
+        has_full_transactions: bool,
+        caller: &Caller,
+    ) -> Result<Option<Block>> {
         let is_latest = match id {
             BlockId::Hash(hash) => hash.block_hash == self.state.block_hash(),
             BlockId::Number(tag) => self.resolve_number(tag) == self.number(),
         };
         match self.find_block(id) {
             Ok(Some(block)) => {
+                let byte_count = match has_full_transactions {
+                    true => block.receipts.iter().map(estimate_transaction_bytes).sum(),
+                    false => HASH_BYTES * block.receipts.len(),
+                };
+                reserve_block_answer(self.config(), caller, byte_count)?;
                 let logs = block.receipts.iter().flat_map(|receipt| &receipt.logs);
                 Ok(Some(format_block(&block, self.get_formatted_header(&block.header, logs)?, has_full_transactions)))
             }
@@ -79,18 +95,28 @@ impl View {
 impl Chain {
     /// Returns the state after the block with `id`, which is `latest` by default.
     pub(super) async fn find_state(&self, id: Option<BlockId>) -> Result<ChainState> {
-        let view = self.get_retained_view()?;
+        let view = self.get_view()?;
         let number = match id.unwrap_or_default() {
             BlockId::Number(BlockNumberOrTag::Pending) => return Ok(view.handle.get_pending_state()?),
-            BlockId::Number(tag) => Some(view.resolve_number(tag)).filter(|&number| number <= view.number()),
+            BlockId::Number(tag) => Some(view.resolve_number(tag)),
             id => self.query(move |view| view.find_block(id)).await?.map(|block| block.header.number),
         };
-        match number {
-            None => Err(RpcError::new(ErrorCode::NotFound, "header not found")),
-            Some(number) if number == view.number() => Ok(view.state),
-            Some(number) => self.find_retained_state(number).ok_or_else(|| {
-                let latest = view.number();
-                let message = format!("historical state of block {number} is not available; the latest is {latest}");
+        let describe_absence = || RpcError::new(ErrorCode::NotFound, "header not found");
+        let (number, mut latest) = (number.ok_or_else(describe_absence)?, view.state);
+        if number > latest.header().number && number <= view.handle.get_pending_state()?.header().number {
+            let deadline = Caller::get_current().received_at + FINALIZATION_TIMEOUT;
+            tokio::time::timeout_at(deadline, self.wait_for_block(number)).await.ok();
+            latest = view.handle.get_finalized_state()?;
+        }
+        match latest.header().number {
+            latest_number if number == latest_number => Ok(latest),
+            latest_number if number > latest_number => Err(describe_absence()),
+            latest_number => view.handle.find_recent_state(number).ok_or_else(|| {
+                let retention_ms = self.config().state_retention_ms;
+                let message = format!(
+                    "historical state of block {number} is not available; the latest is {latest_number}, and a \
+                     replaced state is kept for state_retention_ms = {retention_ms}"
+                );
                 RpcError::new(ErrorCode::PrunedHistory, message)
             }),
         }

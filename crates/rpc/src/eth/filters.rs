@@ -10,8 +10,11 @@ use interlane_api::ErrorCode;
 use interlane_primitives::Hashable;
 use parking_lot::Mutex;
 
-use super::logs::{scan_logs, validate_filter};
+use super::logs::{LogCursor, get_page_bytes, scan_logs, validate_filter};
+use crate::caller::Caller;
 use crate::error::{Result, RpcError};
+use crate::quota::{Permit, Quota, Resource};
+use crate::size::HASH_BYTES;
 use crate::view::View;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -21,70 +24,71 @@ const MAX_HASHES: u64 = 10_000;
 pub(super) struct InstalledFilter {
     /// Absent for a block filter.
     pub log_filter: Option<Filter>,
-    next_number: Mutex<u64>,
+    cursor: Mutex<LogCursor>,
+    _permit: Permit,
 }
 
 impl InstalledFilter {
-    /// Returns what was finalized since the previous poll.
-    pub fn poll_changes(&self, view: &View) -> Result<FilterChanges> {
-        let mut next_number = self.next_number.lock();
+    /// Returns what was finalized since the previous poll, and its estimated size.
+    pub fn poll_changes(&self, view: &View) -> Result<(FilterChanges, usize)> {
+        let mut cursor = self.cursor.lock();
         let to_block = self.log_filter.as_ref().and_then(Filter::get_to_block);
         let last_number = to_block.unwrap_or(u64::MAX).min(view.number());
-        if *next_number > last_number {
-            return Ok(FilterChanges::Empty);
+        if cursor.block_number > last_number {
+            return Ok((FilterChanges::Empty, 0));
+        } else if let Some(filter) = &self.log_filter {
+            let page = scan_logs(view, filter, *cursor, last_number, get_page_bytes(view.config()))?;
+            *cursor = page.next_cursor.unwrap_or(LogCursor::at_block(last_number + 1));
+            return Ok((FilterChanges::Logs(page.logs), page.byte_count));
         }
-        let (changes, last_number) = match &self.log_filter {
-            Some(filter) => {
-                let (logs, scanned_number) = scan_logs(view, filter, *next_number..=last_number)?;
-                (FilterChanges::Logs(logs), scanned_number)
-            }
-            None => {
-                let (mut hashes, last_number) = (Vec::new(), last_number.min(*next_number + MAX_HASHES - 1));
-                for number in *next_number..=last_number {
-                    hashes.extend(view.history.get_header(number)?.map(|stored| stored.header.compute_hash()));
-                }
-                (FilterChanges::Hashes(hashes), last_number)
-            }
-        };
-        *next_number = last_number + 1;
-        Ok(changes)
+        let (mut hashes, last_number) = (Vec::new(), last_number.min(cursor.block_number + MAX_HASHES - 1));
+        for number in cursor.block_number..=last_number {
+            hashes.extend(view.history.get_header(number)?.map(|stored| stored.header.compute_hash()));
+        }
+        *cursor = LogCursor::at_block(last_number + 1);
+        let byte_count = HASH_BYTES * hashes.len();
+        Ok((FilterChanges::Hashes(hashes), byte_count))
     }
 }
 
-/// One chain's filters, each with the time of its last use.
-#[derive(Default)]
-pub(crate) struct Filters(Mutex<HashMap<U128, (Instant, Arc<InstalledFilter>)>>);
+/// One chain's filters.
+pub(crate) struct Filters {
+    quota: Arc<Quota>,
+    /// Each with the time of its last use.
+    installed: Mutex<HashMap<U128, (Instant, Arc<InstalledFilter>)>>,
+}
 
 impl Filters {
+    pub fn new(max_filters: usize) -> Self {
+        Self { quota: Quota::new(Resource::Filters, max_filters), installed: Mutex::default() }
+    }
+
     pub(super) fn install(&self, view: &View, log_filter: Option<Filter>) -> Result<U128> {
         log_filter.iter().try_for_each(validate_filter)?;
         if log_filter.as_ref().is_some_and(|filter| filter.get_block_hash().is_some()) {
             return Err(RpcError::new(ErrorCode::InvalidParameters, "a polled filter cannot have a blockHash"));
         }
-        let (mut filters, limit) = (self.0.lock(), view.config().max_filters_per_chain);
-        if filters.len() >= limit {
-            return Err(RpcError::new(ErrorCode::Overloaded, format!("the chain already has {limit} filters")));
-        }
+        let _permit = Caller::get_current().acquire_permit(&self.quota)?;
         let from_block = log_filter.as_ref().and_then(Filter::get_from_block);
-        let next_number = Mutex::new(from_block.unwrap_or(0).max(view.number() + 1));
+        let cursor = Mutex::new(LogCursor::at_block(from_block.unwrap_or(0).max(view.number() + 1)));
         let id = U128::from(rand::random::<u128>());
-        filters.insert(id, (Instant::now(), Arc::new(InstalledFilter { log_filter, next_number })));
+        self.installed.lock().insert(id, (Instant::now(), Arc::new(InstalledFilter { log_filter, cursor, _permit })));
         Ok(id)
     }
 
     /// Returns the filter with `id`, and restarts its timeout.
     pub(super) fn access(&self, id: U128) -> Result<Arc<InstalledFilter>> {
-        let mut filters = self.0.lock();
+        let mut filters = self.installed.lock();
         let entry = filters.get_mut(&id).ok_or_else(|| RpcError::new(ErrorCode::InvalidInput, "filter not found"))?;
         entry.0 = Instant::now();
         Ok(entry.1.clone())
     }
 
     pub fn uninstall(&self, id: U128) -> bool {
-        self.0.lock().remove(&id).is_some()
+        self.installed.lock().remove(&id).is_some()
     }
 
     pub fn remove_expired(&self) {
-        self.0.lock().retain(|_, (last_use, _)| last_use.elapsed() < IDLE_TIMEOUT);
+        self.installed.lock().retain(|_, (last_use, _)| last_use.elapsed() < IDLE_TIMEOUT);
     }
 }

@@ -1,15 +1,64 @@
 //! Blocks, transactions, receipts and logs in Ethereum's JSON forms.
 
 use alloy_consensus::transaction::Recovered;
-use alloy_consensus::{ReceiptEnvelope, Signed, TxEnvelope, TxLegacy};
+use alloy_consensus::{EMPTY_ROOT_HASH, ReceiptEnvelope, TxEnvelope};
 use alloy_eips::eip2718::Decodable2718;
-use alloy_primitives::{Signature, U256, logs_bloom};
-use alloy_rpc_types_eth::{Block, BlockTransactions, Header, Log, Transaction, TransactionReceipt};
+use alloy_primitives::{U64, U256, logs_bloom};
+use alloy_rpc_types_eth::{BlockTransactions, Filter, Header, Log, TransactionReceipt};
 use interlane_execution::gas::{BASE_FEE, BLOCK_GAS_LIMIT};
 use interlane_execution::{BlockHeader, ChainBlock, Origin, Receipt};
 use interlane_history::BlockCommitment;
 use interlane_primitives::limits::DELIVERY_ENTRY_GAS;
 use interlane_primitives::{Address, AssetIndex, Bytes, GATEWAY_ADDRESS, Hash, Hashable, codec, derive_asset_address};
+use serde::Serialize;
+
+pub type Block = alloy_rpc_types_eth::Block<Transaction>;
+
+#[derive(Clone, Serialize)]
+#[serde(untagged)]
+pub enum Transaction {
+    Signed(Box<alloy_rpc_types_eth::Transaction>),
+    Unsigned(Box<UnsignedTransaction>),
+}
+
+/// A delivery or return, as a legacy transaction from the gateway. go-ethereum checks the signature unless `v`, `r`
+/// and `s` are all zero, and alloy's own type cannot have a `v` of zero.
+#[derive(Clone, Default, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct UnsignedTransaction {
+    r#type: U64,
+    chain_id: U64,
+    nonce: U64,
+    gas_price: U64,
+    gas: U64,
+    from: Address,
+    to: Address,
+    value: U256,
+    input: alloy_primitives::Bytes,
+    v: U64,
+    r: U64,
+    s: U64,
+    hash: Hash,
+    block_hash: Hash,
+    block_number: U64,
+    block_timestamp: U64,
+    transaction_index: U64,
+}
+
+/// Where a receipt is in its block.
+#[derive(Clone, Copy)]
+pub(crate) struct ReceiptPosition {
+    pub index: usize,
+    cumulative_gas_used: u64,
+    first_log_index: usize,
+}
+
+/// Where a log is in its block.
+#[derive(Clone, Copy)]
+pub(super) struct LogPosition {
+    receipt_index: usize,
+    pub log_index: usize,
+}
 
 /// Returns the sender, the recipient and the gas price of a receipt's transaction.
 pub(super) fn get_parties_and_price(receipt: &Receipt) -> (Address, Option<Address>, u128) {
@@ -35,13 +84,15 @@ pub(super) fn format_header_with_logs<'a>(
 ) -> Header {
     let log_sizes = logs.clone().map(|log| size_of::<Address>() + size_of_val(log.topics()) + log.data.data.len());
     let size = codec::get_encoded_length(header) + log_sizes.sum::<usize>();
+    // go-ethereum refuses a block without transactions unless it has the root of Ethereum's empty trie.
+    let receipts_root = if header.receipt_count == 0 { EMPTY_ROOT_HASH } else { header.receipts_root };
     let inner = alloy_consensus::Header {
         parent_hash: header.parent_hash,
         beneficiary: fee_account,
         state_root: commitment.map_or(Hash::ZERO, |commitment| commitment.state_root),
         // A receipt's leaf includes its transaction's hash.
-        transactions_root: header.receipts_root,
-        receipts_root: header.receipts_root,
+        transactions_root: receipts_root,
+        receipts_root,
         logs_bloom: logs_bloom(logs),
         number: header.number,
         gas_limit: BLOCK_GAS_LIMIT.max(header.gas_used),
@@ -67,41 +118,44 @@ pub(super) fn format_block(block: &ChainBlock, header: Header, has_full_transact
     Block { header, uncles: Vec::new(), transactions, withdrawals: None }
 }
 
-/// Formats a transaction that is in no finalized block.
-pub(super) fn format_pending_transaction(transaction: &interlane_execution::Transaction) -> Transaction {
+/// Formats `transaction`, with its block and index unless it is pending.
+pub(super) fn format_signed_transaction(
+    transaction: &interlane_execution::Transaction,
+    location: Option<(&ChainBlock, usize)>,
+) -> Transaction {
     let envelope = TxEnvelope::decode_2718_exact(&transaction.raw).expect("a `Transaction` was decoded from `raw`");
-    wrap_envelope(envelope, transaction.sender, transaction.compute_gas_price())
-}
-
-fn wrap_envelope(envelope: TxEnvelope, sender: Address, gas_price: u128) -> Transaction {
-    Transaction {
-        inner: Recovered::new_unchecked(envelope, sender),
-        block_hash: None,
-        block_number: None,
-        block_timestamp: None,
-        transaction_index: None,
-        effective_gas_price: Some(gas_price),
-    }
+    Transaction::Signed(Box::new(alloy_rpc_types_eth::Transaction {
+        inner: Recovered::new_unchecked(envelope, transaction.sender),
+        block_hash: location.map(|(block, _)| block.hash),
+        block_number: location.map(|(block, _)| block.header.number),
+        block_timestamp: location.map(|(block, _)| block.header.timestamp_ms / 1000),
+        transaction_index: location.map(|(_, index)| index as u64),
+        effective_gas_price: Some(transaction.compute_gas_price()),
+    }))
 }
 
 /// Formats the transaction at `index`. A delivery or return appears as an unsigned one from the gateway.
 pub(super) fn format_transaction(block: &ChainBlock, index: usize) -> Transaction {
     let receipt = &block.receipts[index];
-    let format_unsigned = |nonce, recipient: Address, asset, amount: u128, gas_limit: u64, input: Bytes| {
-        let fields = TxLegacy {
-            chain_id: Some(block.header.chain.0),
-            nonce,
-            gas_price: 0,
-            gas_limit: gas_limit.saturating_add(DELIVERY_ENTRY_GAS),
-            to: recipient.into(),
+    let format_unsigned = |nonce: u64, recipient: Address, asset, amount: u128, gas_limit: u64, input: Bytes| {
+        Transaction::Unsigned(Box::new(UnsignedTransaction {
+            chain_id: U64::from(block.header.chain.0),
+            nonce: U64::from(nonce),
+            gas: U64::from(gas_limit.saturating_add(DELIVERY_ENTRY_GAS)),
+            from: GATEWAY_ADDRESS,
+            to: recipient,
             value: U256::from(if asset == AssetIndex::NATIVE { amount } else { 0 }),
             input: input.into(),
-        };
-        let unsigned = Signed::new_unchecked(fields, Signature::new(U256::ZERO, U256::ZERO, false), receipt.hash);
-        wrap_envelope(unsigned.into(), GATEWAY_ADDRESS, 0)
+            hash: receipt.hash,
+            block_hash: block.hash,
+            block_number: U64::from(block.header.number),
+            block_timestamp: U64::from(block.header.timestamp_ms / 1000),
+            transaction_index: U64::from(index),
+            ..UnsignedTransaction::default()
+        }))
     };
-    let transaction = match &receipt.origin {
-        Origin::Transaction(transaction) => format_pending_transaction(transaction),
+    match &receipt.origin {
+        Origin::Transaction(transaction) => format_signed_transaction(transaction, Some((block, index))),
         Origin::Message { message: sent, .. } => {
             format_unsigned(sent.nonce, sent.recipient, sent.asset, sent.amount, sent.gas_limit, sent.payload.clone())
         }
@@ -116,72 +170,67 @@ pub(super) fn format_transaction(block: &ChainBlock, index: usize) -> Transactio
         &Origin::Issuance(asset) => {
             format_unsigned(asset.0.into(), derive_asset_address(asset), asset, 0, 0, Bytes::new())
         }
-    };
-    Transaction {
-        block_hash: Some(block.hash),
-        block_number: Some(block.header.number),
-        block_timestamp: Some(block.header.timestamp_ms / 1000),
-        transaction_index: Some(index as u64),
-        ..transaction
     }
 }
 
-fn format_log(block: &ChainBlock, receipt_index: usize, log_index: usize, log: &alloy_primitives::Log) -> Log {
+pub(super) fn format_log(block: &ChainBlock, position: LogPosition, log: &alloy_primitives::Log) -> Log {
     Log {
         inner: log.clone(),
         block_hash: Some(block.hash),
         block_number: Some(block.header.number),
         block_timestamp: Some(block.header.timestamp_ms / 1000),
-        transaction_hash: Some(block.receipts[receipt_index].hash),
-        transaction_index: Some(receipt_index as u64),
-        log_index: Some(log_index as u64),
+        transaction_hash: Some(block.receipts[position.receipt_index].hash),
+        transaction_index: Some(position.receipt_index as u64),
+        log_index: Some(position.log_index as u64),
         removed: false,
     }
 }
 
-/// Formats the logs of `block` that `filter` matches.
-pub(super) fn format_logs(block: &ChainBlock, filter: &alloy_rpc_types_eth::Filter) -> impl Iterator<Item = Log> {
+/// Returns the logs of `block` that `filter` matches.
+pub(super) fn iter_matching_logs<'a>(
+    block: &'a ChainBlock,
+    filter: &Filter,
+) -> impl Iterator<Item = (LogPosition, &'a alloy_primitives::Log)> {
     let receipts = block.receipts.iter().enumerate();
     let logs = receipts.flat_map(|(index, receipt)| receipt.logs.iter().map(move |log| (index, log))).enumerate();
     logs.filter(|(_, (_, log))| filter.matches(log))
-        .map(|(log_index, (receipt_index, log))| format_log(block, receipt_index, log_index, log))
+        .map(|(log_index, (receipt_index, log))| (LogPosition { receipt_index, log_index }, log))
 }
 
-/// Formats the receipts of `block` whose hash `is_selected`.
-pub(super) fn format_receipts(
-    block: &ChainBlock,
-    is_selected: impl Fn(Hash) -> bool,
-) -> impl Iterator<Item = TransactionReceipt> {
-    let totals = block.receipts.iter().scan((0, 0), |(gas_used, log_count), receipt| {
+pub(super) fn iter_receipt_positions(block: &ChainBlock) -> impl Iterator<Item = ReceiptPosition> {
+    block.receipts.iter().enumerate().scan((0, 0), |(gas_used, log_count), (index, receipt)| {
         let first_log_index = *log_count;
         *gas_used += receipt.gas_used;
         *log_count += receipt.logs.len();
-        Some((receipt, *gas_used, first_log_index))
-    });
-    let selected = totals.enumerate().filter(move |(_, (receipt, ..))| is_selected(receipt.hash));
-    selected.map(|(index, (receipt, cumulative_gas_used, first_log_index))| {
-        let logs = (first_log_index..).zip(&receipt.logs);
-        let logs = logs.map(|(log_index, log)| format_log(block, index, log_index, log)).collect();
-        let body = alloy_consensus::Receipt { status: receipt.is_success.into(), cumulative_gas_used, logs };
-        let transaction_type = match &receipt.origin {
-            Origin::Transaction(transaction) => transaction.transaction_type.try_into().unwrap_or_default(),
-            _ => alloy_consensus::TxType::Legacy,
-        };
-        let body = alloy_consensus::ReceiptWithBloom::new(body, logs_bloom(&receipt.logs));
-        let (from, to, effective_gas_price) = get_parties_and_price(receipt);
-        TransactionReceipt {
-            inner: ReceiptEnvelope::from_typed(transaction_type, body),
-            transaction_hash: receipt.hash,
-            transaction_index: Some(index as u64),
-            block_hash: Some(block.hash),
-            block_number: Some(block.header.number),
-            gas_used: receipt.gas_used,
-            effective_gas_price,
-            blob_gas_used: None,
-            blob_gas_price: None,
-            from,
-            to,
-            contract_address: receipt.get_contract_address(),
-        }
+        Some(ReceiptPosition { index, cumulative_gas_used: *gas_used, first_log_index })
     })
+}
+
+pub(super) fn format_receipt(block: &ChainBlock, position: ReceiptPosition) -> TransactionReceipt {
+    let ReceiptPosition { index, cumulative_gas_used, first_log_index } = position;
+    let receipt = &block.receipts[index];
+    let logs = (first_log_index..).zip(&receipt.logs);
+    let logs = logs.map(|(log_index, log)| format_log(block, LogPosition { receipt_index: index, log_index }, log));
+    let body =
+        alloy_consensus::Receipt { status: receipt.is_success.into(), cumulative_gas_used, logs: logs.collect() };
+    let transaction_type = match &receipt.origin {
+        Origin::Transaction(transaction) => transaction.transaction_type.try_into().unwrap_or_default(),
+        _ => alloy_consensus::TxType::Legacy,
+    };
+    let body = alloy_consensus::ReceiptWithBloom::new(body, logs_bloom(&receipt.logs));
+    let (from, to, effective_gas_price) = get_parties_and_price(receipt);
+    TransactionReceipt {
+        inner: ReceiptEnvelope::from_typed(transaction_type, body),
+        transaction_hash: receipt.hash,
+        transaction_index: Some(index as u64),
+        block_hash: Some(block.hash),
+        block_number: Some(block.header.number),
+        gas_used: receipt.gas_used,
+        effective_gas_price,
+        blob_gas_used: None,
+        blob_gas_price: None,
+        from,
+        to,
+        contract_address: receipt.get_contract_address(),
+    }
 }

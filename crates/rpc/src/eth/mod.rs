@@ -7,39 +7,35 @@ mod fees;
 mod filters;
 mod format;
 mod logs;
+mod receipts;
+mod sending;
 mod streams;
-
-use std::time::{Duration, Instant};
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, B256, Bytes, U64, U128, U256, keccak256};
 use alloy_rpc_types_eth::{
-    Block, FeeHistory, Filter, FilterChanges, Header, Index, Log, SyncInfo, SyncStatus, Transaction,
-    TransactionReceipt, TransactionRequest,
+    FeeHistory, Filter, FilterChanges, Header, Index, Log, SyncInfo, SyncStatus, TransactionReceipt, TransactionRequest,
 };
 use interlane_api::ErrorCode;
 use interlane_execution::ChainBlock;
 use interlane_execution::gas::BASE_FEE;
 use interlane_rollup::NotReady;
 use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
-use jsonrpsee::types::ErrorObjectOwned;
 use jsonrpsee::{Extensions, PendingSubscriptionSink};
 
 pub(crate) use self::api::EthApiServer;
 use self::api::{Overrides, StorageLists, SubscriptionKind};
 pub(crate) use self::filters::Filters;
-use self::format::{format_pending_transaction, format_receipts, format_transaction};
+use self::format::{
+    Block, Transaction, format_receipt, format_signed_transaction, format_transaction, iter_receipt_positions,
+};
+use self::logs::{LogCursor, LogPage};
+pub(crate) use self::receipts::ReceiptLocation;
+use crate::caller::Caller;
 use crate::chain::Chain;
-use crate::error::RpcError;
+use crate::error::{Result, RpcError};
+use crate::size::{estimate_receipt_bytes, reserve_block_answer};
 use crate::view::View;
-
-const MAX_RECEIPT_TIMEOUT: Duration = Duration::from_secs(60);
-/// The error code of EIP-7966 for a transaction that was admitted but has no receipt yet.
-const RECEIPT_TIMEOUT_CODE: i32 = 4;
-
-/// When the batch of a request began. Its entries share one wait for receipts.
-#[derive(Clone, Copy)]
-pub(crate) struct BatchStart(pub Instant);
 
 impl Chain {
     /// Returns what `read` makes of the block with `id`, or `None` if there is no such block.
@@ -49,6 +45,13 @@ impl Chain {
         read: impl FnOnce(&ChainBlock) -> Option<T> + Send + 'static,
     ) -> RpcResult<Option<T>> {
         Ok(self.query(move |view| Ok(view.find_block(id)?.and_then(|block| read(&block)))).await?)
+    }
+
+    /// Returns the logs that `scan` finds, if they fit the memory budget.
+    async fn query_logs(&self, scan: impl FnOnce(&View) -> Result<LogPage> + Send + 'static) -> RpcResult<LogPage> {
+        let caller = Caller::get_current();
+        let reserve_page = move |page: LogPage| caller.reserve_answer(page.byte_count).map(|()| page);
+        Ok(self.query(move |view| reserve_page(scan(view)?)).await?)
     }
 }
 
@@ -112,12 +115,12 @@ impl EthApiServer for Chain {
     }
 
     fn get_block_number(&self) -> RpcResult<U64> {
-        Ok(U64::from(self.get_retained_view()?.number()))
+        Ok(U64::from(self.get_view()?.number()))
     }
 
     async fn get_block(&self, block: BlockId, has_full_transactions: Option<bool>) -> RpcResult<Option<Block>> {
-        let view = self.get_retained_view()?;
-        Ok(self.query(move |_| view.get_formatted_block(block, has_full_transactions.unwrap_or(false))).await?)
+        let (caller, has_full_transactions) = (Caller::get_current(), has_full_transactions.unwrap_or(false));
+        Ok(self.query(move |view| view.get_formatted_block(block, has_full_transactions, &caller)).await?)
     }
 
     async fn get_header(&self, block: BlockId) -> RpcResult<Option<Header>> {
@@ -133,7 +136,13 @@ impl EthApiServer for Chain {
     }
 
     async fn get_block_receipts(&self, block: BlockId) -> RpcResult<Option<Vec<TransactionReceipt>>> {
-        self.read_block(block, |block| Some(format_receipts(block, |_| true).collect())).await
+        let caller = Caller::get_current();
+        let list_receipts = move |view: &View| {
+            let Some(block) = view.find_block(block)? else { return Ok(None) };
+            reserve_block_answer(view.config(), &caller, block.receipts.iter().map(estimate_receipt_bytes).sum())?;
+            Ok(Some(iter_receipt_positions(&block).map(|position| format_receipt(&block, position)).collect()))
+        };
+        Ok(self.query(list_receipts).await?)
     }
 
     async fn get_transaction_by_index(&self, block: BlockId, Index(index): Index) -> RpcResult<Option<Transaction>> {
@@ -146,19 +155,13 @@ impl EthApiServer for Chain {
         let pending = self.get_view()?.find_pending_transaction(hash);
         let find_transaction = move |view: &View| match view.find_receipt(hash)? {
             Some((block, index)) => Ok(Some(format_transaction(&block, index))),
-            None => view.confirm_lookup(hash, pending.as_deref().map(format_pending_transaction)),
+            None => view.confirm_lookup(hash, pending.map(|pending| format_signed_transaction(&pending, None))),
         };
         Ok(self.query(find_transaction).await?)
     }
 
-    async fn get_receipt(&self, extensions: &Extensions, hash: B256) -> RpcResult<Option<TransactionReceipt>> {
-        let max_wait = Duration::from_millis(self.config().receipt_wait_ms);
-        let is_imminent = self.node().rollup.genesis().parameters.finality_wait() < max_wait
-            && self.get_handle()?.get_pool_transaction(&hash).is_some();
-        let permit = if is_imminent { self.reserve_subscription().ok() } else { None };
-        let elapsed = extensions.get().map_or(Duration::ZERO, |BatchStart(start)| start.elapsed());
-        let timeout = if permit.is_some() { max_wait.saturating_sub(elapsed) } else { Duration::ZERO };
-        Ok(streams::wait_for_receipt(self, hash, timeout).await?)
+    async fn get_receipt(&self, hash: B256) -> RpcResult<Option<TransactionReceipt>> {
+        Ok(self.get_imminent_receipt(hash).await?)
     }
 
     async fn get_balance(&self, address: Address, block: Option<BlockId>) -> RpcResult<U128> {
@@ -219,27 +222,24 @@ impl EthApiServer for Chain {
     }
 
     async fn send_transaction(&self, transaction: Bytes) -> RpcResult<B256> {
-        let mut results = self.get_handle()?.submit_transactions(vec![transaction.0]).await;
-        Ok(results.pop().expect("each transaction has a result").map_err(RpcError::from)?)
+        Ok(self.submit_transaction(transaction.0).await?)
     }
 
     async fn send_transaction_and_wait(
         &self,
         transaction: Bytes,
-        timeout_ms: Option<U64>,
+        timeout_ms: Option<serde_json::Value>,
     ) -> RpcResult<TransactionReceipt> {
-        let _permit = self.reserve_subscription()?;
-        let timeout = timeout_ms.map_or(MAX_RECEIPT_TIMEOUT, |timeout_ms| Duration::from_millis(timeout_ms.to()));
-        let hash = self.send_transaction(transaction).await?;
-        let timeout = timeout.min(MAX_RECEIPT_TIMEOUT);
-        streams::wait_for_receipt(self, hash, timeout).await?.ok_or_else(|| {
-            let message = format!("transaction {hash} was admitted, but was not finalized within {timeout:?}");
-            ErrorObjectOwned::owned(RECEIPT_TIMEOUT_CODE, message, Some(hash))
-        })
+        let timeout = sending::parse_timeout(timeout_ms, self.config().sync_timeout_ms.get());
+        Ok(self.submit_and_wait(transaction.0, timeout).await?)
     }
 
     async fn get_logs(&self, filter: Filter) -> RpcResult<Vec<Log>> {
-        Ok(self.query(move |view| logs::find_logs(view, &filter)).await?)
+        Ok(self.query_logs(move |view| logs::find_logs(view, &filter)).await?.logs)
+    }
+
+    async fn get_log_page(&self, filter: Filter, cursor: Option<LogCursor>) -> RpcResult<LogPage> {
+        self.query_logs(move |view| logs::find_log_page(view, &filter, cursor)).await
     }
 
     fn install_log_filter(&self, filter: Filter) -> RpcResult<U128> {
@@ -252,7 +252,13 @@ impl EthApiServer for Chain {
 
     async fn get_filter_changes(&self, id: U128) -> RpcResult<FilterChanges> {
         let installed = self.filters().access(id)?;
-        Ok(self.query(move |view| installed.poll_changes(view)).await?)
+        let (changes, byte_count) = self.query(move |view| installed.poll_changes(view)).await?;
+        if let Err(error) = Caller::get_current().reserve_answer(byte_count) {
+            // Its next poll would silently skip these changes.
+            self.filters().uninstall(id);
+            return Err(error.into());
+        }
+        Ok(changes)
     }
 
     async fn get_filter_logs(&self, id: U128) -> RpcResult<Vec<Log>> {

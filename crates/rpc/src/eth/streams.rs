@@ -1,8 +1,6 @@
-//! `eth_subscribe`, and waiting for one receipt.
+//! `eth_subscribe`.
 
 use std::collections::HashSet;
-use std::ops::ControlFlow;
-use std::time::Duration;
 
 use alloy_rpc_types_eth::{Filter, Header, TransactionReceipt};
 use interlane_api::{ErrorCode, InterlaneApiServer};
@@ -11,19 +9,21 @@ use interlane_history::FinalizedHeader;
 use interlane_primitives::Hash;
 use jsonrpsee::core::SubscriptionResult;
 use jsonrpsee::{Extensions, PendingSubscriptionSink};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::{Value, from_value};
-use tokio::time::{Instant, timeout_at};
 
 use super::api::SubscriptionKind;
-use super::format::{format_header, format_logs, format_receipts};
+use super::format::{format_header, format_log, format_receipt, iter_matching_logs, iter_receipt_positions};
 use super::logs::{check_value_count, validate_filter};
+use crate::caller::Caller;
 use crate::chain::{Chain, JobClass};
 use crate::error::Result;
-use crate::subscription::{Blocks, Start, stream_blocks};
-use crate::view::View;
+use crate::size::estimate_receipt_bytes;
+use crate::subscription::{Blocks, Start, StepBuilder, stream_blocks};
 
 const MAX_SHARED_HEADERS: usize = 64;
+/// A block's receipts continue in another item after this size.
+const MAX_RECEIPT_ITEM_BYTES: usize = 8 << 20;
 
 #[derive(Default, Deserialize)]
 #[serde(rename_all = "camelCase", default, deny_unknown_fields)]
@@ -42,28 +42,30 @@ pub(super) async fn run_subscription(
     let error = match kind {
         SubscriptionKind::NewHeads => {
             let owned_chain = chain.clone();
-            let list_headers = move |stored: &FinalizedHeader, block: &ChainBlock| {
-                vec![get_shared_header(&owned_chain, stored, block)]
+            let add_headers = move |blocks: &Blocks, step: &mut StepBuilder| {
+                step.add_items(blocks.iter().map(|(stored, block)| get_shared_header(&owned_chain, stored, block)))
             };
-            return stream_new_blocks(chain, pending, extensions, Ok(()), list_headers).await;
+            return stream_new_blocks(chain, pending, extensions, Ok(()), add_headers).await;
         }
         SubscriptionKind::Logs => match from_value::<Option<Filter>>(argument).map(Option::unwrap_or_default) {
             Ok(filter) => {
                 let validity = validate_filter(&filter);
-                let list_logs = move |_: &FinalizedHeader, block: &ChainBlock| format_logs(block, &filter).collect();
-                return stream_new_blocks(chain, pending, extensions, validity, list_logs).await;
+                let add_logs = move |blocks: &Blocks, step: &mut StepBuilder| {
+                    step.add_items(blocks.iter().flat_map(|(_, block)| {
+                        iter_matching_logs(block, &filter).map(|(position, log)| format_log(block, position, log))
+                    }))
+                };
+                return stream_new_blocks(chain, pending, extensions, validity, add_logs).await;
             }
             Err(error) => error,
         },
         SubscriptionKind::TransactionReceipts => match from_value(argument).map(Option::unwrap_or_default) {
             Ok(ReceiptFilter { transaction_hashes: hashes }) => {
                 let validity = check_value_count(hashes.len(), "transaction hashes");
-                let list_receipts = move |_: &FinalizedHeader, block: &ChainBlock| {
-                    let receipts =
-                        Vec::from_iter(format_receipts(block, |hash| hashes.is_empty() || hashes.contains(&hash)));
-                    if receipts.is_empty() { Vec::new() } else { vec![receipts] }
+                let add_receipts = move |blocks: &Blocks, step: &mut StepBuilder| {
+                    step.add_items(blocks.iter().flat_map(|(_, block)| iter_receipt_items(block, &hashes)))
                 };
-                return stream_new_blocks(chain, pending, extensions, validity, list_receipts).await;
+                return stream_new_blocks(chain, pending, extensions, validity, add_receipts).await;
             }
             Err(error) => error,
         },
@@ -92,37 +94,31 @@ fn get_shared_header(chain: &Chain, stored: &FinalizedHeader, block: &ChainBlock
     header
 }
 
+/// Returns lists of the receipts of `block` that have one of `hashes`, or of all if there are none.
+fn iter_receipt_items(block: &ChainBlock, hashes: &HashSet<Hash>) -> impl Iterator<Item = Vec<TransactionReceipt>> {
+    let mut positions = iter_receipt_positions(block)
+        .filter(|position| hashes.is_empty() || hashes.contains(&block.receipts[position.index].hash));
+    std::iter::from_fn(move || {
+        let (mut item, mut byte_count) = (Vec::new(), 0);
+        while byte_count < MAX_RECEIPT_ITEM_BYTES
+            && let Some(position) = positions.next()
+        {
+            byte_count += estimate_receipt_bytes(&block.receipts[position.index]);
+            item.push(format_receipt(block, position));
+        }
+        (!item.is_empty()).then_some(item)
+    })
+}
+
 /// Sends the items of each new block, unless `validity`, that of the subscription's filter, is an error.
-async fn stream_new_blocks<T: Serialize>(
+async fn stream_new_blocks(
     chain: &Chain,
     pending: PendingSubscriptionSink,
     extensions: &Extensions,
     validity: Result<()>,
-    list_items: impl Fn(&FinalizedHeader, &ChainBlock) -> Vec<T> + Send + 'static,
+    add_items: impl Fn(&Blocks, &mut StepBuilder) -> Result<()> + Send + 'static,
 ) -> SubscriptionResult {
     let start = validity.and_then(|()| Start::at_block(chain, None));
-    let list_items = move |blocks: Blocks| {
-        ControlFlow::Continue(blocks.iter().flat_map(|(stored, block)| list_items(stored, block)).collect())
-    };
-    stream_blocks(chain, pending, extensions, JobClass::BulkStream, start, list_items).await
-}
-
-/// Returns the receipt with `hash`, if it is finalized within `timeout`.
-pub(super) async fn wait_for_receipt(
-    chain: &Chain,
-    hash: Hash,
-    timeout: Duration,
-) -> Result<Option<TransactionReceipt>> {
-    let deadline = Instant::now() + timeout;
-    let find_receipt = move |view: &View| {
-        let receipt = view.confirm_lookup(hash, view.find_receipt(hash)?)?;
-        Ok((view.number(), receipt.and_then(|(block, _)| format_receipts(&block, |actual| actual == hash).next())))
-    };
-    loop {
-        let (searched_number, receipt) = chain.query(find_receipt).await?;
-        if receipt.is_some() || Instant::now() >= deadline {
-            return Ok(receipt);
-        }
-        timeout_at(deadline, chain.wait_for_block(searched_number + 1)).await.ok().transpose()?;
-    }
+    let stream = stream_blocks(chain, pending, JobClass::BulkStream, start, add_items);
+    Caller::from_extensions(extensions).run_call(stream).await
 }

@@ -4,15 +4,14 @@ mod outbox_index;
 mod outcomes;
 mod proofs;
 mod status;
-
-use std::ops::ControlFlow;
+mod transactions;
 
 use alloy_primitives::Bytes;
 use alloy_sol_types::SolCall;
 use interlane_api::{
     AssetSupply, BalanceProof, BalancesProof, ChainProof, ChannelCounters, ChannelProof, DeliveryProof, Encoded,
     InterlaneApiServer, MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeProof, PageRequest,
-    RegistryProof, SubmittedDelivery, TransactionProof,
+    RegistryProof, SubmittedDelivery, TransactionProof, TransactionStatus,
 };
 use interlane_execution::Transaction;
 use interlane_execution::abi::IGateway;
@@ -22,16 +21,15 @@ use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
 use jsonrpsee::{Extensions, PendingSubscriptionSink};
 
 pub(crate) use self::outbox_index::OutboxIndex;
+use crate::caller::Caller;
 use crate::chain::{Chain, JobClass};
-use crate::error::RpcError;
-use crate::subscription::{Blocks, Items, Start, stream_blocks};
+use crate::error::{Result, RpcError};
+use crate::subscription::{Blocks, Start, StepBuilder, stream_blocks};
 
 /// Sends `status`, and ends the subscription if it is terminal.
-fn list_status_items(status: Option<MessageStatus>) -> Items<MessageStatus> {
-    match status {
-        Some(status) if status.status.is_terminal() => ControlFlow::Break(vec![status]),
-        status => ControlFlow::Continue(Vec::from_iter(status)),
-    }
+fn add_status(step: &mut StepBuilder, status: &MessageStatus) -> Result<()> {
+    step.is_last = status.status.is_terminal();
+    step.add_items([status])
 }
 
 #[async_trait]
@@ -84,6 +82,10 @@ impl InterlaneApiServer for Chain {
 
     async fn get_message_by_nonce(&self, destination: ChainId, nonce: u64) -> RpcResult<Option<MessageStatus>> {
         Ok(self.query(move |view| view.find_status_by_nonce(destination, nonce)).await?)
+    }
+
+    async fn get_transaction_status(&self, hash: Hash) -> RpcResult<Option<TransactionStatus>> {
+        Ok(self.query(move |view| view.get_transaction_status(hash)).await?)
     }
 
     async fn get_messages_by_transaction(&self, hash: Hash) -> RpcResult<Option<Vec<MessageStatus>>> {
@@ -157,16 +159,19 @@ impl InterlaneApiServer for Chain {
         filter: Option<OutcomeFilter>,
     ) -> SubscriptionResult {
         let OutcomeFilter { from_block, messages_only } = filter.unwrap_or_default();
-        let list_items = move |blocks: Blocks| {
+        let add_items = move |blocks: &Blocks, step: &mut StepBuilder| {
             let item: Vec<_> =
                 blocks.iter().filter_map(|(_, block)| outcomes::list_outcomes(block, messages_only)).collect();
-            ControlFlow::Continue(if item.is_empty() { Vec::new() } else { vec![item] })
+            step.add_items((!item.is_empty()).then_some(item))
         };
-        let (_permit, start) = match (!messages_only).then(|| self.reserve_outcome_stream()).transpose() {
-            Ok(permit) => (permit, Start::at_block(self, from_block)),
-            Err(error) => (None, Err(error)),
+        let stream = async {
+            let (_permit, start) = match (!messages_only).then(|| self.reserve_outcome_stream()).transpose() {
+                Ok(permit) => (permit, Start::at_block(self, from_block)),
+                Err(error) => (None, Err(error)),
+            };
+            stream_blocks(self, pending, JobClass::OutcomeStream, start, add_items).await
         };
-        stream_blocks(self, pending, extensions, JobClass::OutcomeStream, start, list_items).await
+        Caller::from_extensions(extensions).run_call(stream).await
     }
 
     async fn subscribe_message(
@@ -175,17 +180,20 @@ impl InterlaneApiServer for Chain {
         extensions: &Extensions,
         id: MessageId,
     ) -> SubscriptionResult {
-        let mut known = None;
-        let start = self.query(move |view| Ok((view.number(), view.find_status(id)?))).await.map(|(number, status)| {
+        let (caller, mut known) = (Caller::from_extensions(extensions), None);
+        let find_status = self.query(move |view| Ok((view.number(), view.find_status(id)?)));
+        let start = caller.clone().run_call(find_status).await.and_then(|(number, status)| {
+            let mut initial_step = StepBuilder::default();
             known = status;
-            Start { next_number: number + 1, initial_items: list_status_items(known.clone()) }
+            known.iter().try_for_each(|status| add_status(&mut initial_step, status))?;
+            Ok(Start { next_number: number + 1, initial_step })
         });
-        let list_items = move |blocks: Blocks| {
-            let steps = blocks.iter().filter_map(|(_, block)| status::describe_message(block, id));
-            let Some(update) = steps.reduce(MessageStatus::merge) else { return list_status_items(None) };
-            known = Some(known.take().into_iter().fold(update, MessageStatus::merge));
-            list_status_items(known.clone())
+        let add_items = move |blocks: &Blocks, step: &mut StepBuilder| {
+            let updates = blocks.iter().filter_map(|(_, block)| status::describe_message(block, id));
+            let Some(update) = updates.reduce(MessageStatus::merge) else { return Ok(()) };
+            let status = known.take().into_iter().fold(update, MessageStatus::merge);
+            add_status(step, known.insert(status))
         };
-        stream_blocks(self, pending, extensions, JobClass::OutcomeStream, start, list_items).await
+        caller.run_call(stream_blocks(self, pending, JobClass::OutcomeStream, start, add_items)).await
     }
 }

@@ -91,7 +91,11 @@ impl View {
 
     /// Answers `interlane_getMessagesByTransaction`.
     pub fn get_messages_by_transaction(&self, hash: Hash) -> Result<Option<Vec<MessageStatus>>> {
-        self.confirm_lookup(hash, self.find_statuses_by_transaction(hash)?)
+        let statuses = self.find_statuses_by_transaction(hash)?;
+        if statuses.is_none() {
+            self.check_not_dropped(hash)?;
+        }
+        self.confirm_lookup(hash, statuses)
     }
 
     /// Returns the message's finalized steps on this chain alone.

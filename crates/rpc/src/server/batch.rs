@@ -1,163 +1,162 @@
 //! Answers a batch: its transactions together and first, and then the other entries in order.
 //!
-//! jsonrpsee runs entries one after another. That would recover one sender at a time, and switch threads twice for each
-//! status query, which costs more than the query.
+//! Running the entries one after another would recover one sender at a time, and switch threads twice for each status
+//! query, which costs more than the query.
 
 use std::time::Instant;
 
 use alloy_primitives::Bytes;
+use futures::future::{join, join_all};
 use interlane_primitives::Hash;
-use jsonrpsee::core::server::{BatchResponseBuilder, MethodResponse, ResponsePayload};
-use jsonrpsee::server::middleware::rpc::{Batch, BatchEntry};
-use jsonrpsee::types::{Id, Request};
+use jsonrpsee::core::server::{MethodResponse, ResponsePayload};
+use jsonrpsee::types::Id;
 use serde::Serialize;
 
-use super::middleware::{Middleware, REFUSAL_DELAY, parse_parameter, parse_polled_filter, record_errors};
+use super::answer::{Answer, AnswerBudget};
+use super::message::{Call, NULL_ID, Request, create_error_response};
 use super::rate_limit::Decision;
+use super::session::{REFUSAL_DELAY, SEND_METHOD, SYNC_SEND_METHOD, Session, record_errors};
 use crate::error::Result;
-use crate::eth::BatchStart;
 use crate::view::View;
 
 /// Consecutive status queries that share one job on a query thread.
 const MAX_GROUPED_QUERIES: usize = 64;
+/// A job ends early once its responses have this size.
+const MAX_GROUP_BYTES: usize = 1 << 20;
 
-enum Entry<'a> {
-    Answered(MethodResponse),
-    Status(StatusQuery),
-    Call(Request<'a>, Decision),
-}
+/// A response, after the index of its request in the batch.
+type IndexedResponse = (usize, MethodResponse);
 
 /// A call of one of the methods that clients poll.
-struct StatusQuery {
-    id: Id<'static>,
-    hash: Hash,
-    is_transaction: bool,
+#[derive(Clone, Copy)]
+enum StatusQuery {
+    Message(Hash),
+    Transaction(Hash),
+    MessagesByTransaction(Hash),
 }
 
 impl StatusQuery {
-    fn parse(request: &Request) -> Option<Self> {
-        let transaction_hash = parse_parameter(request, "interlane_getMessagesByTransaction");
-        let hash = transaction_hash.or_else(|| parse_parameter(request, "interlane_getMessageStatus"))?;
-        Some(Self { id: request.id.clone().into_owned(), hash, is_transaction: transaction_hash.is_some() })
+    fn parse(call: &Call) -> Option<Self> {
+        (call.parse_parameter("interlane_getMessagesByTransaction").map(Self::MessagesByTransaction))
+            .or_else(|| call.parse_parameter("interlane_getMessageStatus").map(Self::Message))
+            .or_else(|| call.parse_parameter("interlane_getTransactionStatus").map(Self::Transaction))
     }
 
     fn build_response(self, view: &View) -> MethodResponse {
-        let response = if self.is_transaction {
-            create_response(self.id, view.get_messages_by_transaction(self.hash))
-        } else {
-            create_response(self.id, view.get_message_status(self.hash))
-        };
-        record_errors(response.as_error_code(), 1);
-        response
+        match self {
+            Self::Message(id) => create_response(view.get_message_status(id)),
+            Self::Transaction(hash) => create_response(view.get_transaction_status(hash)),
+            Self::MessagesByTransaction(hash) => create_response(view.get_messages_by_transaction(hash)),
+        }
     }
 }
 
-fn create_response<T: Serialize + Clone>(id: Id, result: Result<T>) -> MethodResponse {
+/// A call that does not send a transaction.
+struct Query<'a> {
+    index: usize,
+    call: Call<'a>,
+    decision: Decision,
+    status_query: Option<StatusQuery>,
+}
+
+fn create_response<T: Serialize + Clone>(result: Result<T>) -> MethodResponse {
     match result {
-        Ok(value) => MethodResponse::response(id, ResponsePayload::success(value), usize::MAX),
-        Err(error) => MethodResponse::error(id, error.0),
+        Ok(value) => MethodResponse::response(Id::Null, ResponsePayload::success(value), usize::MAX),
+        Err(error) => create_error_response(error),
     }
 }
 
-fn iter_requests<'a, 'b>(batch: &'a Batch<'b>) -> impl Iterator<Item = (usize, &'a Request<'b>)> {
-    batch.iter().enumerate().filter_map(|(index, entry)| match entry {
-        Ok(BatchEntry::Call(request)) => Some((index, request)),
-        _ => None,
-    })
-}
+impl Session {
+    pub(super) async fn answer_batch(&self, requests: Vec<Request<'_>>) -> Answer {
+        let budget = AnswerBudget::new(self);
+        // Only here, where nothing has been admitted, can the whole batch be refused.
+        if let Err(error) = budget.reserve_entries(&requests) {
+            return budget.finish_response(NULL_ID, &create_error_response(error));
+        }
+        let ids = Vec::from_iter(requests.iter().map(Request::id));
+        let (mut responses, mut transactions, mut calls) = (Vec::with_capacity(ids.len()), Vec::new(), Vec::new());
+        for (index, request) in requests.into_iter().enumerate() {
+            match request {
+                Request::Invalid { error, .. } => responses.push((index, create_error_response(error))),
+                Request::Call(call) => match call.parse_parameter::<Bytes>(SEND_METHOD) {
+                    Some(transaction) => transactions.push((index, transaction)),
+                    None => calls.push((index, call)),
+                },
+            }
+        }
+        responses.extend(self.submit_transactions(transactions).await);
 
-impl Middleware {
-    pub(super) async fn run_batch(&self, batch: Batch<'_>) -> MethodResponse {
-        let (is_empty, start) = (batch.is_empty(), BatchStart(Instant::now()));
-        let filter_ids: Vec<_> =
-            iter_requests(&batch).filter_map(|(_, request)| parse_polled_filter(request)).collect();
-        let entries = self.admit_entries(batch).await;
-        if entries.is_empty() && !is_empty {
-            return MethodResponse::notification();
-        } else if entries.iter().any(|entry| matches!(entry, Entry::Call(_, Decision::RefuseAfterDelay))) {
+        // Each of these waits for finality, so they run side by side.
+        let (sync_sends, queries): (Vec<_>, Vec<_>) =
+            calls.into_iter().partition(|(_, call)| call.method == SYNC_SEND_METHOD);
+        let budget_reference = &budget;
+        let receipts = join_all(sync_sends.iter().map(|(index, call)| async move {
+            (*index, self.answer_call(call, self.check_rate(call), budget_reference).await)
+        }));
+        let (receipts, answers) = join(receipts, self.answer_queries(queries, &budget)).await;
+        responses.extend(receipts.into_iter().chain(answers));
+        responses.sort_by_key(|(index, _)| *index);
+        budget.finish_batch(responses.into_iter().map(|(index, response)| (ids[index], response)).collect())
+    }
+
+    async fn submit_transactions(&self, transactions: Vec<(usize, Bytes)>) -> Vec<IndexedResponse> {
+        if transactions.is_empty() {
+            return Vec::new();
+        }
+        self.record_transaction();
+        let (indexes, transactions): (Vec<_>, Vec<_>) =
+            transactions.into_iter().map(|(index, raw)| (index, raw.0)).unzip();
+        let results = self.chain.submit_batch(transactions).await;
+        let mut codes = Vec::from_iter(results.iter().filter_map(|result| Some(result.as_ref().err()?.0.code())));
+        codes.sort_unstable();
+        codes.chunk_by(PartialEq::eq).for_each(|codes| record_errors(Some(codes[0]), codes.len()));
+        indexes.into_iter().zip(results.into_iter().map(create_response)).collect()
+    }
+
+    async fn answer_queries(&self, calls: Vec<(usize, Call<'_>)>, budget: &AnswerBudget<'_>) -> Vec<IndexedResponse> {
+        let queries = Vec::from_iter(calls.into_iter().map(|(index, call)| {
+            let decision = self.check_rate(&call);
+            let status_query = StatusQuery::parse(&call).filter(|_| decision == Decision::Answer);
+            Query { index, call, decision, status_query }
+        }));
+        if queries.iter().any(|query| query.decision == Decision::RefuseAfterDelay) {
             tokio::time::sleep(REFUSAL_DELAY).await;
         }
-        self.answer_entries(entries, start).await.unwrap_or_else(|refusal| {
-            self.uninstall_filters(filter_ids);
-            refusal
-        })
-    }
-
-    /// Submits the transactions of `batch`, applies the rate limit to its other calls and drops its notifications.
-    async fn admit_entries<'a>(&self, batch: Batch<'a>) -> Vec<Entry<'a>> {
-        let parse_transaction =
-            |(index, request)| Some((index, parse_parameter::<Bytes>(request, "eth_sendRawTransaction")?.0));
-        let (indexes, transactions): (Vec<_>, Vec<_>) = iter_requests(&batch).filter_map(parse_transaction).unzip();
-        let mut results = Vec::new();
-        if !transactions.is_empty() {
-            self.client.record_transaction();
-            results = self.chain.submit_batch(transactions).await;
-            let get_code = |result: &Result<Hash>| result.as_ref().err().map(|error| error.0.code());
-            let mut codes = Vec::from_iter(results.iter().map(get_code));
-            codes.sort_unstable();
-            codes.chunk_by(PartialEq::eq).for_each(|codes| record_errors(codes[0], codes.len()));
-        }
-        let mut admissions = indexes.into_iter().zip(results).peekable();
-        let entries = batch.into_iter().enumerate().filter_map(|(index, entry)| match entry {
-            Ok(BatchEntry::Call(request)) => Some(match admissions.next_if(|admission| admission.0 == index) {
-                Some((_, result)) => Entry::Answered(create_response(request.id, result)),
-                None => match (self.check_rate(&request), StatusQuery::parse(&request)) {
-                    (Decision::Answer, Some(query)) => Entry::Status(query),
-                    (decision, _) => Entry::Call(request, decision),
-                },
-            }),
-            Ok(BatchEntry::Notification(_)) => None,
-            Err(malformed) => {
-                let (error, id) = malformed.into_parts();
-                Some(Entry::Answered(MethodResponse::error(id, error)))
-            }
-        });
-        entries.collect()
-    }
-
-    /// Returns the answer, or the refusal of an answer that is too large.
-    async fn answer_entries(
-        &self,
-        entries: Vec<Entry<'_>>,
-        start: BatchStart,
-    ) -> std::result::Result<MethodResponse, MethodResponse> {
-        let mut builder = BatchResponseBuilder::new_with_limit(self.chain.config().max_response_bytes as usize);
-        let mut reservation = self.client.memory.create_reservation();
-        let mut append_response = |response: MethodResponse| {
-            reservation.add_bytes(response.as_ref().len()).map_err(|error| MethodResponse::error(Id::Null, error.0))?;
-            builder.append(response)
-        };
-        let (mut entries, mut queries) = (entries.into_iter().peekable(), Vec::new());
-        while let Some(entry) = entries.next() {
-            match entry {
-                Entry::Answered(response) => append_response(response)?,
-                Entry::Call(mut request, decision) => {
-                    // Cheap methods and refusals never yield, and a long batch must not occupy the executor.
-                    tokio::task::consume_budget().await;
-                    request.extensions.insert(start);
-                    append_response(self.answer_call(request, decision).await)?;
+        let mut responses = Vec::with_capacity(queries.len());
+        while let Some(query) = queries.get(responses.len()) {
+            // Cheap methods and refusals never yield, and a long batch must not occupy the executor.
+            tokio::task::consume_budget().await;
+            if let Some(refusal) = budget.get_refusal() {
+                record_errors(Some(refusal.code()), 1);
+                responses.push(create_error_response(refusal));
+            } else if query.status_query.is_some() {
+                let group = queries[responses.len()..].iter().take(MAX_GROUPED_QUERIES);
+                let group = group.map_while(|query| query.status_query).collect();
+                for response in self.answer_status_queries(group).await {
+                    let response = budget.add_response(&response).map_or_else(create_error_response, |()| response);
+                    record_errors(response.as_error_code(), 1);
+                    responses.push(response);
                 }
-                Entry::Status(query) => {
-                    queries.push(query);
-                    if queries.len() == MAX_GROUPED_QUERIES || !matches!(entries.peek(), Some(Entry::Status(_))) {
-                        let responses = self.answer_status_queries(std::mem::take(&mut queries)).await;
-                        responses.into_iter().try_for_each(&mut append_response)?;
-                    }
-                }
+            } else {
+                responses.push(self.answer_call(&query.call, query.decision, budget).await);
             }
         }
-        reservation.hold_until_sent();
-        Ok(MethodResponse::from_batch(builder.finish()))
+        queries.iter().map(|query| query.index).zip(responses).collect()
     }
 
+    /// Returns the responses to at least the first of `queries`.
     async fn answer_status_queries(&self, queries: Vec<StatusQuery>) -> Vec<MethodResponse> {
-        let (start, ids) = (Instant::now(), Vec::from_iter(queries.iter().map(|query| query.id.clone())));
-        let job = |view: &View| Ok(queries.into_iter().map(|query| query.build_response(view)).collect());
+        let (start, query_count) = (Instant::now(), queries.len());
+        let job = move |view: &View| {
+            let responses = queries.into_iter().scan(0, |byte_count, query| {
+                (*byte_count < MAX_GROUP_BYTES)
+                    .then(|| query.build_response(view))
+                    .inspect(|response| *byte_count += response.as_ref().len())
+            });
+            Ok(responses.collect())
+        };
         let result = self.chain.query(job).await;
         metrics::histogram!("interlane_rpc_request_seconds", "method" => "status_group").record(start.elapsed());
-        result.unwrap_or_else(|error| {
-            record_errors(Some(error.0.code()), ids.len());
-            ids.into_iter().map(|id| create_response::<()>(id, Err(error.0.clone().into()))).collect()
-        })
+        result.unwrap_or_else(|error| (0..query_count).map(|_| create_error_response(error.0.clone())).collect())
     }
 }

@@ -1,29 +1,24 @@
 //! Backpressure, timeouts and memory accounting for one TCP connection.
 //!
-//! jsonrpsee fills a connection's buffers with answers that the peer does not read, and has no write timeout. This
-//! wrapper stops reading while a write is blocked, and closes the connection if that lasts or if it is idle.
+//! Answers that the peer does not read would fill a connection's buffers, and hyper has no write timeout. This wrapper
+//! stops reading while a write is blocked, and closes the connection if that lasts or if it is idle.
 
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::frames::FrameTracker;
 use crate::Config;
 use crate::memory::ConnectionMemory;
+use crate::quota::Permit;
 
 pub(super) struct Connection<S> {
     stream: S,
     memory: Arc<ConnectionMemory>,
-    /// Set by the request that upgrades the connection.
-    pub is_websocket: Arc<AtomicBool>,
-    frames: FrameTracker,
     write_timeout: Duration,
     /// Present while a write is blocked.
     write_deadline: Option<Pin<Box<Sleep>>>,
@@ -34,17 +29,15 @@ pub(super) struct Connection<S> {
     has_timed_out: bool,
     blocked_reader: Option<Waker>,
     /// Counts the connection until it closes, including after an upgrade to WebSocket.
-    _permit: OwnedSemaphorePermit,
+    _permit: Permit,
 }
 
 impl<S> Connection<S> {
-    pub fn new(stream: S, config: &Config, memory: Arc<ConnectionMemory>, permit: OwnedSemaphorePermit) -> Self {
+    pub fn new(stream: S, config: &Config, memory: Arc<ConnectionMemory>, permit: Permit) -> Self {
         let idle_timeout = Duration::from_millis(config.idle_timeout_ms.get());
         Self {
             stream,
-            frames: FrameTracker::new(memory.create_reservation(), config.max_request_bytes as usize),
             memory,
-            is_websocket: Arc::default(),
             write_timeout: Duration::from_millis(config.write_timeout_ms),
             write_deadline: None,
             idle_timeout,
@@ -80,13 +73,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Connection<S> {
             self.blocked_reader = Some(context.waker().clone());
             return Poll::Pending;
         }
-        let initial_length = buffer.filled().len();
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
-        if self.is_websocket.load(Ordering::Relaxed) {
-            self.frames.inspect_frames(&buffer.filled()[initial_length..])?;
-        } else {
-            self.frames.inspect_http(&buffer.filled()[initial_length..]);
-        }
         if result.is_ready() {
             self.last_transfer = Instant::now();
             return result;
@@ -131,19 +118,20 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Connection<S> {
 mod tests {
     use futures::FutureExt;
     use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
-    use tokio::sync::Semaphore;
 
     use super::*;
+    use crate::memory::tests::create_memory;
+    use crate::quota::{Quota, Resource};
 
     fn create_connection(write_timeout: Duration, idle_timeout: Duration) -> (Connection<DuplexStream>, DuplexStream) {
         let (stream, peer) = duplex(4);
-        let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+        let permit = Quota::new(Resource::Connections, 1).acquire_permit(&Arc::default()).unwrap();
         let config = Config {
             write_timeout_ms: write_timeout.as_millis() as u64,
             idle_timeout_ms: (idle_timeout.as_millis() as u64).try_into().unwrap(),
             ..Config::default()
         };
-        (Connection::new(stream, &config, crate::memory::MemoryBudget::new(0).add_connection(), permit), peer)
+        (Connection::new(stream, &config, create_memory(0), permit), peer)
     }
 
     #[tokio::test]

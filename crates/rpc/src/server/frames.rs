@@ -1,24 +1,66 @@
 //! Reserves the memory of WebSocket messages from their frame headers.
 //!
-//! soketto, which jsonrpsee reads messages with, allocates and fills a frame's declared length before the payload
+//! soketto allocates and fills a frame's declared length before the payload
 //! arrives. So counting received bytes would let a 14-byte header take `max_request_bytes`.
 
 use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
 
 use soketto::Parsing;
 use soketto::base::Codec;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::mpsc;
 
 use crate::memory::Reservation;
 
 /// Counted for each frame, so that empty messages are bounded too.
 const FRAME_OVERHEAD_BYTES: usize = 16;
 
+/// One reservation for each message that soketto returns, in order. The read buffer bounds their number.
+pub(super) type MessageReservations = mpsc::UnboundedReceiver<Reservation>;
+
+/// An upgraded connection, in the form that soketto takes.
+pub(super) struct TrackedStream<S> {
+    stream: S,
+    frames: FrameTracker,
+}
+
+impl<S> TrackedStream<S> {
+    pub fn new(stream: S, reservation: Reservation, max_message_bytes: usize) -> (Self, MessageReservations) {
+        let (frames, reservations) = FrameTracker::new(reservation, max_message_bytes);
+        (Self { stream, frames }, reservations)
+    }
+}
+
+impl<S: AsyncRead + Unpin> futures::AsyncRead for TrackedStream<S> {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, bytes: &mut [u8]) -> Poll<io::Result<usize>> {
+        let mut buffer = ReadBuf::new(bytes);
+        ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
+        Poll::Ready(self.frames.inspect_frames(buffer.filled()).map(|()| buffer.filled().len()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> futures::AsyncWrite for TrackedStream<S> {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_close(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
 /// Follows the bytes that one connection receives.
-pub(super) struct FrameTracker {
+struct FrameTracker {
+    /// That of the current message.
     reservation: Reservation,
+    complete_messages: mpsc::UnboundedSender<Reservation>,
     max_message_bytes: usize,
-    /// Whether a frame may have begun before the upgrade, which would leave the frame boundaries unknown.
-    has_early_frame: bool,
     partial_header: Vec<u8>,
     remaining_payload_bytes: usize,
     /// The declared length of the current message's frames so far.
@@ -27,29 +69,22 @@ pub(super) struct FrameTracker {
 }
 
 impl FrameTracker {
-    pub fn new(reservation: Reservation, max_message_bytes: usize) -> Self {
-        Self {
+    fn new(reservation: Reservation, max_message_bytes: usize) -> (Self, MessageReservations) {
+        let (complete_messages, reservations) = mpsc::unbounded_channel();
+        let tracker = Self {
             reservation,
+            complete_messages,
             max_message_bytes,
-            has_early_frame: false,
             partial_header: Vec::new(),
             remaining_payload_bytes: 0,
             message_bytes: 0,
             is_last_frame: false,
-        }
+        };
+        (tracker, reservations)
     }
 
-    /// Takes bytes from before the upgrade. No valid frame begins with a printable character, a tab or a line end.
-    pub fn inspect_http(&mut self, bytes: &[u8]) {
-        let can_begin_frame = |byte: &u8| matches!(byte, 0..=2 | 0x80..=0x82 | 0x88..=0x8a);
-        self.has_early_frame |= bytes.iter().fold(false, |is_found, byte| is_found | can_begin_frame(byte));
-    }
-
-    /// Takes bytes from after the upgrade. An error means that the connection must close.
-    pub fn inspect_frames(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        if self.has_early_frame {
-            return Err(io::Error::other("a WebSocket frame preceded the end of the handshake"));
-        }
+    /// An error means that the connection must close.
+    fn inspect_frames(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         while let Some(&byte) = bytes.first() {
             let payload_length = self.remaining_payload_bytes.min(bytes.len());
             self.remaining_payload_bytes -= payload_length;
@@ -59,7 +94,7 @@ impl FrameTracker {
             }
             if self.remaining_payload_bytes == 0 && std::mem::take(&mut self.is_last_frame) {
                 self.message_bytes = 0;
-                self.reservation.hold_until_answered();
+                self.complete_messages.send(self.reservation.take_bytes()).ok();
             }
         }
         Ok(())
@@ -87,7 +122,7 @@ impl FrameTracker {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::memory::MemoryBudget;
+    use crate::memory::tests::create_memory;
 
     const MEBIBYTE: usize = 1 << 20;
     const LAST_TEXT_FRAME: u8 = 0x81;
@@ -104,16 +139,16 @@ mod tests {
 
     #[test]
     fn a_message_counts_from_its_header_until_its_call_ends() {
-        let memory = MemoryBudget::new(3 * MEBIBYTE).add_connection();
-        let mut tracker = FrameTracker::new(memory.create_reservation(), 2 * MEBIBYTE);
+        let memory = create_memory(3 * MEBIBYTE);
+        let (mut tracker, mut reservations) = FrameTracker::new(memory.create_reservation(), 2 * MEBIBYTE);
         let has_capacity = || memory.create_reservation().add_bytes(2 * MEBIBYTE).is_ok();
         let header = [encode_frame(LAST_TEXT_FRAME, 5), encode_header(LAST_TEXT_FRAME, 2 * MEBIBYTE)].concat();
         header.chunks(3).for_each(|bytes| tracker.inspect_frames(bytes).unwrap());
         assert!(!has_capacity());
         tracker.inspect_frames(&vec![0; 2 * MEBIBYTE]).unwrap();
-        memory.release_message();
+        drop(reservations.try_recv().unwrap());
         assert!(!has_capacity());
-        memory.release_message();
+        drop(reservations.try_recv().unwrap());
         assert!(has_capacity());
 
         tracker.inspect_frames(&encode_frame(LAST_TEXT_FRAME, 2 * MEBIBYTE)).unwrap();
@@ -122,16 +157,10 @@ mod tests {
 
     #[test]
     fn closes_the_connection_only_if_frame_boundaries_would_be_lost() {
-        let budget = MemoryBudget::new(2 * MEBIBYTE);
-        let create_tracker = || FrameTracker::new(budget.add_connection().create_reservation(), MEBIBYTE);
-        let mut tracker = create_tracker();
-        tracker.inspect_http(b"GET / HTTP/1.1\r\n\r\n");
+        let (mut tracker, reservations) = FrameTracker::new(create_memory(2 * MEBIBYTE).create_reservation(), MEBIBYTE);
         tracker.inspect_frames(&encode_frame(LAST_TEXT_FRAME, 3 * MEBIBYTE)).unwrap();
+        assert!(reservations.is_empty());
         tracker.inspect_frames(&encode_frame(FIRST_TEXT_FRAME, MEBIBYTE)).unwrap();
         assert!(tracker.inspect_frames(&encode_frame(LAST_CONTINUATION_FRAME, 1)).is_err());
-
-        let mut tracker = create_tracker();
-        tracker.inspect_http(&[LAST_TEXT_FRAME]);
-        assert!(tracker.inspect_frames(&[]).is_err());
     }
 }

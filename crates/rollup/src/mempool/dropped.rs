@@ -1,0 +1,95 @@
+//! Remembers the transactions that left a pool without executing, so that their status can say so.
+
+use alloy_primitives::map::HashMap;
+use interlane_execution::Transaction;
+use interlane_primitives::{Address, ChainId, Hash};
+
+/// The records of one generation. Each count fills a hash table exactly, of 58 MiB and of 7 MiB.
+const GENERATION_LENGTH: usize = 7 << 17;
+const REPLACED_GENERATION_LENGTH: usize = 7 << 14;
+
+/// Why a transaction left the pool without executing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DropCause {
+    /// Its nonce gap stayed open for too long.
+    Expired,
+    /// The gapped transactions were at their limit, and its sender had the most.
+    Evicted,
+    /// It was gapped, and another transaction with its nonce arrived.
+    Replaced,
+    InsufficientFunds,
+    /// Its nonce is finalized. The pool has not seen it in that block, but may have missed the block.
+    NonceUsed,
+    /// It was forced into a finalized block, where it was invalid.
+    Skipped,
+    ChainStopped,
+}
+
+/// What remains of a dropped transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DroppedTransaction {
+    pub sender: Address,
+    pub nonce: u64,
+    pub cause: DropCause,
+    /// The transaction is in no block below this one.
+    pub first_block: u64,
+}
+
+/// Half of a hash, combined with the chain's id.
+type Key = [u64; 2];
+
+fn derive_key(chain: ChainId, hash: &Hash) -> Key {
+    let read_word = |offset: usize| u64::from_le_bytes(std::array::from_fn(|index| hash[offset + index]));
+    [read_word(0), read_word(8) ^ chain.0]
+}
+
+/// Holds at least the newest `length` records, and at most twice as many.
+struct Generations {
+    length: usize,
+    newer: HashMap<Key, DroppedTransaction>,
+    older: HashMap<Key, DroppedTransaction>,
+}
+
+impl Generations {
+    fn new(length: usize) -> Self {
+        Self { length, newer: HashMap::default(), older: HashMap::default() }
+    }
+
+    fn insert_record(&mut self, key: Key, record: DroppedTransaction) {
+        if self.newer.len() >= self.length {
+            std::mem::swap(&mut self.newer, &mut self.older);
+            self.newer.clear();
+        }
+        self.newer.insert(key, record);
+    }
+
+    fn find_record(&self, key: &Key) -> Option<DroppedTransaction> {
+        self.newer.get(key).or_else(|| self.older.get(key)).copied()
+    }
+}
+
+/// The newest drops of all chains of the process.
+pub(crate) struct DropLog {
+    /// A sender can replace its own transaction for free, which must not displace the other records.
+    replaced: Generations,
+    others: Generations,
+}
+
+impl Default for DropLog {
+    fn default() -> Self {
+        Self { replaced: Generations::new(REPLACED_GENERATION_LENGTH), others: Generations::new(GENERATION_LENGTH) }
+    }
+}
+
+impl DropLog {
+    pub fn record_drop(&mut self, transaction: &Transaction, cause: DropCause, first_block: u64) {
+        let Transaction { chain, ref hash, sender, nonce, .. } = *transaction;
+        let records = if cause == DropCause::Replaced { &mut self.replaced } else { &mut self.others };
+        records.insert_record(derive_key(chain, hash), DroppedTransaction { sender, nonce, cause, first_block });
+    }
+
+    pub fn find_drop(&self, chain: ChainId, hash: &Hash) -> Option<DroppedTransaction> {
+        let key = derive_key(chain, hash);
+        self.others.find_record(&key).or_else(|| self.replaced.find_record(&key))
+    }
+}

@@ -1,0 +1,79 @@
+//! Whose message a method is answering, so that its resources count against that client.
+
+use std::sync::Arc;
+
+use jsonrpsee::Extensions;
+use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
+
+use crate::chain::ThreadPermits;
+use crate::error::Result;
+use crate::memory::{ConnectionMemory, Reservation};
+use crate::quota::{Permit, Quota};
+
+tokio::task_local! {
+    /// The generated method traits have no parameter that could carry it.
+    static CURRENT: Arc<Caller>;
+}
+
+/// The context of one request or batch.
+pub(crate) struct Caller {
+    /// The entries of a batch share their timeouts, which start here.
+    pub received_at: Instant,
+    pub memory: Arc<ConnectionMemory>,
+    /// Those of the client on this chain. Its further jobs queue behind its own, and not before other clients'.
+    pub threads: Arc<ThreadPermits>,
+    /// One of the concurrent calls of a WebSocket connection.
+    call_permit: Mutex<Option<OwnedSemaphorePermit>>,
+    /// The estimated size of the answer that is being built.
+    answer: Mutex<Reservation>,
+}
+
+impl Caller {
+    pub fn new(
+        memory: Arc<ConnectionMemory>,
+        threads: Arc<ThreadPermits>,
+        call_permit: Option<OwnedSemaphorePermit>,
+    ) -> Arc<Self> {
+        let (answer, call_permit) = (Mutex::new(memory.create_reservation()), Mutex::new(call_permit));
+        Arc::new(Self { received_at: Instant::now(), memory, threads, call_permit, answer })
+    }
+
+    /// Returns the caller of the running method. A job on another thread has none.
+    pub fn get_current() -> Arc<Self> {
+        Self::find_current().expect("every method runs inside `Caller::run_call`")
+    }
+
+    pub fn find_current() -> Option<Arc<Self>> {
+        CURRENT.try_with(Arc::clone).ok()
+    }
+
+    /// Returns the caller of a subscription, which jsonrpsee runs in a task of its own.
+    pub fn from_extensions(extensions: &Extensions) -> Arc<Self> {
+        extensions.get().cloned().expect("the session adds the caller to each subscription")
+    }
+
+    /// Runs `call` with this as the current caller.
+    pub fn run_call<F: Future>(self: Arc<Self>, call: F) -> impl Future<Output = F::Output> {
+        CURRENT.scope(self, call)
+    }
+
+    pub fn acquire_permit(&self, quota: &Arc<Quota>) -> Result<Permit> {
+        quota.acquire_permit(self.memory.client_usage())
+    }
+
+    /// Lets the connection read another message. A call that only waits has a quota of its own.
+    pub fn release_call_permit(&self) {
+        self.call_permit.lock().take();
+    }
+
+    /// Reserves `byte_count` bytes for an answer before it is built, until [`Self::release_answer`].
+    pub fn reserve_answer(&self, byte_count: usize) -> Result<()> {
+        self.answer.lock().add_bytes(byte_count)
+    }
+
+    pub fn release_answer(&self) {
+        self.answer.lock().clear();
+    }
+}

@@ -1,0 +1,192 @@
+//! Sends transactions.
+//!
+//! A wallet that reads an error as a refusal signs the payment again. So a transaction that the node has admitted, now
+//! or earlier, gets only its hash, its receipt or [`RpcError::describe_unconfirmed`] (`journal/transaction-outcomes.md`).
+
+use std::time::Duration;
+
+use alloy_primitives::{U64, keccak256};
+use alloy_rpc_types_eth::TransactionReceipt;
+use interlane_api::ErrorCode;
+use interlane_primitives::{Address, Bytes, Hash};
+use interlane_rollup::{AdmissionError, ChainHandle};
+use tokio::time::{Instant, timeout};
+
+use crate::caller::Caller;
+use crate::chain::Chain;
+use crate::error::{Result, RpcError};
+use crate::view::View;
+
+/// Concurrent calls of one sender arrive in any order. So a nonce gap is refused only once the sender's next nonce has
+/// not advanced for this long.
+const NONCE_GAP_TIMEOUT: Duration = Duration::from_secs(1);
+/// How soon a gap is seen closed by anything other than `eth_sendRawTransactionSync`.
+const NONCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+type AdmissionResult = std::result::Result<Hash, AdmissionError>;
+
+/// Returns the timeout that `argument` asks for. EIP-7966 replaces an invalid one by the default.
+pub(super) fn parse_timeout(argument: Option<serde_json::Value>, default_ms: u64) -> Duration {
+    let timeout_ms = argument.and_then(|argument| serde_json::from_value::<U64>(argument).ok()).map(|value| value.to());
+    Duration::from_millis(timeout_ms.filter(|timeout_ms| (1..=default_ms).contains(timeout_ms)).unwrap_or(default_ms))
+}
+
+fn describe_interruption(hash: Hash) -> RpcError {
+    RpcError::describe_unconfirmed(hash, "may have been sent for ordering before the chain stopped on this node")
+}
+
+/// Returns the hash if the transaction that `refusal` denies a used nonce has itself used that nonce.
+fn review_used_nonce(view: &View, hash: Hash, refusal: &RpcError) -> Result<Hash> {
+    if view.find_pending_receipt(hash).is_some() {
+        return Ok(hash);
+    }
+    match (view.find_receipt(hash), view.history.get_earliest_number()) {
+        (Ok(Some(_)), _) => Ok(hash),
+        (Ok(None), 1) => Err(refusal.clone()),
+        (Ok(None), earliest) => Err(refusal.append_message(format_args!(
+            "; this node lacks the blocks below {earliest}, in which this same transaction may have executed"
+        ))),
+        (Err(error), _) => Err(describe_unchecked_nonce(hash, &error)),
+    }
+}
+
+fn describe_unchecked_nonce(hash: Hash, cause: &RpcError) -> RpcError {
+    RpcError::describe_unconfirmed(hash, format_args!("may have executed: its nonce is used ({cause})"))
+}
+
+impl Chain {
+    /// Answers `eth_sendRawTransaction`, at admission.
+    pub(super) async fn submit_transaction(&self, transaction: Bytes) -> Result<Hash> {
+        let handle = self.get_handle()?;
+        let result = handle.submit_transactions(vec![transaction.clone()]).await.remove(0);
+        self.review_results(&handle, &[transaction], vec![result]).await.remove(0)
+    }
+
+    /// Returns one result for each of `transactions`, once they are executed speculatively.
+    ///
+    /// A sender of batches has many nonces in flight. If an answered one were lost with this node, all later ones would
+    /// wait for the sender's timeout (`journal/catching-up-under-load.md`).
+    pub async fn submit_batch(&self, transactions: Vec<Bytes>) -> Vec<Result<Hash>> {
+        let handle = match self.get_handle() {
+            Ok(handle) => handle,
+            Err(error) => return vec![Err(error); transactions.len()],
+        };
+        let mut results = handle.submit_transactions(transactions.clone()).await;
+        handle.wait_for_execution(&mut results).await;
+        self.review_results(&handle, &transactions, results).await
+    }
+
+    /// Replaces each refusal of a transaction that this node has admitted or executed.
+    async fn review_results(
+        &self,
+        handle: &ChainHandle,
+        transactions: &[Bytes],
+        results: Vec<AdmissionResult>,
+    ) -> Vec<Result<Hash>> {
+        let mut used_nonces = Vec::new();
+        let review_result = |(index, (transaction, result)): (usize, (&Bytes, AdmissionResult))| {
+            let error = match result {
+                Ok(hash) => return Ok(hash),
+                Err(error @ AdmissionError::Invalid(_)) => return Err(error.into()),
+                Err(error) => error,
+            };
+            let hash = keccak256(transaction);
+            match error {
+                AdmissionError::Interrupted => return Err(describe_interruption(hash)),
+                _ if handle.get_pool_transaction(&hash).is_some() => return Ok(hash),
+                AdmissionError::NonceTooLow { .. } | AdmissionError::NonceUsedSpeculatively(_) => {
+                    used_nonces.push((index, hash, RpcError::from(error.clone())));
+                }
+                _ => {}
+            }
+            Err(error.into())
+        };
+        let mut results = Vec::from_iter(transactions.iter().zip(results).enumerate().map(review_result));
+        if used_nonces.is_empty() {
+            return results;
+        }
+        let refusals = used_nonces.clone();
+        let review_all = move |view: &View| {
+            Ok(Vec::from_iter(refusals.iter().map(|(_, hash, refusal)| review_used_nonce(view, *hash, refusal))))
+        };
+        let reviews = self.query(review_all).await;
+        for (position, (index, hash, _)) in used_nonces.into_iter().enumerate() {
+            results[index] = match &reviews {
+                Ok(reviews) => reviews[position].clone(),
+                Err(error) => Err(describe_unchecked_nonce(hash, error)),
+            };
+        }
+        results
+    }
+
+    /// Answers `eth_sendRawTransactionSync`.
+    pub(super) async fn submit_and_wait(&self, transaction: Bytes, timeout: Duration) -> Result<TransactionReceipt> {
+        let (caller, hash) = (Caller::get_current(), keccak256(&transaction));
+        let describe_refusal = |error: RpcError| match ErrorCode::from_code(error.0.code()) {
+            Some(ErrorCode::NotReady | ErrorCode::Overloaded) => {
+                RpcError::new(ErrorCode::TransactionNotAdmitted, error).with_data(&hash)
+            }
+            _ => error,
+        };
+        let handle = self.get_handle().map_err(describe_refusal)?;
+        let _permit = self.reserve_waiting_call().map_err(|error| match handle.get_pool_transaction(&hash) {
+            Some(_) => RpcError::describe_unconfirmed(hash, format_args!("is in the pool ({error})")),
+            None => describe_refusal(error),
+        })?;
+        caller.release_call_permit();
+        let deadline = caller.received_at + timeout;
+        self.admit_without_gap(&handle, transaction, deadline).await.map_err(describe_refusal)?;
+        self.wait_for_receipt(hash, deadline).await.ok().flatten().ok_or_else(|| {
+            RpcError::describe_unconfirmed(hash, format_args!("was admitted, but was not finalized within {timeout:?}"))
+        })
+    }
+
+    async fn admit_without_gap(&self, handle: &ChainHandle, transaction: Bytes, deadline: Instant) -> Result<()> {
+        let mut result = handle.submit_next_transaction(transaction.clone()).await;
+        if let Err(AdmissionError::NonceGap { sender, actual, .. }) = result {
+            self.wait_for_nonce(handle, sender, actual, deadline).await;
+            result = handle.submit_next_transaction(transaction.clone()).await;
+        }
+        let hash = self.review_results(handle, &[transaction], vec![result]).await.remove(0)?;
+        if let Some(pooled) = handle.get_pool_transaction(&hash) {
+            self.nonce_waiters().wake((pooled.sender, pooled.nonce.saturating_add(1)), || ());
+        }
+        Ok(())
+    }
+
+    /// Waits until `nonce` is the next one of `sender`, for as long as that advances.
+    async fn wait_for_nonce(&self, handle: &ChainHandle, sender: Address, nonce: u64, deadline: Instant) {
+        let waiter = self.nonce_waiters().register((sender, nonce));
+        let (mut known_nonce, mut advanced_at) = (0, Instant::now());
+        while let Ok(next_nonce) = handle.get_pending_nonce(sender)
+            && next_nonce < nonce
+        {
+            if next_nonce > known_nonce {
+                (known_nonce, advanced_at) = (next_nonce, Instant::now());
+            }
+            let remaining = deadline.min(advanced_at + NONCE_GAP_TIMEOUT).saturating_duration_since(Instant::now());
+            if remaining.is_zero() || timeout(remaining.min(NONCE_POLL_INTERVAL), waiter.wait()).await.is_ok() {
+                return;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn an_invalid_timeout_becomes_the_default() {
+        for argument in
+            [json!(0), json!(-1), json!(1.5), json!(60_001), json!(1e30), json!("soon"), json!(null), json!([])]
+        {
+            assert_eq!(parse_timeout(Some(argument.clone()), 60_000), Duration::from_secs(60), "{argument}");
+        }
+        for argument in [json!(250), json!("0xfa")] {
+            assert_eq!(parse_timeout(Some(argument), 60_000), Duration::from_millis(250));
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Limits that all clients share, and that no single client can exhaust for the others.
+//!
+//! One client may fill a limit, because a reverse proxy is one client. A further quarter of the limit is then still
+//! available to each client that holds at most 1/64 of it. See `journal/rpc-isolation.md`.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use interlane_api::ErrorCode;
+
+use crate::error::{Result, RpcError};
+
+const RESERVE_DIVISOR: usize = 4;
+const SHARE_DIVISOR: usize = 64;
+
+/// What a [`Quota`] counts.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Resource {
+    Connections,
+    BufferedBytes,
+    WaitingCalls,
+    Subscriptions,
+    OutcomeStreams,
+    Filters,
+    Queries,
+}
+
+/// What one client holds of each [`Resource`], over all chains.
+#[derive(Default)]
+pub(crate) struct Usage([AtomicUsize; Resource::Queries as usize + 1]);
+
+pub(crate) struct Quota {
+    resource: Resource,
+    limit: usize,
+    used: AtomicUsize,
+}
+
+impl Quota {
+    pub fn new(resource: Resource, limit: usize) -> Arc<Self> {
+        Arc::new(Self { resource, limit, used: 0.into() })
+    }
+
+    fn is_within_limit(&self, usage: &Usage, used: usize, amount: usize) -> bool {
+        let held = usage.0[self.resource as usize].load(Ordering::Relaxed);
+        let is_within_share = held + amount <= self.limit.div_ceil(SHARE_DIVISOR);
+        let reserve = if is_within_share { self.limit / RESERVE_DIVISOR } else { 0 };
+        used + amount <= self.limit.saturating_add(reserve)
+    }
+
+    /// Returns whether [`Self::try_add`] would succeed.
+    pub fn has_capacity(&self, usage: &Usage, amount: usize) -> bool {
+        self.is_within_limit(usage, self.used.load(Ordering::Relaxed), amount)
+    }
+
+    /// Counts `amount` for the client with `usage`, unless that exceeds the limit.
+    pub fn try_add(&self, usage: &Usage, amount: usize) -> Result<()> {
+        let add = |used: usize| self.is_within_limit(usage, used, amount).then(|| used + amount);
+        self.used.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).map_err(|_| self.describe_refusal())?;
+        usage.0[self.resource as usize].fetch_add(amount, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Counts `amount`, even beyond the limit.
+    pub fn add(&self, usage: &Usage, amount: usize) {
+        self.used.fetch_add(amount, Ordering::Relaxed);
+        usage.0[self.resource as usize].fetch_add(amount, Ordering::Relaxed);
+    }
+
+    pub fn subtract(&self, usage: &Usage, amount: usize) {
+        self.used.fetch_sub(amount, Ordering::Relaxed);
+        usage.0[self.resource as usize].fetch_sub(amount, Ordering::Relaxed);
+    }
+
+    /// Counts one unit until the permit is dropped.
+    pub fn acquire_permit(self: &Arc<Self>, usage: &Arc<Usage>) -> Result<Permit> {
+        self.try_add(usage, 1)?;
+        Ok(Permit { quota: self.clone(), usage: usage.clone() })
+    }
+
+    fn describe_refusal(&self) -> RpcError {
+        let limit = self.limit;
+        let cause = match self.resource {
+            Resource::Connections => format!("the node already has max_connections = {limit} connections"),
+            Resource::BufferedBytes => format!("requests and answers exceed max_buffered_bytes = {limit}"),
+            Resource::WaitingCalls => format!("max_waiting_calls = {limit} calls are waiting for a receipt"),
+            Resource::Subscriptions => format!("the chain already has {limit} subscriptions"),
+            Resource::OutcomeStreams => format!("the chain already has {limit} streams of all transactions"),
+            Resource::Filters => format!("the chain already has {limit} filters"),
+            Resource::Queries => format!("{limit} queries are waiting"),
+        };
+        RpcError::new(ErrorCode::Overloaded, format!("overloaded, retry later: {cause}"))
+    }
+}
+
+/// One unit of a [`Quota`].
+pub(crate) struct Permit {
+    quota: Arc<Quota>,
+    usage: Arc<Usage>,
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.quota.subtract(&self.usage, 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn acquire_all_permits(quota: &Arc<Quota>) -> Vec<Permit> {
+        let usage = Arc::default();
+        std::iter::from_fn(|| quota.acquire_permit(&usage).ok()).collect()
+    }
+
+    #[test]
+    fn a_client_that_fills_the_limit_leaves_other_clients_their_share() {
+        let quota = Quota::new(Resource::Connections, 4096);
+        let permits: Vec<_> = (0..18).map(|_| acquire_all_permits(&quota)).collect();
+        let counts: Vec<_> = permits.iter().map(Vec::len).collect();
+        assert_eq!(counts, [&[4096][..], &[64; 16], &[0]].concat());
+        drop(permits);
+        assert_eq!(acquire_all_permits(&quota).len(), 4096);
+    }
+}

@@ -1,0 +1,74 @@
+//! Routes each request to the chain in its path.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use hyper::StatusCode;
+use interlane_api::{ErrorCode, InterlaneApiServer};
+use interlane_primitives::ChainId;
+use jsonrpsee::core::server::Methods;
+use parking_lot::RwLock;
+use soketto::handshake::http::is_upgrade_request;
+
+use super::http::{self, HttpRequest, HttpResponse};
+use super::session::{Peer, Session};
+use super::websocket;
+use crate::chain::{Chain, Node};
+use crate::error::{Result, RpcError};
+use crate::eth::EthApiServer;
+
+pub(super) struct Router {
+    pub node: Arc<Node>,
+    /// Filled by each chain's first request.
+    routes: RwLock<HashMap<ChainId, (Chain, Methods)>>,
+}
+
+impl Router {
+    pub fn new(node: Node) -> Self {
+        Self { node: Arc::new(node), routes: RwLock::default() }
+    }
+
+    pub fn list_chains(&self) -> Vec<Chain> {
+        self.routes.read().values().map(|(chain, _)| chain.clone()).collect()
+    }
+
+    pub async fn route_request(&self, peer: Peer, request: HttpRequest) -> HttpResponse {
+        let session = match self.find_route(request.uri().path().trim_matches('/')) {
+            Ok((chain, methods)) => Session::new(peer, chain, methods),
+            Err(error) => return http::create_refusal(StatusCode::NOT_FOUND, error),
+        };
+        if is_upgrade_request(&request) {
+            websocket::upgrade_connection(session, request)
+        } else {
+            http::answer_request(session, request).await
+        }
+    }
+
+    /// Returns the route of the chain with the id or name `path`. An empty path selects a node's only chain.
+    fn find_route(&self, path: &str) -> Result<(Chain, Methods)> {
+        let chain_id = match path.parse() {
+            Ok(id) => Some(ChainId(id)),
+            Err(_) if path.is_empty() => <[_; 1]>::try_from(self.node.list_chain_ids()).ok().map(|[id]| id),
+            Err(_) => {
+                let registry = self.node.get_registry();
+                registry.chains.iter().find(|chain| chain.name.eq_ignore_ascii_case(path)).map(|chain| chain.id)
+            }
+        };
+        let Some(chain_id) = chain_id.filter(|&id| self.node.get_chain_handle(id).is_ok()) else {
+            let paths: Vec<_> = self.node.list_chain_ids().iter().map(|id| format!("/{id}")).collect();
+            let message = format!("this node has no chain at the URL's path; its chains are at [{}]", paths.join(", "));
+            return Err(RpcError::new(ErrorCode::NotReady, message));
+        };
+        if let Some(route) = self.routes.read().get(&chain_id) {
+            return Ok(route.clone());
+        }
+        let create_route = || {
+            let chain = Chain::new(self.node.clone(), chain_id);
+            self.node.runtime.spawn(chain.clone().wake_receipt_waiters());
+            let mut module = EthApiServer::into_rpc(chain.clone());
+            module.merge(InterlaneApiServer::into_rpc(chain.clone())).expect("the namespaces share no method name");
+            (chain, module.into())
+        };
+        Ok(self.routes.write().entry(chain_id).or_insert_with(create_route).clone())
+    }
+}

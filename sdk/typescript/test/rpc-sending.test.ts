@@ -1,0 +1,121 @@
+/** What a sender is told once its transaction is admitted, on a devnet whose query queue is short. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { join } from "node:path";
+import { test } from "node:test";
+import { keccak256, numberToHex, zeroHash } from "viem";
+import { privateKeyToAccount } from "viem/accounts";
+import WebSocket from "ws";
+import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
+import { assertError, createRequest, getResult, postJson } from "./support/rpc.js";
+
+const settingsPath = join(repositoryRoot, "sdk/typescript/test/support/short-query-queue.toml");
+const { network, signalRole } = await startDevnet("--settings", settingsPath);
+const [rollup] = network.rollups;
+const [url] = rollup.rpcUrls;
+const call = getResult.bind(null, url);
+
+function signPayment(accountIndex: number, nonce: number, value = 1n, chainId = rollup.chainId) {
+  const account = privateKeyToAccount(network.accounts[accountIndex].privateKey);
+  return account.signTransaction({ chainId, nonce, value, to: account.address, gas: 21_000n, maxFeePerGas: 1n });
+}
+
+test("concurrent synchronous sends each get their receipt, in whatever order their nonces arrive", async (context) => {
+  const transactions = await Promise.all(Array.from({ length: 600 }, (_, index) => signPayment(index % 2, index >> 1)));
+  const [socket, replies] = [new WebSocket(url.replace(/^http/, "ws")), [] as any[]];
+  context.after(() => socket.terminate());
+  await once(
+    socket.on("message", (data) => replies.push(JSON.parse(String(data)))),
+    "open",
+  );
+  for (const id of [...transactions.keys()].map((index) => index ^ 6)) {
+    socket.send(JSON.stringify(createRequest("eth_sendRawTransactionSync", [transactions[id]], id)));
+  }
+  await waitUntil("every reply", () => replies.length === transactions.length);
+  for (const { id, result, error } of replies)
+    assert.equal(result?.transactionHash ?? error, keccak256(transactions[id]));
+});
+
+test("the synchronous sends of a batch wait together", async () => {
+  const transactions = await Promise.all([2, 1, 0].map((nonce) => signPayment(2, nonce)));
+  const requests = transactions.map((transaction, id) =>
+    createRequest("eth_sendRawTransactionSync", [transaction], id),
+  );
+  assert.deepEqual(
+    (await postJson(url, requests)).map(({ result, error }: any) => result?.transactionHash ?? error),
+    transactions.map((transaction) => keccak256(transaction)),
+  );
+});
+
+test("a synchronous send behind a nonce gap is not pooled, and an invalid timeout is the default", async () => {
+  const gapped = await signPayment(3, 4);
+  assert.equal((await assertError(url, 6, /nonce gap/, "eth_sendRawTransactionSync", gapped)).data, "0x0");
+  assert.equal(await call("eth_getTransactionByHash", keccak256(gapped)), null);
+  for (const [nonce, timeout] of [0, -1, "soon", 2 ** 70].entries()) {
+    assert.equal((await call("eth_sendRawTransactionSync", await signPayment(3, nonce), timeout)).status, "0x1");
+  }
+  const address = network.accounts[3].address;
+  assert.equal(await call("eth_getTransactionCount", address, "pending"), numberToHex(4));
+});
+
+test("bytes that have executed get their hash or receipt again, and only other bytes are refused", async () => {
+  const transaction = await signPayment(4, 0);
+  const receipt = await call("eth_sendRawTransactionSync", transaction);
+  for (const nodeUrl of rollup.rpcUrls) {
+    await waitUntil("the receipt", () => getResult(nodeUrl, "eth_getTransactionReceipt", receipt.transactionHash));
+    assert.equal(await getResult(nodeUrl, "eth_sendRawTransaction", transaction), receipt.transactionHash);
+    assert.deepEqual(await getResult(nodeUrl, "eth_sendRawTransactionSync", transaction), receipt);
+  }
+  const batch = [transaction, await signPayment(4, 0, 2n)].map((raw) => createRequest("eth_sendRawTransaction", [raw]));
+  assert.deepEqual(
+    (await postJson(url, batch)).map(({ result, error }: any) => result ?? error.code),
+    [receipt.transactionHash, -32021],
+  );
+});
+
+for (const { name, chainId, rpcUrls } of [rollup, network.base]) {
+  test(`a transaction that leaves the pool of ${name} is reported as dropped`, async () => {
+    const send = async (nonce: number, value: bigint) =>
+      getResult(rpcUrls[0], "eth_sendRawTransaction", await signPayment(5, nonce, value, chainId));
+    const getStatus = (hash: string) => getResult(rpcUrls[0], "interlane_getTransactionStatus", hash);
+    const replacedHash = await send(1, 1n);
+    const queued = await getStatus(replacedHash);
+    assert.deepEqual(
+      [queued.status, queued.nonce, queued.message],
+      ["queued", 1, "it waits for nonce 0 of its sender"],
+    );
+
+    const hash = await send(1, 2n);
+    const dropped = await getStatus(replacedHash);
+    assert.deepEqual([dropped.status, dropped.reason], ["dropped", "replaced"]);
+    const error = await assertError(rpcUrls[0], -32003, /dropped/, "interlane_getMessagesByTransaction", replacedHash);
+    assert.deepEqual(error.data, dropped);
+
+    await send(0, 1n);
+    await waitUntil("the execution", async () => (await getStatus(hash)).status === "executed");
+    assert.equal((await getStatus(replacedHash)).reason, "nonceUsed");
+    assert.equal(await getStatus(zeroHash), null);
+  });
+}
+
+test("a synchronous send outlasts a halt of the base layer, which refuses only new transactions", async () => {
+  const [first, second, third] = await Promise.all([0, 1, 2].map((nonce) => signPayment(6, nonce)));
+  // `second` waits behind a gap, so it is admitted before the halt and cannot be finalized before it.
+  const hash = await call("eth_sendRawTransaction", second);
+  const reply = postJson(url, createRequest("eth_sendRawTransactionSync", [second]));
+  signalRole("base", "SIGSTOP");
+  try {
+    await waitUntil("an unready node", async () => !(await call("interlane_getNodeStatus")).isReady);
+    assert.equal(await call("eth_sendRawTransaction", second), hash);
+    assert.equal((await assertError(url, 4, /not finalized/, "eth_sendRawTransactionSync", second, 50)).data, hash);
+    assert.equal((await assertError(url, 5, /base block/, "eth_sendRawTransactionSync", third)).data, keccak256(third));
+  } finally {
+    signalRole("base", "SIGCONT");
+  }
+  await waitUntil(
+    "the admission",
+    async () => (await postJson(url, createRequest("eth_sendRawTransaction", [first]))).result,
+  );
+  assert.equal((await reply).result?.transactionHash, hash);
+});
