@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use interlane_api::{InterlaneApiClient, MessageStatus};
-use interlane_client::{ChannelSummary, Client, ClientError};
+use interlane_client::{ChannelSummary, Client, ClientError, Partial};
 use interlane_primitives::ChainId;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -48,13 +48,19 @@ pub(crate) struct ChannelSampler {
 impl ChannelSampler {
     pub async fn take_sample(&self, explorer: &Explorer) -> Result<(), ClientError> {
         let (client, time) = (&explorer.client, Instant::now());
-        let summaries = client.list_channels().await?;
+        let Partial { value: summaries, mut failures } = client.list_available_channels().await;
+        if explorer.list_chains().iter().all(|chain| failures.contains_key(chain)) {
+            return failures.pop_first().map_or(Ok(()), |(_, error)| Err(error));
+        }
+        let omitted_chains: Vec<_> = failures.into_keys().collect();
         let mut rows: Vec<_> =
             summaries.into_iter().map(|summary| ChannelRow { summary, oldest_timestamp_ms: None }).collect();
         let count_open = |row: &ChannelRow| row.summary.backlog.saturating_add(row.summary.return_backlog);
         rows.sort_by_key(|row| Reverse((count_open(row), row.summary.sent)));
 
-        let previous = self.previous.lock().take();
+        // A channel that reappears would count all its messages as new.
+        let is_comparable = explorer.overview.lock().omitted_chains == omitted_chains;
+        let previous = self.previous.lock().take().filter(|_| is_comparable);
         if let Some((previous_time, previous_rows)) = previous {
             let (consumed_count, sampled) = draw_consumed_messages(&rows, &previous_rows);
             let latencies = join_all(sampled.into_iter().map(|(key, nonce)| fetch_latency_ms(client, key, nonce)));
@@ -73,7 +79,7 @@ impl ChannelSampler {
         let mut overview = explorer.overview.lock();
         overview.backlog = rows.iter().map(count_open).fold(0, u64::saturating_add);
         rows.truncate(MAX_LISTED_CHANNELS);
-        overview.channels = rows;
+        (overview.channels, overview.omitted_chains) = (rows, omitted_chains);
         Ok(())
     }
 }

@@ -65,6 +65,12 @@ impl Explorer {
                 Err(error) => result.record_failure(chain, &error),
             }
         }
+        if result.is_empty() {
+            let (transaction, unlisted_chains) =
+                tokio::join!(self.client.find_transaction(hash), self.list_unlisted_chains());
+            result.unresolved_chain = transaction.ok().flatten().map(|transaction| transaction.chain);
+            result.unavailable_chains.extend(unlisted_chains);
+        }
         result
     }
 

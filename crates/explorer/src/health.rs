@@ -9,7 +9,7 @@ use futures::future::join_all;
 use hyper_util::client::legacy::{Client, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
 use interlane_api::{InterlaneApiClient, NetworkFile, NodeEntry, NodeStatus};
-use interlane_client::ClientError;
+use interlane_client::{ClientError, EndpointUrl};
 use interlane_primitives::{ChainId, NetworkId};
 use jsonrpsee::http_client::HttpClient;
 use parking_lot::Mutex;
@@ -74,10 +74,12 @@ impl HealthSampler {
         let mut endpoints = BTreeMap::<_, Vec<_>>::new();
         let network_id = network.genesis.compute_network_id();
         for (chain, url) in network.iter_chains().flat_map(|chain| chain.rpc_urls.iter().map(move |url| (chain, url))) {
-            let client = HttpClient::builder().request_timeout(REQUEST_TIMEOUT).build(url).map_err(io::Error::other)?;
+            let url = EndpointUrl::parse(url).map_err(io::Error::other)?;
+            let client = url.connect_http(REQUEST_TIMEOUT).map_err(io::Error::other)?;
+            let address = url.to_string().rsplit('/').next().unwrap_or_default().to_owned();
             let endpoint =
                 Endpoint { client, identity: (network_id, chain.chain_id), previous_count: Mutex::default() };
-            endpoints.entry(extract_host(url).to_owned()).or_default().push(endpoint);
+            endpoints.entry(address).or_default().push(endpoint);
         }
         Ok(Self {
             endpoints,
@@ -151,12 +153,6 @@ pub(crate) fn select_median<T>(items: impl IntoIterator<Item = T>, get_key: impl
     items.into_iter().nth(index)
 }
 
-/// Returns the `host:port` of `url`, without its credentials.
-fn extract_host(url: &str) -> &str {
-    let location = url.rsplit_once('@').or(url.split_once("://")).map_or(url, |(_, location)| location);
-    location.split(['/', '?']).next().unwrap_or_default()
-}
-
 /// Asks one node about each of its chains, and stops early if it does not answer.
 async fn fetch_statuses(endpoints: &[Endpoint]) -> Vec<Result<(NodeStatus, Option<f64>), String>> {
     let mut results = Vec::new();
@@ -167,15 +163,4 @@ async fn fetch_statuses(endpoints: &[Endpoint]) -> Vec<Result<(NodeStatus, Optio
         }
     }
     results
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn names_a_node_without_its_credentials() {
-        assert_eq!(extract_host("https://reader:pass%40word@host:8545/42001"), "host:8545");
-        assert_eq!(extract_host("http://host?key=secret"), "host");
-    }
 }

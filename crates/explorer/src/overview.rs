@@ -62,6 +62,8 @@ pub(crate) struct Overview {
     events: VecDeque<Event>,
     pub nodes: Vec<NodeRow>,
     pub channels: Vec<ChannelRow>,
+    /// The chains whose channels are missing, because they do not answer or the network file lacks them.
+    pub omitted_chains: Vec<ChainId>,
     pub backlog: u64,
     supply: Vec<SupplyRow>,
     /// Times by the explorer's clock with values, oldest first.

@@ -52,6 +52,8 @@ pub(crate) struct SearchRequest {
 pub(crate) struct SearchResult {
     pub messages: Vec<TrackedMessage>,
     pub transaction: Option<TransactionSummary>,
+    /// The chain of a signed transaction that a node has, and whose result is not proved.
+    pub unresolved_chain: Option<ChainId>,
     pub wallet: Option<WalletSummary>,
     /// The chains that gave no usable answer, and may have what is missing.
     pub unavailable_chains: BTreeSet<ChainId>,
@@ -68,16 +70,26 @@ impl SearchResult {
         if is_pruned { &mut self.pruned_chains } else { &mut self.unavailable_chains }.insert(chain);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty() && self.transaction.is_none()
+    }
+
     /// Returns whether every chain has answered, from its whole history, that it has nothing.
     fn is_absent(&self) -> bool {
         let is_exhaustive = self.unavailable_chains.is_empty() && self.pruned_chains.is_empty();
-        is_exhaustive && self.messages.is_empty() && self.transaction.is_none() && self.wallet.is_none()
+        is_exhaustive && self.is_empty() && self.unresolved_chain.is_none() && self.wallet.is_none()
     }
 }
 
 impl Explorer {
     pub(crate) fn list_chains(&self) -> Vec<ChainId> {
         self.client.network().iter_chains().map(|chain| chain.chain_id).collect()
+    }
+
+    /// Returns the registered chains that the network file lacks, as far as the base layer answers.
+    pub(crate) async fn list_unlisted_chains(&self) -> Vec<ChainId> {
+        let chains = self.client.fetch_registry().await.map(|registry| registry.chains).unwrap_or_default();
+        chains.iter().map(|chain| chain.id).filter(|&id| self.client.network().find_chain(id).is_none()).collect()
     }
 
     /// Returns the answers of several endpoints of `chain`, because one alone can omit or invent something.

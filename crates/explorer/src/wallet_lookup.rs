@@ -8,7 +8,7 @@ use alloy_primitives::U64;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
 use interlane_api::{InterlaneApiClient, MessagePage, MessageStatus, PageRequest};
-use interlane_client::{ChannelSummary, ClientError};
+use interlane_client::{ChannelSummary, ClientError, Partial};
 use interlane_primitives::{Address, ChainId, QueueEntries, QueueId, QueueKind};
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
@@ -24,7 +24,7 @@ const MAX_PAGE_SIZE: usize = 100;
 /// A recipient is indexed only on delivery. Before that, this many channels' backlogs are read up to this length.
 const MAX_SCANNED_CHANNELS: usize = 16;
 const MAX_SCANNED_MESSAGES: u64 = 256;
-const SCAN_TIMEOUT: Duration = Duration::from_secs(3);
+const SCAN_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
@@ -88,16 +88,18 @@ impl Explorer {
     pub(crate) async fn find_wallet(&self, wallet: Address, limit: usize, next_limit: usize) -> SearchResult {
         // The backlogs are read first, so that a message that is delivered meanwhile is found in either place.
         let scan = timeout(SCAN_TIMEOUT, self.scan_backlogs(wallet)).await;
-        let (mut keys, is_backlog_scanned) = scan.ok().flatten().unwrap_or_default();
+        let (mut keys, is_backlog_scanned) = scan.unwrap_or_default();
         keys.truncate(limit);
         let fetch_reports = |chain| {
             let reports = self.collect_answers(chain, move |rpc| fetch_report(rpc, wallet, limit));
             reports.map(move |reports| (chain, reports)).boxed()
         };
         let requests: Vec<_> = self.list_chains().into_iter().map(fetch_reports).collect();
-        let answers: Vec<_> = stream::iter(requests).buffer_unordered(MAX_CONCURRENT_LOOKUPS).collect().await;
+        let answers = stream::iter(requests).buffer_unordered(MAX_CONCURRENT_LOOKUPS).collect::<Vec<_>>();
+        let (answers, unlisted_chains) = tokio::join!(answers, self.list_unlisted_chains());
 
         let mut result = SearchResult::default();
+        result.unavailable_chains.extend(unlisted_chains);
         let (mut timestamps, mut pending_chains) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         let mut has_older_messages = false;
         for (chain, reports) in answers {
@@ -129,10 +131,7 @@ impl Explorer {
                     let content = tracked.message.content.as_ref();
                     content.is_some_and(|content| [content.sender, content.recipient].contains(&wallet))
                 })),
-                Err(error) if self.client.network().find_chain(source).is_some() => {
-                    result.record_failure(source, &error)
-                }
-                Err(_) => {}
+                Err(error) => result.record_failure(source, &error),
             }
         }
         result.messages.sort_by_key(|tracked| Reverse((get_timestamp_ms(&tracked.message), tracked.message.nonce)));
@@ -143,18 +142,18 @@ impl Explorer {
     }
 
     /// Returns the undelivered messages to `recipient`, and whether the scan covered every backlog.
-    async fn scan_backlogs(&self, recipient: Address) -> Option<(Vec<MessageKey>, bool)> {
-        let mut channels = self.client.list_channels().await.ok()?;
+    async fn scan_backlogs(&self, recipient: Address) -> (Vec<MessageKey>, bool) {
+        let Partial { value: mut channels, failures } = self.client.list_available_channels().await;
         channels.retain(|channel| channel.backlog > 0);
         channels.sort_by_key(|channel| Reverse(channel.backlog));
         let scans = channels.iter().take(MAX_SCANNED_CHANNELS).map(|&channel| self.scan_backlog(channel, recipient));
-        let (mut keys, mut is_complete) = (Vec::new(), channels.len() <= MAX_SCANNED_CHANNELS);
+        let (mut keys, mut is_complete) = (Vec::new(), failures.is_empty() && channels.len() <= MAX_SCANNED_CHANNELS);
         for scan in join_all(scans.collect::<Vec<_>>()).await {
             let (channel_keys, is_channel_complete) = scan.unwrap_or_default();
             keys.extend(channel_keys);
             is_complete &= is_channel_complete;
         }
-        Some((keys, is_complete))
+        (keys, is_complete)
     }
 
     async fn scan_backlog(&self, channel: ChannelSummary, recipient: Address) -> Option<(Vec<MessageKey>, bool)> {

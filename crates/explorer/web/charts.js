@@ -100,7 +100,7 @@ function buildGrid(svg, chains) {
   svg.replaceChildren(...chains.flatMap(buildRow));
 }
 
-/** Colours the cells by the selected metric, and describes the cell under the pointer. */
+/** Colours the cells by the selected metric, and describes the cell that has the pointer or the focus. */
 export function drawHeatMap(overview, getChainName) {
   const [svg, chains] = [document.getElementById("heat-map"), selectChains(overview)];
   if (svg.dataset.chains !== String(chains)) buildGrid(svg, chains);
@@ -117,6 +117,7 @@ export function drawHeatMap(overview, getChainName) {
   for (const cell of svg.querySelectorAll("rect")) {
     const channel = channels.get(cell.dataset.channel);
     cell.setAttribute("class", channel ? `level-${getLevel(channel)}` : "unused");
+    if (channel) cell.setAttribute("tabindex", 0);
   }
   const labels = ["empty", ...HEAT_LEVELS[metric].map(([, label]) => label)];
   setChildren(
@@ -125,7 +126,7 @@ export function drawHeatMap(overview, getChainName) {
   );
 
   svg.onpointerover = () => {
-    const channel = channels.get(svg.querySelector("rect:hover")?.dataset.channel);
+    const channel = channels.get((svg.querySelector("rect:hover") ?? svg.querySelector("rect:focus"))?.dataset.channel);
     if (!channel)
       return setChildren(
         "heat-detail",
@@ -143,5 +144,6 @@ export function drawHeatMap(overview, getChainName) {
       `${getChainName(channel.source)} → ${getChainName(channel.destination)}: ${counters.join(", ")}`,
     );
   };
+  svg.onkeyup = svg.onpointerover;
   svg.onpointerover();
 }

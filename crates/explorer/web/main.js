@@ -20,7 +20,9 @@ const server = { overview: null, receivedMs: Date.now(), hasFailed: false };
 let search = { query: "" };
 let navigation = new AbortController();
 
-const getChainName = (chainId) => server.overview?.chains.find(([id]) => id === chainId)?.[1] ?? `chain ${chainId}`;
+const getChainName = (chainId) =>
+  server.overview?.chains.find(([id]) => id === chainId)?.[1] ??
+  (server.overview ? `chain ${chainId} (not in the explorer's network file)` : `chain ${chainId}`);
 /** A search asks every chain, so it is repeated less often on a large network. */
 const getSearchIntervalMs = () => Math.max(SEARCH_REFRESH_MS, 2 * (server.overview?.intervalMs ?? 0));
 const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
@@ -54,7 +56,7 @@ function renderPage() {
     }
     setChildren("result", ...renderSearch(overview));
   } else if (overview) {
-    problems.push(...renderOldSections(overview));
+    problems.push(...renderOldSections(overview, getChainName));
     renderOverview(overview, getChainName);
   }
   if (overview)

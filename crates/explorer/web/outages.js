@@ -41,11 +41,13 @@ export function renderStalls({ stalls, nowMs }, getChainName) {
 }
 
 /** Returns a paragraph for each section of the front page whose data is old or missing. */
-export function renderOldSections(overview) {
-  return Object.entries(SECTION_NAMES).flatMap(([section, name]) => {
+export function renderOldSections(overview, getChainName) {
+  const omitted = formatChains(overview.omittedChains, getChainName);
+  const paragraphs = Object.entries(SECTION_NAMES).flatMap(([section, name]) => {
     const [age, cause] = [describeAge(overview, section), overview.errors[section]];
     if (!age && !cause) return [];
     const text = age ? `The ${name} data is from${age}. Retrying.` : `There is no ${name} data yet. Retrying.`;
     return [createElement("p", { title: cause ?? "" }, text)];
   });
+  return omitted ? [...paragraphs, createElement("p", {}, `The channels of ${omitted} are not counted.`)] : paragraphs;
 }

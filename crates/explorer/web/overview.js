@@ -47,7 +47,9 @@ function renderNodes(overview) {
   setChildren("node-count", `${ready.length} of ${nodes.length} ready${describeAge(overview, "nodes")}`);
   setChildren(
     "nodes",
-    ...unready.map(({ name, problem }) => createElement("li", { class: "unready" }, `${name}: ${problem}`)),
+    ...unready.map(({ name, problem }) =>
+      createElement("li", { class: "unready" }, `${name}: ${problem.replace(/(\.\d)\d+(?=m?s\b)/g, "$1")}`),
+    ),
     ...ready.map(({ name }) => createElement("li", {}, name)),
   );
 }
@@ -57,6 +59,7 @@ function describeEmptyBacklog(overview) {
   if (!overview.sampledMs.channels) return "Loading…";
   const age = describeAge(overview, "channels");
   if (age) return `No message was waiting${age}.`;
+  if (overview.omittedChains.length > 0) return "No message is waiting between the chains that answer.";
   if (overview.stalls.length + overview.unfinalizedChainCount === 0 && !describeAge(overview, "nodes"))
     return "Every sent message has its final outcome.";
   return "No finalized message is waiting. Messages that are not final yet are not counted.";

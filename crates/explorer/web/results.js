@@ -63,7 +63,7 @@ function listWalletNotes({ messages, wallet }, getChainName) {
   ];
 }
 
-function listHashNotes({ messages, transaction, unavailableChains, prunedChains }, getChainName) {
+function listHashNotes({ messages, transaction, unresolvedChain, unavailableChains, prunedChains }, getChainName) {
   if (transaction) {
     const chain = getChainName(transaction.chain);
     if (transaction.messageCount > 0)
@@ -77,6 +77,12 @@ function listHashNotes({ messages, transaction, unavailableChains, prunedChains 
     ];
   }
   if (messages.length > 0) return [];
+  if (unresolvedChain != null) {
+    return [
+      `This transaction was submitted to ${getChainName(unresolvedChain)}, and has no final result yet.`,
+      UNSEEN_TRANSACTION_NOTE,
+    ];
+  }
   const isExhaustive = unavailableChains.length + prunedChains.length === 0;
   return [
     isExhaustive

@@ -85,8 +85,8 @@ export async function fetchAgreedResult(
   };
   let [answers, pinnedParams]: [Answer[], unknown[]] = [[], params];
   for (const delayMs of RETRY_DELAYS_MS) {
-    if (delayMs > 0) {
-      await sleep(delayMs);
+    if (delayMs > 0) await sleep(delayMs);
+    if (delayMs > 0 && (method === "eth_getLogs" || params.includes("latest"))) {
       pinnedParams = pinLatestBlock(method, params, await fetchAgreedResult(endpoints, "eth_blockNumber"));
     }
     answers = await endpoints.query({

@@ -26,13 +26,15 @@ export class Endpoint {
   ) {
     try {
       this.#url = new URL(url);
-      const { username, password } = this.#url;
+      const { username, password, pathname, search, hash } = this.#url;
+      // What was parsed as the host is then likely a user name and the start of a password.
+      if ((pathname + search + hash).includes("@")) throw new RangeError();
       // `btoa` takes one character for each byte, so an escape is not decoded as UTF-8.
       const decodeByte = (_: string, digits: string) => String.fromCharCode(parseInt(digits, 16));
       const credentials = `${username}:${password}`.replace(/%([\da-f]{2})/gi, decodeByte);
       if (username || password) this.#headers.Authorization = `Basic ${btoa(credentials)}`;
     } catch {
-      throw new RangeError(`an RPC URL of chain ${chainId} is malformed`);
+      throw new RangeError(`an RPC URL of chain ${chainId} is malformed; percent-encode /, ?, # and @ in a password`);
     }
     this.name = this.#url.origin;
   }
@@ -46,14 +48,17 @@ export class Endpoint {
     return this.#isRemembered() && this.#sample.isHung;
   }
 
+  hasSameUrl(other: Endpoint): boolean {
+    return this.#getPlainUrl() === other.#getPlainUrl();
+  }
+
   recordLatency(latencyMs: number, isHung = false): void {
     this.#sample = { latencyMs, isHung, timeMs: performance.now() };
   }
 
   /** Returns the result of `method`. A JSON-RPC error is thrown as an `RpcRequestError`. */
   async request(method: string, params: unknown, signal: AbortSignal): Promise<any> {
-    const { origin, pathname, search } = this.#url;
-    const { result, error } = await getHttpRpcClient(origin + pathname + search)
+    const { result, error } = await getHttpRpcClient(this.#getPlainUrl())
       .request({ body: { method, params }, fetchOptions: { headers: this.#headers, signal }, timeout: 0 })
       .catch((cause) => {
         // Another node may be behind the URL by the next connection.
@@ -77,7 +82,12 @@ export class Endpoint {
 
   /** Calls `onUpdate` whenever the message with `id` takes a step on this chain. Returns a function that unsubscribes. */
   watchMessage(id: Hash, onUpdate: () => void): () => void {
-    const socket = new WebSocket(toWebSocketUrl(this.#url.href));
+    // Only `ws` takes the third argument. It would send the URL's credentials undecoded.
+    const socket: WebSocket = Reflect.construct(WebSocket, [
+      toWebSocketUrl(this.#url.href),
+      [],
+      { headers: this.#headers },
+    ]);
     socket.onopen = () =>
       socket.send(JSON.stringify({ jsonrpc: "2.0", id: 1, method: "interlane_subscribeMessage", params: [id] }));
     socket.onmessage = onUpdate;
@@ -85,6 +95,10 @@ export class Endpoint {
     socket.onerror = () => {};
     // A closing handshake with a hung node would keep a Node.js process alive.
     return () => ("terminate" in socket ? (socket.terminate as () => void)() : socket.close());
+  }
+
+  #getPlainUrl(): string {
+    return this.name + this.#url.pathname + this.#url.search;
   }
 
   #isRemembered(): boolean {

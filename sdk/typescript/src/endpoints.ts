@@ -29,6 +29,8 @@ export interface Query<T> {
   fetchReply(connection: Connection): Promise<T>;
   /** Returns how many more replies are needed, at the least. */
   countMissing(replies: T[]): number;
+  /** With this many replies, fewer than enough are safe too, so endpoints known to be slow are not waited for. */
+  minReplies?: number;
   /** How long a healthy node may hold the request. Its duration then says nothing about the node. */
   holdMs?: number;
 }
@@ -46,8 +48,11 @@ export class Endpoints {
     readonly requestTimeoutMs: number = DEFAULT_REQUEST_TIMEOUT_MS,
   ) {
     const chains = endpointsByNetwork.get(network) ?? new Map<ChainEntry, Endpoint[]>();
+    // A repeated URL counts once, so that no node agrees with itself.
     const createEndpoints = (networkId: Hash) =>
-      [...new Set(entry.rpcUrls)].map((url) => new Endpoint(url, entry.chainId, networkId));
+      entry.rpcUrls
+        .map((url) => new Endpoint(url, entry.chainId, networkId))
+        .filter((endpoint, index, all) => all.findIndex((other) => other.hasSameUrl(endpoint)) === index);
     this.#endpoints = chains.get(entry) ?? createEndpoints(computeNetworkId(network.genesis));
     endpointsByNetwork.set(network, chains.set(entry, this.#endpoints));
   }
@@ -65,7 +70,7 @@ export class Endpoints {
    *
    * It asks as many of the fastest endpoints as replies are missing, and one more after each hedge delay.
    */
-  query<T>({ subject, fetchReply, countMissing, holdMs = 0 }: Query<T>): Promise<T[]> {
+  query<T>({ subject, fetchReply, countMissing, minReplies = Infinity, holdMs = 0 }: Query<T>): Promise<T[]> {
     const unasked = this.#rankEndpoints();
     const fastestMs = unasked[0]?.latencyMs ?? 0;
     const hedgeDelayMs = Math.min(Math.max(2 * fastestMs, MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS);
@@ -107,13 +112,18 @@ export class Endpoints {
         if (isFinished) return;
         clearTimeout(hedgeTimer);
         const missingCount = countMissing(replies);
-        const isOnlyHungLeft = replies.length > 0 && [...running.keys(), ...unasked].every(({ isHung }) => isHung);
-        const isExhausted = unasked.length === 0 && (running.size === 0 || (isOverdue && isOnlyHungLeft));
+        const remaining = [...running.keys(), ...unasked];
+        // One fast liar must not end the wait for several slow endpoints.
+        const isSkippable = ({ isHung, latencyMs }: Endpoint) =>
+          (isHung && replies.length >= Math.min(2, remaining.length)) ||
+          (latencyMs >= ABORT_DELAY_MS && replies.length >= minReplies);
+        const isOnlySlowLeft = remaining.every(isSkippable);
+        const isExhausted = unasked.length === 0 && (running.size === 0 || (isOverdue && isOnlySlowLeft));
         if (missingCount <= 0 || isExhausted) return finishQuery();
         const isPrompt = ({ startMs }: { startMs: number }) => performance.now() - startMs < holdMs + hedgeDelayMs;
         const promptCount = isOverdue ? 0 : [...running.values()].filter(isPrompt).length;
         unasked.splice(0, Math.max(0, missingCount - promptCount)).forEach(startRequest);
-        if (isOnlyHungLeft) hedgeTimer = setTimeout(advanceQuery, hedgeDelayMs, true);
+        if (isOnlySlowLeft) hedgeTimer = setTimeout(advanceQuery, hedgeDelayMs, true);
         else if (unasked.length > 0) hedgeTimer = setTimeout(advanceQuery, holdMs + hedgeDelayMs, true);
       };
 
@@ -127,6 +137,7 @@ export class Endpoints {
       subject: method,
       fetchReply: async ({ request }) => verify(await request(method, params)),
       countMissing: (replies) => count - replies.length,
+      minReplies: 2,
     });
   }
 
@@ -147,6 +158,7 @@ export class Endpoints {
         if (replies.some((reply) => reply !== null)) return 0;
         return replies.length === 0 ? 1 : this.majority - replies.length;
       },
+      minReplies: 2,
     });
     const found = replies.find((reply) => reply !== null) ?? null;
     if (found !== null || replies.length >= minDenials) return found;

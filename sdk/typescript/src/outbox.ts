@@ -79,6 +79,7 @@ export class TransactionOutbox {
           const refusalCount = answers.filter(({ error }) => error).length;
           return count - Math.max(refusalCount, answers.length - refusalCount);
         },
+        minReplies: 1,
       });
       const refusals = answers.flatMap(({ error }) => error ?? []);
       const isAdmitted = refusals.length === 0 || answers.length - refusals.length >= 2;

@@ -2,6 +2,9 @@
 
 import { EndpointError, TimeoutError } from "./errors.js";
 
+/** The node that sent an update may be ahead of those that are read, so the next reads follow soon. */
+const UPDATE_RETRY_MS = 100;
+
 export interface WaitOptions {
   /** Default: 3 minutes plus 20 finality waits. */
   timeoutMs?: number;
@@ -32,7 +35,11 @@ export async function pollUntilFound<T>(read: () => Promise<T | null>, options: 
   const deadline = performance.now() + timeoutMs;
   let endInterval = () => {};
   let timer: ReturnType<typeof setTimeout> | undefined;
-  const onUpdate = () => endInterval();
+  let delayMs = intervalMs;
+  const onUpdate = () => {
+    delayMs = Math.min(intervalMs, UPDATE_RETRY_MS);
+    endInterval();
+  };
   const unsubscribers = subscribe?.(onUpdate) ?? [];
   signal?.addEventListener("abort", onUpdate);
   try {
@@ -41,8 +48,9 @@ export async function pollUntilFound<T>(read: () => Promise<T | null>, options: 
       // The interval starts before the read, so an update that arrives during the read is not lost.
       const interval = new Promise<void>((resolve) => {
         endInterval = resolve;
-        timer = setTimeout(resolve, Math.max(0, Math.min(intervalMs, deadline - performance.now())));
+        timer = setTimeout(resolve, Math.max(0, Math.min(delayMs, deadline - performance.now())));
       });
+      delayMs = Math.min(intervalMs, 2 * delayMs);
       try {
         const value = await read();
         if (value !== null) return value;

@@ -222,6 +222,7 @@ export class PaymentSender {
       },
       countMissing: (replies) =>
         (replies.length === 2 && replies[0].pendingNonce !== replies[1].pendingNonce ? 3 : 2) - replies.length,
+      minReplies: 2,
     });
     const [newest] = [...replies].sort((left, right) => Number(right.blockNumber - left.blockNumber));
     const [, secondHighest = 0] = replies.map(({ pendingNonce }) => pendingNonce).sort((left, right) => right - left);
@@ -315,16 +316,18 @@ export class PaymentSender {
     const [account, fees] = await Promise.all([this.#fetchAccount(), this.#fetchFees()]);
     const prepared = { to: this.#address, data: "0x", value: 0n, gas: TRANSFER_GAS, ...fees } as const;
     const firstUnused = this.#resolver.outbox.skipReservedNonces(this.#address, account.pendingNonce, readMs);
-    const firstNonce = Math.max(Math.min(firstUnused, payment.nonce), payment.nonce - MAX_FILLED_NONCES, account.nonce);
+    const firstNonce = Math.max(Math.min(firstUnused, payment.nonce), payment.nonce - MAX_FILLED_NONCES);
     const [hashes, transactions]: [Hash[], SignedTransaction[]] = [[], []];
     for (let nonce = firstNonce; nonce <= payment.nonce; nonce++) {
       if (this.client.account.type !== "local") {
-        hashes.push(await this.#sendThroughWallet(prepared, nonce));
+        if (nonce >= account.nonce) hashes.push(await this.#sendThroughWallet(prepared, nonce));
         continue;
       }
       const { raw, hash } = await this.#signTransaction(prepared, nonce);
+      // The bytes are the same each time, so this also finds an earlier cancellation.
       hashes.push(hash);
-      transactions.push({ chainId: this.#chain.id, sender: this.#address, nonce, data: "0x", hash, raw });
+      if (nonce >= account.nonce)
+        transactions.push({ chainId: this.#chain.id, sender: this.#address, nonce, data: "0x", hash, raw });
     }
     return { hashes, transactions };
   }

@@ -1,9 +1,11 @@
 /** Endpoint selection, credentials and names, against mock endpoints. */
 
 import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { inspect } from "node:util";
 import { fetchAgreedResult } from "../src/agreement.js";
 import { Endpoints } from "../src/endpoints.js";
@@ -25,8 +27,8 @@ function createNetwork(rpcUrls: string[]): NetworkFile {
 async function startEndpoints(context: TestContext, answers: Answer[], timeoutMs = ENDLESS_TIMEOUT_MS) {
   const addIdentity =
     (answer: Answer): Answer =>
-    (method, params) =>
-      method === "interlane_getNodeStatus" ? { networkId, chainId: CHAIN_ID } : answer(method, params);
+    (method, params, request) =>
+      method === "interlane_getNodeStatus" ? { networkId, chainId: CHAIN_ID } : answer(method, params, request);
   const network = createNetwork(
     await Promise.all(answers.map((answer) => startLyingEndpoint(context, addIdentity(answer)))),
   );
@@ -51,6 +53,27 @@ test(
     assert.equal(await fetchAgreedResult(later, "eth_getBalance"), "0x1");
   },
 );
+
+test("an endpoint that was outrun is not waited for when another fails", { timeout: 60_000 }, async (context) => {
+  const aborted = new EventEmitter();
+  const hangRequest: Answer = (_method, _params, request) =>
+    new Promise(() => request!.socket.on("close", () => aborted.emit("close")));
+  let result: string | null = "proof";
+  const endpoints = await startEndpoints(context, [hangRequest, failRequest, () => result, () => result]);
+  await Promise.all([once(aborted, "close"), findResult(endpoints)]);
+  result = null;
+  assert.equal(await findResult(endpoints), null);
+});
+
+test("a fast liar does not win because the other endpoints once timed out", async (context) => {
+  let answer = neverAnswer;
+  const slowAnswer: Answer = (method, params) => answer(method, params);
+  const endpoints = await startEndpoints(context, [() => "0xff", slowAnswer, slowAnswer], 2000);
+  await fetchAgreedResult(endpoints, "eth_getBalance");
+  answer = () => setTimeout(1000, "0x1");
+  const later = new Endpoints(endpoints.network, endpoints.entry, ENDLESS_TIMEOUT_MS);
+  assert.equal(await fetchAgreedResult(later, "eth_getBalance"), "0x1");
+});
 
 test("one endpoint's null is not a denial", async (context) => {
   await assert.rejects(findResult(await startEndpoints(context, [() => null, failRequest])), /null is not believed/);

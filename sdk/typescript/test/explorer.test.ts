@@ -147,7 +147,7 @@ test("a hash that is searched before it executes is found once it has", async ()
     await submitSearch(wallet.account.address);
     await waitForText("#result", "transactions on rollup-0 that are not final yet");
     await submitSearch(hash);
-    await waitForText("#result", "do not pay again");
+    await waitForText("#result", /submitted to rollup-0.*do not pay again/);
   });
   await waitForText(".status", "executed");
   await waitForText(".timeline", "This outcome is final");
@@ -174,6 +174,11 @@ test("an address lists an undelivered incoming payment, and follows it", async (
     await waitForText("#result tr", /from 0x.*1\.5 ETH.*sent/);
     await page.click("#result tr a");
     await waitForText(".waiting", /deliver it to rollup-1.*safe in escrow.*interlane status 0x\w+ --relay/);
+    await page.focus(".fields a");
+    const link = await page.locator(".fields a").first().elementHandle();
+    await page.waitForResponse(/api\/search/);
+    await page.waitForResponse(/api\/search/);
+    assert.ok(await link!.evaluate((element) => element.matches(":focus")), "a refresh took the focus");
     await page.goBack();
     await waitForText("#result tr", /sent/);
   });
@@ -257,6 +262,15 @@ test("an unavailable chain moves no status back, and hides nothing on the others
   await waitForText(".status", "outcome unknown");
   isAvailable = true;
   await waitForText(".status", "executed");
+});
+
+test("a rollup that the network file lacks is named, and its payments are not denied", async (context) => {
+  const hash = await wallet.sendMessage(payment);
+  await wallet.waitForMessageOutcome({ hash });
+  await openExplorer(context, { ...network, rollups: network.rollups.slice(1) });
+  await waitForText("#errors", `The channels of chain ${source.chain.id} (not in the explorer's network file)`);
+  await submitSearch(hash);
+  await waitForText("#result", new RegExp(`search for this hash is incomplete.*chain ${source.chain.id}`));
 });
 
 test("a frozen explorer shows the age of its data", async (context) => {

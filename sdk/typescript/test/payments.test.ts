@@ -194,6 +194,8 @@ test("a lost payment is cancelled, and then can never execute", async (context) 
   const parameters = createPayment();
   const payment = await losePayment(context, parameters);
   assert.deepEqual(await createSender().cancelPayment(payment), { status: "cancelled" });
+  const loneSender = createSender(await replaceEndpoints(network, ({ rpcUrls }) => rpcUrls.slice(0, 1)));
+  assert.deepEqual(await loneSender.cancelPayment(payment), { status: "cancelled" });
   await assert.rejects(reader.resumePayment(payment), { name: "PaymentReplacedError" });
   await flushPayments();
   assert.equal(await getBalance(parameters), 0n);
@@ -273,6 +275,15 @@ test("viem's own actions believe no single endpoint through the transport", asyn
   await sender.sendTransaction({ to, value: 1n });
   await sender.sendTransactionSync({ to, value: 1n });
   await waitUntil("both transfers", async () => (await sender.getBalance({ address: to })) === 2n);
+
+  const watchedHashes: Hash[] = [];
+  const onLogs = (logs: { transactionHash: Hash }[]) => watchedHashes.push(...logs.map((log) => log.transactionHash));
+  context.after(sender.watchEvent({ address: network.gateway, fromBlock: 1n, onLogs, pollingInterval: 50 }));
+  await waitUntil("a watched event", async () => {
+    const hash = await sender.sendMessage(createPayment());
+    assert.equal((await sender.waitForTransactionReceipt({ hash })).status, "success");
+    return watchedHashes.length;
+  });
 
   const lone = createSender(await replaceEndpoints(networkFile, ({ rpcUrls }) => rpcUrls.slice(0, 1)));
   await assert.rejects(lone.getTransactionReceipt({ hash: generatePrivateKey() }), /malformed proof/);
