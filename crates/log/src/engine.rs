@@ -44,6 +44,8 @@ const VIEW_RETENTION: ViewDelta = ViewDelta::new(16);
 /// and consensus pauses whenever the cache is written anew (`journal/log-storage.md`).
 const BLOCK_CACHE_RETENTION: ViewDelta = ViewDelta::new(1);
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Bounds a request for an entry to a peer that keeps sending. One that is idle fails after the fetch timeout.
+const MAX_BACKFILL_DURATION: Duration = Duration::from_secs(30);
 
 pub(crate) type Marshal = marshal::core::Mailbox<Scheme, Standard<Entry>>;
 
@@ -162,12 +164,13 @@ impl Engine {
             peer_provider: self.transport.clone(),
             blocker: self.transport.clone(),
             mailbox_size: MAILBOX_CAPACITY,
-            fetch_timeout: self.get_fetch_timeout(),
+            fetch_timeout: NonZeroDuration::new_panic(self.get_fetch_timeout().get() + MAX_BACKFILL_DURATION),
             fetch_retry_delay: FETCH_RETRY_DELAY,
             priority_requests: false,
             priority_responses: false,
         };
         let backfill_channel = self.transport.open_channel(Channel::Backfill);
+        self.network.runtime().spawn(self.transport.clone().expire_backfill_requests(self.get_fetch_timeout().get()));
         let backfill = marshal::resolver::p2p::init(context(), backfill_config, backfill_channel);
         actor.start(EntryReporter(self.progress.clone()), buffer, backfill);
         Ok(mailbox)

@@ -6,6 +6,7 @@
 
 mod adapter;
 mod application;
+mod backfill_requests;
 mod certificate;
 mod engine;
 mod entry;

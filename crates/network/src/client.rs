@@ -4,7 +4,10 @@ use std::{
     collections::BTreeMap,
     io,
     marker::PhantomData,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -26,6 +29,7 @@ use crate::{
     handshake::Identity,
     interceptor::Target,
     outbox::Outbox,
+    progress::ChunkCounts,
     transport::exchange_frames,
 };
 
@@ -61,6 +65,8 @@ struct Connection {
     dial_time: Instant,
     outbox: Outbox,
     streams: Mutex<Streams>,
+    has_session: AtomicBool,
+    chunk_counts: Arc<ChunkCounts>,
     /// Set before `streams` is cleared.
     failure: OnceLock<NetworkError>,
     /// Shared by the successive connections to `peer`.
@@ -73,7 +79,10 @@ impl Connection {
             identity.runtime.sleep_until(self.dial_time).await;
         }
         let session = identity.dial(self.peer, address.ok_or(io::ErrorKind::AddrNotAvailable)?).await?;
-        exchange_frames(&identity.runtime, session, &self.outbox, MAX_RESPONSE_BYTES, |frame| self.handle_frame(frame))
+        self.has_session.store(true, Relaxed);
+        let record_chunk = |method| self.chunk_counts.record_chunk(self.peer, method);
+        let handle_frame = |frame| self.handle_frame(frame);
+        exchange_frames(&identity.runtime, session, &self.outbox, MAX_RESPONSE_BYTES, record_chunk, handle_frame)
             .await
             .inspect_err(|error| {
                 tracing::debug!(address, %error, "connection failed");
@@ -110,6 +119,13 @@ impl Network {
         self.get_connection(peer);
     }
 
+    /// Returns whether this endpoint's connection to `peer` has completed its handshake, and has not failed since.
+    pub fn is_connected(&self, peer: NodeId) -> bool {
+        let is_open =
+            |connection: &Arc<Connection>| connection.has_session.load(Relaxed) && connection.failure.get().is_none();
+        self.0.connections.0.lock().get(&peer).is_some_and(is_open)
+    }
+
     /// Closes the connection to `peer`, and fails its calls and subscriptions. The next request dials again.
     pub fn disconnect(&self, peer: NodeId) {
         if let Some(connection) = self.0.connections.0.lock().get(&peer) {
@@ -137,6 +153,8 @@ impl Network {
             dial_time: earliest_dial_time.clamp(now, now + DIAL_INTERVAL),
             outbox: Outbox::new(Budget::default()),
             streams: Mutex::default(),
+            has_session: AtomicBool::new(false),
+            chunk_counts: self.0.chunk_counts.clone(),
             failure: OnceLock::new(),
             close_signal,
         });

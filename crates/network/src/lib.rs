@@ -14,6 +14,7 @@ mod frame;
 mod handshake;
 mod interceptor;
 mod outbox;
+mod progress;
 mod server;
 mod transport;
 
@@ -23,10 +24,10 @@ use bytes::Bytes;
 pub use client::Subscription;
 pub use frame::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 pub use interceptor::Direction;
-use interlane_primitives::{Genesis, NetworkId, NodeId, NodeKey, codec};
+use interlane_primitives::{Genesis, NetworkId, NodeId, NodeKey, Registry, codec};
 use interlane_runtime::{Runtime, TimedOut};
 use interlane_wire::{Payload, Refusal};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rand::Rng;
 pub use server::Publisher;
 
@@ -78,7 +79,10 @@ impl<T> Clone for Encoded<T> {
 struct Inner {
     identity: handshake::Identity,
     addresses: RwLock<BTreeMap<NodeId, String>>,
+    /// The `change_count` of the newest registry that `addresses` reflect.
+    change_count: Mutex<u64>,
     connections: client::Connections,
+    chunk_counts: Arc<progress::ChunkCounts>,
     handlers: server::Handlers,
     interceptors: interceptor::Interceptors,
 }
@@ -93,7 +97,9 @@ impl Network {
         Self(Arc::new(Inner {
             identity: handshake::Identity { runtime: runtime.clone(), network_id, key },
             addresses: RwLock::default(),
+            change_count: Mutex::default(),
             connections: client::Connections::default(),
+            chunk_counts: Arc::default(),
             handlers: server::Handlers::default(),
             interceptors: interceptor::Interceptors::default(),
         }))
@@ -104,6 +110,7 @@ impl Network {
         let key = key.unwrap_or_else(|| NodeKey::from_secret(runtime.create_rng().random()));
         let network = Self::new(runtime, genesis.compute_network_id(), key);
         network.set_addresses(&genesis.registry.addresses);
+        *network.0.change_count.lock() = genesis.registry.change_count;
         network
     }
 
@@ -138,6 +145,30 @@ impl Network {
     /// Calls [`Network::set_address`] for each entry, such as those of a registry.
     pub fn set_addresses<'a>(&self, addresses: impl IntoIterator<Item = (&'a NodeId, &'a String)>) {
         addresses.into_iter().for_each(|(peer, address)| self.set_address(*peer, address));
+    }
+
+    /// Sets the addresses of the finalized `registry`, unless the endpoint has those of a later one.
+    pub fn learn_addresses(&self, registry: &Registry) {
+        let mut change_count = self.0.change_count.lock();
+        if *change_count < registry.change_count {
+            *change_count = registry.change_count;
+            self.set_addresses(&registry.addresses);
+        }
+    }
+
+    /// Returns the `change_count` of the newest registry whose addresses the endpoint has.
+    pub fn get_change_count(&self) -> u64 {
+        *self.0.change_count.lock()
+    }
+
+    /// Returns every known `host:port`.
+    pub fn get_addresses(&self) -> BTreeMap<NodeId, String> {
+        self.0.addresses.read().clone()
+    }
+
+    /// Returns whether `peer` has a known address. Anyone can create any number of other keys.
+    pub fn is_registered(&self, peer: NodeId) -> bool {
+        self.0.addresses.read().contains_key(&peer)
     }
 }
 

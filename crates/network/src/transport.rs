@@ -8,11 +8,12 @@ use std::{
     time::Duration,
 };
 
+use borsh::BorshDeserialize;
 use bytes::Buf;
 use interlane_runtime::Runtime;
 
 use crate::{
-    frame::{CHUNK_BYTES, Frame, Reassembler},
+    frame::{CHUNK_BYTES, ChunkHeader, Frame, Reassembler},
     handshake::Session,
     outbox::Outbox,
 };
@@ -34,12 +35,13 @@ async fn yield_after_full_record(length: usize) {
     std::future::poll_fn(poll_once).await;
 }
 
-/// Runs the connection until it fails, and returns the cause.
+/// Runs the connection until it fails, and returns the cause. `record_full_chunk` gets a chunk's method.
 pub(crate) async fn exchange_frames(
     runtime: &Runtime,
     Session { mut sender, mut receiver }: Session,
     outbox: &Outbox,
     max_frame_bytes: usize,
+    record_full_chunk: impl Fn(u16),
     mut handle_frame: impl FnMut(Frame) -> io::Result<()>,
 ) -> io::Result<Infallible> {
     let (silent_interval_count, needs_heartbeat) = (AtomicU32::new(0), AtomicBool::new(false));
@@ -66,6 +68,12 @@ pub(crate) async fn exchange_frames(
             let length = record.len();
             received_bytes.increment(length as u64);
             while !record.is_empty() {
+                if record.len() > CHUNK_BYTES
+                    && let Ok(header) = ChunkHeader::deserialize(&mut &record[..])
+                    && header.length as usize >= CHUNK_BYTES
+                {
+                    record_full_chunk(header.method);
+                }
                 if let Some(frame) = reassembler.read_chunk(&mut record)? {
                     handle_frame(frame)?;
                 }

@@ -24,6 +24,7 @@ use interlane_wire::log::{BackfillMessage, BlockMessage, ConsensusMessage};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use crate::backfill_requests::BackfillRequests;
 use crate::certificate::Scheme;
 use crate::entry::MAX_ENTRY_BYTES;
 use crate::received_votes::ReceivedVotes;
@@ -55,6 +56,7 @@ struct Shared {
     vote_mark: Arc<VoteMark>,
     received_votes: Arc<ReceivedVotes>,
     split_votes: Mutex<SplitVoteDetector>,
+    backfill_requests: BackfillRequests,
     queues: Mutex<BTreeMap<(Channel, NodeId), PeerQueue>>,
     blocked_until: Mutex<BTreeMap<NodeId, Instant>>,
     /// The library's actors stop when their subscription to the peer set closes.
@@ -78,6 +80,7 @@ impl Transport {
             vote_mark,
             received_votes: ReceivedVotes::serve_peers(network),
             split_votes: split_votes.into(),
+            backfill_requests: BackfillRequests::new(network),
             queues: Mutex::default(),
             blocked_until: Mutex::default(),
             peer_set_senders: Mutex::default(),
@@ -97,6 +100,17 @@ impl Transport {
             receiver.enqueue_message(Channel::Backfill, peer, bytes);
         });
         Self(shared)
+    }
+
+    /// Fails the backfill requests to each peer that sends nothing of their answers for `idle_timeout`.
+    pub async fn expire_backfill_requests(self, idle_timeout: Duration) {
+        loop {
+            let (peer, errors) = self.0.backfill_requests.wait_for_idle_peer(idle_timeout).await;
+            let Some((key, queue)) = self.0.queues.lock().get(&(Channel::Backfill, peer)).cloned() else { continue };
+            for error in errors {
+                queue.send((key.clone(), error.into())).await.ok();
+            }
+        }
     }
 
     pub fn open_channel(&self, channel: Channel) -> (Outbound, Inbound) {
@@ -124,10 +138,13 @@ impl Shared {
                 self.split_votes.lock().record_peer_vote(peer, vote);
             }
         }
-        let enqueue =
-            |(key, queue): &PeerQueue| bytes.len() <= max_length && queue.try_send((key.clone(), bytes.into())).is_ok();
+        let enqueue = |(key, queue): &PeerQueue| {
+            bytes.len() <= max_length && queue.try_send((key.clone(), bytes.clone().into())).is_ok()
+        };
         if self.is_blocked(peer) || !self.queues.lock().get(&(channel, peer)).is_some_and(enqueue) {
             metrics::counter!("interlane_log_dropped_messages_total").increment(1);
+        } else if channel == Channel::Backfill {
+            self.backfill_requests.record_received_message(peer, &bytes);
         }
     }
 
@@ -233,7 +250,10 @@ impl p2p::CheckedSender for AddressedOutbound<'_> {
             Channel::Certificate => shared.network.broadcast(&peers, &ConsensusMessage::Certificate(bytes)),
             Channel::Resolver => shared.network.broadcast(&peers, &ConsensusMessage::Resolver(bytes)),
             Channel::Block => shared.network.broadcast(&peers, &BlockMessage(bytes)),
-            Channel::Backfill => shared.network.broadcast(&peers, &BackfillMessage(bytes)),
+            Channel::Backfill => {
+                peers.iter().for_each(|&peer| shared.backfill_requests.record_sent_message(peer, &bytes));
+                shared.network.broadcast(&peers, &BackfillMessage(bytes));
+            }
         }
         Unreliable::new(Feedback::Ok)
     }

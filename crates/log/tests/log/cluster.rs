@@ -1,7 +1,8 @@
-//! Four simulated replicas of a log of empty blocks, with a check of every vote that they send.
+//! Four simulated replicas of a log, with a check of every vote that they send.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use commonware_codec::DecodeExt;
@@ -13,40 +14,51 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use interlane_log::{Ancestry, Application, Config, Log};
 use interlane_network::{Direction, Network};
-use interlane_primitives::{Block, Body, Hashable, Header, NetworkId, NodeId, NodeKey};
+use interlane_primitives::{Block, Body, ChainId, ForcedBatch, Hashable, Header, Item, NetworkId, NodeId, NodeKey};
 use interlane_runtime::Runtime;
 use interlane_runtime::simulation::Simulation;
 use interlane_wire::log::ConsensusMessage;
 use parking_lot::Mutex;
+use rand::{RngCore, SeedableRng, rngs::StdRng};
 use tokio::sync::watch;
 
 pub const BLOCK_TIME: Duration = Duration::from_millis(50);
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const HOSTS: [&str; 4] = ["replica-0", "replica-1", "replica-2", "replica-3"];
 
-/// Proposes empty blocks that differ in their timestamps.
-struct EmptyBlocks {
+/// Proposes blocks that differ in their timestamps.
+struct PaddedBlocks {
+    padding_bytes: Arc<AtomicUsize>,
     runtime: Runtime,
     index: usize,
     proposer: watch::Sender<usize>,
 }
 
-fn create_block(header: Header) -> Arc<Block> {
-    Arc::new(Block { header: Header { body_hash: Body::default().compute_hash(), ..header }, body: Body::default() })
+fn create_block(header: Header, padding_bytes: usize) -> Arc<Block> {
+    let mut body = Body::default();
+    if padding_bytes > 0 {
+        let mut padding = vec![0; padding_bytes];
+        StdRng::seed_from_u64(header.timestamp_ms).fill_bytes(&mut padding);
+        body.forced.push(ForcedBatch { chain: ChainId(1), gas: 0, items: vec![Item::Transaction(padding.into())] });
+    }
+    Arc::new(Block { header: Header { body_hash: body.compute_hash(), ..header }, body })
 }
 
-impl Application for EmptyBlocks {
+impl Application for PaddedBlocks {
     fn propose(&self, mut ancestry: Ancestry) -> BoxFuture<'_, Option<Arc<Block>>> {
         Box::pin(async move {
             let parent = ancestry.next().await?;
             self.proposer.send_replace(self.index);
             self.runtime.sleep(BLOCK_TIME).await;
-            Some(create_block(Header {
-                log_index: parent.header.log_index + 1,
-                log_parent_hash: parent.header.compute_hash(),
-                timestamp_ms: self.runtime.get_unix_time_ms(),
-                ..Header::default()
-            }))
+            Some(create_block(
+                Header {
+                    log_index: parent.header.log_index + 1,
+                    log_parent_hash: parent.header.compute_hash(),
+                    timestamp_ms: self.runtime.get_unix_time_ms(),
+                    ..Header::default()
+                },
+                self.padding_bytes.load(Ordering::Relaxed),
+            ))
         })
     }
 
@@ -63,6 +75,8 @@ pub struct Cluster {
     pub logs: BTreeMap<usize, Log>,
     /// The replica whose turn began last.
     pub proposer: watch::Sender<usize>,
+    /// The incompressible bytes in each new block.
+    pub padding_bytes: Arc<AtomicUsize>,
     keys: Vec<NodeKey>,
     votes: Arc<Mutex<SentVotes>>,
 }
@@ -70,8 +84,14 @@ pub struct Cluster {
 impl Cluster {
     pub async fn start(simulation: Simulation) -> Self {
         let keys = (1..=4).map(|byte| NodeKey::from_secret([byte; 32])).collect();
-        let mut cluster =
-            Self { simulation, logs: BTreeMap::new(), proposer: watch::Sender::new(0), keys, votes: Arc::default() };
+        let mut cluster = Self {
+            simulation,
+            logs: BTreeMap::new(),
+            proposer: watch::Sender::new(0),
+            padding_bytes: Arc::default(),
+            keys,
+            votes: Arc::default(),
+        };
         for index in 0..4 {
             cluster.start_replica(index).await;
         }
@@ -97,11 +117,16 @@ impl Cluster {
         });
         let config = Config {
             validators: self.list_validators(),
-            genesis_block: create_block(Header::default()),
+            genesis_block: create_block(Header::default(), 0),
             block_time: BLOCK_TIME,
             timeout_margin: Duration::from_millis(150),
         };
-        let application = Arc::new(EmptyBlocks { runtime, index, proposer: self.proposer.clone() });
+        let application = Arc::new(PaddedBlocks {
+            padding_bytes: self.padding_bytes.clone(),
+            runtime,
+            index,
+            proposer: self.proposer.clone(),
+        });
         self.logs.insert(index, Log::start(&network, config, application).await.unwrap());
     }
 

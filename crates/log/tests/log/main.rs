@@ -1,5 +1,6 @@
 //! The log under crashes, power losses, and lost, old or full disks.
 
+mod catch_up;
 mod cluster;
 
 use std::time::Duration;

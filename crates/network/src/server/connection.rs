@@ -73,7 +73,7 @@ impl Network {
     }
 
     async fn serve_connection(self, peer: NodeId, host: String, session: Session, quotas: Quotas) {
-        let is_registered = self.0.addresses.read().contains_key(&peer);
+        let is_registered = self.is_registered(peer);
         let (key, create_quota) = (is_registered.then_some(peer), || Quota::new(is_registered));
         let Some(allowance) = quotas.lock().entry(key).or_insert_with(create_quota).admit_connection(host) else {
             return tracing::debug!(%peer, "refused a connection above the limit");
@@ -81,7 +81,9 @@ impl Network {
         let outbox = allowance.outbox.clone();
         let mut connection = Connection { network: self.clone(), peer, allowance, subscriptions: BTreeMap::new() };
         let handle_frame = |frame| connection.handle_frame(frame);
-        let Err(error) = exchange_frames(self.runtime(), session, &outbox, MAX_REQUEST_BYTES, handle_frame).await;
+        let record_chunk = |method| self.0.chunk_counts.record_chunk(peer, method);
+        let Err(error) =
+            exchange_frames(self.runtime(), session, &outbox, MAX_REQUEST_BYTES, record_chunk, handle_frame).await;
         tracing::debug!(%peer, %error, "incoming connection ended");
     }
 }

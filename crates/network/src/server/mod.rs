@@ -117,6 +117,11 @@ impl Network {
         self.0.handlers.0.write().insert((M::ID, is_subscription), handler);
     }
 
+    /// Returns whether calls or notifications of `M` have a handler.
+    pub fn has_handler<M: Method>(&self) -> bool {
+        self.0.handlers.0.read().contains_key(&(M::ID, false))
+    }
+
     /// Answers calls of `M`, and takes its notifications too. `handler` gets the caller's authenticated id.
     ///
     /// `handler` itself runs on the connection's task, in request order, and must be quick. The futures that it
