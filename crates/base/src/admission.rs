@@ -122,7 +122,7 @@ impl Validator {
         let (head, height, consumer) = (self.get_head(), delivery.header.height, delivery.queue().consumer);
         head.settlement.find_chain(consumer).ok_or_else(|| refuse_invalid(SettlementError::UnknownChain(consumer)))?;
         let anchor_height = head.settlement.header().finalized.height.max(height);
-        check_proof_window(height, anchor_height, self.genesis.parameters.proof_window).map_err(refuse_invalid)?;
+        check_proof_window(height, anchor_height, head.settlement.parameters().proof_window).map_err(refuse_invalid)?;
         let header = self.get_header(height)?;
         let proven = ProvenDelivery::new(self.network.network_id(), delivery).map_err(refuse_invalid)?;
         // The lock keeps a reorg from dropping the header between its check and the insertion.

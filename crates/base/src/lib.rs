@@ -18,6 +18,7 @@ mod paid_items;
 mod pools;
 mod proposals;
 mod queries;
+mod query_permits;
 mod retention;
 mod server;
 mod signatures;
@@ -32,7 +33,7 @@ use interlane_log::{Log, LogError};
 use interlane_network::Network;
 use interlane_primitives::{Block, Body, CertificateError, Genesis, Hashable, Header, NetworkId};
 use interlane_settlement::{ConfigurationError, Settlement};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 
 use crate::archive::Archive;
 use crate::branch::Branch;
@@ -42,8 +43,6 @@ use crate::pools::Pools;
 use crate::proposals::ProposalHandler;
 use crate::signatures::SignatureCache;
 use crate::validator::Validator;
-
-const ARCHIVE_READER_COUNT: usize = 4;
 
 /// Why a validator could not start.
 #[derive(Debug, thiserror::Error)]
@@ -65,7 +64,7 @@ pub enum StartError {
 pub struct Handle(Arc<Validator>);
 
 impl Handle {
-    /// Succeeds if the validator has caught up and votes. The error says what it is waiting for.
+    /// Succeeds if the validator could take the place of a peer that fails. The error says what it is waiting for.
     pub fn get_readiness(&self) -> Result<(), String> {
         self.0.get_readiness()
     }
@@ -114,7 +113,7 @@ pub async fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> 
         signatures: SignatureCache::new(genesis_state.network_id()),
         archive,
         archive_writes,
-        archive_readers: Semaphore::new(ARCHIVE_READER_COUNT),
+        query_permits: Default::default(),
         genesis,
         config: config.clone(),
     });

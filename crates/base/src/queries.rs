@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use interlane_network::Publisher;
-use interlane_primitives::{Block, ChainIndex, ChainRecord, FinalityProof, Header, Height, Inclusion, codec};
+use interlane_primitives::{Block, ChainIndex, ChainRecord, FinalityProof, Header, Height, Inclusion, NodeId, codec};
 use interlane_wire::Refusal;
 use interlane_wire::base::{
     BaseStatus, BaseUpdate, ChainFilter, Checkpoint, GetBlocks, GetCheckpoint, GetHeaders, SubscribeBase,
@@ -32,6 +32,7 @@ impl Validator {
     /// costs no memory.
     pub async fn publish_blocks(
         self: Arc<Self>,
+        peer: NodeId,
         request: SubscribeBase,
         mut publisher: Publisher<BaseUpdate>,
     ) -> Result<(), Refusal> {
@@ -39,7 +40,7 @@ impl Validator {
         let mut last_sent: Option<Arc<CommittedBlock>> = None;
         loop {
             let head_changed = self.head_signal.notified();
-            let Some(block) = self.find_next_block(start_height, last_sent.as_deref()).await? else {
+            let Some(block) = self.find_next_block(peer, start_height, last_sent.as_deref()).await? else {
                 head_changed.await;
                 continue;
             };
@@ -52,6 +53,7 @@ impl Validator {
     /// Returns the first canonical block that the log committed after `last_sent`, or else the one at `start_height`.
     async fn find_next_block(
         self: &Arc<Self>,
+        peer: NodeId,
         start_height: Height,
         last_sent: Option<&CommittedBlock>,
     ) -> Result<Option<Arc<CommittedBlock>>, Refusal> {
@@ -78,7 +80,7 @@ impl Validator {
             }
             validator.get_block(height).map(Some)
         };
-        self.run_query(read_block).await
+        self.run_query(peer, read_block).await
     }
 
     fn get_block(&self, height: Height) -> Result<Arc<CommittedBlock>, Refusal> {
@@ -147,9 +149,9 @@ impl Validator {
     }
 
     /// Returns no block if `start_height` is not finalized yet.
-    pub async fn get_blocks(self: Arc<Self>, request: GetBlocks) -> Result<Vec<Block>, Refusal> {
+    pub async fn get_blocks(self: Arc<Self>, peer: NodeId, request: GetBlocks) -> Result<Vec<Block>, Refusal> {
         // Bodies are read through the actor that also stores proposals, so few reads may wait there at once.
-        let _permit = self.archive_readers.acquire().await;
+        let _permit = self.query_permits.acquire_permit(&self.network, peer).await;
         let finalized_height = self.chain.read().finalized.header.height;
         let (mut blocks, mut byte_count) = (Vec::new(), 0);
         for height in (request.start_height..=finalized_height).take(request.count.min(MAX_BLOCKS_PER_ANSWER) as usize)

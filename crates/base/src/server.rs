@@ -17,9 +17,9 @@ pub(crate) fn register_handlers(validator: &Arc<Validator>) {
     let shared = validator.clone();
     validator
         .network
-        .serve_subscriptions(move |_, request, publisher| shared.clone().publish_blocks(request, publisher));
+        .serve_subscriptions(move |peer, request, publisher| shared.clone().publish_blocks(peer, request, publisher));
     let shared = validator.clone();
-    validator.network.serve_calls(move |_, request| shared.clone().get_blocks(request));
+    validator.network.serve_calls(move |peer, request| shared.clone().get_blocks(peer, request));
     serve_inline(validator, |validator, _, GetBaseStatus| Ok(validator.get_status()));
     serve_on_thread(validator, |validator, _, request| validator.get_checkpoint(request));
     serve_on_thread(validator, |validator, _, request| validator.get_headers(request));
@@ -27,13 +27,7 @@ pub(crate) fn register_handlers(validator: &Arc<Validator>) {
         validator.check_validator(peer).and_then(|()| validator.list_snapshots())
     });
     let shared = validator.clone();
-    validator.network.serve_calls(move |peer, request| {
-        let shared = shared.clone();
-        async move {
-            shared.check_validator(peer)?;
-            shared.get_snapshot(request).await
-        }
-    });
+    validator.network.serve_calls(move |peer, request| shared.clone().get_snapshot(peer, request));
 
     validator.runtime().spawn(verify_queued_signatures(validator.clone()));
     serve_inline(validator, |validator, peer, PostSlots(slots)| {
@@ -70,7 +64,7 @@ fn serve_on_thread<M: Method>(
     validator.network.serve_calls(move |peer, request| {
         let shared = shared.clone();
         async move {
-            let result = shared.run_query(move |validator| handler(validator, peer, request)).await;
+            let result = shared.run_query(peer, move |validator| handler(validator, peer, request)).await;
             result.inspect_err(|refusal| record_refusal::<M>(peer, refusal))
         }
     });

@@ -23,7 +23,7 @@ use crate::chain::{Chain, SNAPSHOT_INTERVAL};
 use crate::validator::{Validator, convert_read_error};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(2);
-const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(20);
+const DOWNLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a validator that keeps everything waits for one entry from the peers that may not have pruned it.
 const FULL_HISTORY_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_LISTED_SNAPSHOTS: usize = 65_536;
@@ -35,7 +35,12 @@ impl Validator {
         snapshots.next().into_iter().chain(snapshots.rev().take(MAX_LISTED_SNAPSHOTS)).collect()
     }
 
-    pub async fn get_snapshot(self: Arc<Self>, request: GetSettlementSnapshot) -> Result<SettlementSnapshot, Refusal> {
+    pub async fn get_snapshot(
+        self: Arc<Self>,
+        peer: NodeId,
+        request: GetSettlementSnapshot,
+    ) -> Result<SettlementSnapshot, Refusal> {
+        self.check_validator(peer)?;
         let GetSettlementSnapshot { height } = request;
         let heights = self.archive.get_pruned_height()..=self.archive.get_archived_height();
         if !height.is_multiple_of(SNAPSHOT_INTERVAL) || !heights.contains(&height) {
@@ -46,7 +51,7 @@ impl Validator {
             let log_index = Settlement::decode_snapshot(&state).map_err(std::io::Error::other)?.header().log_index;
             Ok((state, log_index))
         };
-        let (state, log_index) = self.run_query(read_snapshot).await.map_err(convert_read_error)?;
+        let (state, log_index) = self.run_query(peer, read_snapshot).await.map_err(convert_read_error)?;
         let (block, certificate) = (self.log.find_certified_entry(log_index).await)
             .ok_or_else(|| Refusal::NotFound(format!("no entry shortly below {log_index} has a certificate")))?;
         let log_floor = CertifiedHeader { header: block.header.clone(), certificate };
@@ -103,7 +108,10 @@ impl Validator {
         peer: NodeId,
         info: SnapshotInfo,
     ) -> Result<(Settlement, CertifiedHeader), String> {
-        let answer = self.network.call(peer, &GetSettlementSnapshot { height: info.height }, DOWNLOAD_TIMEOUT).await;
+        let answer = self
+            .network
+            .call_with_idle_timeout(peer, &GetSettlementSnapshot { height: info.height }, DOWNLOAD_IDLE_TIMEOUT)
+            .await;
         let SettlementSnapshot { state, log_floor } = answer.map_err(|error| error.to_string())?;
         let (hash, floor_index) = (SnapshotInfo::hash_state(&state), log_floor.header.log_index);
         if hash != info.hash {

@@ -8,19 +8,20 @@ use std::time::Duration;
 use interlane_follower::BaseClient;
 use interlane_log::Log;
 use interlane_network::Network;
-use interlane_primitives::{ChainId, Genesis, Hash, Hashable, Height, NodeId};
+use interlane_primitives::{ChainId, Genesis, Hash, Hashable, Height, NodeId, get_quorum};
 use interlane_runtime::{Instant, Runtime};
 use interlane_wire::Refusal;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::sync::{Notify, mpsc};
 
 use crate::Config;
 use crate::archive::{Archive, HeaderRecord};
 use crate::archiver::ArchiveWrite;
 use crate::branch::Branch;
-use crate::chain::Chain;
+use crate::chain::{Chain, SNAPSHOT_INTERVAL};
 use crate::clock::BlockClock;
 use crate::pools::Pools;
+use crate::query_permits::QueryPermits;
 use crate::signatures::SignatureCache;
 
 /// With more committed entries than this to apply, the validator neither proposes nor verifies.
@@ -56,8 +57,7 @@ pub(crate) struct Validator {
     pub signatures: SignatureCache,
     pub archive: Archive,
     pub archive_writes: mpsc::Sender<ArchiveWrite>,
-    /// Bounds the threads that read the archive for peers.
-    pub archive_readers: Semaphore,
+    pub query_permits: QueryPermits,
 }
 
 impl Validator {
@@ -104,6 +104,19 @@ impl Validator {
             return Err("the validator is waiting for the other validators before it votes".into());
         }
         self.check_head_is_current()?;
+        // Blocks arrive on the peers' connections, and the validator's votes leave on its own.
+        let actual = self.iter_peers().filter(|&peer| self.network.is_connected(peer)).count();
+        let expected = get_quorum(self.genesis.validators.len()) - 1;
+        if actual < expected {
+            return Err(format!(
+                "the validator's votes reach {actual} other validators, and a quorum needs {expected}"
+            ));
+        }
+        let finalized_height = self.chain.read().finalized.header.height;
+        let unarchived_count = finalized_height.saturating_sub(self.archive.get_archived_height());
+        if unarchived_count > SNAPSHOT_INTERVAL {
+            return Err(format!("the validator has not stored {unarchived_count} finalized blocks"));
+        }
         self.clock.lock().check_votes()
     }
 
@@ -141,9 +154,13 @@ impl Validator {
         self.runtime().run_blocking(move || job(&validator))
     }
 
-    /// Runs a peer's `query`, which may block on the disk, once a reader thread is free.
-    pub async fn run_query<T: Send + 'static>(self: &Arc<Self>, query: impl FnOnce(&Self) -> T + Send + 'static) -> T {
-        let _permit = self.archive_readers.acquire().await;
+    /// Runs the `query` of `peer`, which may block on the disk, in that peer's turn.
+    pub async fn run_query<T: Send + 'static>(
+        self: &Arc<Self>,
+        peer: NodeId,
+        query: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let _permit = self.query_permits.acquire_permit(&self.network, peer).await;
         self.run_blocking(query).await
     }
 }

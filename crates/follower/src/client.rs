@@ -1,50 +1,54 @@
 //! Verified requests to the base validators.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use interlane_network::Network;
+use interlane_network::{Network, NetworkError};
 use interlane_primitives::{BlockRef, Genesis, Header, Height, NodeId, Registry, get_fault_tolerance};
-use interlane_runtime::Runtime;
+use interlane_runtime::{Runtime, Task};
 use interlane_settlement::ConfigurationError;
-use interlane_wire::Method;
-use interlane_wire::base::{ChainFilter, GetCheckpoint, GetHeaders};
+use interlane_wire::base::{ChainFilter, GetHeaders};
+use interlane_wire::{Method, Refusal};
 use rand::seq::SliceRandom;
 use tracing::debug;
 
+use crate::discovery::start_discovery;
 use crate::{BaseFeed, BaseView, FetchError, FinalizedState, LightClient, VerificationError};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A validator that has not accepted the connection after this long no longer delays the request to the next one.
+const CONNECT_DELAY: Duration = Duration::from_millis(100);
 
 struct Inner {
     network: Network,
     light_client: LightClient,
     validators: Vec<NodeId>,
-    /// The `change_count` of the newest registry whose addresses `network` has.
-    known_change_count: AtomicU64,
+    /// Present in the first client of `network`, and aborted with it.
+    _discovery: Option<Task>,
     /// Each validator's consecutive failed requests.
     failure_counts: BTreeMap<NodeId, AtomicU64>,
 }
 
 /// Fetches verified data from whichever validators answer. It also keeps its [`Network`]'s addresses up to date with
-/// the registries that it sees.
+/// the registry.
 #[derive(Clone)]
 pub struct BaseClient(Arc<Inner>);
 
 impl BaseClient {
     /// Creates a client of the network that starts from `genesis`.
     pub fn new(network: &Network, genesis: &Genesis) -> Result<Self, ConfigurationError> {
+        let light_client = LightClient::new(genesis)?;
         Ok(Self(Arc::new(Inner {
             network: network.clone(),
-            light_client: LightClient::new(genesis)?,
+            _discovery: start_discovery(network, &light_client, &genesis.validators),
+            light_client,
             validators: genesis.validators.clone(),
             failure_counts: genesis.validators.iter().map(|&validator| (validator, AtomicU64::new(0))).collect(),
-            known_change_count: AtomicU64::new(genesis.registry.change_count),
         })))
     }
 
@@ -68,38 +72,56 @@ impl BaseClient {
         self.follow(self.wait_for_state(0, &chains).await, chains, include_inputs)
     }
 
-    /// Repeats [`Self::fetch_latest_state`] until it returns a block at or above `min_height`.
+    /// Like [`Self::fetch_latest_state`], but waits for as long as it takes to get a block at or above `min_height`.
     pub async fn wait_for_state(&self, min_height: Height, chains: &ChainFilter) -> FinalizedState {
-        loop {
-            match self.fetch_latest_state(chains).await {
-                Ok(state) if state.header.block().height >= min_height => return state,
-                Ok(state) => debug!(height = state.header.block().height, min_height, "the checkpoint is too old"),
-                Err(error) => debug!(%error, "no checkpoint of the base layer yet"),
-            }
-            self.runtime().sleep(RETRY_DELAY).await;
-        }
+        self.poll_validators(min_height, chains, |error| debug!(%error, "no checkpoint of the base layer yet")).await
     }
 
     /// Returns the newest of f+1 validators' finalized states, so a lying validator cannot pass off an old one.
     pub async fn fetch_latest_state(&self, chains: &ChainFilter) -> Result<FinalizedState, FetchError> {
-        let request = self.create_checkpoint_request(None, chains);
-        let mut answers: FuturesUnordered<_> =
-            self.validators().iter().map(|&validator| self.network().call(validator, &request, CALL_TIMEOUT)).collect();
-        let mut states = Vec::new();
         let mut last_error = None;
-        while let Some(answer) = answers.next().await {
-            match answer.map(|checkpoint| self.light_client().verify_checkpoint(checkpoint, None, chains)) {
-                Ok(Ok(state)) => states.push(state),
-                Ok(Err(error)) => last_error = Some(error.into()),
-                Err(error) => last_error = Some(error.into()),
+        let poll = self.poll_validators(0, chains, |error| last_error = Some(error));
+        let result = self.runtime().timeout(CALL_TIMEOUT, poll).await;
+        result.map_err(|timed_out| last_error.unwrap_or(NetworkError::from(timed_out).into()))
+    }
+
+    /// Repeats the request to each validator on its own, so that an unreachable one delays no other.
+    async fn poll_validators(
+        &self,
+        min_height: Height,
+        chains: &ChainFilter,
+        mut report_error: impl FnMut(FetchError),
+    ) -> FinalizedState {
+        let request = &self.light_client().create_checkpoint_request(None, chains);
+        let call_validator = |validator: NodeId, is_retry: bool| async move {
+            if is_retry {
+                self.runtime().sleep(RETRY_DELAY).await;
             }
-            if states.len() > get_fault_tolerance(self.validators().len()) {
-                let newest = states.into_iter().max_by_key(|state| state.header.block()).expect("states is not empty");
-                self.learn_addresses(&newest.registry);
-                return Ok(newest);
+            (validator, self.network().call_with_idle_timeout(validator, request, CALL_TIMEOUT).await)
+        };
+        let mut calls: FuturesUnordered<_> =
+            self.validators().iter().map(|&validator| call_validator(validator, false)).collect();
+        let mut states = BTreeMap::new();
+        loop {
+            let (validator, answer) = calls.next().await.expect("a validator is asked again until it has `min_height`");
+            match answer.map(|checkpoint| self.light_client().verify_checkpoint(checkpoint, None, chains)) {
+                Ok(Ok(state)) => {
+                    self.learn_addresses(&state.registry);
+                    states.insert(validator, state);
+                }
+                Ok(Err(error)) => report_error(error.into()),
+                Err(error) => report_error(error.into()),
+            }
+            let is_recent = |state: &&FinalizedState| state.header.block().height >= min_height;
+            if states.len() > get_fault_tolerance(self.validators().len())
+                && let Some(newest) = states.values().filter(is_recent).max_by_key(|state| state.header.block())
+            {
+                return newest.clone();
+            }
+            if states.get(&validator).filter(is_recent).is_none() {
+                calls.push(call_validator(validator, true));
             }
         }
-        Err(last_error.expect("fewer than f+1 valid answers leave an error"))
     }
 
     /// Returns the finalized block at `height`, with the records of only those `chains` that it changed.
@@ -110,7 +132,7 @@ impl BaseClient {
         if height == 0 {
             return Ok(self.light_client().get_genesis_state(chains));
         }
-        let request = self.create_checkpoint_request(Some(height), chains);
+        let request = self.light_client().create_checkpoint_request(Some(height), chains);
         self.fetch(&request, |checkpoint| self.light_client().verify_checkpoint(checkpoint, Some(height), chains)).await
     }
 
@@ -135,9 +157,31 @@ impl BaseClient {
         request: &M,
         verify: impl Fn(M::Response) -> Result<T, VerificationError>,
     ) -> Result<T, FetchError> {
-        let mut last_error = None;
-        for validator in self.shuffle_validators() {
-            match self.network().call(validator, request, CALL_TIMEOUT).await.map(&verify) {
+        let (network, fault_tolerance) = (self.network(), get_fault_tolerance(self.validators().len()));
+        let call_validator = |validator: NodeId| async move {
+            (validator, network.call_with_idle_timeout(validator, request, CALL_TIMEOUT).await)
+        };
+        let (mut validators, mut calls) = (self.shuffle_validators().into_iter(), FuturesUnordered::new());
+        let (mut callees, mut last_error, mut is_temporary) = (BTreeSet::new(), None, false);
+        loop {
+            if !callees.iter().any(|&callee| network.is_connected(callee)) {
+                match validators.next() {
+                    Some(validator) => {
+                        callees.insert(validator);
+                        calls.push(call_validator(validator));
+                    }
+                    // After a temporary refusal, another attempt may succeed before an unreachable validator times out.
+                    None if callees.is_empty() || (is_temporary && callees.len() <= fault_tolerance) => {
+                        return Err(last_error.expect("a call has failed"));
+                    }
+                    None => {}
+                }
+            }
+            let Ok(Some((validator, answer))) = self.runtime().timeout(CONNECT_DELAY, calls.next()).await else {
+                continue;
+            };
+            is_temporary |= matches!(answer, Err(NetworkError::Refused(Refusal::Unavailable(_))));
+            match answer.map(&verify) {
                 Ok(Ok(value)) => {
                     self.0.failure_counts[&validator].store(0, Ordering::Relaxed);
                     return Ok(value);
@@ -146,20 +190,13 @@ impl BaseClient {
                 Err(error) => last_error = Some(error.into()),
             }
             self.0.failure_counts[&validator].fetch_add(1, Ordering::Relaxed);
+            callees.remove(&validator);
         }
-        Err(last_error.expect("a genesis has a validator"))
-    }
-
-    fn create_checkpoint_request(&self, height: Option<Height>, chains: &ChainFilter) -> GetCheckpoint {
-        let known_registry_hash = self.light_client().genesis_header().registry_hash;
-        GetCheckpoint { height, chains: chains.clone(), known_registry_hash }
     }
 
     /// Gives the addresses of the finalized `registry` to the network, unless it has those of a later registry.
     pub fn learn_addresses(&self, registry: &Registry) {
-        if self.0.known_change_count.fetch_max(registry.change_count, Ordering::Relaxed) < registry.change_count {
-            self.network().set_addresses(&registry.addresses);
-        }
+        self.network().learn_addresses(registry);
     }
 
     /// Validators that have been failing come last, so a dead one costs one timeout and not one in every few requests.

@@ -12,7 +12,7 @@ use interlane_network::{NetworkError, Subscription};
 use interlane_primitives::{Hashable, NodeId, get_fault_tolerance};
 use interlane_runtime::{ExitRequest, Sleep};
 use interlane_wire::Refusal;
-use interlane_wire::base::BaseUpdate;
+use interlane_wire::base::{BaseUpdate, SubscribeBase};
 use tracing::{debug, warn};
 
 use crate::{BaseClient, BaseEvent, BaseView, FeedError, FetchError, LightClient, VerificationError};
@@ -28,6 +28,8 @@ struct Source {
     subscription: Option<Subscription<BaseUpdate>>,
     /// Ends the wait for the subscription's next update, or else the wait to subscribe.
     timer: Sleep,
+    /// The validator's chunk count when `timer` last expired. A large update that is still arriving is no silence.
+    chunk_count: u64,
     /// A chain of updates. All are authentic once the last one has a certificate.
     updates: VecDeque<BaseUpdate>,
 }
@@ -35,7 +37,7 @@ struct Source {
 impl Source {
     /// Creates a source that subscribes after `timer`.
     fn new(timer: Sleep) -> Self {
-        Self { subscription: None, timer, updates: VecDeque::new() }
+        Self { subscription: None, timer, chunk_count: 0, updates: VecDeque::new() }
     }
 
     fn push_update(&mut self, update: BaseUpdate, light_client: &LightClient) -> Result<(), VerificationError> {
@@ -126,6 +128,7 @@ impl BaseFeed {
                 ready!(source.timer.poll_unpin(context));
                 let validator = self.idle_validators.pop_front().expect("validators are no fewer than sources");
                 source.subscription = Some(self.client.network().subscribe(validator, &self.view.to_subscription()));
+                source.chunk_count = self.client.network().get_chunk_count::<SubscribeBase>(validator);
                 source.timer = self.client.runtime().sleep(silence_timeout);
                 continue;
             };
@@ -135,6 +138,11 @@ impl BaseFeed {
                     Some(Poll::Ready(update)) => (update?, false),
                     _ => {
                         ready!(source.timer.poll_unpin(context));
+                        let chunk_count = self.client.network().get_chunk_count::<SubscribeBase>(validator);
+                        if std::mem::replace(&mut source.chunk_count, chunk_count) < chunk_count {
+                            source.timer = self.client.runtime().sleep(silence_timeout);
+                            continue;
+                        }
                         return Poll::Ready(Err(
                             NetworkError::from(interlane_runtime::TimedOut(silence_timeout)).into()
                         ));

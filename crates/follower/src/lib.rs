@@ -5,6 +5,7 @@
 
 mod client;
 mod consumed_counts;
+mod discovery;
 mod error;
 mod feed;
 mod light_client;

@@ -8,7 +8,7 @@ use interlane_primitives::{
     Inclusion, NetworkId, Parameters, Registry,
 };
 use interlane_settlement::{ConfigurationError, Settlement};
-use interlane_wire::base::{ChainFilter, Checkpoint};
+use interlane_wire::base::{ChainFilter, Checkpoint, GetCheckpoint};
 
 use crate::VerificationError;
 
@@ -115,6 +115,10 @@ impl LightClient {
             first.rules.version.check_supported()?;
         }
         Ok(FinalizedHeader { header: first.clone(), block })
+    }
+
+    pub(crate) fn create_checkpoint_request(&self, height: Option<Height>, chains: &ChainFilter) -> GetCheckpoint {
+        GetCheckpoint { height, chains: chains.clone(), known_registry_hash: self.genesis_header().registry_hash }
     }
 
     /// Checks the answer to a checkpoint request for `height` and `chains` that named the genesis registry as known.

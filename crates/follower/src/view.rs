@@ -60,7 +60,8 @@ pub struct BaseView {
     finalized_records: OrdMap<ChainIndex, ChainRecord>,
     /// The hash and `chains_root` of each block that the view has seen and a proof may still cite.
     chains_roots: OrdMap<Height, (Hash, Hash)>,
-    retained_root_count: u64,
+    /// Those of the genesis.
+    parameters: Parameters,
 }
 
 impl BaseView {
@@ -72,7 +73,7 @@ impl BaseView {
             include_inputs,
             finalized_records: start.chains.into_iter().map(|chain| (chain.proof.index, chain.record)).collect(),
             chains_roots: OrdMap::unit(header.height, (hash, header.chains_root)),
-            retained_root_count: parameters.proof_window.saturating_add(parameters.max_anchor_lag),
+            parameters: *parameters,
             blocks: [Arc::new(BaseBlock {
                 header,
                 hash,
@@ -178,7 +179,9 @@ impl BaseView {
             let block = self.finalized().clone();
             let records = block.chains.iter().map(|update| (update.chain.proof.index, update.chain.record));
             self.finalized_records.extend(records);
-            if let Some(expired) = block.header.height.checked_sub(self.retained_root_count.saturating_add(1)) {
+            let Parameters { proof_window, max_anchor_lag, .. } = self.parameters.get_effective(&block.header);
+            let lowest_height = block.header.height.saturating_sub(proof_window.saturating_add(max_anchor_lag));
+            while let Some(&(expired, _)) = self.chains_roots.get_min().filter(|(height, _)| *height < lowest_height) {
                 self.chains_roots.remove(&expired);
             }
             finalized.push(block);

@@ -6,6 +6,7 @@ mod commitments;
 mod epochs;
 mod forced;
 mod lying_validators;
+mod peers;
 mod rebuilds;
 mod recovery;
 mod reorgs;
