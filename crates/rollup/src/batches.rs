@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use interlane_execution::PreparedBatch;
 use interlane_primitives::limits::MAX_BATCH_BYTES;
-use interlane_primitives::{Batch, BatchInfo, BlockInput, ChainId, Hash, Hashable, InputContent, NodeId};
+use interlane_primitives::{Batch, BatchInfo, BlockInput, ChainId, Hash, Hashable, InputContent, NodeId, get_quorum};
 use interlane_runtime::Instant;
+use interlane_storage::FetchError;
 use interlane_wire::sequencer::AnnouncedBatch;
+use interlane_wire::storage::GetBatches;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tracing::debug;
@@ -25,9 +28,9 @@ use crate::preparation::{Preparation, Preparer, start_preparations};
 const MAX_UNORDERED_BYTES: usize = 32 * 1024 * 1024;
 /// Counted for each announced batch, so that small ones are bounded too.
 const ENTRY_OVERHEAD_BYTES: usize = 1024;
-/// Requests to storage nodes at one time.
+/// Requests to one storage group at one time.
 const MAX_CONCURRENT_FETCHES: usize = 128;
-/// A replay assumes that a batch is pruned if no storage node returns it within this time.
+/// A fetch is repeated for this long.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A batch that is being fetched or prepared. The work stops when the last clone is dropped.
@@ -55,15 +58,20 @@ impl Entry {
 }
 
 /// A cache: whatever is missing from it is fetched from the storage group again.
+#[derive(Default)]
 pub(crate) struct BatchCache {
     entries: Mutex<Entries>,
-    fetch_permits: Semaphore,
+    /// By storage group, so that one that hangs does not delay the chains of the others.
+    fetch_permits: Mutex<BTreeMap<Vec<NodeId>, Arc<Semaphore>>>,
 }
 
-impl Default for BatchCache {
-    fn default() -> Self {
-        Self { entries: Mutex::default(), fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES) }
-    }
+/// Why a replay did not get its batches.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum BatchError {
+    #[error("a quorum of the storage group does not have batch {0}")]
+    Pruned(Hash),
+    #[error(transparent)]
+    Unreachable(#[from] FetchError),
 }
 
 pub(crate) fn list_batches(input: &BlockInput) -> &[BatchInfo] {
@@ -209,13 +217,48 @@ impl BatchService {
         }
     }
 
+    /// Fetches batches that may have been pruned, oldest first. Once a quorum lacks the first, the other members get
+    /// only `peer_timeout` to return it.
+    pub async fn fetch_old_batches(&self, digests: &[Hash], peer_timeout: Duration) -> Result<Vec<Batch>, BatchError> {
+        let Some(&oldest) = digests.first() else { return Ok(Vec::new()) };
+        let detect_pruning = async {
+            self.node.runtime.sleep(peer_timeout).await;
+            self.is_pruned(oldest, peer_timeout).await
+        };
+        let result = tokio::select! {
+            biased;
+            result = self.fetch_batches(digests) => result,
+            true = detect_pruning => return Err(BatchError::Pruned(oldest)),
+        };
+        match result {
+            Err(FetchError::Batch(digest)) if self.is_pruned(digest, peer_timeout).await => {
+                Err(BatchError::Pruned(digest))
+            }
+            result => Ok(result?),
+        }
+    }
+
+    /// Returns whether a quorum of the storage group responds that it lacks the ordered batch with `digest`. That
+    /// quorum includes a correct member that has certified the batch.
+    async fn is_pruned(&self, digest: Hash, timeout: Duration) -> bool {
+        let (group, request) = (self.chain.get_storage_group(), GetBatches(vec![digest]));
+        let responses =
+            FuturesUnordered::from_iter(group.iter().map(|&member| self.node.network.call(member, &request, timeout)));
+        let denials = responses.filter(|response| std::future::ready(matches!(response.as_deref(), Ok([None]))));
+        let quorum = get_quorum(group.len());
+        denials.take(quorum).count().await == quorum
+    }
+
     /// Fetches the batches with `digests` from the storage group, and retries until `FETCH_TIMEOUT`.
-    pub async fn fetch_batches(&self, digests: &[Hash]) -> Result<Vec<Batch>, interlane_storage::FetchError> {
+    async fn fetch_batches(&self, digests: &[Hash]) -> Result<Vec<Batch>, FetchError> {
         let runtime = &self.node.runtime;
         let deadline = runtime.now() + FETCH_TIMEOUT;
         loop {
-            let permit = self.cache.fetch_permits.acquire().await;
-            match interlane_storage::fetch_batches(&self.node.network, &self.chain.get_storage_group(), digests).await {
+            let group = self.chain.get_storage_group();
+            let create_permits = || Arc::new(Semaphore::new(MAX_CONCURRENT_FETCHES));
+            let permits = self.cache.fetch_permits.lock().entry(group.clone()).or_insert_with(create_permits).clone();
+            let permit = permits.acquire().await;
+            match interlane_storage::fetch_batches(&self.node.network, &group, digests).await {
                 Err(_) if runtime.now() < deadline => drop(permit),
                 Err(error) => return Err(error),
                 Ok(batches) => {

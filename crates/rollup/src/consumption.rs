@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use interlane_follower::verify_channel_proofs;
 use interlane_primitives::{ChainId, ChannelRecord, Inclusion, QueueHead, QueueId, QueueKind};
 use interlane_runtime::Instant;
@@ -16,11 +17,15 @@ use parking_lot::Mutex;
 use crate::context::NodeContext;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a node may take before the next one is asked as well.
+const HEDGE_DELAY: Duration = Duration::from_millis(150);
 const MAX_CONCURRENT_CALLS: usize = 64;
 
 pub(crate) struct ConsumedCounts {
     node: Arc<NodeContext>,
     counts: Mutex<BTreeMap<QueueId, u64>>,
+    /// The consumers of which no node proved the counters at the last request, with that request's end.
+    failed_at: Mutex<BTreeMap<ChainId, Instant>>,
     refreshed_at: tokio::sync::Mutex<BTreeMap<ChainId, Instant>>,
 }
 
@@ -37,12 +42,17 @@ pub(crate) fn list_queues<'a>(
 
 impl ConsumedCounts {
     pub fn new(node: Arc<NodeContext>) -> Self {
-        Self { node, counts: Mutex::default(), refreshed_at: Default::default() }
+        Self { node, counts: Mutex::default(), failed_at: Mutex::default(), refreshed_at: Default::default() }
     }
 
     /// Returns a lower bound of the consumer's finalized counter.
     pub fn get_count(&self, queue: QueueId) -> u64 {
         self.counts.lock().get(&queue).copied().unwrap_or(0)
+    }
+
+    /// Returns whether the last request to `consumer` failed, at or after `time`.
+    pub fn has_failed_since(&self, consumer: ChainId, time: Instant) -> bool {
+        self.failed_at.lock().get(&consumer).is_some_and(|&failed_at| failed_at >= time)
     }
 
     /// Updates the counters that `consumers` keep for all hosted chains, unless they were requested within `max_age`.
@@ -58,18 +68,29 @@ impl ConsumedCounts {
 
     /// Asks the nodes of `consumer` until one proves its finalized counters.
     async fn fetch_consumed_counts(&self, consumer: ChainId) {
-        let request = GetChannels { chain: consumer, peers: self.node.list_hosted_ids() };
-        for peer in self.node.shuffle_chain_nodes(consumer) {
-            let Ok(proofs) = self.node.network.call(peer, &request, CALL_TIMEOUT).await else { continue };
-            if self.verify_channel_proofs(consumer, &proofs).await {
-                let mut counts = self.counts.lock();
-                for Inclusion { record, .. } in proofs.channels {
-                    for kind in QueueKind::ALL {
-                        let count = counts.entry(QueueId { producer: record.peer, consumer, kind }).or_default();
-                        *count = record.get_consumed_count(kind).max(*count);
-                    }
+        let request = &GetChannels { chain: consumer, peers: self.node.list_hosted_ids() };
+        let fetch_proofs = |peer| async move {
+            let proofs = self.node.network.call(peer, request, CALL_TIMEOUT).await.ok()?;
+            self.verify_channel_proofs(consumer, &proofs).await.then_some(proofs)
+        };
+        let (mut peers, mut calls) = (self.node.shuffle_chain_nodes(consumer), FuturesUnordered::new());
+        let proofs = loop {
+            calls.extend(peers.pop().map(&fetch_proofs));
+            match self.node.runtime.timeout(HEDGE_DELAY, calls.next()).await {
+                Ok(Some(Some(proofs))) => break proofs,
+                Ok(None) => {
+                    self.failed_at.lock().insert(consumer, self.node.runtime.now());
+                    return;
                 }
-                return;
+                Ok(Some(None)) | Err(_) => {}
+            }
+        };
+        self.failed_at.lock().remove(&consumer);
+        let mut counts = self.counts.lock();
+        for Inclusion { record, .. } in proofs.channels {
+            for kind in QueueKind::ALL {
+                let count = counts.entry(QueueId { producer: record.peer, consumer, kind }).or_default();
+                *count = record.get_consumed_count(kind).max(*count);
             }
         }
     }

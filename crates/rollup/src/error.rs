@@ -19,6 +19,8 @@ pub enum NotReady {
     Loading { chain: ChainId },
     #[error("chain {chain} is catching up: expected finalized block {expected}, actual {actual}")]
     CatchingUp { chain: ChainId, expected: u64, actual: u64 },
+    #[error("chain {chain} is behind its inputs: expected executed block {expected}, actual {actual}")]
+    ExecutionBehind { chain: ChainId, expected: u64, actual: u64 },
     #[error("chain {chain} is halted: {reason}")]
     Halted { chain: ChainId, reason: String },
 }

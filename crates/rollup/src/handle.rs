@@ -34,10 +34,11 @@ impl RollupHandle {
         self.0.list_chains()
     }
 
-    /// Checks that the node follows the base layer's head, and that every hosted chain is ready.
+    /// Checks that the node follows the base layer's head, and that every hosted chain is ready and executes
+    /// its inputs in time. A node that passes can replace a failed peer.
     pub fn check_ready(&self) -> Result<(), NotReady> {
         self.0.context.base.check_feed()?;
-        self.list_chains().iter().try_for_each(ChainHandle::check_ready)
+        self.list_chains().iter().try_for_each(|handle| handle.tracker().check_operational())
     }
 
     /// Returns the newest base block that the node has seen.

@@ -32,8 +32,8 @@ impl FinalizedHeaders {
 
     /// Adds a feed's newest finalized header, and drops those that no input of the feed's window can refer to.
     pub fn insert(&self, hash: Hash, header: &Header) {
-        let parameters = self.client.light_client().parameters();
-        let retained_count = crate::inputs::get_window_length(parameters)
+        let parameters = self.client.light_client().parameters().get_effective(header);
+        let retained_count = crate::inputs::get_window_length(&parameters)
             + parameters.max_unfinalized_blocks
             + parameters.max_anchor_lag
             + parameters.proof_window;

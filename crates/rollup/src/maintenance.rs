@@ -41,7 +41,7 @@ fn expire_recent_states(node: &Node, handle: &ChainHandle) {
 
 fn record_gauges(handle: &ChainHandle) {
     let labels = [("chain", handle.id().to_string())];
-    gauge!("interlane_rollup_ready", &labels).set(u8::from(handle.check_ready().is_ok()));
+    gauge!("interlane_rollup_ready", &labels).set(u8::from(handle.tracker().check_operational().is_ok()));
     gauge!("interlane_rollup_pool_transactions", &labels).set(handle.pool().lock().get_transaction_count() as f64);
     let progress = handle.tracker().read_progress();
     let input_number = progress.inputs().get_confirmed_tip().number;

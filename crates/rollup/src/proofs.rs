@@ -143,7 +143,8 @@ impl ProofService {
 
     /// Returns whether a proof against `header` leaves a relayer nearly all of the proof window.
     fn is_recent(&self, header: BlockRef) -> bool {
-        header.height + self.node.parameters.max_anchor_lag / 2 >= self.node.headers.get_newest_height()
+        let parameters = self.node.parameters.get_effective(&self.node.base.get_finalized().header);
+        header.height + parameters.max_anchor_lag / 2 >= self.node.headers.get_newest_height()
     }
 
     /// Returns the outbox as of `header`, or as of the finalized header if that is newer.

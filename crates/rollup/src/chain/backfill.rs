@@ -2,6 +2,7 @@
 //!
 //! It replays from the base layer, because every peer may have skipped the same blocks.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ const PAUSE_PER_RECEIPT: Duration = Duration::from_micros(200);
 const BLOCKS_PER_WRITE: usize = 128;
 /// The pause after a failed backfill doubles from the first value to the second.
 const RETRY_DELAYS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3600));
+/// No client waits for a backfill, so it waits long for a slow storage node.
+const PEER_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl ChainDriver {
     /// Completes the history whenever it has a gap. The chains of a process take turns.
@@ -44,7 +47,7 @@ impl ChainDriver {
             Some(start) => start,
             None => FinalizedBlock::from_genesis(self.load_genesis_state(get_bulk_priority(&self.chain)).await?),
         };
-        let mut replay = Replay::start(self, start).await?;
+        let mut replay = Replay::start(self, start, VecDeque::new(), PEER_TIMEOUT).await?;
         let is_end = |position: FeedPosition| position.committed_number + 1 >= history.get_earliest_number();
         let (mut blocks, mut checked_count) = (Vec::new(), 0);
         while history.get_earliest_number() > 1 {
@@ -52,7 +55,7 @@ impl ChainDriver {
                 self.node.runtime.sleep(RETRY_DELAY).await;
             }
             let missing = ReplayError::MissingInput { number: replay.state.header().number + 1 };
-            let span = replay.execute_next_span(get_bulk_priority(&self.chain), is_end).await?.ok_or(missing)?;
+            let span = replay.execute_next_blocks(get_bulk_priority(&self.chain), is_end).await?.ok_or(missing)?;
             let receipt_count: u32 = span.blocks.iter().map(|block| block.executed.block.header.receipt_count).sum();
             blocks.extend(span.blocks.iter().map(|block| (block.executed.block.clone(), None)));
             // Freeing the states of a span takes too long for an I/O thread.

@@ -75,7 +75,7 @@ impl ChainDriver {
     }
 
     /// Sets the report of each of `blocks`. They share a job, so that a chain that is behind queues for a thread once.
-    pub(super) async fn hash_blocks(&self, blocks: Vec<Arc<PendingBlock>>) {
+    async fn hash_blocks(&self, blocks: Vec<Arc<PendingBlock>>) {
         let is_hashed = blocks.iter().all(|block| block.executed.state.count_unhashed_blocks() == 0);
         let chain = self.chain.clone();
         let job = move || {

@@ -9,9 +9,10 @@ use interlane_primitives::{Commitment, Height, InputContent};
 use super::{ChainDriver, Halt, Progress};
 
 impl ChainDriver {
-    pub(super) async fn finalize_blocks(&self) -> Result<Infallible, Halt> {
+    /// See [`Progress::get_oldest_unchecked`] for `is_replaying`.
+    pub(super) async fn finalize_blocks(&self, is_replaying: bool) -> Result<Infallible, Halt> {
         let find_hashed = |progress: &Progress| {
-            let oldest = progress.get_oldest_unchecked()?;
+            let oldest = progress.get_oldest_unchecked(is_replaying)?;
             let number = oldest.commitment.block_number;
             if number < progress.get_finalized_number() {
                 return Some((oldest, None));
@@ -31,12 +32,7 @@ impl ChainDriver {
 
     /// Checks `state`, which is the finalized or a hashed pending one, against `expected`, and finalizes the blocks
     /// up to it.
-    pub(super) fn finalize_state(
-        &self,
-        state: ChainState,
-        expected: Commitment,
-        commit_height: Height,
-    ) -> Result<(), Halt> {
+    fn finalize_state(&self, state: ChainState, expected: Commitment, commit_height: Height) -> Result<(), Halt> {
         let number = expected.block_number;
         let blocks: Vec<_> =
             self.chain.read_progress().pending().iter().take_while(|block| block.number() <= number).cloned().collect();

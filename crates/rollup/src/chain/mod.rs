@@ -1,15 +1,19 @@
 //! One hosted chain and the task that drives it.
 //!
-//! The task loads a finalized state (`recovery`), replays old blocks until it reaches the live feed (`replay`), and
-//! then runs `execution`, `commitments` and `finalization` side by side. It returns to replay if it falls behind.
+//! The task loads a finalized state (`recovery`), and then runs the actions that `sync` selects (`catch_up`): live
+//! `execution`, a `replay` of older inputs, or the import of a snapshot. `finalization` runs beside the first two, and
+//! `commitments` beside all, so a verifier attests to its blocks however far behind it is.
 
 mod backfill;
+mod catch_up;
 mod commitments;
 mod execution;
 mod finalization;
+mod job;
 mod progress;
 mod recovery;
 mod replay;
+mod sync;
 mod tracker;
 
 use std::sync::Arc;
@@ -129,17 +133,12 @@ impl ChainDriver {
     }
 
     async fn drive_chain(self: &Arc<Self>) -> Result<std::convert::Infallible, Halt> {
-        let mut recovery = self.start_recovery();
+        let recovery = self.start_recovery();
         self.load_stored_state(&recovery).await?;
-        loop {
-            self.catch_up(recovery).await?;
-            tokio::select! {
-                biased;
-                Err(halt) = self.finalize_blocks() => return Err(halt),
-                result = self.execute_inputs() => result?,
-                never = self.report_commitments() => match never {},
-            }
-            recovery = self.start_recovery();
+        tokio::select! {
+            biased;
+            result = self.run_sync_actions(recovery) => result,
+            never = self.report_commitments() => match never {},
         }
     }
 }

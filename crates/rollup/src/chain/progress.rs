@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use interlane_execution::{ChainState, ExecutedBlock, MAX_UNHASHED_BLOCKS, StateChanges};
 use interlane_follower::BaseEvent;
@@ -17,6 +18,9 @@ use crate::NotReady;
 use crate::backlog::{Backlog, BacklogMonitor};
 use crate::context::record_stage;
 use crate::inputs::{ChainInput, InputChain, get_window_length};
+
+/// A node is unready once an ordered input has waited this long, and one block time, for its execution.
+const MAX_EXECUTION_LAG: Duration = Duration::from_millis(2500);
 
 /// An executed block that is not finalized.
 pub(crate) struct PendingBlock {
@@ -68,6 +72,8 @@ pub(crate) struct BaseRecord {
 pub(crate) struct UncheckedCommitment {
     pub commitment: Commitment,
     pub commit_height: Height,
+    /// The block of the chain's preceding commitment, or an upper bound of it.
+    previous_number: u64,
     finalized_at: Instant,
 }
 
@@ -77,7 +83,10 @@ pub(crate) struct Progress {
     backlog: BacklogMonitor,
     /// The finalized record, then each later one. Empty until the feed has started.
     records: VecDeque<BaseRecord>,
+    /// From the live feed.
     unchecked: VecDeque<UncheckedCommitment>,
+    /// From a replay. They have no gap, and are compared before `unchecked`.
+    replayed: VecDeque<UncheckedCommitment>,
     finalized_height: Height,
     /// How often `records` has been rewound.
     reorg_count: u64,
@@ -101,6 +110,7 @@ impl Progress {
             backlog: BacklogMonitor::new(parameters.block_time()),
             records: VecDeque::new(),
             unchecked: VecDeque::new(),
+            replayed: VecDeque::new(),
             finalized_height: 0,
             reorg_count: 0,
             reorged_at: Instant::default(),
@@ -148,24 +158,49 @@ impl Progress {
         self.records.front()
     }
 
-    pub fn get_oldest_unchecked(&self) -> Option<UncheckedCommitment> {
-        self.unchecked.front().copied()
+    /// Returns the number of the newest finalized input.
+    pub fn get_finalized_input_number(&self) -> u64 {
+        self.records.front().map_or(0, |record| record.chain.record.input.number)
     }
 
-    /// Removes the oldest unchecked commitment, and returns whether that made the chain catch up.
+    /// Returns the next commitment to compare. While `is_replaying`, one from the live feed waits for all before it, so
+    /// that each committed block gets its own.
+    pub fn get_oldest_unchecked(&self, is_replaying: bool) -> Option<UncheckedCommitment> {
+        let is_next =
+            |oldest: &&UncheckedCommitment| !is_replaying || oldest.previous_number <= self.get_finalized_number();
+        self.replayed.front().or(self.unchecked.front().filter(is_next)).copied()
+    }
+
+    /// Removes the result of [`Self::get_oldest_unchecked`], and returns whether that made the chain catch up.
     pub fn pop_unchecked(&mut self) -> bool {
+        if self.replayed.pop_front().is_some() {
+            return false;
+        }
         self.unchecked.pop_front();
         self.unchecked.is_empty() && !std::mem::replace(&mut self.has_caught_up, true)
     }
 
-    /// Keeps the chain unready until it has checked the commitments that a recovery leaves.
-    pub fn start_recovery(&mut self) {
-        self.has_caught_up = false;
+    /// Prepares for a replay, and returns the block up to which it must read the commitments that the live feed lacks.
+    pub fn start_replay(&mut self) -> u64 {
+        self.require_catch_up();
+        self.replayed.clear();
+        self.unchecked.front().map_or(0, |oldest| oldest.commitment.block_number)
+    }
+
+    /// Adds the next commitment that a replay has read.
+    pub fn push_replayed(&mut self, commitment: Commitment, commit_height: Height, now: Instant) {
+        self.replayed.push_back(UncheckedCommitment {
+            commitment,
+            commit_height,
+            previous_number: 0,
+            finalized_at: now,
+        });
     }
 
     /// Replaces everything that the node has executed by `block`.
     pub fn reset_state(&mut self, block: Option<FinalizedBlock>) {
         self.pending.clear();
+        self.replayed.clear();
         self.unpersisted.clear();
         self.finalized = block;
     }
@@ -222,6 +257,19 @@ impl Progress {
         Ok(())
     }
 
+    /// Checks that the node executes new inputs in time, and so could replace a failed peer. [`Self::check_ready`]
+    /// passes for a node that is stuck, as long as nothing newer is committed.
+    pub fn check_execution_lag(&self, chain: ChainId, now: Instant) -> Result<(), NotReady> {
+        let max_lag = MAX_EXECUTION_LAG + self.parameters.block_time();
+        let actual = self.get_tip_number();
+        if actual < self.inputs.start().number
+            || self.get_arrival_after(actual).is_some_and(|arrival| now > arrival + max_lag)
+        {
+            return Err(NotReady::ExecutionBehind { chain, expected: self.inputs.get_confirmed_tip().number, actual });
+        }
+        Ok(())
+    }
+
     /// Keeps the chain unready until it has matched every finalized commitment, which a stale feed delivered late.
     pub fn require_catch_up(&mut self) {
         self.has_caught_up &= self.unchecked.is_empty();
@@ -238,13 +286,20 @@ impl Progress {
         self.finalized_height = record.header.height;
         self.reorg_count += 1;
         self.inputs.reset(record.chain.record.input);
-        self.push_unchecked(record.chain.record.commitment, 0, record.received_at);
+        let commitment = record.chain.record.commitment;
+        self.push_unchecked(UncheckedCommitment {
+            commitment,
+            commit_height: 0,
+            previous_number: commitment.block_number,
+            finalized_at: record.received_at,
+        });
         self.records = [record].into();
     }
 
     /// Applies one log entry, and returns whether it concerned the chain.
     pub fn apply_base_event(&mut self, index: ChainIndex, event: &BaseEvent, now: Instant) -> bool {
         let header = &event.block.header;
+        self.parameters = self.parameters.get_effective(header);
         let update = event.block.find_chain(index);
         let before = (self.inputs.start().number, self.inputs.get_tip(), self.records.len());
         self.inputs.apply_base_block(header, update.map_or(&[], |update| &update.inputs), now);
@@ -270,9 +325,20 @@ impl Progress {
             let commitment = next.chain.record.commitment;
             if commitment != self.records[0].chain.record.commitment {
                 record_stage("finality", now - next.received_at);
-                self.push_unchecked(commitment, next.header.height, now);
+                let (commit_height, previous_number) =
+                    (next.header.height, self.records[0].chain.record.commitment.block_number);
+                self.push_unchecked(UncheckedCommitment {
+                    commitment,
+                    commit_height,
+                    previous_number,
+                    finalized_at: now,
+                });
             }
             self.records.pop_front();
+        }
+        // Once the next input has left the window, a replay starts here, and not at the last input of a long idle chain.
+        if let (Some(height), Some(block)) = (self.find_resume_height(), &mut self.finalized) {
+            block.resume_height = height;
         }
         self.inputs.prune(u64::MAX, self.finalized_height.saturating_sub(get_window_length(&self.parameters)));
         // The backlog of a catch-up is not an overload, and must not cause refusals once the chain is ready.
@@ -304,12 +370,12 @@ impl Progress {
         }
     }
 
-    fn push_unchecked(&mut self, commitment: Commitment, commit_height: Height, finalized_at: Instant) {
+    fn push_unchecked(&mut self, unchecked: UncheckedCommitment) {
         // A replay reads the commitments from before the window again. The oldest stays, to measure the lag.
         if self.unchecked.len() as u64 > 2 * get_window_length(&self.parameters) {
             self.unchecked.remove(1);
         }
-        self.unchecked.push_back(UncheckedCommitment { commitment, commit_height, finalized_at });
+        self.unchecked.push_back(unchecked);
     }
 
     /// Returns the block number of the newest commitment on the base layer, finalized or not.
@@ -319,7 +385,7 @@ impl Progress {
 
     /// Returns, in increasing order, the committed blocks that have no report yet. They need not be executed.
     pub fn iter_unhashed_commitments(&self) -> impl Iterator<Item = u64> {
-        let finalized = self.unchecked.iter().map(|unchecked| unchecked.commitment.block_number);
+        let finalized = self.replayed.iter().chain(&self.unchecked).map(|unchecked| unchecked.commitment.block_number);
         let unfinalized = self.records.iter().skip(1).map(|record| record.chain.record.commitment.block_number);
         finalized.chain(unfinalized).dedup().filter(|&number| {
             number > self.get_finalized_number()
@@ -394,12 +460,14 @@ impl Progress {
 
     /// Returns the finalized block with the highest `resume_height` that the feed supports.
     pub fn get_resume_point(&self) -> Option<FinalizedBlock> {
-        let mut block = self.finalized.clone()?;
+        let block = self.finalized.clone()?;
+        Some(FinalizedBlock { resume_height: self.find_resume_height().unwrap_or(block.resume_height), ..block })
+    }
+
+    fn find_resume_height(&self) -> Option<Height> {
         let number = self.get_finalized_number();
-        if !self.records.is_empty() && number >= self.inputs.start().number {
-            let next_height = self.inputs.get_input(number + 1).and_then(|input| input.base_height);
-            block.resume_height = next_height.unwrap_or(Height::MAX).min(self.finalized_height + 1);
-        }
-        Some(block)
+        let next_height = self.inputs.get_input(number + 1).and_then(|input| input.base_height);
+        let height = next_height.unwrap_or(Height::MAX).min(self.finalized_height + 1);
+        (!self.records.is_empty() && number >= self.inputs.start().number).then_some(height)
     }
 }

@@ -1,19 +1,21 @@
 //! Replays finalized inputs, from a base feed of the chain's own.
 //!
-//! The unit of work is a span of consecutive blocks: one request fetches its batches, one job recovers their senders
-//! and one job executes them. The feed is read only a few spans ahead, so a long replay takes bounded memory.
+//! The unit of work is a span of consecutive blocks: one request fetches its batches, and one job recovers their
+//! senders. The feed is read only a few spans ahead, so a long replay takes bounded memory.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::time::Duration;
 
-use interlane_execution::{ChainState, ExecutionError, PreparedBatch, UnpreparedBatch, prepare_batches};
+use interlane_execution::{ChainState, PreparedBatch, UnpreparedBatch, prepare_batches};
 use interlane_follower::{BaseFeed, FeedError, FetchError};
 use interlane_primitives::{Commitment, Hash, Height, InputCursor};
 use interlane_runtime::{Priority, Task};
 use interlane_wire::base::ChainFilter;
 
+use super::job::{ExecutionJob, HashingPolicy, MAX_JOB_BLOCKS, ReadyInput};
 use super::{ChainDriver, FinalizedBlock, Halt, PendingBlock};
-use crate::batches::list_batches;
+use crate::batches::{BatchError, list_batches};
 use crate::headers::{ExecutionView, FinalizedHeaders};
 use crate::inputs::ChainInput;
 
@@ -31,7 +33,7 @@ pub(super) enum ReplayError {
     #[error(transparent)]
     Feed(#[from] FeedError),
     #[error(transparent)]
-    MissingBatch(#[from] interlane_storage::FetchError),
+    Batch(#[from] BatchError),
     #[error("the input of block {number} is below the state's resume height")]
     MissingInput { number: u64 },
     #[error("wrong hash of a replayed block: expected {expected}, actual {actual}")]
@@ -63,18 +65,37 @@ pub(super) struct FeedPosition {
 
 pub(super) struct Replay {
     driver: Arc<ChainDriver>,
-    /// The state after the spans that have been returned.
+    /// The state after the blocks that have been returned or skipped.
     pub state: ChainState,
+    /// The consecutive states after `state` that the node had executed before. Emptied at the first new block.
+    executed: VecDeque<ChainState>,
     feed: BaseFeed,
     headers: Arc<FinalizedHeaders>,
+    peer_timeout: Duration,
     position: FeedPosition,
     /// Stays set, because an end that follows the head can move faster than a span's round trip.
-    has_reached_end: bool,
+    end: Option<FeedEnd>,
     prefetched: VecDeque<PrefetchedSpan>,
+    /// What remains of the current span.
+    ready: VecDeque<ReadyInput>,
+    commitments: VecDeque<(Commitment, Height)>,
+}
+
+#[derive(Clone, Copy)]
+enum FeedEnd {
+    Accepted,
+    /// The feed has reached the live one without a position that the caller accepts.
+    Exhausted,
 }
 
 impl Replay {
-    pub async fn start(driver: &Arc<ChainDriver>, start: FinalizedBlock) -> Result<Self, ReplayError> {
+    /// Replays the inputs after `start`. Those that match `executed`, the states after `start`, are not executed again.
+    pub async fn start(
+        driver: &Arc<ChainDriver>,
+        start: FinalizedBlock,
+        executed: VecDeque<ChainState>,
+        peer_timeout: Duration,
+    ) -> Result<Self, ReplayError> {
         let client = &driver.node.base_client;
         let filter = ChainFilter::Only([driver.chain.index()].into_iter().collect());
         let base = client.fetch_state_at(start.resume_height.saturating_sub(1), &filter).await?;
@@ -84,57 +105,105 @@ impl Replay {
         Ok(Self {
             driver: driver.clone(),
             state: start.state,
+            executed,
             feed: client.follow(base, filter, true),
             headers,
+            peer_timeout,
             position: FeedPosition { input, committed_number: input.number },
-            has_reached_end: false,
+            end: None,
             prefetched: VecDeque::new(),
+            ready: VecDeque::new(),
+            commitments: VecDeque::new(),
         })
     }
 
-    /// Executes the next span. There is none once everything has been returned up to a position that `is_end` accepts.
+    /// Runs the next job, and returns its blocks with the commitments that have become executed. There is none once
+    /// everything has been returned up to a position that `is_end` accepts.
     ///
     /// Only the recovery of senders has `priority`. It is most of the work, and paces the sequential execution.
-    pub async fn execute_next_span(
+    pub async fn execute_next_blocks(
         &mut self,
         priority: Priority,
         is_end: impl Fn(FeedPosition) -> bool,
     ) -> Result<Option<Span<PendingBlock>>, ReplayError> {
-        while self.prefetched.len() < PREFETCHED_SPANS && !self.has_reached_end {
+        if self.ready.is_empty() && !self.load_next_span(priority, is_end).await? {
+            return Ok(None);
+        }
+        let blocks = if self.ready.is_empty() { Vec::new() } else { self.run_job().await? };
+        let executed_count =
+            self.commitments.partition_point(|(commitment, _)| commitment.block_number <= self.state.header().number);
+        Ok(Some(Span { blocks, commitments: self.commitments.drain(..executed_count).collect() }))
+    }
+
+    /// Returns whether there was another span.
+    async fn load_next_span(
+        &mut self,
+        priority: Priority,
+        is_end: impl Fn(FeedPosition) -> bool,
+    ) -> Result<bool, ReplayError> {
+        while self.prefetched.len() < PREFETCHED_SPANS && self.end.is_none() {
             let span = self.read_span(&is_end).await?;
-            let batches = span.blocks.iter().flat_map(|input| list_batches(&input.input));
-            let preparation = self.driver.clone().prepare_span(batches.map(|info| info.digest).collect(), priority);
+            let digests = span.blocks.iter().flat_map(|input| list_batches(&input.input)).map(|info| info.digest);
+            let preparation = self.driver.clone().prepare_span(digests.collect(), self.peer_timeout, priority);
             let batches = self.driver.node.runtime.spawn(preparation).abort_on_drop();
             self.prefetched.push_back(PrefetchedSpan { span, batches });
         }
-        let Some(PrefetchedSpan { span, batches }) = self.prefetched.pop_front() else { return Ok(None) };
+        let Some(PrefetchedSpan { span, batches }) = self.prefetched.pop_front() else {
+            return match self.end {
+                Some(FeedEnd::Exhausted) => Err(ReplayError::MissingInput { number: self.position.input.number + 1 }),
+                _ => Ok(false),
+            };
+        };
         // The task is aborted only when the process stops.
         let Ok(batches) = batches.await else { return std::future::pending().await };
-        Ok(Some(self.execute_span(span, batches?).await?))
+        let mut batches = batches?.into_iter();
+        for input in span.blocks {
+            let batches = batches.by_ref().take(list_batches(&input.input).len()).collect();
+            self.ready.push_back(ReadyInput { input, batches });
+        }
+        self.commitments.extend(span.commitments);
+        Ok(true)
+    }
+
+    /// Moves `state` to the executed state with `input_hash`, and returns whether there is one.
+    fn skip_to_executed(&mut self, number: u64, input_hash: Hash) -> bool {
+        let is_match = |state: &ChainState| state.header().number == number && state.header().input_hash == input_hash;
+        let Some(index) = self.executed.iter().position(is_match) else { return false };
+        self.state = self.executed.drain(..=index).next_back().expect("the range is not empty");
+        self.position.input = self.state.header().input_cursor();
+        true
     }
 
     async fn read_span(&mut self, is_end: impl Fn(FeedPosition) -> bool) -> Result<Span<ChainInput>, ReplayError> {
         let (mut span, mut byte_count) = (Span { blocks: Vec::new(), commitments: Vec::new() }, 0);
         while byte_count < SPAN_BYTES && span.blocks.len() < SPAN_BLOCKS {
             if is_end(self.position) {
-                self.has_reached_end = true;
+                self.end = Some(FeedEnd::Accepted);
                 break;
             }
             // Every end is at or below the live feed's height, which can only have grown since `is_end` was called.
             if self.headers.get_newest_height() >= self.driver.chain.read_progress().finalized_height() {
-                return Err(ReplayError::MissingInput { number: self.position.input.number + 1 });
+                self.end = Some(FeedEnd::Exhausted);
+                break;
             }
             for block in self.feed.next().await?.finalized {
                 self.headers.insert(block.hash, &block.header);
                 let Some(update) = block.find_chain(self.driver.chain.index()) else { continue };
                 let known_number = self.position.input.number;
                 for input in update.inputs.iter().filter(|input| input.number > known_number) {
-                    if input.parent_hash != self.position.input.hash {
+                    // The validators can have pruned the inputs of blocks that this node has executed.
+                    if input.parent_hash != self.position.input.hash
+                        && !self.skip_to_executed(input.number - 1, input.parent_hash)
+                    {
                         return Err(ReplayError::MissingInput { number: self.position.input.number + 1 });
                     }
-                    byte_count += input.content.compute_charge().bytes;
                     let input =
                         ChainInput::new(input.clone(), Some(block.header.height), self.driver.node.runtime.now());
+                    if self.skip_to_executed(input.cursor.number, input.cursor.hash) {
+                        continue;
+                    }
+                    self.executed.clear();
+                    byte_count += input.input.content.compute_charge().bytes;
                     self.position.input = input.cursor;
                     span.blocks.push(input);
                 }
@@ -148,62 +217,32 @@ impl Replay {
         Ok(span)
     }
 
-    async fn execute_span(
-        &mut self,
-        Span { blocks: inputs, commitments }: Span<ChainInput>,
-        batches: PreparedBatches,
-    ) -> Result<Span<PendingBlock>, Halt> {
+    async fn run_job(&mut self) -> Result<Vec<Arc<PendingBlock>>, Halt> {
         let node = &self.driver.node;
-        // The last blocks of a span are committed in the next ones.
-        let known_commitments =
-            commitments.iter().chain(self.prefetched.iter().flat_map(|next| &next.span.commitments));
-        let committed_numbers = known_commitments.map(|(commitment, _)| commitment.block_number).collect();
-        let output = Span { blocks: Vec::new(), commitments };
-        let mut job = SpanJob { state: self.state.clone(), inputs, batches, committed_numbers, output };
         loop {
-            let view = ExecutionView { headers: self.headers.clone(), registry: node.get_registry() };
-            let result;
-            (result, job) = node.runtime.run_blocking(move || (job.execute_blocks(&view), job)).await;
-            match result {
-                Ok(()) => break,
+            // The last blocks of a span are committed in the next ones.
+            let commitments =
+                self.commitments.iter().chain(self.prefetched.iter().flat_map(|next| &next.span.commitments));
+            let job = ExecutionJob {
+                runtime: node.runtime.clone(),
+                parent: self.state.clone(),
+                view: ExecutionView { headers: self.headers.clone(), registry: node.get_registry() },
+                hashing: HashingPolicy::CommittedBlocks(
+                    commitments.map(|(commitment, _)| commitment.block_number).collect(),
+                ),
+            };
+            let mut inputs = Vec::from_iter(self.ready.iter().take(MAX_JOB_BLOCKS).cloned()).into_iter();
+            match node.runtime.run_blocking(move || job.execute_blocks(|_| inputs.next())).await {
+                Ok(blocks) => {
+                    self.ready.drain(..blocks.len());
+                    if let Some(last) = blocks.last() {
+                        self.state = last.executed.state.clone();
+                    }
+                    return Ok(blocks);
+                }
                 Err(error) => self.driver.wait_for_dependency(&self.headers, error).await?,
             }
         }
-        self.state = job.state;
-        Ok(job.output)
-    }
-}
-
-struct SpanJob {
-    /// The state after the blocks of `output`.
-    state: ChainState,
-    inputs: Vec<Arc<ChainInput>>,
-    /// Those of the inputs that are not executed yet.
-    batches: PreparedBatches,
-    committed_numbers: Vec<u64>,
-    output: Span<PendingBlock>,
-}
-
-impl SpanJob {
-    /// Executes the remaining inputs, and hashes the committed blocks. After an error, a further call continues.
-    fn execute_blocks(&mut self, view: &ExecutionView) -> Result<(), ExecutionError> {
-        for input in &self.inputs[self.output.blocks.len()..] {
-            let batch_count = list_batches(&input.input).len();
-            let executed = self.state.execute_block(&input.input, &self.batches[..batch_count], view)?;
-            self.batches.drain(..batch_count);
-            self.state = executed.state.clone();
-            let block = PendingBlock {
-                input: input.clone(),
-                executed,
-                executed_at: input.received_at,
-                report: OnceLock::new(),
-            };
-            if self.committed_numbers.contains(&block.number()) {
-                block.compute_report();
-            }
-            self.output.blocks.push(Arc::new(block));
-        }
-        Ok(())
     }
 }
 
@@ -212,9 +251,10 @@ impl ChainDriver {
     async fn prepare_span(
         self: Arc<Self>,
         digests: Vec<Hash>,
+        peer_timeout: Duration,
         priority: Priority,
     ) -> Result<PreparedBatches, ReplayError> {
-        let batches = self.batches.fetch_batches(&digests).await?;
+        let batches = self.batches.fetch_old_batches(&digests, peer_timeout).await?;
         let (network_id, chain) = (self.node.network.network_id(), self.chain.id());
         let prepare = move || {
             let items = Vec::from_iter(batches.iter().map(|batch| batch.decode_items().unwrap_or_default()));

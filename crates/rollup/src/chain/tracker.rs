@@ -141,6 +141,12 @@ impl ChainTracker {
         self.progress.read().check_ready(self.id, self.node.runtime.now())
     }
 
+    /// Like [`Self::check_ready`], and checks that the node could take over the work of a failed peer.
+    pub fn check_operational(&self) -> Result<(), NotReady> {
+        self.check_ready()?;
+        self.progress.read().check_execution_lag(self.id, self.node.runtime.now())
+    }
+
     pub fn get_history(&self) -> Result<&ChainHistory, NotReady> {
         self.history.get().ok_or(NotReady::Loading { chain: self.id })
     }

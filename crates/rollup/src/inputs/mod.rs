@@ -111,6 +111,12 @@ impl InputChain {
         if number == self.start.number { Some(self.start.hash) } else { Some(self.get_input(number)?.cursor.hash) }
     }
 
+    /// Returns whether the window has another input at the number of `cursor`, or ends before it. An input from before
+    /// the window is not contradicted.
+    pub fn contradicts(&self, cursor: InputCursor) -> bool {
+        cursor.number >= self.start.number && self.get_input_hash(cursor.number) != Some(cursor.hash)
+    }
+
     /// Returns the size of the base layer's inputs up to block `number`, counted from the last reset.
     pub fn count_bytes_through(&self, number: u64) -> u64 {
         let inputs = self.confirmed.iter().take_while(|input| input.cursor.number <= number);
@@ -119,6 +125,7 @@ impl InputChain {
 
     /// Applies a base block, which replaces every block at or above its height.
     pub fn apply_base_block(&mut self, header: &Header, inputs: &[BlockInput], now: Instant) {
+        self.parameters = self.parameters.get_effective(header);
         while self.confirmed.pop_back_if(|input| input.base_height >= Some(header.height)).is_some() {}
         for input in inputs {
             self.confirmed.push_back(ChainInput::new(input.clone(), Some(header.height), now));

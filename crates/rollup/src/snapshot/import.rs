@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use interlane_execution::ChainState;
 use interlane_network::NetworkError;
 use interlane_primitives::{Bytes, ChainIndex, Hash, Height, NodeId};
-use interlane_wire::rollup::SubscribeSnapshot;
+use interlane_runtime::Instant;
+use interlane_wire::rollup::{GetDeliveries, SubscribeSnapshot};
 use tracing::{info, warn};
 
 use super::entries::SnapshotEntries;
@@ -25,6 +27,10 @@ pub(crate) struct SnapshotImport<'a> {
     pub number: u64,
     /// Its [`FinalizedBlock::resume_height`].
     pub resume_height: Height,
+    /// See [`SnapshotService::load_snapshot`].
+    pub accepts_unproved: bool,
+    /// Time for a peer to show that it is running.
+    pub peer_timeout: Duration,
     /// The first snapshot that is restored consumes it, and any other builds its own. It must share no arena with a
     /// state that the chain keeps, so that whichever is dropped returns all its memory.
     pub genesis: Option<ChainState>,
@@ -56,14 +62,11 @@ impl SnapshotService {
     /// Tries the chain's other nodes, then the storage group. Returns whether a snapshot was loaded.
     ///
     /// While a consumer is unreachable, nothing proves that the entries that a snapshot omits were consumed. Such a
-    /// snapshot is taken only if `is_last_resort` is set and no source has a complete one.
-    pub(crate) async fn load_snapshot(
-        self: &Arc<Self>,
-        import: &mut SnapshotImport<'_>,
-        is_last_resort: bool,
-    ) -> Result<bool, Halt> {
-        let peers = self.node.shuffle_chain_nodes(self.chain.id()).into_iter();
-        let mut sources: Vec<_> = peers.filter(|&peer| peer != self.node.network.node_id()).map(Source::Peer).collect();
+    /// snapshot is taken only if `import.accepts_unproved` is set and no source has a complete one.
+    pub(crate) async fn load_snapshot(self: &Arc<Self>, import: &mut SnapshotImport<'_>) -> Result<bool, Halt> {
+        let started_at = self.node.runtime.now();
+        let mut sources =
+            Vec::from_iter(self.list_responsive_peers(import.peer_timeout).await.into_iter().map(Source::Peer));
         let mut has_listed_storage = self.chain.index() == ChainIndex::LEDGER;
         let mut unproved: Option<(u64, VerifiedSnapshot)> = None;
         let verified = loop {
@@ -78,10 +81,10 @@ impl SnapshotService {
                     .extend(listed.into_iter().rev().map(|descriptor| Source::Storage(descriptor.value.chunk_hashes)));
             }
             let Some(source) = sources.pop() else {
-                break unproved.filter(|_| is_last_resort).map(|(_, verified)| verified);
+                break unproved.filter(|_| import.accepts_unproved).map(|(_, verified)| verified);
             };
             match self.fetch_snapshot(source, import).await {
-                Ok(verified) => match self.count_unproved_entries(&verified.snapshot).await {
+                Ok(verified) => match self.count_unproved_entries(&verified.snapshot, started_at).await {
                     0 => break Some(verified),
                     entry_count => {
                         warn!(chain = %self.chain.id(), entry_count, "a snapshot omits entries that are not proved consumed");
@@ -96,6 +99,16 @@ impl SnapshotService {
         let Some(verified) = verified else { return Ok(false) };
         let result = self.install_snapshot(verified).await;
         Ok(result.inspect_err(|error| warn!(chain = %self.chain.id(), %error, "failed to store a snapshot")).is_ok())
+    }
+
+    /// Returns, in random order, the chain's other nodes that respond to an empty request within `timeout`. The first
+    /// chunk of a snapshot can take long, so its absence does not show in time that a peer hangs.
+    async fn list_responsive_peers(&self, timeout: Duration) -> Vec<NodeId> {
+        let (network, request) = (&self.node.network, GetDeliveries { header: None, ranges: Vec::new() });
+        let mut peers = self.node.shuffle_chain_nodes(self.chain.id());
+        peers.retain(|&peer| peer != network.node_id());
+        let responses = join_all(peers.iter().map(|&peer| network.call(peer, &request, timeout))).await;
+        peers.into_iter().zip(responses).filter_map(|(peer, response)| response.is_ok().then_some(peer)).collect()
     }
 
     async fn download_snapshot(&self, source: Source) -> Result<Vec<u8>, SnapshotError> {
@@ -143,7 +156,12 @@ impl SnapshotService {
         self.node.base_client.light_client().verify_finality(&snapshot.finality)?.verify_record(&snapshot.record)?;
         let number = snapshot.record.record.commitment.block_number;
         // The resume height is not proved. A wrong one fails the replay, and another snapshot then corrects it.
-        if number < import.number || (number, snapshot.head.resume_height) == (import.number, import.resume_height) {
+        let is_pending = number > import.number
+            && self.chain.read_progress().find_committed_state(&snapshot.record.record.commitment).is_some();
+        if is_pending
+            || number < import.number
+            || (number, snapshot.head.resume_height) == (import.number, import.resume_height)
+        {
             return Err(SnapshotError::Outdated { number });
         }
         let (service, genesis) = (self.clone(), import.genesis.take());
@@ -175,14 +193,16 @@ impl SnapshotService {
         Ok(VerifiedSnapshot { snapshot, entries, block })
     }
 
-    /// Returns how many entries `snapshot` omits although their consumption is not proved.
-    async fn count_unproved_entries(&self, snapshot: &Snapshot) -> u64 {
+    /// Returns how many entries `snapshot` omits although their consumption is not proved. A consumer that has failed
+    /// to respond since `started_at` is not asked again.
+    async fn count_unproved_entries(&self, snapshot: &Snapshot, started_at: Instant) -> u64 {
         let count_unproved =
             |queue: &interlane_history::QueueSnapshot| queue.start.saturating_sub(self.consumed.get_count(queue.queue));
         // The consumer's node that answers can be slightly behind the one that the snapshot's maker asked.
         for delay in [Duration::ZERO, RETRY_DELAY, MAX_CHAIN_LAG] {
             let unproved = snapshot.queues.iter().filter(|queue| count_unproved(queue) > 0);
-            let consumers = BTreeSet::from_iter(unproved.map(|queue| queue.queue.consumer));
+            let mut consumers = BTreeSet::from_iter(unproved.map(|queue| queue.queue.consumer));
+            consumers.retain(|&consumer| !self.consumed.has_failed_since(consumer, started_at));
             if !consumers.is_empty() {
                 self.node.runtime.sleep(delay).await;
                 self.consumed.refresh_counts(consumers, Duration::ZERO).await;

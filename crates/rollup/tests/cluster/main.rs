@@ -1,6 +1,7 @@
 //! Rollup nodes with real validators, storage nodes and sequencers, in seeded simulation.
 
 mod admission;
+mod catching_up;
 mod client_views;
 mod harness;
 mod ordering;
