@@ -53,9 +53,9 @@ async fn a_released_network_activates_the_newest_rules_under_load() {
 
     let load = Load::start(network);
     load.wait_for_progress().await;
-    release.apply_change(&format!("activate-rules {RAISED_LIMITS}")).await;
     assert!(transfer_from_zero_address(&network.rollups[0]).await);
     assert!(release.add_rollup(7).await);
+    release.apply_change(&format!("activate-rules {RAISED_LIMITS}")).await;
     let registry = wait_until(async || {
         let registry = release.fetch_registry().await;
         if registry.rules.activations.is_empty() { Err(registry.rules) } else { Ok(registry) }
