@@ -208,8 +208,8 @@ impl Admission {
     }
 
     fn check_load(&self, now: Instant) -> Result<(), Overload> {
-        let parameters = &self.node.parameters;
         let head = self.node.base.get_head();
+        let parameters = self.node.parameters.get_effective(&head.header);
         let finalized_height = head.header.finalized.height;
         if parameters.is_finality_stalled(&head.header) {
             return Err(Overload::FinalityStall { finalized_height });
