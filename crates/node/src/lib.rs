@@ -9,6 +9,7 @@ mod error;
 
 mod allocation;
 mod allocator;
+mod balances;
 mod config;
 mod disk;
 pub mod files;

@@ -23,10 +23,18 @@ fn balances_from_a_spreadsheet_equal_clean_ones_and_bad_rows_are_named() {
         ADDRESS.to_lowercase()
     );
     assert_eq!(read_rows(exported).unwrap(), clean);
+    for text in [
+        format!("{ADDRESS};ETH;1;\n{ADDRESS};USD;2;\n"),
+        format!("{ADDRESS}\tETH\t1\n{ADDRESS}\tUSD\t2\n"),
+        format!("Amount,Address,Asset,Note\n1,{ADDRESS},ETH,treasury\n2,{ADDRESS},USD\n"),
+    ] {
+        assert_eq!(read_rows(text).unwrap(), clean);
+    }
     assert_eq!(clean.compute_genesis().unwrap().supplies, [1, 2]);
     for (text, expected) in [
         (format!("{ADDRESS},ETH,1E+18"), "not a whole number"),
         (format!("{ADDRESS},ETH,1,000"), "expected 3 fields"),
+        (format!("address,asset,amount,note\n{ADDRESS},ETH,1,000"), "without thousands separators"),
         (format!("{ADDRESS},BTC,1"), "unknown asset"),
         (format!("{ADDRESS},ETH,1\n{ADDRESS},eth,1"), "same address and asset"),
         (format!("{},ETH,1", ADDRESS.replace("Aed", "Aee")), "checksum is wrong"),
