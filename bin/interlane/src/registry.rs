@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use interlane_api::{ChainEntry, NetworkFile};
 use interlane_client::text::escape_json;
-use interlane_follower::{BaseClient, FetchError, FinalizedState};
+use interlane_follower::{BaseClient, FetchError, FinalizedState, VerificationError};
 use interlane_network::Network;
 use interlane_node::create_network_file;
 use interlane_primitives::{ChainId, ChainSet, Genesis};
@@ -52,6 +52,7 @@ pub async fn retry_fetch<T>(fetch: impl AsyncFn() -> Result<T, FetchError>) -> R
     let start = Instant::now();
     loop {
         match fetch().await {
+            result @ Err(FetchError::Verification(VerificationError::UnsupportedRules(_))) => return result,
             Err(_) if start.elapsed() < RETRY_TIMEOUT => tokio::time::sleep(RETRY_INTERVAL).await,
             result => return result,
         }

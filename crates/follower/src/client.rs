@@ -8,8 +8,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use interlane_network::{Network, NetworkError};
-use interlane_primitives::{BlockRef, Genesis, Header, Height, NodeId, Registry, get_fault_tolerance};
-use interlane_runtime::{Runtime, Task};
+use interlane_primitives::{
+    BlockRef, Genesis, Header, Height, NodeId, Registry, UnsupportedRules, get_fault_tolerance,
+};
+use interlane_runtime::{ExitRequest, Runtime, Task};
 use interlane_settlement::ConfigurationError;
 use interlane_wire::base::{ChainFilter, GetHeaders};
 use interlane_wire::{Method, Refusal};
@@ -73,8 +75,24 @@ impl BaseClient {
     }
 
     /// Like [`Self::fetch_latest_state`], but waits for as long as it takes to get a block at or above `min_height`.
+    ///
+    /// If the network follows rules that this program lacks, it asks the process to exit, and never returns.
     pub async fn wait_for_state(&self, min_height: Height, chains: &ChainFilter) -> FinalizedState {
-        self.poll_validators(min_height, chains, |error| debug!(%error, "no checkpoint of the base layer yet")).await
+        match self
+            .poll_validators(min_height, chains, |error| debug!(%error, "no checkpoint of the base layer yet"))
+            .await
+        {
+            Ok(state) => state,
+            Err(unsupported) => {
+                self.request_upgrade(unsupported);
+                std::future::pending().await
+            }
+        }
+    }
+
+    /// Asks the process to exit, because a certified header follows rules that it lacks.
+    pub(crate) fn request_upgrade(&self, unsupported: UnsupportedRules) {
+        self.runtime().request_exit(ExitRequest::Error(unsupported.to_string()));
     }
 
     /// Returns the newest of f+1 validators' finalized states, so a lying validator cannot pass off an old one.
@@ -82,7 +100,8 @@ impl BaseClient {
         let mut last_error = None;
         let poll = self.poll_validators(0, chains, |error| last_error = Some(error));
         let result = self.runtime().timeout(CALL_TIMEOUT, poll).await;
-        result.map_err(|timed_out| last_error.unwrap_or(NetworkError::from(timed_out).into()))
+        let result = result.map_err(|timed_out| last_error.unwrap_or(NetworkError::from(timed_out).into()))?;
+        Ok(result.map_err(VerificationError::from)?)
     }
 
     /// Repeats the request to each validator on its own, so that an unreachable one delays no other.
@@ -91,7 +110,7 @@ impl BaseClient {
         min_height: Height,
         chains: &ChainFilter,
         mut report_error: impl FnMut(FetchError),
-    ) -> FinalizedState {
+    ) -> Result<FinalizedState, UnsupportedRules> {
         let request = &self.light_client().create_checkpoint_request(None, chains);
         let call_validator = |validator: NodeId, is_retry: bool| async move {
             if is_retry {
@@ -109,6 +128,7 @@ impl BaseClient {
                     self.learn_addresses(&state.registry);
                     states.insert(validator, state);
                 }
+                Ok(Err(VerificationError::UnsupportedRules(unsupported))) => return Err(unsupported),
                 Ok(Err(error)) => report_error(error.into()),
                 Err(error) => report_error(error.into()),
             }
@@ -116,7 +136,7 @@ impl BaseClient {
             if states.len() > get_fault_tolerance(self.validators().len())
                 && let Some(newest) = states.values().filter(is_recent).max_by_key(|state| state.header.block())
             {
-                return newest.clone();
+                return Ok(newest.clone());
             }
             if states.get(&validator).filter(is_recent).is_none() {
                 calls.push(call_validator(validator, true));

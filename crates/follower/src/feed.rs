@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use interlane_network::{NetworkError, Subscription};
 use interlane_primitives::{Hashable, NodeId, get_fault_tolerance};
-use interlane_runtime::{ExitRequest, Sleep};
+use interlane_runtime::Sleep;
 use interlane_wire::Refusal;
 use interlane_wire::base::{BaseUpdate, SubscribeBase};
 use tracing::{debug, warn};
@@ -182,7 +182,7 @@ impl BaseFeed {
         self.idle_validators.push_back(validator);
         match &error {
             &FetchError::Verification(VerificationError::UnsupportedRules(unsupported)) => {
-                self.client.runtime().request_exit(ExitRequest::Error(unsupported.to_string()));
+                self.client.request_upgrade(unsupported);
                 return Err(FeedError::UnsupportedRules(unsupported));
             }
             FetchError::Network(error) => debug!(%validator, %error, "base subscription ended"),

@@ -1,11 +1,19 @@
 //! Activation without governors, and programs that lack the active rules version.
 
+use std::{future::ready, sync::Arc};
+
 use interlane_api::Role;
+use interlane_network::Network;
 use interlane_node::{
-    AllocationFile, NodeConfig, files,
+    AllocationFile, NodeConfig, files, keys,
     local::{LocalNetwork, LocalSpec, create_devnet_allocation},
 };
-use interlane_primitives::{Genesis, Registry, RulesSchedule, RulesVersion};
+use interlane_primitives::{
+    CertificateVerifier, FinalityProof, Genesis, Hashable, Header, NodeKey, Registry, Rules, RulesSchedule,
+    RulesVersion,
+};
+use interlane_runtime::Runtime;
+use interlane_wire::base::{Checkpoint, GetCheckpoint};
 
 use crate::program::{Workspace, wait_until};
 
@@ -55,4 +63,44 @@ async fn validators_schedule_rules_on_a_network_without_governors() {
         if rules.get_current_version() == RulesVersion::NEWEST { Ok(()) } else { Err(rules) }
     })
     .await;
+}
+
+/// Returns a checkpoint of a block that `keys` have finalized under the version after the newest.
+fn create_future_checkpoint(genesis: &Genesis, keys: &[NodeKey]) -> Checkpoint {
+    let header = Header { height: 1, rules: Rules::new(RulesVersion(RulesVersion::NEWEST.0 + 1)), ..Header::default() };
+    let descendant = Header { height: 9, finalized: header.compute_ref(), ..header.clone() };
+    let verifier = CertificateVerifier::new(genesis.compute_network_id(), &genesis.validators);
+    let certificate = verifier.sign_certificate(keys, 1, descendant.compute_hash());
+    Checkpoint {
+        finality: FinalityProof { headers: vec![header, descendant], certificate },
+        chains: Vec::new(),
+        registry: None,
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nodes_and_commands_stop_at_a_rules_version_that_they_lack() {
+    let workspace = Workspace::new().await;
+    let network = prepare_network(&workspace, |_| {});
+    let genesis = &network.network_file.genesis;
+    let configs = list_validator_configs(&network);
+    let keys = Vec::from_iter(configs.iter().map(|config| keys::read_key(&config.key_file).unwrap()));
+    let checkpoint = Arc::new(create_future_checkpoint(genesis, &keys));
+    let start_validator = |key: &NodeKey| {
+        let endpoint = Network::from_genesis(&Runtime::without_storage(), genesis, Some(key.clone()));
+        let checkpoint = checkpoint.clone();
+        endpoint.serve_calls(move |_, _: GetCheckpoint| ready(Ok(Checkpoint::clone(&checkpoint))));
+        endpoint.listen(&genesis.registry.addresses[&key.id()]).unwrap();
+        endpoint
+    };
+    let _validators = Vec::from_iter(keys.iter().map(start_validator));
+
+    let expected = format!("supports versions up to {}; install a newer release", RulesVersion::NEWEST);
+    for role in [Role::Sequencer, Role::Operator, Role::Verifier, Role::Relayer] {
+        let node = network.nodes.iter().find(|node| node.node.role == role).unwrap();
+        workspace.assert_failure(&format!("node --config {}", node.node.config_path.display()), &expected).await;
+    }
+    for command in ["audit", "registry", "relay", "change activate-rules"] {
+        workspace.assert_failure(&format!("{command} --network network.json"), &expected).await;
+    }
 }

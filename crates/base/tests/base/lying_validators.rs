@@ -76,7 +76,7 @@ async fn start_liar(cluster: &mut Cluster, index: usize) -> Arc<ForkProposer> {
     proposer
 }
 
-async fn start_replica(cluster: &mut Cluster, index: usize, application: Arc<dyn Application>) {
+pub async fn start_replica(cluster: &mut Cluster, index: usize, application: Arc<dyn Application>) {
     cluster.validators.remove(&index);
     let genesis = cluster.client.light_client().genesis_header().clone();
     let config = Config {

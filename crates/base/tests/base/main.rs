@@ -10,3 +10,4 @@ mod peers;
 mod rebuilds;
 mod recovery;
 mod reorgs;
+mod rules;
