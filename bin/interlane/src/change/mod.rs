@@ -1,6 +1,7 @@
 //! `interlane change`: a change file collects operations, then its approvers' signatures, and is then submitted.
 
 pub mod activation;
+mod issuance;
 mod operation;
 
 use std::{
@@ -135,6 +136,7 @@ async fn submit_change(genesis: &Genesis, approved: ApprovedChange) -> anyhow::R
         "another change with sequence {sequence} was applied instead"
     );
     println!("Change {sequence} is finalized at base height {height}.");
+    issuance::wait_for_issuance(&validators.client, &request.0.change, height, timeout).await?;
     if let Some((effective_height, _)) = block.registry.scheduled.last() {
         println!("Scheduled verifiers and rollups take effect by height {effective_height}.");
     }

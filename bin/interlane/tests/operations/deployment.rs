@@ -140,6 +140,8 @@ async fn add_rollup_and_asset(deployment: &Deployment) {
         Client::new(network).unwrap(),
         SendRequest { source, destination, recipient, asset, amount: 10_000, ..Default::default() },
     );
+    // The ledger is idle, and has issued the asset before `change submit` returned.
+    assert_eq!(client.get_balance(source, asset, wallet.address()).await.unwrap(), 10_000);
     wait_until(async || client.quote_message(wallet.address(), &deposit).await).await;
     execute_payment(&client, &wallet, &deposit).await;
     assert_eq!(client.get_balance(destination, asset, recipient).await.unwrap(), 10_000);
