@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use alloy_rpc_types_eth::Header;
 use interlane_api::{BaseProgress, ErrorCode};
-use interlane_primitives::{Address, ChainId, Hash, Registry};
+use interlane_primitives::{Address, ChainId, Hash, MessageId, Registry};
 use interlane_rollup::{ChainHandle, RollupHandle};
 use interlane_runtime::Runtime;
 use parking_lot::Mutex;
@@ -125,6 +125,8 @@ struct ChainData {
     /// The newest items of `newHeads`, by block number.
     recent_headers: Mutex<BTreeMap<u64, Header>>,
     receipt_waiters: Waiters<Hash, ReceiptLocation>,
+    /// Subscriptions to one message. They get a block number below which the message has taken no new step.
+    message_waiters: Waiters<MessageId, u64>,
     /// Transactions that wait, outside the pool, for their sender to reach their nonce.
     nonce_waiters: Waiters<(Address, u64), ()>,
 }
@@ -145,6 +147,7 @@ impl Chain {
             filters: Filters::new(config.max_filters_per_chain),
             recent_headers: Mutex::default(),
             receipt_waiters: Waiters::default(),
+            message_waiters: Waiters::default(),
             nonce_waiters: Waiters::default(),
             node,
         }))
@@ -172,6 +175,10 @@ impl Chain {
 
     pub fn receipt_waiters(&self) -> &Waiters<Hash, ReceiptLocation> {
         &self.0.receipt_waiters
+    }
+
+    pub fn message_waiters(&self) -> &Waiters<MessageId, u64> {
+        &self.0.message_waiters
     }
 
     pub fn nonce_waiters(&self) -> &Waiters<(Address, u64), ()> {

@@ -3,6 +3,7 @@
 //! One listener serves all chains, and the URL's path selects one. Answers come from finalized state unless a request
 //! names the `pending` tag. `docs/rpc.md` is the reference.
 
+mod announcer;
 mod caller;
 mod chain;
 mod config;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use interlane_execution::ChainBlock;
 use interlane_history::{ChainHistory, FinalizedHeader};
+use interlane_primitives::MessageId;
 use jsonrpsee::core::SubscriptionResult;
 use jsonrpsee::{PendingSubscriptionSink, SubscriptionSink};
 use serde::Serialize;
@@ -32,6 +33,8 @@ pub(crate) struct Start {
     pub next_number: u64,
     /// Sent before any block is read.
     pub initial_step: StepBuilder,
+    /// If present, the subscription skips the blocks in which this message takes no step.
+    pub message_id: Option<MessageId>,
 }
 
 impl Start {
@@ -40,7 +43,7 @@ impl Start {
         let view = chain.get_view()?;
         let next_number = from_block.unwrap_or(view.number() + 1);
         view.history.check_retained(next_number)?;
-        Ok(Self { next_number, initial_step: StepBuilder::default() })
+        Ok(Self { next_number, initial_step: StepBuilder::default(), message_id: None })
     }
 }
 
@@ -52,6 +55,8 @@ pub(crate) struct StepBuilder {
     skipped_count: usize,
     items: Vec<Box<RawValue>>,
     byte_count: usize,
+    /// The step takes no further item once it has this size.
+    max_bytes: usize,
     /// Whether the blocks have further items.
     is_truncated: bool,
     /// Ends the subscription after this step.
@@ -62,7 +67,7 @@ impl StepBuilder {
     /// Takes as many as fit of `items`, which are all the items of the step's blocks.
     pub fn add_items(&mut self, items: impl IntoIterator<Item = impl Serialize>) -> Result<()> {
         for item in items.into_iter().skip(self.skipped_count) {
-            if self.byte_count >= MAX_STEP_BYTES {
+            if self.byte_count > self.max_bytes {
                 self.is_truncated = true;
                 break;
             }
@@ -102,11 +107,11 @@ pub(crate) async fn stream_blocks(
 ) -> SubscriptionResult {
     let memory = &Caller::get_current().memory.clone();
     let mut reservation = memory.create_reservation();
-    let accepted = start.and_then(|Start { next_number, initial_step }| {
+    let accepted = start.and_then(|Start { next_number, initial_step, message_id }| {
         reservation.add_bytes(initial_step.byte_count)?;
-        Ok((next_number, initial_step, chain.reserve_subscription()?))
+        Ok((next_number, initial_step, message_id, chain.reserve_subscription()?))
     });
-    let (mut next_number, mut step, _permit) = match accepted {
+    let (mut next_number, mut step, message_id, _permit) = match accepted {
         Ok(accepted) => accepted,
         Err(error) => {
             pending.reject(error).await;
@@ -122,13 +127,16 @@ pub(crate) async fn stream_blocks(
         let mut required_bytes = 0;
         step = loop {
             let wait_for_work = async {
+                if let Some(id) = message_id {
+                    next_number = chain.wait_for_step(id, next_number).await?;
+                }
                 memory.wait_for_capacity(required_bytes).await;
-                chain.wait_for_block(next_number).await
+                chain.wait_for_block(next_number).await.map(|last_number| next_number..=last_number)
             };
             let numbers = tokio::select! {
                 biased;
                 () = sink.closed() => return Ok(()),
-                last_number = wait_for_work => next_number..=last_number?,
+                numbers = wait_for_work => numbers?,
             };
             let built;
             (add_items, built) = build_step(chain, class, memory.clone(), numbers, skipped_count, add_items).await?;
@@ -157,6 +165,8 @@ async fn build_step<F: FnMut(&Blocks, &mut StepBuilder) -> Result<()> + Send + '
         JobClass::OutcomeStream => collect_step(numbers.clone().map(|number| Ok(history.get_unsynced_block(number))))?,
         JobClass::Query | JobClass::BulkStream => Vec::new(),
     };
+    // A step that could never fit the budget would pause the subscription for good.
+    let max_bytes = MAX_STEP_BYTES.min(chain.config().max_buffered_bytes / 4);
     let is_inline = !blocks.is_empty();
     let job = move || {
         if memory.is_congested() {
@@ -165,7 +175,8 @@ async fn build_step<F: FnMut(&Blocks, &mut StepBuilder) -> Result<()> + Send + '
             blocks =
                 collect_step(numbers.map(|number| Ok(history.get_header(number)?.zip(history.get_block(number)?))))?;
         }
-        let mut step = StepBuilder { block_count: blocks.len() as u64, skipped_count, ..StepBuilder::default() };
+        let mut step =
+            StepBuilder { block_count: blocks.len() as u64, skipped_count, max_bytes, ..StepBuilder::default() };
         add_items(&blocks, &mut step)?;
         Ok((add_items, Some(step)))
     };

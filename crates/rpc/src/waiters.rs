@@ -42,6 +42,12 @@ impl<K: Copy + Eq + Hash, V> Waiters<K, V> {
             event.value.set(create_value()).ok();
         }
     }
+
+    /// Wakes every waiter, because events may have been missed.
+    pub fn wake_all(&self, create_value: impl Fn() -> V) {
+        let events = std::mem::take(&mut *self.0.lock());
+        events.into_values().for_each(|event| drop(event.value.set(create_value())));
+    }
 }
 
 /// A registration, which ends on drop.
@@ -91,6 +97,9 @@ mod tests {
         assert_eq!(table.0.lock().len(), 1);
         table.wake(7, || "second");
         assert_eq!(later.wait().now_or_never(), Some(&"second"));
+        let last = table.register(8);
+        table.wake_all(|| "all");
+        assert_eq!(last.wait().now_or_never(), Some(&"all"));
         assert!(table.is_empty());
     }
 }

@@ -1,21 +1,20 @@
-//! Calls that wait for a receipt. One task for each chain reads every finalized block, and wakes them by hash.
+//! Calls that wait for a receipt. The chain's `announcer` wakes them by hash.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_rpc_types_eth::TransactionReceipt;
 use interlane_execution::ChainBlock;
-use interlane_history::ChainHistory;
 use interlane_primitives::Hash;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::format::{ReceiptPosition, format_receipt, iter_receipt_positions};
 use crate::caller::Caller;
-use crate::chain::{Chain, JobClass};
+use crate::chain::Chain;
 use crate::error::Result;
 use crate::view::View;
 
-/// Pause after a failed search for a receipt, and between checks for a chain that the node no longer hosts.
+/// Pause after a failed search for a receipt.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// A finalized receipt, from which a waiter formats its own answer.
@@ -25,6 +24,14 @@ pub(crate) struct ReceiptLocation {
 }
 
 impl Chain {
+    /// Wakes the calls that wait for a receipt of the finalized `block`.
+    pub fn wake_receipt_waiters(&self, block: &Arc<ChainBlock>) {
+        for position in iter_receipt_positions(block) {
+            let hash = block.receipts[position.index].hash;
+            self.receipt_waiters().wake(hash, || ReceiptLocation { block: block.clone(), position });
+        }
+    }
+
     /// Answers `eth_getTransactionReceipt`.
     pub(super) async fn get_imminent_receipt(&self, hash: Hash) -> Result<Option<TransactionReceipt>> {
         let max_wait = Duration::from_millis(self.config().receipt_wait_ms);
@@ -63,52 +70,5 @@ impl Chain {
                 .and_then(|(block, index)| Some(format_receipt(&block, iter_receipt_positions(&block).nth(index)?))))
         };
         self.query(find_receipt).await
-    }
-
-    /// Follows the chain's finalized blocks until the process ends. A waiter whose block is skipped, by a snapshot or
-    /// an error, searches again at its deadline.
-    pub fn wake_receipt_waiters(self) -> impl Future<Output = ()> {
-        let subscribe = |chain: &Self| {
-            let mut finalized = chain.get_handle().ok()?.subscribe_finalized();
-            let last_number = *finalized.borrow_and_update();
-            Some((finalized, last_number))
-        };
-        // Before the task starts, because a waiter can register at once.
-        let mut subscription = subscribe(&self);
-        async move {
-            loop {
-                while let Some((finalized, last_number)) = &mut subscription
-                    && finalized.changed().await.is_ok()
-                {
-                    let newest_number = *finalized.borrow_and_update();
-                    let first_number = std::mem::replace(last_number, newest_number) + 1;
-                    if let Err(error) = self.announce_blocks(first_number, newest_number).await {
-                        tracing::debug!(chain = %self.id(), %error, "cannot read a block for the calls that wait");
-                    }
-                }
-                sleep(RETRY_DELAY).await;
-                subscription = subscribe(&self);
-            }
-        }
-    }
-
-    async fn announce_blocks(&self, first_number: u64, last_number: u64) -> Result<()> {
-        let history: ChainHistory = self.get_handle()?.get_history()?.clone();
-        for number in first_number.max(history.get_earliest_number())..=last_number {
-            // A call that registers after this check finds these blocks by its own search.
-            if self.receipt_waiters().is_empty() {
-                break;
-            }
-            let block = match (history.get_unsynced_block(number), history.clone()) {
-                (Some((_, block)), _) => Some(block),
-                (None, history) => self.run_job(JobClass::OutcomeStream, move || history.get_block(number)).await?,
-            };
-            let Some(block) = block else { break };
-            for position in iter_receipt_positions(&block) {
-                let hash = block.receipts[position.index].hash;
-                self.receipt_waiters().wake(hash, || ReceiptLocation { block: block.clone(), position });
-            }
-        }
-        Ok(())
     }
 }

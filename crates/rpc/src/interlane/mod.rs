@@ -186,7 +186,7 @@ impl InterlaneApiServer for Chain {
             let mut initial_step = StepBuilder::default();
             known = status;
             known.iter().try_for_each(|status| add_status(&mut initial_step, status))?;
-            Ok(Start { next_number: number + 1, initial_step })
+            Ok(Start { next_number: number + 1, initial_step, message_id: Some(id) })
         });
         let add_items = move |blocks: &Blocks, step: &mut StepBuilder| {
             let updates = blocks.iter().filter_map(|(_, block)| status::describe_message(block, id));

@@ -64,7 +64,7 @@ impl Router {
         }
         let create_route = || {
             let chain = Chain::new(self.node.clone(), chain_id);
-            self.node.runtime.spawn(chain.clone().wake_receipt_waiters());
+            self.node.runtime.spawn(chain.clone().run_announcer());
             let mut module = EthApiServer::into_rpc(chain.clone());
             module.merge(InterlaneApiServer::into_rpc(chain.clone())).expect("the namespaces share no method name");
             (chain, module.into())
