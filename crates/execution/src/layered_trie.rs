@@ -47,14 +47,14 @@ impl LayeredTrie {
         if self.count_unhashed_layers() >= MAX_UNHASHED_BLOCKS {
             self.compute_trie();
         }
-        self.with_unhashed_changes(changes)
+        self.with_unhashed_changes([changes])
     }
 
-    /// Like [`Self::with_changes`], but never hashes.
-    pub fn with_unhashed_changes(&self, changes: Arc<StateChanges>) -> Self {
+    /// Returns the version after each of `changes`, without hashing.
+    pub fn with_unhashed_changes(&self, changes: impl IntoIterator<Item = Arc<StateChanges>>) -> Self {
         let (base, layers) = self.split_unhashed();
-        let layer = Arc::new(Layer { changes, hashed: OnceLock::new() });
-        Self { base: base.clone(), layers: layers.iter().cloned().chain([layer]).collect() }
+        let added = changes.into_iter().map(|changes| Arc::new(Layer { changes, hashed: OnceLock::new() }));
+        Self { base: base.clone(), layers: layers.iter().cloned().chain(added).collect() }
     }
 
     /// Applies all unhashed layers in one update, so a key that several of them changed is hashed once.

@@ -28,6 +28,8 @@ type ChannelKey = [u8; 2];
 #[derive(Debug, Default)]
 pub struct StateChanges {
     pub(crate) values: HashMap<Hash, Hash>,
+    /// The keys of `values`, with their values before the block.
+    pub(crate) previous_values: Arc<Vec<(Hash, Hash)>>,
     codes: Vec<(CodeKey, Bytes)>,
     channels: Vec<(ChannelKey, Vec<u8>)>,
 }

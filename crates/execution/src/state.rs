@@ -16,7 +16,7 @@ use crate::evm::PRECOMPILE_CODE;
 use crate::layered_trie::LayeredTrie;
 use crate::layout::{self, Account};
 use crate::registry_view::RegistryView;
-use crate::{Allocation, BlockHeader, GenesisError, StateChanges};
+use crate::{Allocation, BlockHeader, GenesisError};
 
 /// What all states of one chain share.
 pub(crate) struct ChainContext {
@@ -147,12 +147,6 @@ impl ChainState {
     /// Returns a storage slot of the contract at `address`.
     pub fn get_storage(&self, address: Address, slot: U256) -> Hash {
         self.0.trie.get(&layout::derive_storage_key(address, slot))
-    }
-
-    /// Returns an equal state that reads `changes`, those of its block, over the trie of `parent`. It holds no trie
-    /// version of its own.
-    pub fn rebase_trie(&self, parent: &Self, changes: Arc<StateChanges>) -> Self {
-        Self(Arc::new(StateVersion { trie: parent.0.trie.with_unhashed_changes(changes), ..(*self.0).clone() }))
     }
 
     /// Returns the state root. The first call hashes the changes since the newest hashed ancestor, on the current

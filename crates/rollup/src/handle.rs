@@ -132,8 +132,11 @@ impl ChainHandle {
     }
 
     /// Returns the state after the finalized block `number`, within [`RollupHandle::set_state_retention`].
+    ///
+    /// It can take milliseconds.
     pub fn find_recent_state(&self, number: u64) -> Option<ChainState> {
-        self.tracker().lock_recent_states().find_state(number)
+        let (newest, past) = self.tracker().lock_recent_states().find_path(number)?;
+        Some(newest.rewind(&past))
     }
 
     /// Returns the revocable state after the newest executed block, if the chain is ready.

@@ -25,17 +25,11 @@ pub(crate) async fn update_gauges(node: Arc<Node>) {
         node.batches.remove_expired(node.context.runtime.now(), batch_lifetime);
         for handle in node.list_chains() {
             handle.services().proofs.expire_proved_state();
-            expire_recent_states(&node, &handle);
+            if let Some(&retention) = node.context.state_retention.get() {
+                handle.tracker().lock_recent_states().remove_expired(retention, node.context.runtime.now());
+            }
             record_gauges(&handle);
         }
-    }
-}
-
-fn expire_recent_states(node: &Node, handle: &ChainHandle) {
-    let (runtime, Some(&retention)) = (&node.context.runtime, node.context.state_retention.get()) else { return };
-    let expired = handle.tracker().lock_recent_states().take_expired(retention, runtime.now());
-    if !expired.is_empty() {
-        drop(runtime.compute(move || drop(expired)));
     }
 }
 

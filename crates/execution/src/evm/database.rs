@@ -71,7 +71,12 @@ impl StateDatabase {
     pub fn collect_changes(&self, accounts: &EvmState) -> Result<(StateChanges, SupplyChanges), ExecutionError> {
         let (mut changes, mut supply_changes) = (StateChanges::default(), SupplyChanges::default());
         changes.values.reserve(self.loaded.len() + 1);
-        changes.values.insert(layout::derive_block_hash_key(self.parent.header().number), self.parent.block_hash());
+        let mut previous_values = Vec::with_capacity(self.loaded.len() + 1);
+        self.write_unloaded(
+            &mut changes,
+            layout::derive_block_hash_key(self.parent.header().number),
+            self.parent.block_hash(),
+        );
         for entry in &self.loaded {
             let account = &accounts[&entry.address];
             let value = match entry.slot {
@@ -80,12 +85,22 @@ impl StateDatabase {
             };
             if value != entry.value {
                 changes.values.insert(entry.key, value);
+                previous_values.push((entry.key, entry.value));
                 if let Some(asset) = layout::find_balance_asset(&entry.key) {
                     supply_changes.record_change(asset, decode_balance(&entry.value), decode_balance(&value));
                 }
             }
         }
+        previous_values.extend_from_slice(&changes.previous_values);
+        previous_values.shrink_to_fit();
+        changes.previous_values = Arc::new(previous_values);
         Ok((changes, supply_changes))
+    }
+
+    /// Writes an entry that revm has not loaded.
+    fn write_unloaded(&self, changes: &mut StateChanges, key: Hash, value: Hash) {
+        Arc::make_mut(&mut changes.previous_values).push((key, self.parent.0.trie.get(&key)));
+        changes.values.insert(key, value);
     }
 
     /// Returns the account's new record. For a new contract it also writes the code and storage, which revm never loads.
@@ -102,10 +117,14 @@ impl StateDatabase {
                 let hash = account.info.code_hash;
                 self.parent.0.context.codes.insert(hash, code.original_bytes().0);
                 changes.insert_code(hash, code.original_bytes().0);
-                changes.values.insert(layout::derive_code_hash_key(entry.address), hash);
+                self.write_unloaded(changes, layout::derive_code_hash_key(entry.address), hash);
             }
             for (&slot, value) in account.storage.iter().filter(|(_, value)| !value.present_value.is_zero()) {
-                changes.values.insert(layout::derive_storage_key(entry.address, slot), value.present_value.into());
+                self.write_unloaded(
+                    changes,
+                    layout::derive_storage_key(entry.address, slot),
+                    value.present_value.into(),
+                );
             }
         }
         let balance = account.info.balance.try_into().map_err(|_| ExecutionError::BalanceOverflow(entry.address))?;

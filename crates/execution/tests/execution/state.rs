@@ -194,12 +194,15 @@ fn f28_idle_channels_are_not_written_again() {
 }
 
 #[test]
-fn state_that_is_rebased_on_unhashed_changes_is_equal() {
+fn undoing_blocks_gives_each_earlier_state() {
     let (network, blocks) = create_history();
-    let mut state = load_genesis(&network);
-    for RecordedBlock { executed, .. } in &blocks {
-        state = executed.state.rebase_trie(&state, executed.changes.clone());
+    let states = Vec::from_iter(
+        [load_genesis(&network)].into_iter().chain(blocks.iter().map(|block| block.executed.state.clone())),
+    );
+    let describe_state =
+        |(state, block): (&ChainState, &RecordedBlock)| PastState::new(state, &block.executed.changes).into();
+    let past = Vec::from_iter(states.iter().zip(&blocks).map(describe_state));
+    for (index, expected) in states.iter().enumerate() {
+        assert_eq!(network.states[&B].rewind(&past[index..]).compute_report(), expected.compute_report(), "{index}");
     }
-    assert_eq!(state.count_unhashed_blocks(), blocks.len());
-    assert_eq!(state.compute_report(), network.states[&B].compute_report());
 }

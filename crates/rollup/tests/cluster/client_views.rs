@@ -24,7 +24,7 @@ fn every_state_of_the_retention_period_is_readable() {
             balance += block.receipts.len() as u128;
             expected.insert(number, (block.hash, balance));
         }
-        assert!(expected.len() > 70, "{} blocks span no checkpoint", expected.len());
+        assert!(expected.len() > 70, "only {} blocks", expected.len());
         let read_states = || {
             let states = expected.keys().filter_map(|&number| handle.find_recent_state(number));
             BTreeMap::from_iter(

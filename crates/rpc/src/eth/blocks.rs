@@ -111,14 +111,16 @@ impl Chain {
         match latest.header().number {
             latest_number if number == latest_number => Ok(latest),
             latest_number if number > latest_number => Err(describe_absence()),
-            latest_number => view.handle.find_recent_state(number).ok_or_else(|| {
-                let retention_ms = self.config().state_retention_ms;
-                let message = format!(
-                    "historical state of block {number} is not available; the latest is {latest_number}, and a \
+            latest_number => {
+                self.query(move |view| Ok(view.handle.find_recent_state(number))).await?.ok_or_else(|| {
+                    let retention_ms = self.config().state_retention_ms;
+                    let message = format!(
+                        "historical state of block {number} is not available; the latest is {latest_number}, and a \
                      replaced state is kept for state_retention_ms = {retention_ms}"
-                );
-                RpcError::new(ErrorCode::PrunedHistory, message)
-            }),
+                    );
+                    RpcError::new(ErrorCode::PrunedHistory, message)
+                })
+            }
         }
     }
 }

@@ -233,6 +233,12 @@ export class AnswerCheck {
     const { method, params, endMs } = this.exchange;
     const { transport, notReady, overloaded, pruned, invalid, unknown, nonceTooLow } = ERROR_CODES;
     if ([transport, notReady, overloaded, pruned].includes(code)) return;
+    const isSend = method === "eth_sendRawTransaction";
+    if (isSend && code === ERROR_CODES.unconfirmed && message.includes(keccak256(params[0]))) return;
+    // A dropped transaction can still execute through another node, unless another one has finalized its nonce.
+    if (method === "interlane_getMessagesByTransaction" && code === ERROR_CODES.dropped) {
+      if (!message.includes("its nonce is finalized") || !this.chain.receipts.has(params[0])) return;
+    }
     // The notification that ends a subscription has a text and no code.
     if (SUBSCRIPTION_METHODS.includes(method) && code === undefined) return;
     // The load corrupts deliveries, and asks for ranges past the end of a queue.
@@ -240,7 +246,7 @@ export class AnswerCheck {
     const requestedNumber = Number(params[0]?.toBlock ?? params[0]?.fromBlock ?? parseStateRead(this.exchange)?.block);
     const isUnknownBlock = code === unknown || message.includes("beyond current head");
     if (isUnknownBlock && requestedNumber > this.minimumNumber) return;
-    if (method === "eth_sendRawTransaction" && [invalid, nonceTooLow].includes(code)) {
+    if (isSend && [invalid, nonceTooLow].includes(code)) {
       const hash = keccak256(params[0]);
       const receipt = this.chain.receipts.get(hash);
       if (!receipt) return;

@@ -64,8 +64,16 @@ function checkStatusOrder(exchanges: Exchange[], report: Report) {
 /** Within one batch, nothing that is refused for its priority outranks what passed. Returns the number of such batches. */
 function checkPriorities(model: Model, exchanges: Exchange[], report: Report): number {
   const batches = new Map<string, { refused: number[]; passed: number[]; exchange: Exchange }>();
-  for (const exchange of exchanges.filter(({ method }) => method === "eth_sendRawTransaction")) {
+  const sends = exchanges.filter(({ method }) => method === "eth_sendRawTransaction");
+  // A node returns the hash of a transaction that it already holds, whatever its priority.
+  const acceptanceCounts = new Map<string, number>();
+  for (const { node, params, error } of sends) {
+    if (error && error.code !== ERROR_CODES.transport) continue;
+    acceptanceCounts.set(node + params[0], (acceptanceCounts.get(node + params[0]) ?? 0) + 1);
+  }
+  for (const exchange of sends) {
     const { node, chainId, startMs, params, error } = exchange;
+    if (!error && acceptanceCounts.get(node + params[0])! > 1) continue;
     const key = `${node}/${chainId}/${startMs}`;
     if (!batches.has(key)) batches.set(key, { refused: [], passed: [], exchange });
     const { maxPriorityFeePerGas = 0n, nonce = 0 } = model.transactions.get(keccak256(params[0]))!;

@@ -15,10 +15,12 @@ export const GATEWAY_ABI = parseAbi([
 ]);
 export const ERROR_CODES = {
   transport: 0,
+  unconfirmed: 4,
   pruned: 4444,
   invalid: -32000,
   unknown: -32001,
   notReady: -32002,
+  dropped: -32003,
   overloaded: -32005,
   nonceTooLow: -32021,
 };
