@@ -85,7 +85,8 @@ a sender's bytes count against a sixteenth of the pool for that rollup.
 ## Outcomes under retention
 
 An outbox entry proves its message's outcome, and was pruned once it was old and consumed. A message that had waited longer than
-the retention therefore lost its proof at the moment of delivery. Pruning now uses the consumed counts of one retention period
-earlier, for returns too. They are sampled 16 times in a period, in memory; after a restart, pruning of the outbox pauses for one
+the retention therefore lost its proof at the moment of delivery. Pruning now uses the counts of one retention period
+earlier, for returns too. The first fix used the consumed counts, which still pruned a reverted or expired message whose return was
+waiting. A message now counts only once the source has consumed every return that the destination had queued by then. The counts are sampled 16 times in a period, in memory; after a restart, pruning of the outbox pauses for one
 period. On a devnet with a retention of 6 s, `interlane status` 3 s after such a delivery failed with "pruned history unavailable",
 and now shows `executed`. Storing the time of consumption would have changed the format to save that delay.

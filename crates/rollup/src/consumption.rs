@@ -21,9 +21,18 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const HEDGE_DELAY: Duration = Duration::from_millis(150);
 const MAX_CONCURRENT_CALLS: usize = 64;
 
+/// How many messages of one queue are executed, or have had their return consumed.
+#[derive(Default)]
+struct Resolution {
+    resolved_count: u64,
+    /// A record of the consumer. Its consumed messages are resolved once the producer has consumed its returns.
+    awaited: Option<ChannelRecord>,
+}
+
 pub(crate) struct ConsumedCounts {
     node: Arc<NodeContext>,
     counts: Mutex<BTreeMap<QueueId, u64>>,
+    resolutions: Mutex<BTreeMap<QueueId, Resolution>>,
     /// The consumers of which no node proved the counters at the last request, with that request's end.
     failed_at: Mutex<BTreeMap<ChainId, Instant>>,
     refreshed_at: tokio::sync::Mutex<BTreeMap<ChainId, Instant>>,
@@ -42,12 +51,32 @@ pub(crate) fn list_queues<'a>(
 
 impl ConsumedCounts {
     pub fn new(node: Arc<NodeContext>) -> Self {
-        Self { node, counts: Mutex::default(), failed_at: Mutex::default(), refreshed_at: Default::default() }
+        Self {
+            node,
+            counts: Mutex::default(),
+            resolutions: Mutex::default(),
+            failed_at: Mutex::default(),
+            refreshed_at: Default::default(),
+        }
     }
 
     /// Returns a lower bound of the consumer's finalized counter.
     pub fn get_count(&self, queue: QueueId) -> u64 {
         self.counts.lock().get(&queue).copied().unwrap_or(0)
+    }
+
+    /// Returns a lower bound of the entries of `queue` whose messages have their last status. The producer has consumed
+    /// `consumed_returns` of the consumer's returns.
+    pub fn get_resolved_count(&self, queue: QueueId, consumed_returns: u64) -> u64 {
+        if queue.kind == QueueKind::Returns {
+            return self.get_count(queue);
+        }
+        let mut resolutions = self.resolutions.lock();
+        let resolution = resolutions.entry(queue).or_default();
+        if let Some(record) = resolution.awaited.take_if(|record| record.returns.leaf_count <= consumed_returns) {
+            resolution.resolved_count = resolution.resolved_count.max(record.consumed_messages);
+        }
+        resolution.resolved_count
     }
 
     /// Returns whether the last request to `consumer` failed, at or after `time`.
@@ -88,6 +117,8 @@ impl ConsumedCounts {
         self.failed_at.lock().remove(&consumer);
         let mut counts = self.counts.lock();
         for Inclusion { record, .. } in proofs.channels {
+            let queue = QueueId { producer: record.peer, consumer, kind: QueueKind::Messages };
+            self.resolutions.lock().entry(queue).or_default().awaited.get_or_insert(record);
             for kind in QueueKind::ALL {
                 let count = counts.entry(QueueId { producer: record.peer, consumer, kind }).or_default();
                 *count = record.get_consumed_count(kind).max(*count);

@@ -46,8 +46,8 @@ fn record_gauges(handle: &ChainHandle) {
         .set(input_number.saturating_sub(progress.get_committed_number()) as f64);
 }
 
-/// Samples of the consumed counts, oldest first. An outbox entry proves its message's outcome, so its retention starts
-/// when it is consumed, however long it has waited.
+/// Samples of the resolved counts, oldest first. An outbox entry proves its message's outcome, so its retention starts
+/// when the message is resolved, however long it has waited.
 #[derive(Default)]
 struct ConsumptionHistory(VecDeque<(Instant, BTreeMap<QueueId, u64>)>);
 
@@ -62,7 +62,7 @@ impl ConsumptionHistory {
     }
 }
 
-/// Deletes the blocks that are older than `retention`, and the outbox entries that were consumed as long ago.
+/// Deletes the blocks that are older than `retention`, and the outbox entries that were resolved as long ago.
 pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
     let mut consumption = ConsumptionHistory::default();
     loop {
@@ -70,12 +70,18 @@ pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
         let mut histories = BTreeMap::new();
         for handle in node.list_chains() {
             let (Ok(state), Ok(history)) = (handle.get_finalized_state(), handle.get_history()) else { continue };
-            let queues = list_queues(handle.id(), state.channels().iter_records().map(|(_, record)| record));
-            histories.extend(queues.into_iter().map(|(queue, _)| (queue, history.clone())));
+            for (_, record) in state.channels().iter_records() {
+                let queues = list_queues(handle.id(), std::iter::once(record));
+                histories
+                    .extend(queues.into_iter().map(|(queue, _)| (queue, (history.clone(), record.consumed_returns))));
+            }
         }
         let consumers = histories.keys().map(|queue| queue.consumer).collect();
         node.consumed.refresh_counts(consumers, Duration::ZERO).await;
-        let counts = histories.keys().map(|&queue| (queue, node.consumed.get_count(queue))).collect();
+        let counts = histories
+            .iter()
+            .map(|(&queue, &(_, consumed_returns))| (queue, node.consumed.get_resolved_count(queue, consumed_returns)))
+            .collect();
         let old_counts = consumption.advance(counts, retention, node.context.runtime.now());
 
         let before_ms =
@@ -83,7 +89,7 @@ pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
         let pruner = node.clone();
         let prune_all = move || -> Result<(), HistoryError> {
             pruner.history.prune_blocks(before_ms)?;
-            histories.into_iter().try_for_each(|(queue, history)| {
+            histories.into_iter().try_for_each(|(queue, (history, _))| {
                 history.prune_queue(queue, old_counts.get(&queue).copied().unwrap_or(0), before_ms)
             })
         };

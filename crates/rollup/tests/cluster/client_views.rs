@@ -6,8 +6,10 @@ use std::time::Duration;
 use alloy_sol_types::SolCall;
 use interlane_execution::UnsignedTransaction;
 use interlane_execution::abi::{GATEWAY_ADDRESS, IGateway};
+use interlane_primitives::{QueueId, QueueKind};
 use interlane_rollup::DropCause;
 use interlane_wire::Refusal;
+use interlane_wire::rollup::{GetDeliveries, QueueRange};
 
 use crate::harness::*;
 
@@ -79,4 +81,46 @@ fn a_message_that_waited_longer_than_the_retention_stays_provable_after_its_deli
             assert!(matches!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await, Err(Refusal::Pruned(_))));
         },
     );
+}
+
+#[test]
+fn a_message_whose_return_is_waiting_stays_provable() {
+    let configure = |config: &mut interlane_rollup::Config| config.retention = Some(Duration::from_secs(1));
+    run_configured_cluster(configure, async |cluster| {
+        // The recipient has no code, so each call reverts.
+        let call = IGateway::sendCall::from((
+            DESTINATION.0,
+            RECIPIENT,
+            Default::default(),
+            Default::default(),
+            0,
+            50_000,
+            Default::default(),
+        ));
+        let sign_call = |nonce| {
+            let (to, value, input) = (Some(GATEWAY_ADDRESS), Default::default(), call.abi_encode().into());
+            cluster.wallet.sign_transaction(UnsignedTransaction {
+                chain: SOURCE,
+                nonce,
+                gas_limit: 200_000,
+                to,
+                value,
+                input,
+            })
+        };
+        let source = cluster.get_chain(OPERATOR, SOURCE);
+        assert!(source.submit_transactions((0..40).map(sign_call).collect()).await.iter().all(Result::is_ok));
+        cluster.sleep_ms(1_000).await;
+        let delivery = cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
+        cluster.get_chain(OPERATOR, DESTINATION).submit_delivery(delivery).await.unwrap();
+        cluster.sleep_ms(5_000).await;
+        cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
+
+        let queue = QueueId { producer: DESTINATION, consumer: SOURCE, kind: QueueKind::Returns };
+        let request = GetDeliveries { header: None, ranges: vec![QueueRange { queue, start: 0, end: 40 }] };
+        let mut returns = cluster.client.call(cluster.get_node_id(OPERATOR), &request, TIMEOUT).await.unwrap();
+        source.submit_delivery(returns.remove(0).unwrap()).await.unwrap();
+        cluster.sleep_ms(5_000).await;
+        assert!(matches!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await, Err(Refusal::Pruned(_))));
+    });
 }
