@@ -53,7 +53,12 @@ pub fn resolve_operation(mut entry: OperationRecord, latency_ms: i64, outcomes: 
     entry.messages = Vec::from_iter(outcomes.iter().map(|&outcome| MessageRecord {
         id: Hash::ZERO,
         nonce: 0,
-        delivery: Some(DeliveryRecord { time_us, block_timestamp_ms: time_us.unsigned_abs() / 1000, outcome }),
+        delivery: Some(DeliveryRecord {
+            time_us,
+            block_number: 1,
+            block_timestamp_ms: time_us.unsigned_abs() / 1000,
+            outcome,
+        }),
         return_time_us: (outcome != DeliveryOutcome::Executed).then_some(time_us + 500_000),
     }));
     entry

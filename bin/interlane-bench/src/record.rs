@@ -16,6 +16,8 @@ pub struct ClientRecord {
     pub invalid_hashes: Vec<Hash>,
     /// The blocks that an endpoint reported as final.
     pub blocks: Vec<BlockRecord>,
+    /// When clients were told that a block was final.
+    pub finality_claims: Vec<FinalityClaim>,
     /// The scheduled time of each history query, and the time of its verified proof.
     pub proof_queries: Vec<(i64, Option<i64>)>,
     /// The longest delay of a first send after its scheduled time. It is part of the measured latency.
@@ -30,6 +32,7 @@ impl ClientRecord {
         self.operations.extend(other.operations);
         self.invalid_hashes.extend(other.invalid_hashes);
         self.blocks.extend(other.blocks);
+        self.finality_claims.extend(other.finality_claims);
         self.proof_queries.extend(other.proof_queries);
         self.max_dispatch_lag_us = self.max_dispatch_lag_us.max(other.max_dispatch_lag_us);
         other.counters.0.into_iter().for_each(|(name, count)| self.counters.add(&name, count));
@@ -42,7 +45,11 @@ impl ClientRecord {
 pub struct OperationRecord {
     pub operation: Operation,
     pub transaction_hash: Hash,
+    /// Whether a node returned the hash for it.
+    pub is_admitted: bool,
     pub receipt: Option<Receipt>,
+    /// Whether a polling client got no status response with one of its results.
+    pub has_unreported_result: bool,
     /// The gas of the empty transaction that used the nonce after the client abandoned the operation.
     pub repair_gas_used: Option<u32>,
     /// The messages sent so far, in route order.
@@ -74,6 +81,7 @@ pub struct MessageRecord {
 pub struct DeliveryRecord {
     /// When the client saw it.
     pub time_us: i64,
+    pub block_number: u64,
     pub block_timestamp_ms: u64,
     pub outcome: DeliveryOutcome,
 }
@@ -103,12 +111,20 @@ pub enum OperationStatus {
 impl OperationRecord {
     /// Returns the record of an operation that has not been sent.
     pub fn new(operation: Operation, transaction_hash: Hash) -> Self {
-        Self { operation, transaction_hash, receipt: None, repair_gas_used: None, messages: Vec::new() }
+        Self {
+            operation,
+            transaction_hash,
+            is_admitted: false,
+            receipt: None,
+            has_unreported_result: false,
+            repair_gas_used: None,
+            messages: Vec::new(),
+        }
     }
 
     /// Returns when the client saw the intended result. Without one the latency is infinite.
     pub fn get_completion_time_us(&self) -> Option<i64> {
-        let receipt = self.receipt?;
+        let receipt = self.receipt.filter(|_| !self.has_unreported_result)?;
         let should_revert = self.operation.should_revert();
         let Some(last_hop_index) = self.operation.iter_hops().count().checked_sub(1) else {
             return (receipt.is_success != should_revert).then_some(receipt.time_us);
@@ -164,6 +180,14 @@ pub struct BlockRecord {
     pub chain: ChainIndex,
     pub number: u64,
     pub hash: Hash,
+}
+
+/// A report that a block is final.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FinalityClaim {
+    pub chain: ChainIndex,
+    pub number: u64,
+    pub time_us: i64,
 }
 
 /// Counts of client events by name.

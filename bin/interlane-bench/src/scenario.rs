@@ -27,8 +27,13 @@ pub struct Scenario<'a> {
 }
 
 impl<'a> Scenario<'a> {
-    /// Checks that `network` starts from the wallets of `workload`.
-    pub fn new(workload: &'a Workload, network: &'a NetworkFile, wallets: &'a Wallets) -> Result<Self> {
+    /// Checks that `network` starts from the wallets of `workload`. Clients reach each endpoint by `translate_url`.
+    pub fn new(
+        workload: &'a Workload,
+        network: &'a NetworkFile,
+        wallets: &'a Wallets,
+        translate_url: impl Fn(&str) -> String,
+    ) -> Result<Self> {
         let (expected, actual) = (usize::from(workload.rollups.count), network.rollups.len());
         let specs = &network.genesis.registry.chains;
         ensure!(
@@ -41,9 +46,10 @@ impl<'a> Scenario<'a> {
             expected == actual,
             "the network was prepared for other wallets or another seed: expected allocation {expected}, actual {actual}"
         );
-        let chains = (0..)
-            .zip(network.iter_chains())
-            .map(|(index, entry)| Arc::new(ChainEndpoints::new(ChainIndex(index), entry)));
+        let chains = (0..).zip(network.iter_chains()).map(|(index, entry)| {
+            let urls = Vec::from_iter(entry.rpc_urls.iter().map(|url| translate_url(url)));
+            Arc::new(ChainEndpoints::new(ChainIndex(index), entry.chain_id, &urls))
+        });
         Ok(Self {
             workload,
             signer: Signer { network, wallets },

@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use crate::contract::Payload;
 use crate::record::OperationRecord;
 use crate::schedule::{ExtraSubmission, InvalidKind, Operation, OperationKind, Recipient, Schedule};
-use crate::wallets::{ReservedWallet, Wallets, derive_secret_key};
+use crate::wallets::{FEE_ALLOWANCE, ReservedWallet, Wallets, derive_secret_key};
 
 /// Every invalid submission tries to pay this address, so it must hold nothing on any chain.
 pub const INVALID_RECIPIENT: Address = address!("0x00000000000000000000000000000000badbad00");
@@ -126,9 +126,10 @@ impl Signer<'_> {
             |transaction| self.sign_transaction(template.source, get_index(ReservedWallet::Overdraft), transaction);
         match kind {
             InvalidKind::UsedNonce => self.sign_with_nonce(template, template.sender_index, payment),
-            InvalidKind::Overdraft => {
-                sign(UnsignedTransaction { value: U256::from(u64::MAX) + U256::from(template.amount), ..payment })
-            }
+            InvalidKind::Overdraft => sign(UnsignedTransaction {
+                value: U256::from(2 * FEE_ALLOWANCE) + U256::from(template.amount),
+                ..payment
+            }),
             InvalidKind::WrongChain => sign(UnsignedTransaction { chain: ChainId(payment.chain.0 + 1), ..payment }),
             InvalidKind::UnknownDestination => {
                 let message = Message {

@@ -1,6 +1,6 @@
 //! The benchmark's wallets. Their keys are public: never fund them on a real network.
 
-use interlane_primitives::{Address, AssetIndex, ChainIndex, hash_value};
+use interlane_primitives::{Address, Amount, AssetIndex, ChainIndex, hash_value};
 use k256::elliptic_curve::BatchNormalize;
 use k256::elliptic_curve::sec1::ToEncodedPoint;
 use k256::{AffinePoint, ProjectivePoint};
@@ -14,6 +14,8 @@ use crate::schedule::sampler::mix_bits;
 use crate::schedule::{Generator, Recipient};
 use crate::workload::Workload;
 
+/// What each wallet holds of the native asset beyond `initial_balance`: 10^15 gas at a price of a million.
+pub const FEE_ALLOWANCE: Amount = 1_000_000_000_000_000_000_000;
 /// Addresses that share one field inversion.
 const DERIVATION_CHUNK_LENGTH: usize = 2048;
 

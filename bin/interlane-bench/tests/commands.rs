@@ -46,6 +46,22 @@ async fn runs_a_workload_with_faults_and_audits_it() {
 }
 
 #[tokio::test]
+async fn partitions_a_leader_and_an_operator_while_wallets_poll() {
+    let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
+    let faults = "--set=faults=[\
+        {name='leader', at_s=0, duration_s=3, role='sequencer', target='leader', action='partition', direction='inbound'},\
+        {name='operator', at_s=1, duration_s=3, role='operator', target='all', action='partition'}]";
+    let arguments = ["run", WORKLOAD, "--report=report.json", "--node-program", PROGRAM, faults];
+    let output =
+        run_program(directory.path(), &[&arguments[..], &["--set=client.poll_interval_ms=300"]].concat()).await;
+    assert_exit_code(&output, 0);
+
+    let report: Value = files::read_json(&directory.path().join("report.json")).unwrap();
+    assert!(report["faults"][0]["effects"]["new_epochs"].as_f64() >= Some(1.0), "{}", report["faults"]);
+    assert!(report["client_counters"]["status_queries_sent"].as_u64() > Some(0));
+}
+
+#[tokio::test]
 async fn two_clients_drive_a_prepared_network_once() {
     let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
     let (directory, ports) = (directory.path(), PortReservation::new().unwrap());
@@ -93,7 +109,10 @@ async fn two_clients_drive_a_prepared_network_once() {
             ["safety", "passed"],
             ["everything-resolves", "passed"],
             ["no-unplanned-exits", "not_run"],
-            ["served", "passed"]
+            ["served", "passed"],
+            ["runner:unresponsive-nodes", "passed"],
+            ["runner:admitted-not-finalized", "passed"],
+            ["runner:unreported-results", "passed"]
         ]
     );
     assert!(report["offered_tps"].as_f64() > Some(100.0), "the report lacks the operations of one client");

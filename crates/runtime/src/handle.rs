@@ -4,7 +4,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicI64, Ordering},
     },
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -18,8 +18,8 @@ use tokio::sync::oneshot;
 #[cfg(feature = "simulation")]
 use crate::simulation::Process;
 use crate::{
-    Directory, DiskHealth, ExitRequest, Instant, Listener, Priority, STORE_DIRECTORY, Sleep, Socket, Store, Task,
-    TimedOut, exit::ExitSignal, file_system::OsFileSystem, priority::BACKGROUND_POOL,
+    Directory, DiskHealth, ExitRequest, Instant, LinkFilter, Listener, Priority, STORE_DIRECTORY, Sleep, Socket, Store,
+    Task, TimedOut, exit::ExitSignal, file_system::OsFileSystem, priority::BACKGROUND_POOL, socket::FilteredLink,
 };
 
 /// Where a node keeps its files.
@@ -55,6 +55,7 @@ struct Inner {
     health: DiskHealth,
     exit: ExitSignal,
     clock_offset_ms: AtomicI64,
+    link_filter: OnceLock<LinkFilter>,
 }
 
 /// One process's access to time, tasks, randomness, sockets and storage. Clones are cheap and share everything.
@@ -93,6 +94,7 @@ impl Runtime {
             health,
             exit: ExitSignal::default(),
             clock_offset_ms: AtomicI64::new(0),
+            link_filter: OnceLock::new(),
         }))
     }
 
@@ -118,6 +120,12 @@ impl Runtime {
     /// Shifts [`Runtime::get_unix_time_ms`] by `offset_ms`, to test clock skew.
     pub fn set_clock_offset_ms(&self, offset_ms: i64) {
         self.0.clock_offset_ms.store(offset_ms, Ordering::Relaxed);
+    }
+
+    /// Applies `filter` to the TCP connections that [`Runtime::connect`] opens from now on, to test partitions. Only the
+    /// first call has an effect.
+    pub fn set_link_filter(&self, filter: LinkFilter) {
+        self.0.link_filter.get_or_init(|| filter);
     }
 
     /// Completes `duration` after this call. Real timers have a resolution of 1 ms.
@@ -264,7 +272,11 @@ impl Runtime {
     /// Connects to `address`, resolving a DNS name on every call. The caller applies a timeout.
     pub async fn connect(&self, address: &str) -> io::Result<Socket> {
         match &self.0.executor {
-            Executor::Tokio { .. } => Socket::from_tcp(tokio::net::TcpStream::connect(address).await?),
+            Executor::Tokio { .. } => {
+                let create_link =
+                    |filter: &LinkFilter| FilteredLink { filter: filter.clone(), address: address.into() };
+                Socket::connect_tcp(address, self.0.link_filter.get().map(create_link)).await
+            }
             #[cfg(feature = "simulation")]
             Executor::Simulated(process) => process.connect(address).await,
         }

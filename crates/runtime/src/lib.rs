@@ -30,7 +30,7 @@ pub use job_pool::start_job_threads;
 pub use priority::{Priority, add_thread_niceness};
 pub use scan::{FIRST_SCAN_DELAY, SCAN_INTERVAL, ScanPace, SegmentScan, scan_store};
 pub use segment_log::{RecordLocation, SegmentLog};
-pub use socket::{Listener, Socket, SocketReader, SocketWriter, get_host_prefix};
+pub use socket::{LinkFilter, Listener, Socket, SocketReader, SocketWriter, TransferDirection, get_host_prefix};
 pub use store::{Entries, Keyspace, STORE_DIRECTORY, Store, WriteBatch};
 pub use task::{Aborted, Task};
 pub use time::{Instant, Sleep, TimedOut};

@@ -3,9 +3,11 @@
 use std::{
     io,
     net::{IpAddr, Ipv6Addr, ToSocketAddrs},
+    sync::Arc,
 };
 
 use bytes::{Bytes, BytesMut};
+use futures::future::BoxFuture;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpSocket, TcpStream, tcp},
@@ -24,6 +26,31 @@ pub fn get_host_prefix(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() & u128::MAX << 64).into(),
         address => address,
+    }
+}
+
+/// Which way bytes move, as the process that opened the connection sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransferDirection {
+    Send,
+    Receive,
+}
+
+/// Returns, if transfers in one direction of the link to an address are held back, a future that waits for their turn.
+pub type LinkFilter = Arc<dyn Fn(&str, TransferDirection) -> Option<BoxFuture<'static, ()>> + Send + Sync>;
+
+/// The filter of one outgoing connection.
+#[derive(Clone)]
+pub struct FilteredLink {
+    pub(crate) filter: LinkFilter,
+    pub(crate) address: Arc<str>,
+}
+
+impl FilteredLink {
+    async fn wait_until_open(&self, direction: TransferDirection) {
+        if let Some(opening) = (self.filter)(&self.address, direction) {
+            opening.await;
+        }
     }
 }
 
@@ -58,7 +85,7 @@ impl Listener {
     /// Waits for the next connection.
     pub async fn accept(&mut self) -> io::Result<Socket> {
         match self {
-            Self::Tcp(listener) => Socket::from_tcp(listener.accept().await?.0),
+            Self::Tcp(listener) => Socket::from_tcp(listener.accept().await?.0, None),
             #[cfg(feature = "simulation")]
             Self::Simulated(receiver, _) => receiver.recv().await.ok_or_else(|| io::ErrorKind::NotConnected.into()),
         }
@@ -76,21 +103,33 @@ pub struct Socket {
 }
 
 impl Socket {
-    pub(crate) fn from_tcp(stream: TcpStream) -> io::Result<Self> {
+    pub(crate) async fn connect_tcp(address: &str, link: Option<FilteredLink>) -> io::Result<Self> {
+        if let Some(link) = &link {
+            link.wait_until_open(TransferDirection::Send).await;
+            link.wait_until_open(TransferDirection::Receive).await;
+        }
+        Self::from_tcp(TcpStream::connect(address).await?, link)
+    }
+
+    fn from_tcp(stream: TcpStream, link: Option<FilteredLink>) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         // Only latency depends on it, so a kernel without the option is not an error.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
         let remote_host = get_host_prefix(stream.peer_addr()?.ip()).to_string();
         let (reader, writer) = stream.into_split();
-        Ok(Self { reader: SocketReader::Tcp(reader), writer: SocketWriter::Tcp(writer), remote_host })
+        Ok(Self {
+            reader: SocketReader::Tcp(reader, link.clone()),
+            writer: SocketWriter::Tcp(writer, link),
+            remote_host,
+        })
     }
 }
 
 /// The receiving direction of a [`Socket`].
 pub enum SocketReader {
     /// A TCP connection.
-    Tcp(tcp::OwnedReadHalf),
+    Tcp(tcp::OwnedReadHalf, Option<FilteredLink>),
     /// A simulated connection.
     #[cfg(feature = "simulation")]
     Simulated(PipeReader),
@@ -100,7 +139,13 @@ impl SocketReader {
     /// Appends received bytes to `buffer` and returns their count, which is 0 at the end of the stream.
     pub async fn read(&mut self, buffer: &mut BytesMut) -> io::Result<usize> {
         match self {
-            Self::Tcp(reader) => reader.read_buf(buffer).await,
+            Self::Tcp(reader, link) => {
+                if let Some(link) = link {
+                    reader.readable().await?;
+                    link.wait_until_open(TransferDirection::Receive).await;
+                }
+                reader.read_buf(buffer).await
+            }
             #[cfg(feature = "simulation")]
             Self::Simulated(reader) => Ok(reader.read(buffer).await),
         }
@@ -110,7 +155,7 @@ impl SocketReader {
 /// The sending direction of a [`Socket`].
 pub enum SocketWriter {
     /// A TCP connection.
-    Tcp(tcp::OwnedWriteHalf),
+    Tcp(tcp::OwnedWriteHalf, Option<FilteredLink>),
     /// A simulated connection.
     #[cfg(feature = "simulation")]
     Simulated(PipeWriter),
@@ -120,7 +165,12 @@ impl SocketWriter {
     /// Sends all of `bytes`, waiting while the send buffer is full.
     pub async fn write_all(&mut self, bytes: Bytes) -> io::Result<()> {
         match self {
-            Self::Tcp(writer) => writer.write_all(&bytes).await,
+            Self::Tcp(writer, link) => {
+                if let Some(link) = link {
+                    link.wait_until_open(TransferDirection::Send).await;
+                }
+                writer.write_all(&bytes).await
+            }
             #[cfg(feature = "simulation")]
             Self::Simulated(writer) => writer.write_all(bytes).await,
         }

@@ -6,11 +6,11 @@ use std::num::NonZeroU32;
 use interlane_execution::{AccountGroup, Allocation};
 use interlane_node::local::LocalSpec;
 use interlane_node::{AllocationFile, HostDirectory, NodeError, Settings};
-use interlane_primitives::{AssetIndex, ChainIndex};
+use interlane_primitives::{Amount, AssetIndex, ChainIndex};
 use rayon::prelude::*;
 
 use crate::contract::{CONTRACTS_PER_ROLLUP, get_contract_address, load_bytecode};
-use crate::wallets::Wallets;
+use crate::wallets::{FEE_ALLOWANCE, Wallets};
 use crate::workload::Workload;
 
 /// Returns the workload's network, with the replica counts raised to what tolerates one faulty replica.
@@ -43,13 +43,14 @@ pub fn allow_polling(workload: &Workload, mut settings: Settings) -> Settings {
 
 /// Returns the funded wallets of `chain` and, on a rollup, the contracts.
 pub fn build_allocation(workload: &Workload, wallets: &Wallets, chain: ChainIndex) -> Allocation {
-    let balance = workload.wallets.initial_balance.into();
+    let balance = Amount::from(workload.wallets.initial_balance);
     let mut holders = BTreeMap::<_, Vec<_>>::new();
     for (wallet_index, &address) in (0..).zip(wallets.list_addresses(chain)) {
         holders.entry(wallets.layout.get_token(chain, wallet_index)).or_default().push(address);
     }
-    let fund_holders =
-        |(token, addresses)| AccountGroup::new(addresses, vec![(AssetIndex::NATIVE, balance), (token, balance)]);
+    let fund_holders = |(token, addresses)| {
+        AccountGroup::new(addresses, vec![(AssetIndex::NATIVE, balance + FEE_ALLOWANCE), (token, balance)])
+    };
     let contracts = (chain != ChainIndex::LEDGER).then(|| AccountGroup {
         addresses: (0..CONTRACTS_PER_ROLLUP).map(get_contract_address).collect(),
         code: load_bytecode(),

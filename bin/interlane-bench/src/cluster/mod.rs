@@ -6,13 +6,13 @@ pub mod telemetry;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use interlane_node::local::{LocalNetwork, LocalNode};
-use interlane_node::monitoring::fetch_metrics;
+use interlane_node::monitoring::{fetch_metrics, fetch_readiness};
 use interlane_node::{LogTarget, NodeProcess};
 use parking_lot::Mutex;
 use resources::ResourceLog;
@@ -23,6 +23,8 @@ use crate::clock::RunClock;
 
 /// A workload's setup timeout is only reported. This much longer one ends a start that will never finish.
 const START_TIMEOUT: Duration = Duration::from_secs(1200);
+/// How long a node may stay unready after the drain.
+const READINESS_TIMEOUT: Duration = Duration::from_secs(10);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// One node, and its process while it runs.
@@ -110,6 +112,19 @@ impl Cluster {
     pub async fn scrape_metrics(&self) -> Vec<Series> {
         let texts = join_all(self.nodes.iter().map(|node| fetch_metrics(&node.local.node.metrics_url))).await;
         texts.into_iter().map(|text| telemetry::parse_series(&text.unwrap_or_default())).collect()
+    }
+
+    /// Describes each node that is not ready within [`READINESS_TIMEOUT`].
+    pub async fn list_unready_nodes(&self) -> Vec<String> {
+        let deadline = Instant::now() + READINESS_TIMEOUT;
+        let find_problem = async |ClusterNode { local: LocalNode { node, .. }, .. }: &ClusterNode| loop {
+            let reason = fetch_readiness(&node.metrics_url, node.id).await.err()?;
+            if Instant::now() >= deadline {
+                return Some(format!("{} is not ready: {reason}", node.name));
+            }
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+        };
+        join_all(self.nodes.iter().map(find_problem)).await.into_iter().flatten().collect()
     }
 
     fn record_crashes(&self) {

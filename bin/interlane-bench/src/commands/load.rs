@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use super::coordination::{ClientHello, Connection, accept_clients};
 use super::{WorkloadArguments, prepare_report_path};
 use crate::clock::RunClock;
-use crate::faults::FaultReport;
+use crate::faults::{BaseObserver, FaultReport};
 use crate::load::endpoints::connect_websocket;
 use crate::report::{Measurements, Report, summarize_latencies};
 use crate::scenario::Scenario;
@@ -24,6 +24,8 @@ use crate::verification;
 use crate::wallets::Wallets;
 use crate::workload::Workload;
 
+/// How far the clocks of two machines may differ.
+const MAX_CLOCK_ERROR_MS: u64 = 100;
 const READINESS_TIMEOUT: Duration = Duration::from_secs(300);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -71,7 +73,7 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
         || Schedule::generate(&workload, |chain| owners[usize::from(chain.0)] == client_index),
         || Wallets::derive(&workload),
     );
-    let scenario = Scenario::new(&workload, &network, &wallets)?;
+    let scenario = Scenario::new(&workload, &network, &wallets, str::to_owned)?;
     let mut schedule = SignedSchedule::sign_local_operations(schedule?, &scenario.signer);
     eprintln!("signed {} operations", schedule.operations.len());
     let hello = ClientHello {
@@ -95,6 +97,7 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
     try_join_all(chains.map(|(chain, spec)| wait_for_chain(&chain.urls, spec))).await?;
     scenario.history.preload(&scenario.chains, &scenario.signer).await?;
     let (mut clients, lead_time_ms) = accept_clients(listener, client_count, &hello).await?;
+    let base = BaseObserver::start(&network.genesis, None).await?;
     let origin_unix_ms = scenario.choose_origin_unix_ms(Duration::from_millis(lead_time_ms));
     for client in &mut clients {
         client.send_value(&origin_unix_ms).await?;
@@ -116,7 +119,7 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
     let skipped_fields = Vec::from_iter(workload.network.is_impaired().then_some("network"));
     let mut measurements =
         Measurements { origin_unix_ms, record, faults, skipped_fields, setup_s, ..Measurements::default() };
-    verification::verify_run(&scenario, &mut measurements, !arguments.skip_audit).await;
+    verification::verify_run(&scenario, &mut measurements, &base, MAX_CLOCK_ERROR_MS, !arguments.skip_audit).await;
     let report = Report::build(&workload, &arguments.workload.overrides, measurements);
     report.publish(&arguments.report)?;
     Ok(report.passed)

@@ -12,14 +12,14 @@ use crate::clock::RunClock;
 use crate::cluster::genesis::{allow_polling, derive_spec, write_allocations};
 use crate::cluster::{Cluster, telemetry};
 use crate::faults::control::NodeControl;
-use crate::faults::{BaseObserver, FaultInjector, is_candidate};
+use crate::faults::{BaseObserver, ClientLinks, FaultInjector};
 use crate::report::{Measurements, Report};
 use crate::scenario::Scenario;
 use crate::schedule::Schedule;
 use crate::signing::SignedSchedule;
 use crate::verification;
 use crate::wallets::Wallets;
-use crate::workload::Workload;
+use crate::workload::{FaultAction, Workload};
 
 /// The arguments of `run`.
 #[derive(clap::Args)]
@@ -66,23 +66,38 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
     eprintln!("funding {} wallets on {} rollups", workload.wallets.count, workload.rollups.count);
     let wallets = Wallets::derive(&workload);
     let (network, _ports) = prepare_network(&arguments, &workload, &wallets, directory)?;
-    let scenario = Scenario::new(&workload, &network.network_file, &wallets)?;
+    let links = ClientLinks::start(&workload.faults, &network)?;
+    let scenario = Scenario::new(&workload, &network.network_file, &wallets, |url| links.translate_url(url))?;
     eprintln!("signing {} operations", schedule.operations.len());
     let schedule = SignedSchedule::sign_local_operations(schedule, &scenario.signer);
 
     eprintln!("starting {} nodes in {}", network.nodes.len(), directory.display());
-    let is_controlled = |node: &LocalNode| {
-        workload.faults.iter().any(|fault| NodeControl::is_needed_for(&fault.action) && is_candidate(fault, node))
-    };
+    let is_controlled = |node: &LocalNode| workload.faults.iter().any(|fault| NodeControl::is_needed_for(fault, node));
+    // With this program for some nodes, a comparison of two builds would run a mixture.
+    let controlled_program = node_program.with_file_name(own_program.file_name().unwrap_or_default());
+    ensure!(
+        controlled_program.exists() || !network.nodes.iter().any(is_controlled),
+        "the workload's faults need {}, from the same build as --node-program",
+        controlled_program.display()
+    );
     let cluster =
-        Cluster::start(&network, |node| if is_controlled(node) { own_program.clone() } else { node_program.clone() })
-            .await?;
+        Cluster::start(
+            &network,
+            |node| if is_controlled(node) { controlled_program.clone() } else { node_program.clone() },
+        )
+        .await?;
     scenario.history.preload(&scenario.chains, &scenario.signer).await?;
     let setup_s = setup_start.elapsed().as_secs_f64();
     eprintln!("ready after {setup_s:.1} s");
 
-    let mut measurements = Measurements { setup_s, ..measure_run(&scenario, &network, &cluster, schedule).await? };
-    verification::verify_run(&scenario, &mut measurements, !arguments.skip_audit).await;
+    let base = BaseObserver::start(&network.network_file.genesis, network.fault_key.clone()).await?;
+    let measurements = measure_run(&scenario, &network, &cluster, &base, &links, schedule).await?;
+    let mut measurements = Measurements { setup_s, unresponsive: cluster.list_unready_nodes().await, ..measurements };
+    let clock_offsets_ms = workload.faults.iter().map(|fault| match fault.action {
+        FaultAction::ClockSkew { offset_ms } => offset_ms.try_into().unwrap_or(0),
+        _ => 0,
+    });
+    verification::verify_run(&scenario, &mut measurements, &base, clock_offsets_ms.sum(), !arguments.skip_audit).await;
     cluster.stop_nodes().await;
     measurements.crashes = Some(cluster.crashes.into_inner());
     let report = Report::build(&workload, &arguments.workload.overrides, measurements);
@@ -121,12 +136,13 @@ async fn measure_run(
     scenario: &Scenario<'_>,
     network: &LocalNetwork,
     cluster: &Cluster,
+    base: &BaseObserver,
+    links: &ClientLinks,
     mut schedule: SignedSchedule,
 ) -> Result<Measurements> {
     let workload = scenario.workload;
-    let base = &BaseObserver::start(&network.network_file.genesis, network.fault_key.clone()).await?;
     let clock = RunClock::new(scenario.choose_origin_unix_ms(scenario.estimate_lead_time(&mut schedule)));
-    let injector = FaultInjector { workload, network, cluster, base, clock };
+    let injector = FaultInjector { workload, network, cluster, base, links, clock };
     let scrape_at = async |time_s| {
         clock.sleep_until(time_s).await;
         cluster.scrape_metrics().await

@@ -1,5 +1,6 @@
 //! Follows the base layer during a run, and requests reorgs and finality stalls.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -13,7 +14,9 @@ use interlane_wire::base::{ChainFilter, PostFault};
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 
+use crate::clock::read_unix_time_ms;
 use crate::load::endpoints::connect_websocket;
+use crate::verification::FinalityTimes;
 
 /// A replica has caught up when its finalized block is at most this much older than the network's.
 const MAX_LAG_MS: u64 = 1000;
@@ -27,6 +30,7 @@ pub struct BaseObserver {
     network: Network,
     genesis: Genesis,
     state: watch::Receiver<BaseState>,
+    finality_times: Arc<parking_lot::Mutex<FinalityTimes>>,
     /// Held for the whole of a request, because the base layer takes them in order.
     fault_sequence: Mutex<u64>,
     _feed_task: JoinSet<()>,
@@ -41,17 +45,36 @@ impl BaseObserver {
         let get_state = |view: &BaseView| (view.head().header.clone(), view.finalized().header.timestamp_ms);
         let (sender, state) = watch::channel(get_state(feed.view()));
         let mut feed_task = JoinSet::new();
+        let finality_times = Arc::<parking_lot::Mutex<FinalityTimes>>::default();
+        let shared_times = finality_times.clone();
         feed_task.spawn(async move {
-            while feed.next().await.is_ok() {
+            while let Ok(event) = feed.next().await {
+                let timestamp_ms = event.block.header.timestamp_ms;
+                shared_times.lock().0.extend(event.finalized.last().map(|block| (block.header.height, timestamp_ms)));
                 sender.send_replace(get_state(feed.view()));
             }
         });
-        Ok(Self { network, genesis: genesis.clone(), state, fault_sequence: Mutex::new(0), _feed_task: feed_task })
+        Ok(Self {
+            network,
+            genesis: genesis.clone(),
+            state,
+            finality_times,
+            fault_sequence: Mutex::new(0),
+            _feed_task: feed_task,
+        })
     }
 
     /// Returns the newest header.
     pub fn get_head(&self) -> Header {
         self.state.borrow().0.clone()
+    }
+
+    /// Returns the finality times up to now. The observer may be behind a node, so it first waits for a newer header.
+    pub async fn fetch_finality_times(&self) -> FinalityTimes {
+        let (mut state, now_ms) = (self.state.clone(), read_unix_time_ms());
+        let timeout = REQUEST_TIMEOUT + self.genesis.parameters.block_time();
+        tokio::time::timeout(timeout, state.wait_for(|(head, _)| head.timestamp_ms >= now_ms)).await.ok();
+        self.finality_times.lock().clone()
     }
 
     /// Sends `fault` to the validators, and waits until a header shows its effect.

@@ -6,15 +6,18 @@ use std::time::Duration;
 
 use anyhow::Result;
 use interlane_faults::{Liar, Lie};
+use interlane_node::local::LocalNode;
 use interlane_node::{NodeError, Services, run_node_with};
 use interlane_primitives::Genesis;
 use serde::{Deserialize, Serialize};
 
+use super::is_candidate;
+use super::partition::{Cut, install_filter};
 use crate::schedule::get_rollup_chain;
-use crate::workload::{FaultAction, LieMode};
+use crate::workload::{Fault, FaultAction, LieMode};
 
-/// Starts the name of each counter of the false messages that a node has sent.
-pub const LIE_COUNTER_PREFIX: &str = "interlane_faults_";
+/// Starts the name of each counter of the false messages that a node has sent, or the transfers that it has held back.
+pub const FAULT_COUNTER_PREFIX: &str = "interlane_faults_";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// One fault that a node applies to itself.
@@ -22,12 +25,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub struct NodeControl {
     pub action: FaultAction,
     pub rollup: Option<u16>,
+    pub cut: Option<Cut>,
 }
 
 impl NodeControl {
-    /// Returns whether the targets of `action` must run as [`run_controlled_node`].
-    pub fn is_needed_for(action: &FaultAction) -> bool {
-        matches!(action, FaultAction::ClockSkew { .. } | FaultAction::Lie { .. })
+    /// Returns whether `node` must run as [`run_controlled_node`] for `fault`.
+    pub fn is_needed_for(fault: &Fault, node: &LocalNode) -> bool {
+        match fault.action {
+            FaultAction::ClockSkew { .. } | FaultAction::Lie { .. } => is_candidate(fault, node),
+            FaultAction::Partition { .. } => true,
+            _ => false,
+        }
     }
 
     /// Starts or ends this fault on the node whose configuration is at `config_path`.
@@ -63,6 +71,7 @@ pub fn run_controlled_node(config_path: &Path) -> Result<()> {
     Ok(run_node_with(config_path, async |setup| {
         let (runtime, config_path) = (setup.network.runtime().clone(), config_path.to_owned());
         let genesis = setup.genesis.clone();
+        let cuts = install_filter(&runtime);
         let liar = Liar::install(&setup.network, genesis.clone()).map_err(NodeError::Genesis)?;
         tokio::spawn(async move {
             loop {
@@ -73,6 +82,7 @@ pub fn run_controlled_node(config_path: &Path) -> Result<()> {
                 });
                 runtime.set_clock_offset_ms(offsets_ms.sum());
                 liar.set_lies(controls.iter().filter_map(|control| control.to_lie(&genesis)).collect());
+                cuts.send_replace(controls.into_iter().filter_map(|control| control.cut).collect());
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         });

@@ -2,6 +2,7 @@
 
 mod base_observer;
 pub mod control;
+mod partition;
 mod target;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,8 @@ use futures::future::{join_all, try_join_all};
 use interlane_node::local::LocalNetwork;
 use interlane_node::monitoring::fetch_readiness;
 use interlane_primitives::Fault as BaseFault;
+pub use partition::ClientLinks;
+use partition::Cut;
 use rustix::process::Signal;
 use serde::Serialize;
 pub use target::is_candidate;
@@ -23,7 +26,7 @@ use crate::clock::RunClock;
 use crate::cluster::{Cluster, ClusterNode, telemetry};
 use crate::report::checks::CheckStatus;
 use crate::report::statistics::Figure;
-use crate::workload::{Fault, FaultAction, Workload};
+use crate::workload::{Fault, FaultAction, PartitionDirection, Workload};
 
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Counters whose name contains one of these show what a fault did.
@@ -69,6 +72,7 @@ pub struct FaultInjector<'a> {
     pub network: &'a LocalNetwork,
     pub cluster: &'a Cluster,
     pub base: &'a BaseObserver,
+    pub links: &'a ClientLinks,
     pub clock: RunClock,
 }
 
@@ -124,11 +128,11 @@ impl FaultInjector<'_> {
         let dropped_block_count = (head.log_index - head.height) - (head_before.log_index - head_before.height);
         report.effects.insert("dropped_base_blocks".into(), dropped_block_count as f64);
         report.effects.retain(|_, increase| *increase > 0.0);
-        if matches!(fault.action, FaultAction::Lie { .. })
-            && !report.effects.keys().any(|series| series.starts_with(control::LIE_COUNTER_PREFIX))
+        if matches!(fault.action, FaultAction::Lie { .. } | FaultAction::Partition { .. })
+            && !report.effects.keys().any(|series| series.starts_with(control::FAULT_COUNTER_PREFIX))
         {
             (report.status, report.reason) =
-                (CheckStatus::Inconclusive, Some("the targets sent no false message".to_owned()));
+                (CheckStatus::Inconclusive, Some("no node sent a false message or held back a transfer".to_owned()));
         }
         report
     }
@@ -161,16 +165,40 @@ impl FaultInjector<'_> {
                 end.await;
             }
             FaultAction::ClockSkew { .. } | FaultAction::Lie { .. } => {
-                let control = NodeControl { action: fault.action.clone(), rollup: fault.rollup };
+                let control = NodeControl { action: fault.action.clone(), rollup: fault.rollup, cut: None };
                 targets.iter().try_for_each(|node| control.set_active(&node.local.node.config_path, true))?;
                 end.await;
                 targets.iter().try_for_each(|node| control.set_active(&node.local.node.config_path, false))?;
             }
-            FaultAction::Partition { .. } | FaultAction::PowerLoss {} | FaultAction::SlowDisk { .. } => {
+            FaultAction::Partition { direction } => {
+                self.set_partition(fault, targets, direction, true)?;
+                end.await;
+                self.set_partition(fault, targets, direction, false)?;
+            }
+            FaultAction::PowerLoss {} | FaultAction::SlowDisk { .. } => {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Starts or ends the partition between `targets` and everything else.
+    fn set_partition(
+        &self,
+        fault: &Fault,
+        targets: &[&ClusterNode],
+        direction: Option<PartitionDirection>,
+        is_active: bool,
+    ) -> Result<()> {
+        let is_target = |node: &ClusterNode| targets.iter().any(|target| target.name() == node.name());
+        for node in &self.cluster.nodes {
+            let other_side = self.cluster.nodes.iter().filter(|other| is_target(other) != is_target(node));
+            let addresses = other_side.map(|other| other.local.node.peer_address.clone()).collect();
+            let cut = Some(Cut::new(addresses, is_target(node), direction));
+            NodeControl { action: fault.action.clone(), rollup: None, cut }
+                .set_active(&node.local.node.config_path, is_active)?;
+        }
+        self.links.set_cut(targets.iter().map(|node| &node.local), direction, is_active)
     }
 
     async fn measure_catch_up_s(&self, targets: &[&ClusterNode]) -> f64 {

@@ -104,7 +104,7 @@ impl<'a> Dispatcher<'a> {
         let code = ErrorCode::from_code(error.code());
         let counter_name = match (request, code) {
             (Request::Invalid { kind, .. }, _) => format!("invalid_refused_{kind}"),
-            (Request::TransactionQuery(..) | Request::MessageQuery(..), _) => "status_queries_refused".to_owned(),
+            (Request::Query(..), _) => "status_queries_refused".to_owned(),
             _ if super::is_repeat_refusal(error) => "repeats_refused".to_owned(),
             (Request::Auxiliary { .. }, _) => "duplicates_and_repairs_refused".to_owned(),
             (&Request::Operation { operation_index, .. }, Some(code)) if !code.is_retryable() => {
@@ -203,14 +203,14 @@ impl<'a> Dispatcher<'a> {
         if entry.repair_gas_used.is_some() || (entry.get_resolution_time_us().is_some() && !is_unreported) {
             return;
         }
-        let poll = is_unreported.then_some(Poll { operation_index, send_time_us: now_us });
+        let poll = Poll { operation_index, hop_index: entry.messages.len().checked_sub(1).map(|index| index as u8) };
         let (chain, request) = match entry.operation.iter_hops().zip(&entry.messages).last() {
             Some(((source, destination), message)) => {
                 let is_returning =
                     message.delivery.is_some_and(|delivery| delivery.outcome != DeliveryOutcome::Executed);
-                (if is_returning { source } else { destination }, Request::MessageQuery(message.id, poll))
+                (if is_returning { source } else { destination }, Request::Query(message.id, poll))
             }
-            None => (entry.operation.source, Request::TransactionQuery(entry.transaction_hash, poll)),
+            None => (entry.operation.source, Request::Query(entry.transaction_hash, poll)),
         };
         self.tracker.record.counters.add("status_queries_sent", 1);
         self.push_request(chain, 0, request);

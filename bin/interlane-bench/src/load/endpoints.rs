@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use interlane_api::{ChainEntry, ErrorCode, InterlaneApiClient, format_websocket_url};
+use interlane_api::{ErrorCode, InterlaneApiClient, format_websocket_url};
 use interlane_primitives::{ChainId, ChainIndex};
 use jsonrpsee::core::ClientError;
 use jsonrpsee::ws_client::{WsClient, WsClientBuilder};
@@ -25,17 +25,13 @@ pub struct ChainEndpoints {
 }
 
 impl ChainEndpoints {
-    /// Returns the endpoints of `entry`, without connecting.
-    pub fn new(chain: ChainIndex, entry: &ChainEntry) -> Self {
-        Self::from_urls(chain, entry.chain_id, &entry.rpc_urls)
-    }
-
     /// Returns the same endpoints, with connections and a preference of their own.
     pub fn clone_disconnected(&self) -> Self {
-        Self::from_urls(self.chain, self.chain_id, &self.urls)
+        Self::new(self.chain, self.chain_id, &self.urls)
     }
 
-    pub(super) fn from_urls(chain: ChainIndex, chain_id: ChainId, urls: &[String]) -> Self {
+    /// Returns the endpoints at `urls`, without connecting.
+    pub fn new(chain: ChainIndex, chain_id: ChainId, urls: &[String]) -> Self {
         let clients = urls.iter().map(|_| Mutex::default()).collect();
         Self { chain, chain_id, urls: urls.to_vec(), clients, preferred_index: AtomicUsize::new(0) }
     }

@@ -119,9 +119,7 @@ pub async fn apply_load(
 
     let mut record = dispatcher.tracker.record;
     record.max_dispatch_lag_us = dispatcher.max_lag_us;
-    if workload.client.poll_interval_ms > 0 {
-        dispatcher.polls.delay_results(&mut record.operations, drain_end_us);
-    }
+    dispatcher.polls.apply_responses(&mut record);
     Ok(record)
 }
 
@@ -137,7 +135,10 @@ fn handle_event(dispatcher: &mut Dispatcher, event: Event) {
         }
         Event::Replies { time_us, replies } => {
             replies.refusals.iter().for_each(|(request, error)| dispatcher.handle_refusal(request, error));
-            replies.answered_polls.into_iter().for_each(|poll| dispatcher.polls.add_answer(poll, time_us));
+            replies.admissions.into_iter().for_each(|(index, hash)| dispatcher.tracker.apply_admission(index, hash));
+            for (poll, response) in replies.poll_responses {
+                dispatcher.polls.add_response(poll, response, time_us);
+            }
         }
         Event::Unanswered { request_count } => {
             dispatcher.tracker.record.counters.add("unanswered_requests", request_count as u64)

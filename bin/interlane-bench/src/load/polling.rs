@@ -1,16 +1,105 @@
-//! When a polling client learns of each result: with the first answer to a query that it sent after the result.
+//! What a polling client learns from its status queries, and whether that agrees with the finalized outcomes.
 
-use crate::record::OperationRecord;
+use interlane_primitives::{ChainIndex, Hash};
+use serde::Deserialize;
 
-/// One status query.
+use crate::record::{ClientRecord, DeliveryOutcome, FinalityClaim, Invariant, OperationRecord};
+
+/// One status query: of the operation's message at `hop_index`, or else of its transaction.
 #[derive(Clone, Copy, Debug)]
 pub struct Poll {
     pub operation_index: usize,
-    pub send_time_us: i64,
+    pub hop_index: Option<u8>,
 }
 
-/// For each operation, the send time and the answer time of the polls that reported something new.
-pub struct PollLog(Vec<Vec<(i64, i64)>>);
+/// The statuses of transactions and of messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum PolledStatus {
+    Queued,
+    Submitted,
+    Pending,
+    Dropped,
+    Sent,
+    Executed,
+    Reverted,
+    Returned,
+    Expired,
+    Refunded,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct PolledStep {
+    pub block_number: u64,
+}
+
+/// The fields of a transaction's or a message's status that the runner checks.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct PollResponse {
+    #[serde(alias = "hash")]
+    pub id: Hash,
+    pub status: PolledStatus,
+    pub block_number: Option<u64>,
+    pub queued: Option<PolledStep>,
+    pub delivered: Option<PolledStep>,
+    pub returned: Option<PolledStep>,
+}
+
+/// The first response that reported one status.
+#[derive(Clone, Copy)]
+struct Observation {
+    hop_index: Option<u8>,
+    response: PollResponse,
+    time_us: i64,
+}
+
+impl Observation {
+    /// Returns how many results of its operation it reports: the receipt, each delivery, and then the return.
+    fn count_results(&self) -> usize {
+        let delivery_count = self.hop_index.map_or(0, |index| usize::from(index) + 1);
+        match self.response.status {
+            PolledStatus::Queued | PolledStatus::Submitted | PolledStatus::Pending | PolledStatus::Dropped => 0,
+            PolledStatus::Sent => delivery_count,
+            PolledStatus::Executed | PolledStatus::Reverted | PolledStatus::Expired => 1 + delivery_count,
+            PolledStatus::Returned | PolledStatus::Refunded => 2 + delivery_count,
+        }
+    }
+
+    /// Returns the block that the response says is final, unless the response contradicts the results of `entry`.
+    fn find_claimed_block(&self, entry: &OperationRecord) -> Option<(ChainIndex, Option<u64>)> {
+        let PollResponse { id, status, block_number, queued, delivered, returned } = self.response;
+        let Some(hop_index) = self.hop_index.map(usize::from) else {
+            let receipt = entry.receipt?;
+            let expected = if receipt.is_success { PolledStatus::Executed } else { PolledStatus::Reverted };
+            let is_correct =
+                (id, status, block_number) == (entry.transaction_hash, expected, Some(receipt.block_number));
+            return is_correct.then_some((entry.operation.source, block_number));
+        };
+        let (source, destination) = entry.operation.iter_hops().nth(hop_index)?;
+        let message = entry.messages.get(hop_index).filter(|message| message.id == id)?;
+        let (outcome, has_returned) = match status {
+            PolledStatus::Sent => return Some((source, queued.map(|step| step.block_number))),
+            PolledStatus::Executed => (DeliveryOutcome::Executed, false),
+            PolledStatus::Reverted | PolledStatus::Returned => {
+                (DeliveryOutcome::Reverted, status == PolledStatus::Returned)
+            }
+            _ => (DeliveryOutcome::Expired, status == PolledStatus::Refunded),
+        };
+        let delivery = message.delivery.filter(|delivery| delivery.outcome == outcome)?;
+        if delivered.is_some_and(|step| step.block_number != delivery.block_number) {
+            return None;
+        }
+        match has_returned {
+            true => message.return_time_us.map(|_| (source, returned.map(|step| step.block_number))),
+            false => Some((destination, Some(delivery.block_number))),
+        }
+    }
+}
+
+/// For each operation, the distinct responses that reported a result.
+pub struct PollLog(Vec<Vec<Observation>>);
 
 fn iter_result_times(entry: &mut OperationRecord) -> impl Iterator<Item = &mut i64> {
     let message_times = entry.messages.iter_mut().flat_map(|message| {
@@ -20,32 +109,55 @@ fn iter_result_times(entry: &mut OperationRecord) -> impl Iterator<Item = &mut i
 }
 
 impl PollLog {
-    /// Returns a log without answers.
+    /// Returns a log without responses.
     pub fn new(operation_count: usize) -> Self {
         Self(vec![Vec::new(); operation_count])
     }
 
-    /// Records that a node answered `poll` at `time_us`.
-    pub fn add_answer(&mut self, poll: Poll, time_us: i64) {
-        self.0[poll.operation_index].push((poll.send_time_us, time_us));
-    }
-
-    /// Returns whether `entry` has a result that no answer covers.
-    pub fn has_unreported_result(&self, operation_index: usize, entry: &mut OperationRecord) -> bool {
-        iter_result_times(entry).any(|time_us| self.find_report_time_us(operation_index, *time_us).is_none())
-    }
-
-    /// Replaces the time of each result with that of its report, or else with `end_us`.
-    pub fn delay_results(&self, operations: &mut [OperationRecord], end_us: i64) {
-        for (operation_index, entry) in operations.iter_mut().enumerate() {
-            for time_us in iter_result_times(entry) {
-                *time_us = self.find_report_time_us(operation_index, *time_us).unwrap_or(end_us);
-            }
+    /// Records that a node gave `response` to `poll` at `time_us`.
+    pub fn add_response(&mut self, Poll { operation_index, hop_index }: Poll, response: PollResponse, time_us: i64) {
+        let (observations, observation) = (&mut self.0[operation_index], Observation { hop_index, response, time_us });
+        let get_key = |known: &Observation| (known.hop_index, known.response.id, known.response.status);
+        if observation.count_results() > 0 && observations.iter().all(|known| get_key(known) != get_key(&observation)) {
+            observations.push(observation);
         }
     }
 
-    fn find_report_time_us(&self, operation_index: usize, result_time_us: i64) -> Option<i64> {
-        let answers = self.0[operation_index].iter().filter(|(send_time_us, _)| *send_time_us >= result_time_us);
-        answers.map(|&(_, answer_time_us)| answer_time_us).min()
+    /// Returns whether `entry` has a result that no response has reported.
+    pub fn has_unreported_result(&self, operation_index: usize, entry: &mut OperationRecord) -> bool {
+        let reported_count = self.0[operation_index].iter().map(Observation::count_results).max().unwrap_or(0);
+        iter_result_times(entry).count() > reported_count
+    }
+
+    /// Checks every response against `record`, and delays each result until its first report.
+    pub fn apply_responses(&self, record: &mut ClientRecord) {
+        for (entry, observations) in record.operations.iter_mut().zip(&self.0) {
+            // The drain may have ended between a response and the subscription's report of the same result.
+            let is_resolved = entry.get_resolution_time_us().is_some() || entry.repair_gas_used.is_some();
+            let result_count = iter_result_times(entry).count();
+            for observation in observations.iter().filter(|known| is_resolved || known.count_results() <= result_count)
+            {
+                match observation.find_claimed_block(entry) {
+                    Some((chain, number)) => record.finality_claims.extend(number.map(|number| FinalityClaim {
+                        chain,
+                        number,
+                        time_us: observation.time_us,
+                    })),
+                    None => record.violations.add(
+                        Invariant::FinalResultsPersist,
+                        format!("{:?} contradicts the outcome of {}", observation.response, entry.transaction_hash),
+                    ),
+                }
+            }
+            let mut is_unreported = false;
+            for (result_index, time_us) in iter_result_times(entry).enumerate() {
+                let reports = observations.iter().filter(|known| known.count_results() > result_index);
+                match reports.map(|known| known.time_us).min() {
+                    Some(report_time_us) => *time_us = report_time_us.max(*time_us),
+                    None => is_unreported = true,
+                }
+            }
+            entry.has_unreported_result = is_unreported;
+        }
     }
 }

@@ -6,18 +6,18 @@ use alloy_primitives::Bytes;
 use futures::channel::mpsc::UnboundedSender;
 use futures::{Stream, StreamExt};
 use interlane_api::ErrorCode;
-use interlane_primitives::{Hash, MessageId};
+use interlane_primitives::Hash;
 use jsonrpsee::core::ClientError;
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::core::params::BatchRequestBuilder;
 use jsonrpsee::types::ErrorObjectOwned;
 use jsonrpsee::ws_client::WsClient;
-use serde::de::IgnoredAny;
+use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 
 use super::Event;
 use super::endpoints::ChainEndpoints;
-use super::polling::Poll;
+use super::polling::{Poll, PollResponse};
 use crate::clock::RunClock;
 use crate::schedule::InvalidKind;
 
@@ -41,9 +41,8 @@ pub enum Request {
     Auxiliary {
         transaction: Bytes,
     },
-    /// The poll is present if its answer reports something new.
-    TransactionQuery(Hash, Option<Poll>),
-    MessageQuery(MessageId, Option<Poll>),
+    /// The status of the transaction with this hash, or of the message with this id.
+    Query(Hash, Poll),
 }
 
 /// Requests that are sent together.
@@ -67,7 +66,7 @@ impl RequestBatch {
 impl Request {
     /// Returns whether the request asks for a status.
     pub fn is_query(&self) -> bool {
-        matches!(self, Self::TransactionQuery(..) | Self::MessageQuery(..))
+        matches!(self, Self::Query(..))
     }
 
     /// Returns the method and its one parameter.
@@ -76,8 +75,8 @@ impl Request {
             Self::Operation { transaction, .. }
             | Self::Invalid { transaction, .. }
             | Self::Auxiliary { transaction } => ("eth_sendRawTransaction", transaction),
-            Self::TransactionQuery(hash, _) => ("interlane_getMessagesByTransaction", hash.as_slice()),
-            Self::MessageQuery(id, _) => ("interlane_getMessageStatus", id.as_slice()),
+            Self::Query(hash, Poll { hop_index: None, .. }) => ("interlane_getTransactionStatus", hash.as_slice()),
+            Self::Query(id, _) => ("interlane_getMessageStatus", id.as_slice()),
         }
     }
 }
@@ -86,7 +85,9 @@ impl Request {
 #[derive(Default)]
 pub struct Replies {
     pub refusals: Vec<(Request, ErrorObjectOwned)>,
-    pub answered_polls: Vec<Poll>,
+    /// The operations for which the node returned a transaction hash.
+    pub admissions: Vec<(usize, Hash)>,
+    pub poll_responses: Vec<(Poll, PollResponse)>,
 }
 
 /// The queues of one chain. Queries have their own connections, so that they never delay a transaction in the client.
@@ -109,7 +110,7 @@ impl BatchSenders {
     }
 }
 
-/// Sends `batches` in order without waiting for answers, and reports every refusal and answered poll.
+/// Sends `batches` in order without waiting for answers, and reports the replies.
 pub async fn submit_batches(
     endpoints: Arc<ChainEndpoints>,
     batches: impl Stream<Item = RequestBatch>,
@@ -121,7 +122,6 @@ pub async fn submit_batches(
         .for_each_concurrent(MAX_CONCURRENT_BATCHES, |batch| async move {
             let event =
                 match endpoints.call_from(batch.endpoint_offset, |client| send_batch(client, &batch.requests)).await {
-                    Ok(replies) if replies.refusals.is_empty() && replies.answered_polls.is_empty() => return,
                     Ok(replies) => Event::Replies { time_us: clock.read_time_us(), replies },
                     Err(error) => {
                         tracing::debug!(chain = %endpoints.chain_id, %error, "no endpoint accepted a batch");
@@ -134,22 +134,40 @@ pub async fn submit_batches(
 }
 
 async fn send_batch(client: Arc<WsClient>, requests: &[Request]) -> Result<Replies, ClientError> {
-    let mut batch = BatchRequestBuilder::new();
-    for (method, parameter) in requests.iter().map(Request::get_call) {
-        batch.insert(method, [alloy_primitives::hex::encode_prefixed(parameter)])?;
-    }
     let mut replies = Replies::default();
-    let responses = client.batch_request::<Option<IgnoredAny>>(batch).await?;
-    for (request, response) in requests.iter().zip(responses) {
-        match response {
-            Err(error) if error.code() == ErrorCode::NotReady as i32 => return Err(error.into_owned().into()),
-            Err(error) => replies.refusals.push((request.clone(), error.into_owned())),
-            Ok(answer) => {
-                if let Request::TransactionQuery(_, poll) | Request::MessageQuery(_, poll) = request {
-                    replies.answered_polls.extend(answer.and(*poll));
-                }
+    if requests.first().is_some_and(Request::is_query) {
+        for (request, response) in call_batch(&client, requests, &mut replies.refusals).await? {
+            if let (&Request::Query(_, poll), Some(response)) = (request, response) {
+                replies.poll_responses.push((poll, response));
+            }
+        }
+    } else {
+        for (request, hash) in call_batch(&client, requests, &mut replies.refusals).await? {
+            if let Request::Operation { operation_index, .. } = *request {
+                replies.admissions.push((operation_index, hash));
             }
         }
     }
     Ok(replies)
+}
+
+/// Returns the requests that succeeded, each with its result, and adds the others to `refusals`.
+async fn call_batch<'a, T: DeserializeOwned + std::fmt::Debug + 'static>(
+    client: &WsClient,
+    requests: &'a [Request],
+    refusals: &mut Vec<(Request, ErrorObjectOwned)>,
+) -> Result<Vec<(&'a Request, T)>, ClientError> {
+    let mut batch = BatchRequestBuilder::new();
+    for (method, parameter) in requests.iter().map(Request::get_call) {
+        batch.insert(method, [alloy_primitives::hex::encode_prefixed(parameter)])?;
+    }
+    let mut results = Vec::with_capacity(requests.len());
+    for (request, response) in requests.iter().zip(client.batch_request(batch).await?) {
+        match response {
+            Err(error) if error.code() == ErrorCode::NotReady as i32 => return Err(error.into_owned().into()),
+            Err(error) => refusals.push((request.clone(), error.into_owned())),
+            Ok(result) => results.push((request, result)),
+        }
+    }
+    Ok(results)
 }

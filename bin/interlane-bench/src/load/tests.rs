@@ -8,13 +8,14 @@ use interlane_primitives::{ChainId, ChainIndex, Hash};
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::server::{RpcModule, Server, ServerHandle};
 use jsonrpsee::types::ErrorObjectOwned;
+use serde_json::json;
 
 use super::dispatcher::Dispatcher;
 use super::endpoints::ChainEndpoints;
 use super::polling::{Poll, PollLog};
 use super::tracker::Tracker;
-use crate::fixture::{create_network_file, create_payment, load_workload};
-use crate::record::{Invariant, OperationStatus};
+use crate::fixture::{create_network_file, create_payment, load_workload, resolve_operation};
+use crate::record::{ClientRecord, DeliveryOutcome, Invariant, OperationStatus};
 use crate::schedule::Schedule;
 use crate::signing::{SignedSchedule, Signer};
 use crate::wallets::Wallets;
@@ -104,18 +105,47 @@ fn retries_back_off_rotate_endpoints_and_end_in_a_nonce_repair() {
     assert_eq!(dispatcher.tracker.record.operations[0].compute_latency_ms(), f64::INFINITY);
 }
 
+/// Returns the record of a payment that executed at 1 ms, after the `responses` to its polls at 2 ms, 3 ms and so on.
+fn apply_poll_responses(responses: &[(Option<u8>, serde_json::Value)]) -> ClientRecord {
+    let mut polls = PollLog::new(1);
+    for (time_ms, (hop_index, response)) in (2..).zip(responses) {
+        let response = serde_json::from_value(response.clone()).unwrap();
+        polls.add_response(Poll { operation_index: 0, hop_index: *hop_index }, response, time_ms * 1000);
+    }
+    let operations = vec![resolve_operation(create_payment(0), 1, &[DeliveryOutcome::Executed])];
+    let mut record = ClientRecord { operations, ..ClientRecord::default() };
+    polls.apply_responses(&mut record);
+    record
+}
+
 #[test]
-fn a_polling_client_learns_of_a_result_only_from_an_answer_to_a_later_query() {
-    let mut tracker = Tracker::new(vec![create_payment(0)]);
-    let hash = tracker.record.operations[0].transaction_hash;
-    tracker.apply_block(ChainIndex(1), 250, &create_block(1, Some(hash), &[]));
-    let (mut polls, operations) = (PollLog::new(1), &mut tracker.record.operations);
-    polls.add_answer(Poll { operation_index: 0, send_time_us: 200 }, 260);
-    assert!(polls.has_unreported_result(0, &mut operations[0]));
-    polls.add_answer(Poll { operation_index: 0, send_time_us: 400 }, 430);
-    assert!(!polls.has_unreported_result(0, &mut operations[0]));
-    polls.delay_results(operations, 9000);
-    assert_eq!(operations[0].receipt.unwrap().time_us, 430);
+fn a_polling_client_learns_of_a_result_only_from_a_response_that_states_it() {
+    let respond = |status| (Some(0), json!({ "id": Hash::ZERO, "status": status }));
+    let receipt = json!({ "hash": create_payment(0).transaction_hash, "status": "executed", "blockNumber": 1 });
+    for (responses, expected_ms) in [
+        (vec![respond("pending"), respond("sent"), respond("executed"), respond("executed")], 4.0),
+        (vec![respond("pending"), respond("sent")], f64::INFINITY),
+        (vec![(None, receipt)], f64::INFINITY),
+        (vec![], f64::INFINITY),
+    ] {
+        let record = apply_poll_responses(&responses);
+        assert_eq!((record.operations[0].compute_latency_ms(), record.violations.count()), (expected_ms, 0));
+    }
+}
+
+#[test]
+fn a_response_that_contradicts_the_outcome_is_a_violation() {
+    let hash = create_payment(0).transaction_hash;
+    for response in [
+        (Some(0), json!({ "id": Hash::ZERO, "status": "refunded" })),
+        (Some(0), json!({ "id": Hash::ZERO, "status": "reverted" })),
+        (Some(0), json!({ "id": hash, "status": "executed" })),
+        (Some(0), json!({ "id": Hash::ZERO, "status": "executed", "delivered": { "blockNumber": 2 } })),
+        (None, json!({ "hash": hash, "status": "reverted", "blockNumber": 1 })),
+        (None, json!({ "hash": hash, "status": "executed", "blockNumber": 2 })),
+    ] {
+        assert_eq!(apply_poll_responses(std::slice::from_ref(&response)).violations.count(), 1, "{response:?}");
+    }
 }
 
 /// Serves the node status, and `get_name`, which returns `name` only while `is_ready` is set.
@@ -151,7 +181,7 @@ async fn requests_return_to_the_first_endpoint_once_it_is_ready() {
     let is_operator_ready = Arc::new(AtomicBool::new(false));
     let (operator_url, _operator) = start_endpoint("operator", is_operator_ready.clone()).await;
     let (verifier_url, _verifier) = start_endpoint("verifier", Arc::new(AtomicBool::new(true))).await;
-    let endpoints = ChainEndpoints::from_urls(ChainIndex(1), ChainId(1), &[operator_url, verifier_url]);
+    let endpoints = ChainEndpoints::new(ChainIndex(1), ChainId(1), &[operator_url, verifier_url]);
     let get_name = async || {
         let name = endpoints.call(|client| async move { client.request::<String, _>("get_name", [(); 0]).await });
         name.await.unwrap()

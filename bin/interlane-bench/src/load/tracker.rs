@@ -7,7 +7,8 @@ use interlane_api::{BlockOutcomes, MessageEvent, Status, TransactionOutcome};
 use interlane_primitives::{ChainId, ChainIndex, Hash, MessageId};
 
 use crate::record::{
-    BlockRecord, ClientRecord, DeliveryOutcome, DeliveryRecord, Invariant, MessageRecord, OperationRecord, Receipt,
+    BlockRecord, ClientRecord, DeliveryOutcome, DeliveryRecord, FinalityClaim, Invariant, MessageRecord,
+    OperationRecord, Receipt,
 };
 
 /// The events of one message. Its source and destination report independently, so they arrive in any order.
@@ -63,6 +64,16 @@ impl Tracker {
         self.operation_indexes.insert(repair_hash, operation_index as u32);
     }
 
+    /// Notes that a node returned `hash` for the transaction of the operation at `operation_index`.
+    pub fn apply_admission(&mut self, operation_index: usize, hash: Hash) {
+        let entry = &mut self.record.operations[operation_index];
+        entry.is_admitted = true;
+        if hash != entry.transaction_hash {
+            let description = format!("transaction {} was admitted as {hash}", entry.transaction_hash);
+            self.record.violations.add(Invariant::FinalResultsPersist, description);
+        }
+    }
+
     /// Returns the newest operation that is finalized on `chain`.
     pub fn get_last_finalized(&self, chain: ChainIndex) -> Option<&OperationRecord> {
         Some(&self.record.operations[self.chains.get(&chain)?.last_finalized_operation?])
@@ -79,8 +90,9 @@ impl Tracker {
             return;
         }
         self.record.blocks.push(BlockRecord { chain, number, hash });
+        self.record.finality_claims.push(FinalityClaim { chain, number, time_us });
         block.transactions.iter().for_each(|outcome| self.apply_transaction(time_us, number, outcome));
-        block.messages.iter().for_each(|event| self.apply_message_event(chain, time_us, block.timestamp_ms, event));
+        block.messages.iter().for_each(|event| self.apply_message_event(chain, time_us, block, event));
     }
 
     fn apply_transaction(&mut self, time_us: i64, block_number: u64, outcome: &TransactionOutcome) {
@@ -101,12 +113,14 @@ impl Tracker {
         self.chains.entry(entry.operation.source).or_default().last_finalized_operation = Some(operation_index);
     }
 
-    fn apply_message_event(&mut self, chain: ChainIndex, time_us: i64, block_timestamp_ms: u64, event: &MessageEvent) {
+    fn apply_message_event(&mut self, chain: ChainIndex, time_us: i64, block: &BlockOutcomes, event: &MessageEvent) {
+        let (block_number, block_timestamp_ms) = (block.number, block.timestamp_ms);
         let trace = self.messages.entry(event.id).or_default();
         trace.nonce = event.nonce;
         let mut operation_index = trace.operation_index;
-        let mut deliver =
-            |outcome| trace.delivery.replace(DeliveryRecord { time_us, block_timestamp_ms, outcome }).is_some();
+        let mut deliver = |outcome| {
+            trace.delivery.replace(DeliveryRecord { time_us, block_number, block_timestamp_ms, outcome }).is_some()
+        };
         let is_repeated = match event.status {
             Status::Executed => deliver(DeliveryOutcome::Executed),
             Status::Reverted => deliver(DeliveryOutcome::Reverted),

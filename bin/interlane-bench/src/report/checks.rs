@@ -63,6 +63,26 @@ pub fn evaluate_check(workload: &Workload, check: &Check, measurements: &Measure
     CheckResult { name: check.name.clone(), level, value, status, metric: Some(metric), min, max }
 }
 
+/// Returns the required checks that every run has, whatever its workload states. They cover the warm-up too.
+pub fn evaluate_runner_checks(Measurements { record, unresponsive, .. }: &Measurements) -> [CheckResult; 3] {
+    let count_operations =
+        |predicate: fn(&&OperationRecord) -> bool| record.operations.iter().filter(predicate).count();
+    [
+        ("runner:unresponsive-nodes", unresponsive.len()),
+        ("runner:admitted-not-finalized", count_operations(|entry| entry.is_admitted && entry.receipt.is_none())),
+        ("runner:unreported-results", count_operations(|entry| entry.has_unreported_result)),
+    ]
+    .map(|(name, count)| CheckResult {
+        name: name.to_owned(),
+        level: Level::Required,
+        value: Some(Figure(count as f64)),
+        status: if count == 0 { CheckStatus::Passed } else { CheckStatus::Failed },
+        metric: None,
+        min: None,
+        max: Some(0.0),
+    })
+}
+
 /// The part of a run that one check looks at.
 struct Selection<'a> {
     workload: &'a Workload,

@@ -30,6 +30,7 @@ use crate::workload::{Level, Overrides, Workload};
 
 /// Version of the report's JSON format.
 const REPORT_VERSION: u32 = 1;
+const MAX_UNRESPONSIVE_NOTES: usize = 8;
 
 /// Everything that a run observed. A part that is absent or empty was not measured.
 #[derive(Default)]
@@ -39,6 +40,8 @@ pub struct Measurements {
     pub record: ClientRecord,
     pub resources: ResourceLog,
     pub crashes: Option<Vec<String>>,
+    /// The nodes that were not ready after the drain, and the endpoints that could not be compared.
+    pub unresponsive: Vec<String>,
     pub stages: Vec<StageLatency>,
     pub faults: Vec<FaultReport>,
     pub audit: Option<AuditSummary>,
@@ -85,6 +88,7 @@ impl Report {
     pub fn build(workload: &Workload, overrides: &Overrides, measurements: Measurements) -> Self {
         let mut checks: Vec<_> =
             workload.checks.par_iter().map(|check| checks::evaluate_check(workload, check, &measurements)).collect();
+        checks.extend(checks::evaluate_runner_checks(&measurements));
         let faults = measurements.faults.iter().map(|fault| (format!("fault:{}", fault.name), fault.status));
         let fields = measurements.skipped_fields.iter().map(|field| (format!("field:{field}"), CheckStatus::NotRun));
         checks.extend(faults.chain(fields).map(|(name, status)| {
@@ -173,6 +177,7 @@ pub fn summarize_latencies(
 
 fn list_notes(workload: &Workload, measurements: &Measurements) -> Vec<String> {
     let mut notes = measurements.notes.clone();
+    notes.extend(measurements.unresponsive.iter().take(MAX_UNRESPONSIVE_NOTES).cloned());
     let audit_s = measurements.audit.as_ref().map_or(0.0, |audit| audit.duration_s);
     for (phase, actual_s, allowed_s) in
         [("setup", measurements.setup_s, workload.setup_timeout_s), ("audit", audit_s, workload.audit_timeout_s)]

@@ -93,3 +93,14 @@ fn what_was_not_measured_never_passes() {
     assert!(build_report(Vec::new()).passed);
     assert!(!build_report(vec!["network"]).passed);
 }
+
+#[test]
+fn a_workload_without_checks_fails_on_a_hung_node_a_lost_transaction_or_an_unreported_result() {
+    let workload = load_workload("smoke", &["checks=[]"]).unwrap();
+    let has_passed = |measurements| Report::build(&workload, &Default::default(), measurements).passed;
+    let (refused, executed) = (create_payment(-500), OperationRecord { is_admitted: true, ..execute_payment(0, 600) });
+    assert!(has_passed(create_measurements(&[refused.clone(), executed.clone()])));
+    assert!(!has_passed(create_measurements(&[OperationRecord { is_admitted: true, ..refused }])));
+    assert!(!has_passed(create_measurements(&[OperationRecord { has_unreported_result: true, ..executed }])));
+    assert!(!has_passed(Measurements { unresponsive: vec!["verifier-0".into()], ..Measurements::default() }));
+}

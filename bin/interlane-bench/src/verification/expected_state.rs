@@ -11,7 +11,7 @@ use crate::load::history::{HISTORY_RECIPIENT, HistoryPlan};
 use crate::record::{Invariant, OperationRecord, OperationStatus};
 use crate::schedule::{Operation, Recipient};
 use crate::signing::INVALID_RECIPIENT;
-use crate::wallets::{ReservedWallet, Wallets};
+use crate::wallets::{FEE_ALLOWANCE, ReservedWallet, Wallets};
 use crate::workload::Workload;
 
 /// One value of a chain's state.
@@ -118,9 +118,13 @@ impl Model<'_> {
     }
 
     fn change_balance(&mut self, chain: ChainIndex, account: Recipient, asset: AssetIndex, change: Option<i128>) {
-        let is_funded = matches!(account, Recipient::Wallet(index) if asset == AssetIndex::NATIVE || asset == self.wallets.layout.get_token(chain, index));
+        let initial_value = match account {
+            Recipient::Wallet(_) if asset == AssetIndex::NATIVE => self.initial_balance + FEE_ALLOWANCE as i128,
+            Recipient::Wallet(index) if asset == self.wallets.layout.get_token(chain, index) => self.initial_balance,
+            _ => 0,
+        };
         let key = StateKey::Balance { holder: self.wallets.get_recipient_address(chain, account), asset };
-        self.change_value(chain, key, if is_funded { self.initial_balance } else { 0 }, change);
+        self.change_value(chain, key, initial_value, change);
     }
 
     fn change_value(&mut self, chain: ChainIndex, key: StateKey, initial_value: i128, change: Option<i128>) {

@@ -15,6 +15,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use super::expected_state::{ExpectedState, StateKey};
+use super::finality::FinalityComparison;
 use crate::cluster::genesis::build_allocation;
 use crate::record::{ClientRecord, DeliveryOutcome, Invariant, MessageRecord, OperationRecord, Violations};
 use crate::scenario::Scenario;
@@ -49,10 +50,11 @@ pub async fn audit_record(
     scenario: &Scenario<'_>,
     origin_unix_ms: u64,
     expected: &ExpectedState,
+    finality: &FinalityComparison,
     record: &mut ClientRecord,
 ) -> Result<AuditSummary, AuditError> {
     let mut comparison = RecordComparison::new(record, &scenario.signer);
-    let result = replay_log(scenario, origin_unix_ms, expected, &mut comparison).await;
+    let result = replay_log(scenario, origin_unix_ms, expected, finality, &mut comparison).await;
     let mut violations = comparison.violations;
     if let Err(AuditError::Violation(violation)) = &result {
         let invariant = match violation.promise {
@@ -73,6 +75,7 @@ async fn replay_log(
     scenario: &Scenario<'_>,
     origin_unix_ms: u64,
     expected: &ExpectedState,
+    finality: &FinalityComparison,
     comparison: &mut RecordComparison<'_>,
 ) -> Result<AuditSummary, AuditError> {
     let start = Instant::now();
@@ -92,7 +95,11 @@ async fn replay_log(
     let finalized_height = auditor.fetch_finalized_height().await?;
     let replay = auditor.advance_to(finalized_height, |height| {
         base_blocks.push(((height.base.header.timestamp_ms as i64 - origin_unix_ms as i64) * 1000, height.log_bytes));
-        height.blocks.iter().map(Arc::as_ref).for_each(|block| comparison.compare_block(block));
+        for block in &height.blocks {
+            comparison.compare_block(block);
+            let (header, violations) = (&block.header, &mut comparison.violations);
+            finality.compare_block(header.chain, header.number, height.base.header.height, violations);
+        }
     });
     let auditor = replay.await?;
     let replayer = auditor.replayer();

@@ -25,48 +25,46 @@ const MAX_CONCURRENT_ENDPOINTS: usize = 64;
 const ENDPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Adds each difference to the violations of `record`, and counts the endpoints that did not answer in time.
+/// Adds each difference to the violations of `record`, and describes each endpoint that did not answer in time.
 pub async fn check_replicas(
     chains: &[Arc<ChainEndpoints>],
     signer: &Signer<'_>,
     expected: &ExpectedState,
     record: &mut ClientRecord,
-) {
+) -> Vec<String> {
     let mut last_blocks = vec![None::<BlockRecord>; chains.len()];
     for &block in &record.blocks {
         let last_block = &mut last_blocks[usize::from(block.chain.0)];
         *last_block = last_block.filter(|last_block| last_block.number > block.number).or(Some(block));
     }
-    let checks = last_blocks.into_iter().flatten().flat_map(|block| {
-        let chain_index = usize::from(block.chain.0);
+    let checks = last_blocks.into_iter().enumerate().flat_map(|(chain_index, block)| {
         let values = expected[chain_index]
             .iter()
             .filter_map(|(&key, &value)| Some((key, value?)))
             .take(SAMPLE_COUNT / chains.len());
-        chains[chain_index]
-            .urls
-            .iter()
-            .map(move |url| tokio::time::timeout(ENDPOINT_TIMEOUT, check_endpoint(url, signer, block, values.clone())))
+        chains[chain_index].urls.iter().map(move |url| {
+            let check = tokio::time::timeout(ENDPOINT_TIMEOUT, check_endpoint(url, signer, block, values.clone()));
+            async move { (url, async { check.await? }.await) }
+        })
     });
     let mut results = futures::stream::iter(checks).buffer_unordered(MAX_CONCURRENT_ENDPOINTS);
-    while let Some(result) = results.next().await {
+    let mut uncompared = Vec::new();
+    while let Some((url, result)) = results.next().await {
         match result {
-            Ok(Ok(violations)) => {
+            Ok(violations) => {
                 record.violations.merge(violations);
                 record.counters.add("endpoints_compared", 1);
             }
-            error => {
-                tracing::debug!(?error, "cannot compare an endpoint");
-                record.counters.add("endpoints_not_compared", 1);
-            }
+            Err(error) => uncompared.push(format!("{url} was not compared: {error:#}")),
         }
     }
+    uncompared
 }
 
 async fn check_endpoint(
     url: &str,
     signer: &Signer<'_>,
-    last_block: BlockRecord,
+    last_block: Option<BlockRecord>,
     values: impl Iterator<Item = (StateKey, i128)>,
 ) -> Result<Violations> {
     #[derive(serde::Deserialize)]
@@ -74,11 +72,14 @@ async fn check_endpoint(
         hash: Hash,
     }
     let client = connect_websocket(url).await?;
-    while client.get_node_status().await.map(|status| !status.is_ready || status.finalized_block < last_block.number)? {
+    let last_number = last_block.map_or(0, |block| block.number);
+    while client.get_node_status().await.map(|status| !status.is_ready || status.finalized_block < last_number)? {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     let mut violations = Violations::default();
-    if client.get_node_status().await?.earliest_block <= last_block.number {
+    if let Some(last_block) = last_block
+        && client.get_node_status().await?.earliest_block <= last_number
+    {
         let block: Option<Block> =
             client.request("eth_getBlockByNumber", (U64::from(last_block.number), false)).await?;
         if block.is_none_or(|block| block.hash != last_block.hash) {

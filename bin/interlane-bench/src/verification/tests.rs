@@ -4,15 +4,18 @@ use interlane_execution::{BlockHeader, ChainBlock};
 use interlane_primitives::{AssetIndex, ChainIndex, Hash};
 
 use super::expected_state::{StateKey, compute_expected_state};
+use super::finality::{FinalityComparison, FinalityTimes};
 use super::outcomes::check_outcomes;
 use super::replay::RecordComparison;
+use super::replicas::check_replicas;
 use crate::fixture::{create_network_file, create_payment, load_workload, resolve_operation};
+use crate::load::endpoints::ChainEndpoints;
 use crate::load::history::HistoryPlan;
 use crate::record::DeliveryOutcome::{Executed, Expired, Reverted};
-use crate::record::{BlockRecord, ClientRecord, Invariant, OperationRecord, Violations};
+use crate::record::{BlockRecord, ClientRecord, FinalityClaim, Invariant, OperationRecord, Violations};
 use crate::schedule::{Call, OperationKind, Recipient};
 use crate::signing::Signer;
-use crate::wallets::Wallets;
+use crate::wallets::{FEE_ALLOWANCE, Wallets};
 use crate::workload::Workload;
 
 const REVERTING_CALL: Call = Call { contract_index: 0, write_count: 1, should_revert: true, payload_bytes: 0, seed: 0 };
@@ -111,10 +114,40 @@ fn expected_balances_follow_the_value_along_its_route() {
                 state[2][&StateKey::Storage { contract, slot: 0 }],
             ]
         };
-        let after_gas = i128::from(workload.wallets.initial_balance) - 7;
+        let after_gas = i128::from(workload.wallets.initial_balance) + FEE_ALLOWANCE as i128 - 7;
         assert_eq!(compute_values(&[Executed, Executed]), [after_gas - 100, 0, 100, 1].map(Some));
         assert_eq!(compute_values(&[Executed, Reverted]), [after_gas - 100, 100, 0, 0].map(Some));
         assert_eq!(compute_values(&[Expired]), [after_gas, 0, 0, 0].map(Some));
         assert_eq!(compute_values(&[Executed]), [None; 4]);
     });
+}
+
+#[test]
+fn reports_a_result_that_precedes_its_finality() {
+    run_with_signer(|_, signer| {
+        let create_claim =
+            |number, time_ms: i64| FinalityClaim { chain: ChainIndex(1), number, time_us: time_ms * 1000 };
+        let finality_claims = vec![create_claim(1, 400), create_claim(1, 250), create_claim(2, 300)];
+        let record = ClientRecord { finality_claims, ..ClientRecord::default() };
+        let comparison = FinalityComparison::new(FinalityTimes(vec![(5, 1250), (8, 1300)]), &record, signer, 1000);
+        let count_violations = |number, height| {
+            let mut violations = Violations::default();
+            comparison.compare_block(signer.get_chain_id(ChainIndex(1)), number, height, &mut violations);
+            violations.count()
+        };
+        let cases = [(1, 5), (1, 6), (2, 8), (2, 9), (3, 9)];
+        assert_eq!(cases.map(|(number, height)| count_violations(number, height)), [0, 1, 0, 1, 0]);
+    });
+}
+
+#[tokio::test]
+async fn an_endpoint_that_never_responds_is_listed_even_if_its_chain_was_idle() {
+    let workload = load_workload("smoke", &[]).unwrap();
+    let signer = Signer { network: &create_network_file(&workload), wallets: &Wallets::derive(&workload) };
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let chains =
+        [ChainEndpoints::new(ChainIndex(0), signer.get_chain_id(ChainIndex(0)), std::slice::from_ref(&url)).into()];
+    let uncompared = check_replicas(&chains, &signer, &vec![Default::default()], &mut ClientRecord::default()).await;
+    assert!(matches!(&uncompared[..], [description] if description.contains(&url)), "{uncompared:?}");
 }
