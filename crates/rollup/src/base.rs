@@ -3,114 +3,14 @@
 use std::cmp::Ordering;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
-use interlane_follower::{BaseBlock, BaseEvent, BaseFeed, BaseView, FeedError, LightClient};
+use interlane_follower::{BaseEvent, BaseFeed, FeedError};
 use interlane_primitives::Height;
-use interlane_runtime::{Instant, Runtime};
 use interlane_wire::base::ChainFilter;
-use parking_lot::RwLock;
-use tokio::sync::Notify;
 use tracing::warn;
 
 use crate::ChainHandle;
-use crate::NotReady;
-use crate::context::wait_until;
 use crate::node::Node;
-
-/// The node is unready once its feed is this much, plus four block times, behind the base layer.
-const MAX_FEED_LAG: Duration = Duration::from_secs(2);
-/// A stale feed counts as current again below this lag.
-const RECOVERED_FEED_LAG: Duration = Duration::from_millis(200);
-/// Measured lag decays by one part in this many of the elapsed time, so that clock drift cannot accumulate.
-const LAG_DECAY_DIVISOR: u32 = 20;
-
-/// How far the node has followed the base layer.
-struct BaseStatus {
-    head: Arc<BaseBlock>,
-    finalized: Arc<BaseBlock>,
-    has_caught_up: bool,
-    /// When `head` was produced, estimated on the monotonic clock, so that a wrong wall clock has no effect.
-    head_produced_at: Instant,
-    head_received_at: Instant,
-    /// Set once the lag has passed its limit, until the feed is at the head again.
-    is_stale: bool,
-}
-
-impl BaseStatus {
-    fn from_genesis(light_client: &LightClient) -> Self {
-        let chains = ChainFilter::Only(Default::default());
-        let view = BaseView::new(light_client.get_genesis_state(&chains), light_client.parameters(), chains, false);
-        let head = view.head().clone();
-        Self {
-            finalized: head.clone(),
-            head,
-            has_caught_up: false,
-            head_produced_at: Instant::default(),
-            head_received_at: Instant::default(),
-            is_stale: false,
-        }
-    }
-
-    fn apply_view(&mut self, view: &BaseView, has_caught_up: bool, was_stale: bool, now: Instant) {
-        let elapsed =
-            Duration::from_millis(view.head().header.timestamp_ms.saturating_sub(self.head.header.timestamp_ms));
-        let estimate = self.head_produced_at + elapsed + elapsed.min(now - self.head_received_at) / LAG_DECAY_DIVISOR;
-        // The feed can have caught up at the previous block, long ago, so this block is not necessarily recent.
-        self.has_caught_up |= has_caught_up;
-        self.head_produced_at = if self.has_caught_up { estimate.min(now) } else { now };
-        self.head_received_at = now;
-        self.is_stale = was_stale && now > self.head_produced_at + RECOVERED_FEED_LAG;
-        self.head = view.head().clone();
-        self.finalized = view.finalized().clone();
-    }
-}
-
-/// Publishes how far the node has followed the base layer.
-pub(crate) struct BaseMonitor {
-    runtime: Runtime,
-    block_time: Duration,
-    status: RwLock<BaseStatus>,
-    head_changed: Notify,
-}
-
-impl BaseMonitor {
-    pub fn new(runtime: Runtime, light_client: &LightClient) -> Self {
-        let status = RwLock::new(BaseStatus::from_genesis(light_client));
-        Self { runtime, block_time: light_client.parameters().block_time(), status, head_changed: Notify::new() }
-    }
-
-    pub fn get_head(&self) -> Arc<BaseBlock> {
-        self.status.read().head.clone()
-    }
-
-    pub fn get_finalized(&self) -> Arc<BaseBlock> {
-        self.status.read().finalized.clone()
-    }
-
-    /// Waits until the head is at or above `height`.
-    pub async fn wait_for_height(&self, height: Height) {
-        wait_until(&self.head_changed, || (self.status.read().head.header.height >= height).then_some(())).await;
-    }
-
-    fn apply_view(&self, view: &BaseView, has_caught_up: bool, was_stale: bool) {
-        self.status.write().apply_view(view, has_caught_up, was_stale, self.runtime.now());
-        self.head_changed.notify_waiters();
-    }
-
-    /// Checks that the feed has reached the base layer's head and keeps up with it.
-    pub fn check_feed(&self) -> Result<(), NotReady> {
-        let status = self.status.read();
-        let lag = self.runtime.now().duration_since(status.head_produced_at);
-        if !status.has_caught_up {
-            Err(NotReady::Starting)
-        } else if status.is_stale || lag > MAX_FEED_LAG + 4 * self.block_time {
-            Err(NotReady::BaseFeedStale { lag })
-        } else {
-            Ok(())
-        }
-    }
-}
 
 /// A base feed, and the chains that receive its blocks.
 struct ChainFeed {

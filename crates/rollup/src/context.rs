@@ -11,7 +11,7 @@ use interlane_runtime::Runtime;
 use rand::seq::SliceRandom;
 use tokio::sync::{Notify, watch};
 
-use crate::base::BaseMonitor;
+use crate::base_monitor::BaseMonitor;
 use crate::headers::FinalizedHeaders;
 use crate::{Config, StorageError};
 

@@ -13,6 +13,7 @@ use tracing::warn;
 use crate::ChainHandle;
 use crate::consumption::list_queues;
 use crate::node::Node;
+use crate::retention::RetentionClock;
 
 const GAUGE_INTERVAL: Duration = Duration::from_millis(500);
 /// Samples of the consumed counts in one retention period.
@@ -64,6 +65,7 @@ impl ConsumptionHistory {
 
 /// Deletes the blocks that are older than `retention`, and the outbox entries that were resolved as long ago.
 pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
+    let mut clock = RetentionClock::new(retention);
     let mut consumption = ConsumptionHistory::default();
     loop {
         node.context.runtime.sleep((retention / 8).clamp(Duration::from_secs(1), Duration::from_secs(60))).await;
@@ -84,8 +86,12 @@ pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
             .collect();
         let old_counts = consumption.advance(counts, retention, node.context.runtime.now());
 
+        // The genesis or an old head would hold the cutoff back for a whole retention period.
+        if node.context.base.check_feed().is_err() {
+            continue;
+        }
         let before_ms =
-            node.context.base.get_finalized().header.timestamp_ms.saturating_sub(retention.as_millis() as u64);
+            clock.update_cutoff_ms(node.context.base.get_finalized().header.timestamp_ms, node.context.runtime.now());
         let pruner = node.clone();
         let prune_all = move || -> Result<(), HistoryError> {
             pruner.history.prune_blocks(before_ms)?;

@@ -81,6 +81,8 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
     node.apply_registry(&node.context.get_registry());
     crate::server::register_handlers(&node);
     runtime.spawn(crate::base::follow_base(node.clone()));
+    let context = node.context.clone();
+    runtime.spawn(async move { context.base.correct_lag(&context.network, context.base_client.validators()).await });
     runtime.spawn(crate::previews::follow_sequencers(node.clone()));
     runtime.spawn(crate::submission::run_submission(node.clone()));
     runtime.spawn(crate::attestation::post_attestations(node.context.clone(), node.reports.clone()));

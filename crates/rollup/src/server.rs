@@ -17,6 +17,7 @@ use interlane_wire::rollup::{
     ChainChannels, ChannelProofs, ChannelsUpdate, GetChannels, GetDeliveries, MAX_REQUESTED_RANGES, QueueRange,
     SubscribeChannels,
 };
+use tokio::sync::Semaphore;
 
 use crate::ChainHandle;
 use crate::chain::MAX_CHAIN_LAG;
@@ -24,6 +25,8 @@ use crate::node::Node;
 
 /// Deliveries in one response. The remaining ranges are refused as retryable.
 const MAX_DELIVERIES_BYTES: usize = 16 * 1024 * 1024;
+/// Anyone can request deliveries, and their jobs share the blocking threads with checkpoints and replays.
+const MAX_DELIVERY_JOBS: usize = 32;
 
 pub(crate) fn register_handlers(node: &Arc<Node>) {
     let server = node.clone();
@@ -33,7 +36,8 @@ pub(crate) fn register_handlers(node: &Arc<Node>) {
     let server = node.clone();
     node.context.network.serve_calls(move |_, request| prove_channels(server.clone(), request));
     let server = node.clone();
-    node.context.network.serve_calls(move |_, request| build_deliveries(server.clone(), request));
+    let permits = Arc::new(Semaphore::new(MAX_DELIVERY_JOBS));
+    node.context.network.serve_calls(move |_, request| build_deliveries(server.clone(), permits.clone(), request));
     let server = node.clone();
     node.context.network.serve_subscriptions(move |peer, request, publisher| {
         crate::snapshot::publish_snapshot(server.clone(), peer, request, publisher)
@@ -124,6 +128,7 @@ async fn prove_channels(node: Arc<Node>, request: GetChannels) -> Result<Channel
 
 async fn build_deliveries(
     node: Arc<Node>,
+    permits: Arc<Semaphore>,
     GetDeliveries { header, ranges }: GetDeliveries,
 ) -> Result<Vec<Result<Arc<Delivery>, Refusal>>, Refusal> {
     check_count("ranges", ranges.len(), MAX_REQUESTED_RANGES)?;
@@ -148,5 +153,14 @@ async fn build_deliveries(
         response_bytes += codec::get_encoded_length(&delivery);
         Ok(delivery)
     };
-    Ok(node.context.runtime.run_blocking(move || ranges.into_iter().map(build_delivery).collect()).await)
+    if ranges.is_empty() {
+        return Ok(Vec::new());
+    }
+    // The job holds the permit, because it continues after its caller has disconnected.
+    let permit = permits.acquire_owned().await;
+    let build_all = move || {
+        let _permit = permit;
+        ranges.into_iter().map(build_delivery).collect()
+    };
+    Ok(node.context.runtime.run_blocking(build_all).await)
 }

@@ -158,7 +158,9 @@ impl InputChain {
             Some(known) => is_from_leader && known.slot != slot,
             None => slot.slot_number > self.slot_tip_number,
         };
-        if !is_accepted || !(1..=MAX_PREVIEWED_BATCHES - self.previewed_batch_count).contains(&slot.batches.len()) {
+        // Other sequencers cannot use up the leader's share.
+        let capacity = MAX_PREVIEWED_BATCHES * if is_from_leader { 2 } else { 1 };
+        if !is_accepted || !(1..=capacity.saturating_sub(self.previewed_batch_count)).contains(&slot.batches.len()) {
             return false;
         }
         self.previewed_batch_count += slot.batches.len();

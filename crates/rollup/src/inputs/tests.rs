@@ -105,3 +105,12 @@ fn reset_keeps_the_limit_on_previewed_batches() {
     chain.apply_base_block(&create_header(2, 0), &[], Instant::default());
     assert!(!chain.add_preview(create_slot(3, 3), false, Instant::default()) && !was_accepted);
 }
+
+#[test]
+fn other_sequencers_cannot_displace_the_previews_of_the_leader() {
+    let mut full = create_slot(9, 9);
+    full.batches = vec![full.batches[0]; MAX_PREVIEWED_BATCHES];
+    let mut chain = create_chain(&[full]);
+    assert!(chain.add_preview(create_slot(1, 1), true, Instant::default()));
+    assert!(!chain.add_preview(create_slot(2, 2), false, Instant::default()));
+}

@@ -8,7 +8,7 @@ use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Height, Inclusion,
 use interlane_runtime::Entries;
 use interlane_wire::Refusal;
 use interlane_wire::rollup::SubscribeSnapshot;
-use tokio::sync::MutexGuard;
+use tokio::sync::{MutexGuard, Semaphore};
 use tracing::info;
 
 use super::format::encode_group;
@@ -22,6 +22,8 @@ use crate::persistence::{ALL_KEYS, KeyRange, StoredHead};
 const MAX_COUNT_AGE: Duration = Duration::from_secs(5);
 /// Time for a peer to accept a chunk. An open scan keeps the store from deleting old versions.
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+/// For one chain. The second allows a retry before the first has been closed.
+const MAX_EXPORTS_PER_PEER: usize = 2;
 
 /// A snapshot whose entries have not been read yet.
 pub(super) struct Export {
@@ -44,6 +46,17 @@ pub(crate) async fn publish_snapshot(
         return Err(Refusal::Invalid(format!("node {peer} is not in the registry")));
     }
     let snapshots = node.require_chain(chain)?.services().snapshots.clone();
+    let permits = snapshots
+        .peer_permits
+        .lock()
+        .entry(peer)
+        .or_insert_with(|| Arc::new(Semaphore::new(MAX_EXPORTS_PER_PEER)))
+        .clone();
+    let Ok(_permit) = permits.try_acquire() else {
+        return Err(Refusal::Unavailable(format!(
+            "node {peer} already receives {MAX_EXPORTS_PER_PEER} snapshots of chain {chain}"
+        )));
+    };
     snapshots.send_snapshot(publisher).await.map_err(|error| Refusal::Unavailable(error.to_string()))
 }
 

@@ -11,13 +11,15 @@ mod import;
 mod layout;
 mod upload;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_history::{HashedReceipts, QueueSnapshot};
 use interlane_primitives::codec::DecodeError;
-use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Inclusion};
+use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Inclusion, NodeId};
 use interlane_wire::Refusal;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 pub(crate) use self::change_log::ChangeLog;
@@ -44,6 +46,8 @@ pub(crate) struct SnapshotService {
     consumed: Arc<ConsumedCounts>,
     /// Shared by the chains of a process.
     export_permits: Arc<Semaphore>,
+    /// Each export holds a scan and a buffer, and queues for `export_permits`.
+    peer_permits: Mutex<BTreeMap<NodeId, Arc<Semaphore>>>,
 }
 
 impl SnapshotService {
@@ -55,7 +59,7 @@ impl SnapshotService {
         consumed: Arc<ConsumedCounts>,
         export_permits: Arc<Semaphore>,
     ) -> Self {
-        Self { node, chain, proofs, store, consumed, export_permits }
+        Self { node, chain, proofs, store, consumed, export_permits, peer_permits: Mutex::default() }
     }
 }
 

@@ -37,6 +37,8 @@ pub(crate) async fn upload_snapshots(node: Arc<Node>) {
             match handle.services().snapshots.upload_snapshot(previous_layouts.remove(&index).unwrap_or_default()).await
             {
                 Ok(layout) => drop(layouts.insert(index, layout)),
+                // The chain has started since the last checkpoint.
+                Err(SnapshotError::NotStored) => drop(change_log.stop_recording(index)),
                 Err(error) => {
                     warn!(chain = %handle.id(), %error, "failed to upload a snapshot");
                     change_log.stop_recording(index);

@@ -3,6 +3,7 @@
 mod admission;
 mod catching_up;
 mod client_views;
+mod clock_steps;
 mod harness;
 mod ordering;
 mod outbox;

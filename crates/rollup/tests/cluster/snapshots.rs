@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use alloy_primitives::{U256, hex};
 use interlane_execution::UnsignedTransaction;
+use interlane_wire::rollup::SubscribeSnapshot;
 
 use crate::harness::*;
 
@@ -68,4 +69,21 @@ fn rebuild_from_incremental_snapshots(state_memory_bytes: usize) {
             assert_eq!(scratch_bytes > 2 << 20, state_memory_bytes < usize::MAX, "{scratch_bytes} bytes");
         },
     );
+}
+
+#[test]
+fn one_peer_cannot_queue_many_exports() {
+    run_cluster(async |mut cluster| {
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 60).await;
+        let exporter = cluster.get_node_id(VERIFIERS[0]);
+        let hosts = [[OPERATOR; 10].as_slice(), &[VERIFIERS[1]]].concat();
+        let subscribe = |host: &&str| cluster.networks[host].subscribe(exporter, &SubscribeSnapshot(SOURCE));
+        cluster.simulation.set_job_delay(VERIFIERS[0], Duration::from_millis(100));
+        let mut is_served = Vec::new();
+        for mut subscription in Vec::from_iter(hosts.iter().map(subscribe)) {
+            is_served.push(subscription.next().await.is_ok());
+        }
+        assert_eq!(is_served.pop(), Some(true));
+        assert_eq!(is_served.into_iter().filter(|&is_served| is_served).count(), 2);
+    });
 }
