@@ -12,7 +12,7 @@ use interlane_api::{ChainEntry, InterlaneApiClient, NodeEntry, Role};
 use interlane_client::{Client, NetworkFile, SendRequest, Status};
 use interlane_execution::UnsignedTransaction;
 use interlane_node::{files, local::PortReservation, topology::Topology};
-use interlane_primitives::{Address, AssetIndex, MessageId, derive_asset_address};
+use interlane_primitives::{Address, AssetIndex, GATEWAY_ADDRESS, MessageId, derive_asset_address};
 use jsonrpsee::{core::client::ClientT, http_client::HttpClient};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -25,6 +25,7 @@ use crate::{
 const ARCHIVE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases");
 /// The nodes' addresses are part of the genesis, so a recorded network cannot move to other ports.
 const BASE_PORT: u16 = 7900;
+const EMPTY_RLP_STRING: u8 = 0x80;
 const RECIPIENT: Address = Address::repeat_byte(0xaa);
 
 /// One JSON-RPC call to one node, and its result.
@@ -94,6 +95,14 @@ fn includes_value(actual: &Value, expected: &Value) -> bool {
 fn apply_api_changes(mut result: Value) -> Value {
     if result.get("mixHash").is_some() {
         result["mixHash"] = result["parentHash"].clone();
+    }
+    if result["transactions"] == json!([]) {
+        let empty_trie_root = json!(keccak256([EMPTY_RLP_STRING]));
+        (result["transactionsRoot"], result["receiptsRoot"]) = (empty_trie_root.clone(), empty_trie_root);
+    }
+    let transactions = result.get_mut("transactions").and_then(Value::as_array_mut).into_iter().flatten();
+    for delivery in transactions.filter(|transaction| transaction["from"] == json!(GATEWAY_ADDRESS)) {
+        delivery["v"] = json!("0x0");
     }
     result
 }
