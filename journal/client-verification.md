@@ -28,6 +28,8 @@ returns proves a false outcome. Receipt proofs exist too, for the step from a tr
 Still trusted: the pending nonce and the gas estimate. A false estimate wastes a fee. A false high nonce leaves a signed
 transaction that runs later, and the message's deadline bounds how much later.
 
+`payment-identity.md` and `endpoint-selection.md` replace these answers, and remove that trust.
+
 ## Cost
 
 `interlane balance` on a devnet with 41 chains and 2 assets reads 82 balances. Alternating runs, process start included,

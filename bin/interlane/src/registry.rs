@@ -67,8 +67,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         for chain in std::iter::once(&mut base).chain(&mut rollups) {
             keep_custom_urls(chain, &file);
         }
-        println!("{} now lists {} rollups and {} assets.", args.network.path.display(), rollups.len(), assets.len());
+        let (rollup_count, asset_count) = (rollups.len(), assets.len());
         NetworkFile { base, rollups, assets, ..file }.write(&args.network.path)?;
+        println!("{} now lists {rollup_count} rollups and {asset_count} assets.", args.network.path.display());
     } else {
         print_text(&escape_json(&serde_json::to_string_pretty(&registry)?))?;
         crate::output::print_diagnostic(crate::change::activation::describe_rules(&registry));
@@ -97,6 +98,10 @@ fn keep_custom_urls(chain: &mut ChainEntry, file: &NetworkFile) {
         return;
     };
     let custom_urls = Vec::from_iter(previous.rpc_urls.iter().filter(|url| !is_node_url(url, id)).cloned());
+    // A plaintext proxy looks like a node that has moved.
+    for url in previous.rpc_urls.iter().filter(|url| is_node_url(url, id) && !chain.rpc_urls.contains(url)) {
+        print_diagnostic(format!("Removed {url}, where the registry has no node of {name}."));
+    }
     if custom_urls.is_empty() {
         return;
     }

@@ -27,6 +27,7 @@
 //! # }
 //! ```
 
+mod cancellation;
 mod client;
 mod endpoints;
 mod error;
@@ -43,6 +44,7 @@ pub mod text;
 mod transactions;
 mod verifier;
 
+pub use cancellation::Cancellation;
 pub use client::*;
 pub use endpoints::{EndpointUrl, LatencySample};
 pub use error::*;
@@ -53,5 +55,4 @@ pub use receipts::TransactionReceipt;
 pub use relay::*;
 pub use send::*;
 pub use signing::{SignedTransaction, TransactionRequest};
-pub use transactions::*;
 pub use verifier::*;

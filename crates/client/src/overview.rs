@@ -61,11 +61,6 @@ pub struct SupplySummary {
 }
 
 impl Client {
-    /// Returns every channel that has carried a message.
-    pub async fn list_channels(&self) -> Result<Vec<ChannelSummary>, ClientError> {
-        self.list_available_channels().await.into_complete()
-    }
-
     /// Returns every channel that has carried a message, and whose two chains answer.
     pub async fn list_available_channels(&self) -> Partial<Vec<ChannelSummary>> {
         let Partial { value: earlier, mut failures } = self.query_chains(|chain| self.fetch_counters(chain)).await;

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryFutureExt, stream};
-use interlane_api::{InterlaneApiClient, MessageStatus, PageRequest, Status};
+use interlane_api::{InterlaneApiClient, MessageStatus, PageRequest, Status, TransactionStage, TransactionStatus};
 use interlane_primitives::{Address, ChainId, Hash, MessageId};
 use jsonrpsee::http_client::HttpClient;
 
@@ -44,24 +44,22 @@ impl Client {
 
     /// Searches the pools and the history of every chain for the signed transaction with `hash`.
     pub async fn find_transaction(&self, hash: Hash) -> Result<Option<SignedTransaction>, ClientError> {
-        let search_chain = |chain| async move {
-            // A transaction can be in the pool of any one node, so a majority's denial is not enough.
-            let endpoints = self.get_endpoints(chain)?;
-            let replies = endpoints.broadcast_request(|rpc| async move { fetch_transaction(&rpc, chain, hash).await });
-            let rank_reply = |reply: &Result<Option<_>, _>| reply.as_ref().ok().map(Option::is_some);
-            replies.await.into_iter().max_by_key(rank_reply).expect("there is a reply")
-        };
-        self.search_chains(search_chain, |_| true).await
+        self.search_every_node(|rpc, chain| async move { fetch_transaction(&rpc, chain, hash).await }).await
     }
 
-    /// Like [`Self::list_available_wallet_messages`], but fails if a chain does.
-    pub async fn list_wallet_messages(&self, wallet: Address, limit: usize) -> Result<Vec<MessageStatus>, ClientError> {
-        self.list_available_wallet_messages(wallet, limit).await.into_complete()
+    /// Returns some node's report that it has dropped the transaction with `hash`. The report is not proved, and the
+    /// transaction may still execute through another node.
+    pub async fn find_drop_report(&self, hash: Hash) -> Option<TransactionStatus> {
+        let fetch_report = |rpc: HttpClient| async move {
+            let status = rpc.get_transaction_status(hash).await?;
+            Ok(status.filter(|status| status.hash == hash && status.status == TransactionStage::Dropped))
+        };
+        self.search_every_node(|rpc, _| fetch_report(rpc)).await.ok()?
     }
 
     /// Returns the newest `limit` messages that `wallet` sent or received, from two endpoints of each chain that
     /// answers. Each message is proved; their order and completeness are not.
-    pub async fn list_available_wallet_messages(&self, wallet: Address, limit: usize) -> Partial<Vec<MessageStatus>> {
+    pub async fn list_wallet_messages(&self, wallet: Address, limit: usize) -> Partial<Vec<MessageStatus>> {
         let fetch_page = |rpc: HttpClient| async move {
             let page =
                 rpc.get_messages_by_wallet(wallet, Some(PageRequest { cursor: None, limit: Some(limit) })).await?;
@@ -93,6 +91,23 @@ impl Client {
             }
         }
         Partial { value: messages, failures }
+    }
+
+    /// Searches for something that any one node can hold alone, so that a majority's denial is not enough.
+    async fn search_every_node<T, F>(
+        &self,
+        request: impl Fn(HttpClient, ChainId) -> F,
+    ) -> Result<Option<T>, ClientError>
+    where
+        F: Future<Output = Result<Option<T>, ClientError>>,
+    {
+        let request = &request;
+        let search_chain = |chain| async move {
+            let replies = self.get_endpoints(chain)?.broadcast_request(|rpc| request(rpc, chain)).await;
+            let rank_reply = |reply: &Result<Option<T>, _>| reply.as_ref().ok().map(Option::is_some);
+            replies.into_iter().max_by_key(rank_reply).expect("there is a reply")
+        };
+        self.search_chains(search_chain, |_| true).await
     }
 
     /// Returns the first result that `is_final` accepts, or else any other result, or else a chain's error.

@@ -1,31 +1,19 @@
-//! Submits, resumes and cancels transactions.
+//! Submits and resumes transactions.
 //!
 //! An endpoint that has seen a signed transaction can submit it at any later time, whatever it answered. So no refusal
 //! ends a wait here: only a receipt, the use of the nonce by another transaction, or the timeout does.
 
-use alloy_primitives::{Bytes, U256};
+use alloy_primitives::Bytes;
 use alloy_sol_types::SolCall;
-use interlane_execution::{UnsignedTransaction, Wallet};
+use interlane_execution::Wallet;
 use interlane_primitives::{Address, ChainId, Hash};
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
 use serde_json::json;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::client::LastFailure;
 use crate::{Client, ClientError, InvalidAnswer, Route, SignedTransaction, TransactionReceipt, TransactionRequest};
-
-/// The gas of a transfer without data.
-const TRANSFER_GAS: u64 = 21_000;
-
-/// The final result of [`Client::cancel_transaction`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Cancellation {
-    /// Another transaction has used the nonce, so this one can never execute.
-    Cancelled,
-    /// The transaction was finalized first.
-    TooLate(TransactionReceipt),
-}
 
 impl Client {
     /// Calls a view function on finalized state. The answer is not proved; two endpoints agree on it.
@@ -94,7 +82,8 @@ impl Client {
         transaction: &SignedTransaction,
     ) -> Result<TransactionReceipt, ClientError> {
         let last_failure = LastFailure::default();
-        let execution = self.observe_during(transaction, &last_failure, self.resubmit(transaction, &last_failure));
+        let execution =
+            self.observe_submission(transaction, &last_failure, self.resubmit_transaction(transaction, &last_failure));
         self.limit_finalization_time(transaction.hash, &last_failure, execution).await
     }
 
@@ -111,33 +100,6 @@ impl Client {
         self.execute_forced(payer, transaction, None).await
     }
 
-    /// Races `transaction` with an empty transfer that has the same nonce, and returns which one was finalized. After
-    /// an error, either may still be.
-    ///
-    /// Unused lower nonces are filled likewise, which cancels their transactions too. A transfer that the sequencers
-    /// do not order is forced, for a fee on the base ledger.
-    pub async fn cancel_transaction(
-        &self,
-        wallet: &Wallet,
-        transaction: &SignedTransaction,
-    ) -> Result<Cancellation, ClientError> {
-        if wallet.address() != transaction.sender {
-            return Err(ClientError::WrongSigner { expected: transaction.sender, actual: wallet.address() });
-        }
-        let last_failure = LastFailure::default();
-        let cancellation = async {
-            tokio::select! {
-                result = self.observe_transaction(transaction, &last_failure) => match result {
-                    Err(ClientError::NonceTaken { .. }) => Ok(Cancellation::Cancelled),
-                    result => result.map(Cancellation::TooLate),
-                },
-                result = self.take_nonce(wallet, transaction, &last_failure) => result.map(|()| Cancellation::Cancelled),
-            }
-        };
-        self.limit_time(format!("the cancellation of transaction {}", transaction.hash), &last_failure, cancellation)
-            .await
-    }
-
     /// Deploys a contract and returns its address once that is finalized.
     pub async fn deploy_contract(
         &self,
@@ -151,7 +113,7 @@ impl Client {
     }
 
     /// Observes `transaction`, and runs `submission` meanwhile.
-    async fn observe_during(
+    pub(crate) async fn observe_submission(
         &self,
         transaction: &SignedTransaction,
         last_failure: &LastFailure,
@@ -169,7 +131,11 @@ impl Client {
     }
 
     /// Submits `transaction` to two endpoints, and then to all of them in every retry interval.
-    async fn resubmit(&self, transaction: &SignedTransaction, last_failure: &LastFailure) -> Result<(), ClientError> {
+    pub(crate) async fn resubmit_transaction(
+        &self,
+        transaction: &SignedTransaction,
+        last_failure: &LastFailure,
+    ) -> Result<(), ClientError> {
         let mut next_attempt = Instant::now() + self.get_retry_interval();
         let mut result = timeout_at(next_attempt, self.submit_transaction(transaction)).await;
         loop {
@@ -183,7 +149,7 @@ impl Client {
     }
 
     /// Hands `transaction` to every node, and fails if none admits it.
-    async fn broadcast_transaction(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
+    pub(crate) async fn broadcast_transaction(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
         let replies = self.get_endpoints(transaction.chain)?.broadcast_request(|rpc| submit_bytes(rpc, transaction));
         replies.await.into_iter().reduce(Result::or).expect("there is a reply")
     }
@@ -196,12 +162,12 @@ impl Client {
     ) -> Result<TransactionReceipt, ClientError> {
         let last_failure = LastFailure::default();
         let execution =
-            self.observe_during(transaction, &last_failure, self.pay_forcing_fee(payer, transaction, signed_fee));
+            self.observe_submission(transaction, &last_failure, self.pay_forcing_fee(payer, transaction, signed_fee));
         self.limit_finalization_time(transaction.hash, &last_failure, execution).await
     }
 
     /// Forces `transaction`, starting with `signed_fee` if there is one.
-    async fn pay_forcing_fee(
+    pub(crate) async fn pay_forcing_fee(
         &self,
         payer: &Wallet,
         transaction: &SignedTransaction,
@@ -224,61 +190,6 @@ impl Client {
                 Err(error) => return Err(error),
             }
         }
-    }
-
-    /// Succeeds once an empty transfer with the nonce of `transaction` is finalized. Never returns if it loses.
-    async fn take_nonce(
-        &self,
-        wallet: &Wallet,
-        transaction: &SignedTransaction,
-        last_failure: &LastFailure,
-    ) -> Result<(), ClientError> {
-        let state = loop {
-            let state = self.fetch_sender_state(transaction.chain, transaction.sender).await;
-            if let Some(state) = last_failure.record_attempt(state.map(Some))? {
-                break state;
-            }
-            sleep(self.get_retry_interval()).await;
-        };
-        // The signature is deterministic, so a repeated cancellation finds the receipt of an earlier one.
-        let sign_transfer = |nonce| {
-            let (chain, to) = (transaction.chain, Some(transaction.sender));
-            let (gas_limit, value, input) = (TRANSFER_GAS, U256::ZERO, Bytes::new());
-            let raw = wallet.sign_transaction(UnsignedTransaction { chain, nonce, gas_limit, to, value, input });
-            let signed = SignedTransaction::decode(chain, raw.into())?;
-            Ok::<_, ClientError>(SignedTransaction { first_block: state.block_number + 1, ..signed })
-        };
-        let replacement = sign_transfer(transaction.nonce)?;
-        if state.account.nonce < transaction.nonce {
-            // Pools replace a transaction only while it waits behind a gap, so this precedes the filling of the gap.
-            self.broadcast_transaction(&replacement).await.unwrap_or_else(|error| last_failure.record_error(error));
-        }
-        for nonce in state.account.nonce..transaction.nonce {
-            // Either result means that the nonce is used.
-            let _ = self.execute_by_any_route(wallet, &sign_transfer(nonce)?, last_failure).await;
-        }
-        match self.execute_by_any_route(wallet, &replacement, last_failure).await {
-            Ok(_) if replacement.hash != transaction.hash => Ok(()),
-            _ => std::future::pending().await,
-        }
-    }
-
-    /// Submits `transaction`, and also forces it if it is not finalized within the retry interval.
-    async fn execute_by_any_route(
-        &self,
-        payer: &Wallet,
-        transaction: &SignedTransaction,
-        last_failure: &LastFailure,
-    ) -> Result<TransactionReceipt, ClientError> {
-        let force_later = async {
-            sleep(self.get_retry_interval()).await;
-            if transaction.chain != self.network().base.chain_id {
-                let result = self.pay_forcing_fee(payer, transaction, None).await;
-                result.unwrap_or_else(|error| last_failure.record_error(error));
-            }
-        };
-        let submission = async { tokio::join!(self.resubmit(transaction, last_failure), force_later).0 };
-        self.observe_during(transaction, last_failure, submission).await
     }
 }
 

@@ -112,6 +112,13 @@ impl PaymentStore {
         (selected, others)
     }
 
+    /// Deletes the record of the transaction with `hash`, unless a running command holds it.
+    pub fn delete_record(&self, hash: Hash) {
+        if let (Some(locked), _) = self.select_record(|record| record.transaction.hash == hash) {
+            locked.delete();
+        }
+    }
+
     /// Returns `None` unless `path` is a record of this network that no running command holds.
     fn lock_record(&self, path: &Path) -> Result<Option<LockedRecord>> {
         let file = match File::open(path) {

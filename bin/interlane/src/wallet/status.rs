@@ -1,7 +1,7 @@
 //! `status`.
 
-use anyhow::{Context, Result, bail};
-use interlane_api::MessageStep;
+use anyhow::{Context, Result, anyhow, bail};
+use interlane_api::{DropReason, MessageStep, TransactionStatus};
 use interlane_client::{Client, ClientError, MessageStatus, NetworkFile, Partial, SignedTransaction, Status, parse};
 use interlane_primitives::{AssetSpec, ChainId, Hash};
 use serde_json::json;
@@ -11,7 +11,7 @@ use super::account::resolve_address;
 use super::format::{format_quantity, format_table, format_time, get_chain_name, report_omissions};
 use super::payment::UnresolvedPayment;
 use super::resume::warn_of_payments;
-use super::state::{LockedRecord, PaymentStore};
+use super::state::PaymentStore;
 use crate::output::print_diagnostic;
 
 #[derive(clap::Args)]
@@ -34,14 +34,17 @@ pub struct Args {
 pub async fn show_status(args: Args) -> Result<()> {
     let client = args.common.create_client()?;
     let hash = parse::parse_hash(&args.query).ok();
-    let (mut record, others) = PaymentStore::new(&client).select_record(|record| Some(record.transaction.hash) == hash);
-    warn_of_payments(&others);
-    let mut messages = find_messages(&client, &args, &mut record).await?;
+    // This holds no record's lock, so that a repeated command can resume its payment meanwhile.
+    let (_, mut records) = PaymentStore::new(&client).select_record(|_| false);
+    let recorded = records.extract_if(.., |record| Some(record.transaction.hash) == hash).next();
+    let recorded = recorded.as_ref().map(|record| &record.transaction);
+    warn_of_payments(&records);
+    let mut messages = find_messages(&client, &args, recorded).await?;
     if args.wait || args.relay {
         // A reorg can change a pending message's id, so wait for its transaction and search again.
         if let Some(MessageStatus { status: Status::Pending, source, queued: Some(step), .. }) = messages.first() {
             client.wait_for_receipt(*source, step.transaction_hash).await?;
-            messages = find_messages(&client, &args, &mut record).await?;
+            messages = find_messages(&client, &args, recorded).await?;
         }
         for message in messages.iter_mut().filter(|message| !message.status.is_terminal()) {
             *message = if args.relay {
@@ -52,19 +55,23 @@ pub async fn show_status(args: Args) -> Result<()> {
         }
     }
     args.common.print_result(json!(messages), format_messages(&client, &messages).await)?;
-    if let Some(record) = record.filter(|_| messages.iter().all(|message| message.status.is_terminal())) {
-        record.delete();
+    if let Some(transaction) = recorded.filter(|_| messages.iter().all(|message| message.status.is_terminal())) {
+        PaymentStore::new(&client).delete_record(transaction.hash);
     }
     Ok(())
 }
 
-async fn find_messages(client: &Client, args: &Args, record: &mut Option<LockedRecord>) -> Result<Vec<MessageStatus>> {
+async fn find_messages(
+    client: &Client,
+    args: &Args,
+    recorded: Option<&SignedTransaction>,
+) -> Result<Vec<MessageStatus>> {
     if let Ok(hash) = parse::parse_hash(&args.query) {
-        return find_messages_by_hash(client, hash, args.wait || args.relay, record).await;
+        return find_messages_by_hash(client, hash, args.wait || args.relay, recorded).await;
     }
     let wallet = resolve_address(&args.query, client.network())
         .context("the query is neither a hash of 64 hexadecimal digits nor a wallet")?;
-    let Partial { value: messages, failures } = client.list_available_wallet_messages(wallet, args.limit.into()).await;
+    let Partial { value: messages, failures } = client.list_wallet_messages(wallet, args.limit.into()).await;
     report_omissions(client.network(), failures, client.network().iter_chains().count())?;
     Ok(messages)
 }
@@ -74,17 +81,22 @@ async fn find_messages_by_hash(
     client: &Client,
     hash: Hash,
     should_wait: bool,
-    record: &mut Option<LockedRecord>,
+    recorded: Option<&SignedTransaction>,
 ) -> Result<Vec<MessageStatus>> {
     let search_error = match client.find_messages(hash).await {
         Ok(Some(messages)) => return Ok(messages),
         result => result.err(),
     };
-    let transaction = match record {
-        Some(locked) => Some(locked.record.transaction.clone()),
+    let transaction = match recorded {
+        Some(transaction) => Some(transaction.clone()),
         None => client.find_transaction(hash).await.unwrap_or_default(),
     };
     let Some(transaction @ SignedTransaction { chain, .. }) = transaction else {
+        if let Some(TransactionStatus { nonce, reason: Some(reason), .. }) = client.find_drop_report(hash).await {
+            let risk = format!("; whoever has its bytes can submit it again while nonce {nonce} is unused");
+            let risk = if reason == DropReason::NonceUsed { "" } else { &risk };
+            bail!("transaction {hash} has not executed, and a node reports it as dropped: {reason}{risk}");
+        }
         let Some(error) = search_error else { bail!("no chain knows a message or transaction {hash}") };
         return Err(error).with_context(|| format!("cannot search every chain for {hash}"));
     };
@@ -98,12 +110,13 @@ async fn find_messages_by_hash(
             return client.get_transaction_messages(chain, hash).await?.context("the receipt is unavailable; retry");
         }
         Ok(None) => {
-            anyhow::anyhow!("transaction {hash} has not executed on {}", get_chain_name(client.network(), chain))
+            let reason = client.find_drop_report(hash).await.and_then(|report| report.reason);
+            let report = reason.map(|reason| format!(", and a node reports it as dropped: {reason}"));
+            let name = get_chain_name(client.network(), chain);
+            anyhow!("transaction {hash} has not executed on {name}{}", report.unwrap_or_default())
         }
         Err(error @ ClientError::NonceTaken { .. }) => {
-            if let Some(record) = record.take() {
-                record.delete();
-            }
+            PaymentStore::new(client).delete_record(hash);
             return Err(error.into());
         }
         Err(error) => error.into(),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use interlane_api::{ErrorCode, InterlaneApiClient, Role};
-use interlane_client::{Client, ClientError, ClientOptions, SendRequest, Status, Wallet};
+use interlane_client::{Client, ClientError, ClientOptions, Route, SendRequest, Status, TransactionRequest, Wallet};
 use interlane_node::local::LocalSpec;
 use interlane_node::{LogTarget, NodeProcess};
 use jsonrpsee::core::client::ClientT;
@@ -165,4 +165,26 @@ async fn an_unresolved_message_is_found_by_id_and_relayed_without_its_source_blo
     let options = ClientOptions { timeout: Duration::from_secs(10), ..ClientOptions::new(&network.genesis.parameters) };
     let error = Client::with_options(network, options).unwrap().wait_for_outcome(source, similar_id).await.unwrap_err();
     assert!(error.to_string().contains("last error"), "{error}");
+}
+
+#[tokio::test]
+async fn a_taken_nonce_is_established_by_a_node_without_old_blocks() {
+    let mut devnet = start_devnet().await;
+    let mut network = devnet.devnet.network_file.clone();
+    let wallet = Wallet::from_private_key(network.accounts[0].private_key).unwrap();
+    let (source, destination) = (network.rollups[0].chain_id, network.rollups[1].chain_id);
+    let payment = SendRequest { source, destination, recipient: wallet.address(), ..SendRequest::default() };
+    let client = Client::new(network.clone()).unwrap();
+    client.wait_for_outcome(source, client.send_message(&wallet, &payment).await.unwrap()).await.unwrap();
+    let [source_url, _] = restore_verifier(&mut devnet).await;
+    network.rollups[0].rpc_urls.truncate(1);
+    network.rollups[0].rpc_urls.push(source_url);
+
+    // The winner sends no message, so only the agreement of both endpoints shows that the payment has lost.
+    let [client, other_client] = [(); 2].map(|()| Client::new(network.clone()).unwrap());
+    let loser = client.sign_transaction(&wallet, client.build_send(&payment)).await.unwrap();
+    let transfer = TransactionRequest { chain: source, to: Some(wallet.address()), ..TransactionRequest::default() };
+    other_client.send_transaction(&wallet, &transfer, Route::Sequencer, |_| {}).await.unwrap();
+    let result = client.execute_transaction(&loser).await;
+    assert!(matches!(result, Err(ClientError::NonceTaken { nonce: 1, .. })), "{result:?}");
 }

@@ -196,6 +196,7 @@ async fn a_payment_behind_a_nonce_gap_is_cancelled() {
     client.submit_transaction(&gapped).await.unwrap();
 
     assert_eq!(client.cancel_transaction(&wallet, &gapped).await.unwrap(), Cancellation::Cancelled);
+    expect_failure(&devnet.run_command(&format!("status {}", gapped.hash)).await, "reports it as dropped");
     let result = client.execute_transaction(&gapped).await;
     assert!(matches!(result, Err(ClientError::NonceTaken { nonce: 1, .. })), "{result:?}");
     assert_eq!(devnet.run_json::<Value>("channels").await, json!([]));
