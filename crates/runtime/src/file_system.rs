@@ -126,6 +126,7 @@ impl File for fs::File {
     }
 
     fn sync(&self) -> io::Result<()> {
+        crate::sync_delay::apply_sync_delay();
         self.sync_data()
     }
 }

@@ -17,6 +17,7 @@ mod segment_log;
 pub mod simulation;
 mod socket;
 mod store;
+mod sync_delay;
 mod task;
 mod time;
 
@@ -32,5 +33,6 @@ pub use scan::{FIRST_SCAN_DELAY, SCAN_INTERVAL, ScanPace, SegmentScan, scan_stor
 pub use segment_log::{RecordLocation, SegmentLog};
 pub use socket::{LinkFilter, Listener, Socket, SocketReader, SocketWriter, TransferDirection, get_host_prefix};
 pub use store::{Entries, Keyspace, STORE_DIRECTORY, Store, WriteBatch};
+pub use sync_delay::set_sync_delay_ms;
 pub use task::{Aborted, Task};
 pub use time::{Instant, Sleep, TimedOut};

@@ -32,8 +32,10 @@ impl NodeControl {
     /// Returns whether `node` must run as [`run_controlled_node`] for `fault`.
     pub fn is_needed_for(fault: &Fault, node: &LocalNode) -> bool {
         match fault.action {
-            FaultAction::ClockSkew { .. } | FaultAction::Lie { .. } => is_candidate(fault, node),
-            FaultAction::Partition { .. } => true,
+            FaultAction::ClockSkew { .. } | FaultAction::SlowSync { .. } | FaultAction::Lie { .. } => {
+                is_candidate(fault, node)
+            }
+            FaultAction::Partition { .. } | FaultAction::DelayLink { .. } => true,
             _ => false,
         }
     }
@@ -81,6 +83,11 @@ pub fn run_controlled_node(config_path: &Path) -> Result<()> {
                     _ => 0,
                 });
                 runtime.set_clock_offset_ms(offsets_ms.sum());
+                let sync_delays_ms = controls.iter().map(|control| match control.action {
+                    FaultAction::SlowSync { delay_ms } => delay_ms,
+                    _ => 0,
+                });
+                interlane_runtime::set_sync_delay_ms(sync_delays_ms.sum());
                 liar.set_lies(controls.iter().filter_map(|control| control.to_lie(&genesis)).collect());
                 cuts.send_replace(controls.into_iter().filter_map(|control| control.cut).collect());
                 tokio::time::sleep(POLL_INTERVAL).await;

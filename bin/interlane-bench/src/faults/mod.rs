@@ -1,5 +1,6 @@
 //! Applies a workload's faults to the processes that the run started, and records their effects.
 
+mod affinity;
 mod base_observer;
 pub mod control;
 mod partition;
@@ -128,8 +129,10 @@ impl FaultInjector<'_> {
         let dropped_block_count = (head.log_index - head.height) - (head_before.log_index - head_before.height);
         report.effects.insert("dropped_base_blocks".into(), dropped_block_count as f64);
         report.effects.retain(|_, increase| *increase > 0.0);
-        if matches!(fault.action, FaultAction::Lie { .. } | FaultAction::Partition { .. })
-            && !report.effects.keys().any(|series| series.starts_with(control::FAULT_COUNTER_PREFIX))
+        if matches!(
+            fault.action,
+            FaultAction::Lie { .. } | FaultAction::Partition { .. } | FaultAction::DelayLink { .. }
+        ) && !report.effects.keys().any(|series| series.starts_with(control::FAULT_COUNTER_PREFIX))
         {
             (report.status, report.reason) =
                 (CheckStatus::Inconclusive, Some("no node sent a false message or held back a transfer".to_owned()));
@@ -157,6 +160,25 @@ impl FaultInjector<'_> {
                 end.await;
                 targets.iter().try_for_each(|node| node.send_signal(Signal::CONT))?;
             }
+            FaultAction::LimitCores { cores } => {
+                let list_pids = || Vec::from_iter(targets.iter().filter_map(|node| node.get_pid()));
+                affinity::limit_cores(&list_pids(), Some(cores))?;
+                end.await;
+                affinity::limit_cores(&list_pids(), None)?;
+            }
+            FaultAction::Throttle { pause_ms, period_ms } => {
+                let result = tokio::select! {
+                    result = throttle_nodes(targets, pause_ms, period_ms) => result,
+                    () = end => Ok(()),
+                };
+                targets.iter().try_for_each(|node| node.send_signal(Signal::CONT)).and(result)?;
+            }
+            FaultAction::DelayLink { delay_ms } => {
+                let create_cut = |addresses, _| Cut::with_delay(addresses, delay_ms);
+                self.set_cuts(fault, targets, create_cut, true)?;
+                end.await;
+                self.set_cuts(fault, targets, create_cut, false)?;
+            }
             FaultAction::Reorg { depth } => self.base.request_fault(BaseFault::Reorg { depth }).await?,
             FaultAction::StallFinality {} => {
                 self.base
@@ -164,7 +186,7 @@ impl FaultInjector<'_> {
                     .await?;
                 end.await;
             }
-            FaultAction::ClockSkew { .. } | FaultAction::Lie { .. } => {
+            FaultAction::ClockSkew { .. } | FaultAction::SlowSync { .. } | FaultAction::Lie { .. } => {
                 let control = NodeControl { action: fault.action.clone(), rollup: fault.rollup, cut: None };
                 targets.iter().try_for_each(|node| control.set_active(&node.local.node.config_path, true))?;
                 end.await;
@@ -190,15 +212,27 @@ impl FaultInjector<'_> {
         direction: Option<PartitionDirection>,
         is_active: bool,
     ) -> Result<()> {
+        self.set_cuts(fault, targets, |addresses, is_target| Cut::new(addresses, is_target, direction), is_active)?;
+        self.links.set_cut(targets.iter().map(|node| &node.local), direction, is_active)
+    }
+
+    /// Gives each node, or takes from it, the cut that `create_cut` makes of the other side's addresses and of whether
+    /// the node is one of `targets`.
+    fn set_cuts(
+        &self,
+        fault: &Fault,
+        targets: &[&ClusterNode],
+        create_cut: impl Fn(Vec<String>, bool) -> Cut,
+        is_active: bool,
+    ) -> Result<()> {
         let is_target = |node: &ClusterNode| targets.iter().any(|target| target.name() == node.name());
-        for node in &self.cluster.nodes {
+        self.cluster.nodes.iter().try_for_each(|node| {
             let other_side = self.cluster.nodes.iter().filter(|other| is_target(other) != is_target(node));
             let addresses = other_side.map(|other| other.local.node.peer_address.clone()).collect();
-            let cut = Some(Cut::new(addresses, is_target(node), direction));
+            let cut = Some(create_cut(addresses, is_target(node)));
             NodeControl { action: fault.action.clone(), rollup: None, cut }
-                .set_active(&node.local.node.config_path, is_active)?;
-        }
-        self.links.set_cut(targets.iter().map(|node| &node.local), direction, is_active)
+                .set_active(&node.local.node.config_path, is_active)
+        })
     }
 
     async fn measure_catch_up_s(&self, targets: &[&ClusterNode]) -> f64 {
@@ -214,6 +248,16 @@ impl FaultInjector<'_> {
             }
         }
         self.clock.read_time_s() - start_s
+    }
+}
+
+/// Stops `nodes` for `pause_ms` of every `period_ms`. It returns only with an error.
+async fn throttle_nodes(nodes: &[&ClusterNode], pause_ms: u64, period_ms: u64) -> Result<()> {
+    loop {
+        for (signal, duration_ms) in [(Signal::STOP, pause_ms), (Signal::CONT, period_ms - pause_ms)] {
+            nodes.iter().try_for_each(|node| node.send_signal(signal))?;
+            tokio::time::sleep(Duration::from_millis(duration_ms)).await;
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures::FutureExt;
@@ -26,13 +27,24 @@ pub struct Cut {
     addresses: Vec<String>,
     blocks_sending: bool,
     blocks_receiving: bool,
+    /// How long each read and each write waits.
+    delay_ms: u64,
 }
 
 impl Cut {
     /// Returns the cut from `addresses` for a process that `is_target` of a partition, or is not.
     pub fn new(addresses: Vec<String>, is_target: bool, direction: Option<PartitionDirection>) -> Self {
         let is_both = direction != Some(PartitionDirection::Inbound);
-        Self { addresses, blocks_sending: is_both || !is_target, blocks_receiving: is_both || is_target }
+        Self { addresses, blocks_sending: is_both || !is_target, blocks_receiving: is_both || is_target, delay_ms: 0 }
+    }
+
+    /// Returns a cut that only delays the transfers to and from `addresses`.
+    pub fn with_delay(addresses: Vec<String>, delay_ms: u64) -> Self {
+        Self { addresses, blocks_sending: false, blocks_receiving: false, delay_ms }
+    }
+
+    fn get_delay(&self, address: &str) -> Duration {
+        Duration::from_millis(if self.addresses.iter().any(|other| other == address) { self.delay_ms } else { 0 })
     }
 
     fn blocks_transfer(&self, address: &str, direction: TransferDirection) -> bool {
@@ -50,12 +62,17 @@ pub fn install_filter(runtime: &Runtime) -> watch::Sender<Vec<Cut>> {
     runtime.set_link_filter(Arc::new(move |address, direction| {
         let is_open =
             move |cuts: &Vec<Cut>, address: &str| !cuts.iter().any(|cut| cut.blocks_transfer(address, direction));
-        if is_open(&cuts.borrow(), address) {
+        let delay: Duration = cuts.borrow().iter().map(|cut| cut.get_delay(address)).sum();
+        if delay.is_zero() && is_open(&cuts.borrow(), address) {
             return None;
         }
         metrics::counter!(HELD_TRANSFER_COUNTER).increment(1);
         let (mut cuts, address) = (cuts.clone(), address.to_owned());
-        Some(async move { drop(cuts.wait_for(|cuts| is_open(cuts, &address)).await) }.boxed())
+        let opening = async move {
+            tokio::time::sleep(delay).await;
+            drop(cuts.wait_for(|cuts| is_open(cuts, &address)).await);
+        };
+        Some(opening.boxed())
     }));
     sender
 }

@@ -108,6 +108,14 @@ fn validate_fault(workload: &Workload, fault: &Fault) -> Result<()> {
         FaultAction::StaleDisk { snapshot_at_s } => {
             check_range("snapshot_at_s", snapshot_at_s, -workload.warmup_s..=fault.at_s)
         }
+        FaultAction::LimitCores { cores } => check_range("cores", cores, 1..=1024),
+        FaultAction::Throttle { pause_ms, period_ms } => {
+            check_range("period_ms", period_ms, 2..=60_000)?;
+            check_range("pause_ms", pause_ms, 1..=period_ms - 1)
+        }
+        FaultAction::DelayLink { delay_ms } | FaultAction::SlowSync { delay_ms } => {
+            check_range("delay_ms", delay_ms, 1..=60_000)
+        }
         FaultAction::Reorg { depth } => check_range("depth", depth, 1..=workload.base_layer.finality_depth),
         FaultAction::Lie { mode: LieMode::Withhold, channel } => {
             check_rollups(workload, "channel", &channel.context("mode withhold needs the field channel")?)

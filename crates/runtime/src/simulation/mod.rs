@@ -20,7 +20,7 @@ mod process;
 
 use std::{
     collections::BTreeMap,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -53,6 +53,7 @@ struct Host {
     disk: Disk,
     /// The root task of the running process.
     supervisor: Option<Handle<()>>,
+    process: Weak<Process>,
 }
 
 struct Inner {
@@ -119,7 +120,7 @@ impl Simulation {
         self.kill_process(host);
         self.update_host(host, |state| {
             let (process, supervisor) = Process::start(&self.0.context, self.0.environment.clone(), host);
-            state.supervisor = Some(supervisor);
+            (state.supervisor, state.process) = (Some(supervisor), Arc::downgrade(&process));
             Runtime::from_parts(Executor::Simulated(process), Some(state.disk.open_storage()))
         })
     }
@@ -134,6 +135,13 @@ impl Simulation {
                 state.disk = state.disk.fork();
             }
         });
+    }
+
+    /// Stops or resumes the tasks of the process on `host`, like SIGSTOP and SIGCONT. Its clocks go on.
+    pub fn set_paused(&self, host: &str, is_paused: bool) {
+        if let Some(process) = self.update_host(host, |state| state.process.upgrade()) {
+            process.set_paused(is_paused);
+        }
     }
 
     /// Kills the process on `host` and discards a random suffix of its unsynced writes, usually all of them.

@@ -2,6 +2,7 @@
 
 use std::{
     sync::Arc,
+    task::{Poll, Waker},
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -30,6 +31,8 @@ pub(crate) struct Process {
     pub(super) environment: Arc<Environment>,
     state: Mutex<State>,
     span: tracing::Span,
+    /// While the process is paused, the tasks that have been woken.
+    pause: Arc<Mutex<Option<Vec<Waker>>>>,
 }
 
 /// Releases the context when the supervisor task is dropped. The executor asserts that no context outlives it, which
@@ -54,7 +57,7 @@ impl Process {
         let process_id: u64 = environment.rng.lock().random();
         let span = tracing::error_span!(parent: None, "host", name = host);
         let state = Mutex::new(State::Stopped(Duration::ZERO));
-        let process = Arc::new(Self { host: host.to_owned(), environment, state, span });
+        let process = Arc::new(Self { host: host.to_owned(), environment, state, span, pause: Arc::default() });
         let guard = StopGuard(process.clone());
         let supervisor = root.child("process").with_attribute("process_id", process_id).spawn(move |context| {
             *guard.0.state.lock() = State::Running(context);
@@ -90,10 +93,27 @@ impl Process {
         self.with_context(|context| context.sleep(duration).boxed()).unwrap_or_else(|| std::future::pending().boxed())
     }
 
-    pub fn spawn(&self, future: BoxFuture<'static, ()>) {
+    pub fn spawn(&self, mut future: BoxFuture<'static, ()>) {
         if let Some(context) = self.with_context(|context| context.child("task")) {
+            let pause = self.pause.clone();
+            let future = std::future::poll_fn(move |context| {
+                if let Some(wakers) = &mut *pause.lock() {
+                    wakers.push(context.waker().clone());
+                    return Poll::Pending;
+                }
+                future.poll_unpin(context)
+            });
             let future = future.instrument(self.span.clone());
             context.spawn(|_| future);
+        }
+    }
+
+    pub(super) fn set_paused(&self, is_paused: bool) {
+        if is_paused {
+            self.pause.lock().get_or_insert_default();
+        } else {
+            let wakers = self.pause.lock().take();
+            wakers.into_iter().flatten().for_each(Waker::wake);
         }
     }
 

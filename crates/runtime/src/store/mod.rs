@@ -87,6 +87,7 @@ impl Database {
 
     fn sync(&self) -> io::Result<()> {
         let number = self.record.get_latest_number();
+        crate::sync_delay::apply_sync_delay();
         self.engine.persist(fjall::PersistMode::SyncData).map_err(|error| self.errors.report_write_error(error))?;
         self.record
             .mark_synced(number)
