@@ -78,6 +78,8 @@ pub(crate) struct UncheckedCommitment {
 }
 
 pub(crate) struct Progress {
+    genesis_parameters: Parameters,
+    /// Those in effect at the base head.
     parameters: Parameters,
     inputs: InputChain,
     backlog: BacklogMonitor,
@@ -105,6 +107,7 @@ pub(crate) struct Progress {
 impl Progress {
     pub fn new(parameters: Parameters) -> Self {
         Self {
+            genesis_parameters: parameters,
             parameters,
             inputs: InputChain::new(parameters, InputCursor::default()),
             backlog: BacklogMonitor::new(parameters.block_time()),
@@ -299,7 +302,7 @@ impl Progress {
     /// Applies one log entry, and returns whether it concerned the chain.
     pub fn apply_base_event(&mut self, index: ChainIndex, event: &BaseEvent, now: Instant) -> bool {
         let header = &event.block.header;
-        self.parameters = self.parameters.get_effective(header);
+        self.parameters = self.genesis_parameters.get_effective(header);
         let update = event.block.find_chain(index);
         let before = (self.inputs.start().number, self.inputs.get_tip(), self.records.len());
         self.inputs.apply_base_block(header, update.map_or(&[], |update| &update.inputs), now);

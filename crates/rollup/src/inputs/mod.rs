@@ -52,6 +52,8 @@ struct Preview {
 
 /// A window of one chain's inputs, which ends at the newest preview.
 pub(crate) struct InputChain {
+    genesis_parameters: Parameters,
+    /// Those in effect at the base head.
     parameters: Parameters,
     /// The cursor before the window. It is finalized.
     start: InputCursor,
@@ -71,6 +73,7 @@ pub(crate) struct InputChain {
 impl InputChain {
     pub fn new(parameters: Parameters, start: InputCursor) -> Self {
         Self {
+            genesis_parameters: parameters,
             parameters,
             start,
             pruned_bytes: 0,
@@ -125,7 +128,7 @@ impl InputChain {
 
     /// Applies a base block, which replaces every block at or above its height.
     pub fn apply_base_block(&mut self, header: &Header, inputs: &[BlockInput], now: Instant) {
-        self.parameters = self.parameters.get_effective(header);
+        self.parameters = self.genesis_parameters.get_effective(header);
         while self.confirmed.pop_back_if(|input| input.base_height >= Some(header.height)).is_some() {}
         for input in inputs {
             self.confirmed.push_back(ChainInput::new(input.clone(), Some(header.height), now));
@@ -147,7 +150,8 @@ impl InputChain {
             previews: std::mem::take(&mut self.previews),
             previewed_batch_count: self.previewed_batch_count,
             head_height: self.head_height,
-            ..Self::new(self.parameters, start)
+            parameters: self.parameters,
+            ..Self::new(self.genesis_parameters, start)
         };
     }
 

@@ -81,7 +81,14 @@ impl SnapshotService {
                     .extend(listed.into_iter().rev().map(|descriptor| Source::Storage(descriptor.value.chunk_hashes)));
             }
             let Some(source) = sources.pop() else {
-                break unproved.filter(|_| import.accepts_unproved).map(|(_, verified)| verified);
+                let Some((_, verified)) = unproved else { break None };
+                if import.accepts_unproved {
+                    break Some(verified);
+                }
+                // A consumer that was being rebuilt as well can have become ready.
+                self.node.runtime.sleep(MAX_CHAIN_LAG).await;
+                let entry_count = self.count_unproved_entries(&verified.snapshot, self.node.runtime.now()).await;
+                break (entry_count == 0).then_some(verified);
             };
             match self.fetch_snapshot(source, import).await {
                 Ok(verified) => match self.count_unproved_entries(&verified.snapshot, started_at).await {

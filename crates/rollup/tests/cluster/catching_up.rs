@@ -2,7 +2,7 @@
 //!
 //! Durations are in simulated time, so they do not depend on the machine.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use alloy_primitives::{U256, hex};
 use interlane_execution::UnsignedTransaction;
 use interlane_network::Direction;
 use interlane_rollup::NotReady;
+use interlane_wire::base::SubscribeBase;
 use interlane_wire::sequencer::SubscribeSequencer;
 use interlane_wire::storage::GetBatches;
 
@@ -51,9 +52,15 @@ async fn order_slow_blocks(cluster: &mut Cluster) {
 fn verifiers_outside_the_input_window_keep_their_blocks_and_attest_to_each() {
     run_cluster(async |mut cluster| {
         cluster.start_default_relayer();
+        cluster.sleep_ms(2_000).await;
+        let idle_height = cluster.get_base_head().finalized.height - 2;
+        cluster.networks[VERIFIERS[0]].intercept_requests::<SubscribeBase>(Direction::Outgoing, move |_, request| {
+            assert!(request.start_height >= idle_height, "the replay reads the idle period again: {request:?}");
+            Some(request)
+        });
         order_slow_blocks(&mut cluster).await;
         cluster.send_payments(OPERATOR, DESTINATION, DESTINATION, 1).await;
-        let (mut finalized_numbers, mut first_blocks) = (BTreeSet::new(), std::collections::BTreeMap::new());
+        let (mut finalized_numbers, mut first_blocks) = (BTreeSet::new(), BTreeMap::new());
         let has_finished = || {
             for block in cluster.get_chain(VERIFIERS[0], SOURCE).list_pending_blocks() {
                 let first = first_blocks.entry(block.header.number).or_insert(block.clone());
@@ -142,4 +149,28 @@ fn every_rollup_node_is_rebuilt_within_seconds_after_pruning() {
             },
         );
     }
+}
+
+#[test]
+fn undelivered_messages_survive_rebuilding_each_node_in_turn() {
+    run_configured_cluster(
+        |config| config.retention = Some(Duration::from_secs(2)),
+        async |mut cluster| {
+            cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 20).await;
+            cluster.sleep_ms(500).await;
+            let delivery = cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
+            cluster.get_chain(OPERATOR, DESTINATION).submit_delivery(delivery).await.unwrap();
+            cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 20).await;
+            cluster.sleep_ms(15_000).await;
+            for host in ROLLUP_HOSTS.repeat(2) {
+                cluster.simulation.wipe_disk(host);
+                cluster.start_host(host).await;
+                cluster.simulation.wait_until(TIMEOUT, || cluster.nodes[host].check_ready().is_ok()).await;
+                cluster.send_payments(host, SOURCE, DESTINATION, 1).await;
+                cluster.sleep_ms(500).await;
+            }
+            cluster.start_default_relayer();
+            cluster.wait_for_balance(&ROLLUP_HOSTS, DESTINATION, 48).await;
+        },
+    );
 }
