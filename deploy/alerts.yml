@@ -98,11 +98,14 @@ groups:
           or increase(interlane_base_archive_errors_total[5m]) > 0
           or increase(interlane_rollup_checkpoint_failures_total[5m]) > 0
           or increase(interlane_state_scratch_write_failures_total[5m]) > 0
+          or increase(interlane_resource_errors_total[5m]) > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot write to its disk"
       - alert: InterlaneCorruptData
-        expr: interlane_corrupt_segments_total > 0 or interlane_storage_corrupt_reads_total > 0
+        expr: >-
+          interlane_corrupt_segments_total > 0 or interlane_storage_corrupt_reads_total > 0
+          or interlane_data_damaged > 0 or interlane_data_rebuilds_total > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has found corrupt data on its disk"

@@ -124,7 +124,7 @@ impl Engine {
         let certificate_config = self.configure_archive(CERTIFICATE_ARCHIVE, self.scheme.participants().len());
         let certificates = CheckedArchive::open(context(), CERTIFICATE_ARCHIVE, certificate_config).await?;
         let blocks = CheckedArchive::open(context(), BLOCK_ARCHIVE, self.configure_archive(BLOCK_ARCHIVE, ())).await?;
-        let block_ranges = blocks.list_ranges();
+        let ranges = [blocks.list_ranges(), certificates.list_ranges()];
         let marshal_config = marshal::Config {
             provider: ConstantProvider::new(self.scheme.clone()),
             epocher: self.epocher.clone(),
@@ -144,7 +144,7 @@ impl Engine {
         };
         let (actor, mailbox, floor) = marshal::core::Actor::init(context(), certificates, blocks, marshal_config).await;
         let processed_index = floor.processed().map_or(0, |processed| processed.height().get());
-        check_completeness(self.context.blobs().directory(), &block_ranges, processed_index)?;
+        check_completeness(&self.context, &ranges, processed_index)?;
         self.network.runtime().spawn(scan_archives(context(), mailbox.clone()));
 
         let broadcast_config = buffered::Config {

@@ -13,7 +13,7 @@ use interlane_api::{NetworkFile, Role};
 use interlane_network::Network;
 use interlane_primitives::NodeKey;
 use interlane_runtime::{ExitRequest, Runtime, RuntimeConfig};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
@@ -52,6 +52,8 @@ pub fn run_node_with(
     let executor = start_threads(&config)?;
     executor.block_on(async {
         let termination = listen_for_termination()?;
+        // With a handler, a write beyond the limit on file sizes fails like one to a full disk, and kills nothing.
+        let _file_size_signal = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
         let key = keys::read_key(&config.key_file)?;
         // The lock must outlast every task, so only the end of the process releases it.
         std::mem::forget(PidFile::acquire(&PidFile::get_node_path(&config.key_file))?);

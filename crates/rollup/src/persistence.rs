@@ -8,9 +8,10 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_execution::{ChainState, StateChanges, decode_channel_entry};
+use interlane_execution::{ChainState, RestoreError, StateChanges, decode_channel_entry};
+use interlane_history::{BlockCommitment, ChainHistory, HistoryError};
 use interlane_primitives::{Bytes, ChainIndex, ChannelRecord, Height, codec};
-use interlane_runtime::{Entries, Keyspace, Runtime, Store, WriteBatch};
+use interlane_runtime::{Directory, Entries, Keyspace, Runtime, STORE_DIRECTORY, Store, WriteBatch};
 use itertools::{EitherOrBoth, Itertools};
 use tracing::error;
 
@@ -63,6 +64,7 @@ impl StoredHead {
 
 /// Every method blocks on the disk.
 pub(crate) struct StateStore {
+    data_directory: Directory,
     store: Store,
     keyspace: Keyspace,
     /// Held from reading a chain's progress until that is written, so that a snapshot cannot come in between.
@@ -74,7 +76,8 @@ impl StateStore {
     pub fn open(runtime: &Runtime) -> Result<Self, StorageError> {
         let store = runtime.open_store()?;
         let keyspace = store.open_write_heavy_keyspace("rollup-state")?;
-        Ok(Self { keyspace, store, write_lock: Default::default(), change_log: ChangeLog::default() })
+        let data_directory = runtime.open_data_directory()?;
+        Ok(Self { data_directory, keyspace, store, write_lock: Default::default(), change_log: ChangeLog::default() })
     }
 
     pub fn read_head(&self, index: ChainIndex) -> Result<Option<StoredHead>, StorageError> {
@@ -106,7 +109,41 @@ impl StateStore {
     }
 
     /// Applies one consistent version of a chain's stored state, if it has one, to `genesis`.
-    pub fn restore_state(&self, index: ChainIndex, genesis: ChainState) -> Result<FinalizedBlock, StorageError> {
+    ///
+    /// A state that is malformed, or is not the one that `history` records for its block, is reported as damage.
+    pub fn restore_state(
+        &self,
+        index: ChainIndex,
+        genesis: ChainState,
+        history: &ChainHistory,
+    ) -> Result<FinalizedBlock, StorageError> {
+        let report_damage = |cause: String| {
+            let cause = format!("the stored state of chain {}: {cause}", history.chain_id());
+            StorageError::from(self.data_directory.report_damage(STORE_DIRECTORY, cause))
+        };
+        let block = match self.read_state(index, genesis) {
+            // A format that does not decode may be that of a later release.
+            Err(StorageError::Restore(error)) if !matches!(error, RestoreError::Decode(_)) => {
+                return Err(report_damage(error.to_string()));
+            }
+            result => result?,
+        };
+        let number = block.state.header().number;
+        let commitment = match history.get_header(number) {
+            Ok(None) => return Err(report_damage(format!("the history ends below its block {number}"))),
+            Err(HistoryError::BlockPruned { .. }) => None,
+            result => result?.and_then(|header| header.commitment),
+        };
+        if let Some(BlockCommitment { state_root: expected, .. }) = commitment
+            && let actual = block.state.compute_state_root()
+            && expected != actual
+        {
+            return Err(report_damage(format!("wrong root at block {number}: expected {expected}, actual {actual}")));
+        }
+        Ok(block)
+    }
+
+    fn read_state(&self, index: ChainIndex, genesis: ChainState) -> Result<FinalizedBlock, StorageError> {
         let mut rows = remove_key_prefix(self.keyspace.scan_prefix(index.0.to_be_bytes()));
         let Some((_, head)) = rows.next().transpose()? else { return Ok(FinalizedBlock::from_genesis(genesis)) };
         let head: StoredHead = codec::decode_versioned(STATE_VERSION, &head)?;

@@ -41,6 +41,7 @@ impl ResourceError {
 struct State {
     damage: Option<Damage>,
     resource_error: Option<ResourceError>,
+    resource_error_count: u64,
     /// A write failed in a way that only reopening the files can undo.
     fatal_write_error: Option<String>,
 }
@@ -78,7 +79,9 @@ impl DiskHealth {
     pub fn report_resource_error(&self, path: &Path, error: &io::Error) -> io::Error {
         let report = ResourceError { path: path.to_owned(), kind: error.kind(), cause: error.to_string() };
         metrics::counter!("interlane_resource_errors_total").increment(1);
-        self.0.lock().resource_error = Some(report.clone());
+        let mut state = self.0.lock();
+        state.resource_error = Some(report.clone());
+        state.resource_error_count += 1;
         io::Error::new(error.kind(), report)
     }
 
@@ -102,9 +105,17 @@ impl DiskHealth {
         self.0.lock().fatal_write_error.clone()
     }
 
-    /// Records that the operating system grants the resources again.
-    pub fn clear_resource_error(&self) {
-        self.0.lock().resource_error = None;
+    /// Returns the number of refusals since the start of the process.
+    pub fn get_resource_error_count(&self) -> u64 {
+        self.0.lock().resource_error_count
+    }
+
+    /// Records that the operating system grants the resources again, unless it has refused more than `error_count` times.
+    pub fn clear_resource_error(&self, error_count: u64) {
+        let mut state = self.0.lock();
+        if state.resource_error_count == error_count {
+            state.resource_error = None;
+        }
     }
 
     /// Succeeds if no report stands. The error describes one, and what follows from it.

@@ -73,8 +73,10 @@ impl StorageNode {
         self.network.runtime()
     }
 
-    pub fn parameters(&self) -> &Parameters {
-        self.client.light_client().parameters()
+    /// Returns the parameters in effect at the head of the base layer.
+    pub fn parameters(&self) -> Parameters {
+        let genesis = self.client.light_client().parameters();
+        self.base.get().map_or(*genesis, |base| genesis.get_effective(&base.get_view().head().header))
     }
 
     pub fn get_registry(&self) -> Arc<Registry> {

@@ -15,7 +15,7 @@ use crate::{
 
 const RECIPIENT: Address = Address::repeat_byte(0xaa);
 
-async fn start_devnet(workspace: &Workspace, options: &str) -> (Daemon, Client, SendRequest) {
+pub async fn start_devnet(workspace: &Workspace, options: &str) -> (Daemon, Client, SendRequest) {
     let path = workspace.get_path("devnet/network.json");
     std::fs::remove_file(&path).ok();
     let daemon = workspace

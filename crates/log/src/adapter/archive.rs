@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use commonware_codec::CodecShared;
+use commonware_codec::{CodecShared, EncodeSize};
 use commonware_consensus::Heightable;
 use commonware_consensus::marshal::store::{Blocks, Certificates};
 use commonware_consensus::types::Height;
@@ -30,6 +30,8 @@ pub(crate) const CERTIFICATE_ARCHIVE: &str = "archive-certificates";
 const PRUNED_INDEX_MANIFEST: &str = "pruned-index.v1";
 /// What reading an entry costs a scan, beyond its bytes.
 const ENTRY_COST_BYTES: usize = 4096;
+/// This much of the newest part of each archive is checked before the validator starts, and the rest by the scan.
+const START_CHECK_BYTES: usize = 16 << 20;
 
 fn format_values_file_name(archive_name: &str, index: u64) -> String {
     format_file_name(&format!("{archive_name}-values"), &(index - index % ENTRIES_PER_SECTION).to_be_bytes())
@@ -75,7 +77,21 @@ impl<V: CodecShared> CheckedArchive<V> {
     ) -> io::Result<Self> {
         let inner = prunable::Archive::init(context.clone(), config).await;
         let inner = inner.map_err(|error| context.blobs().directory().report_damage(&format!("{name}-*"), error))?;
-        Ok(Self { inner, context, name, pruned_index: 0 })
+        let archive = Self { inner, context, name, pruned_index: 0 };
+        let mut byte_count = 0;
+        for index in archive.list_ranges().into_iter().flat_map(|(first, last)| first..=last).rev() {
+            let value = archive.get_intact_value(Identifier::Index(index)).await;
+            byte_count += ENTRY_COST_BYTES + value.map_or(0, |value| value.encode_size());
+            if byte_count >= START_CHECK_BYTES {
+                break;
+            }
+        }
+        Ok(archive)
+    }
+
+    /// Returns the first and last index of each run of consecutive values.
+    pub fn list_ranges(&self) -> Vec<(u64, u64)> {
+        self.inner.ranges().collect()
     }
 
     /// A damaged value counts as absent, so the validator goes on serving the others until it is rebuilt.
@@ -97,15 +113,18 @@ impl<V: CodecShared> CheckedArchive<V> {
     }
 }
 
-impl CheckedArchive<Arc<Entry>> {
-    /// Returns the first and last index of each run of consecutive entries.
-    pub fn list_ranges(&self) -> Vec<(u64, u64)> {
-        self.inner.ranges().collect()
+/// Reports damage unless the archives, given by their ranges, hold every unpruned entry up to `processed_index` and a
+/// certificate that commits them.
+pub(crate) fn check_completeness(
+    context: &Context,
+    [ranges, certificate_ranges]: &[Vec<(u64, u64)>; 2],
+    processed_index: u64,
+) -> io::Result<()> {
+    let directory = context.blobs().directory();
+    if certificate_ranges.last().map_or(0, |&(_, last)| last) < processed_index {
+        let cause = format!("no certificate commits entry {processed_index}, which the log has reached");
+        directory.report_damage(&format_values_file_name(CERTIFICATE_ARCHIVE, processed_index), cause);
     }
-}
-
-/// Reports damage unless `ranges`, those of the block archive, hold every unpruned entry up to `processed_index`.
-pub(crate) fn check_completeness(directory: &Directory, ranges: &[(u64, u64)], processed_index: u64) -> io::Result<()> {
     let find_range = |index| ranges.iter().find(|&&(first, last)| (first..=last).contains(&index));
     let stored_index = directory.read_manifest(PRUNED_INDEX_MANIFEST)?;
     let pruned_index = match (stored_index, find_range(processed_index)) {
@@ -126,7 +145,7 @@ pub(crate) fn check_completeness(directory: &Directory, ranges: &[(u64, u64)], p
     } else if stored_index != Some(pruned_index) {
         directory.write_manifest(PRUNED_INDEX_MANIFEST, &pruned_index)?;
     }
-    Ok(())
+    context.blobs().finish_recovery(context.runtime().disk_health().get_damage().is_none())
 }
 
 /// Reads every entry and certificate again and again, which reports the damaged ones.
@@ -142,8 +161,7 @@ pub(crate) async fn scan_archives(context: Context, marshal: Marshal) {
         for index in first_index..=last_index.map_or(0, |(height, _)| height.get()) {
             let height = Height::new(index);
             let (entry, _) = futures::join!(marshal.get_block(height), marshal.get_finalization(height));
-            byte_count +=
-                ENTRY_COST_BYTES + entry.map_or(0, |entry| commonware_codec::EncodeSize::encode_size(entry.inner()));
+            byte_count += ENTRY_COST_BYTES + entry.map_or(0, |entry| entry.inner().encode_size());
             if byte_count >= 16 * ENTRY_COST_BYTES {
                 ScanPace::Background.wait_after_read(runtime, std::mem::take(&mut byte_count)).await;
             }

@@ -6,6 +6,7 @@
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use alloy_primitives::hex;
@@ -21,12 +22,15 @@ pub(crate) const MARSHAL_PARTITION_PREFIX: &str = "marshal";
 /// The log's subdirectory of the data directory. The suffix is the version of the stored format. The library's own blobs are
 /// all unversioned.
 pub const LOG_DIRECTORY: &str = "log-v1";
+/// Holds what the library's recovery has cut from the archives, until that proves to be a torn write.
+const TRUNCATED_DIRECTORY: &str = "truncated";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct BlobStore {
     directory: Directory,
     /// With the prefix of the partitions that each one holds.
     memory_directories: Vec<(&'static str, Arc<MemoryDirectory>)>,
+    is_recovering: AtomicBool,
 }
 
 impl BlobStore {
@@ -37,11 +41,28 @@ impl BlobStore {
             memory_directories
                 .push((prefix, MemoryDirectory::open(&directory, prefix, runtime.create_rng().random())?));
         }
-        Ok(Self { directory, memory_directories })
+        Ok(Self { directory, memory_directories, is_recovering: true.into() })
     }
 
     pub fn directory(&self) -> &Directory {
         &self.directory
+    }
+
+    /// Ends the recovery of the archives. If they are complete, what it has cut from them was never synced.
+    pub fn finish_recovery(&self, is_complete: bool) -> io::Result<()> {
+        self.is_recovering.store(false, Ordering::Relaxed);
+        if is_complete { self.directory.remove_subdirectory(TRUNCATED_DIRECTORY) } else { Ok(()) }
+    }
+
+    /// Truncates or extends `file`, the archive's file `name`. The recovery cuts a section at its first corrupt entry,
+    /// so the rest is kept in a file named by its offset: it may be the last copy.
+    fn resize_archive_file(&self, name: &str, file: &dyn File, length: u64) -> io::Result<()> {
+        let removed_length = file.get_length()?.saturating_sub(length) as usize;
+        if removed_length > 0 && self.is_recovering.load(Ordering::Relaxed) {
+            let directory = self.directory.open_subdirectory(TRUNCATED_DIRECTORY)?;
+            directory.write_file(&format!("{name}.{length}"), &file.read_at(length, removed_length)?)?;
+        }
+        file.set_length(length)
     }
 
     fn find_memory_directory(&self, partition: &str) -> Option<&Arc<MemoryDirectory>> {
@@ -103,11 +124,15 @@ impl Storage for Context {
         };
         let memory = self.blobs().find_memory_directory(partition);
         let file = match memory {
-            Some(memory) => memory.open_file(name)?,
+            Some(memory) => memory.open_file(name.clone())?,
             None => retry_while_refused(&runtime, open_on_disk).await?,
         };
         let length = file.get_length()?;
-        Ok((Blob { runtime, file, is_in_memory: memory.is_some() }, length, *versions.end()))
+        Ok((
+            Blob { context: self.clone(), file, archive_file_name: memory.is_none().then_some(name) },
+            length,
+            *versions.end(),
+        ))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
@@ -144,9 +169,10 @@ impl Storage for Context {
 }
 
 pub(crate) struct Blob {
-    runtime: Runtime,
+    context: Context,
     file: Arc<dyn File>,
-    is_in_memory: bool,
+    /// `None` for a file in memory.
+    archive_file_name: Option<String>,
 }
 
 impl commonware_runtime::Blob for Blob {
@@ -175,12 +201,17 @@ impl commonware_runtime::Blob for Blob {
         options: WriteOptions,
     ) -> Result<(), Error> {
         let bytes = buffers.into().coalesce();
-        retry_while_refused(&self.runtime, || std::future::ready(self.file.write_at(offset, bytes.as_ref()))).await?;
+        retry_while_refused(self.context.runtime(), || std::future::ready(self.file.write_at(offset, bytes.as_ref())))
+            .await?;
         if options.contains(WriteOptions::SYNC) { self.sync().await } else { Ok(()) }
     }
 
     async fn resize(&self, length: u64) -> Result<(), Error> {
-        retry_while_refused(&self.runtime, || std::future::ready(self.file.set_length(length))).await
+        let resize_file = || match &self.archive_file_name {
+            Some(name) => self.context.blobs().resize_archive_file(name, &*self.file, length),
+            None => self.file.set_length(length),
+        };
+        retry_while_refused(self.context.runtime(), || std::future::ready(resize_file())).await
     }
 
     async fn sync(&self) -> Result<(), Error> {
@@ -188,8 +219,9 @@ impl commonware_runtime::Blob for Blob {
     }
 
     async fn start_sync(&self) -> Handle<()> {
-        let (runtime, file, is_in_memory) = (self.runtime.clone(), self.file.clone(), self.is_in_memory);
-        Handle::from_future(retry_while_refused(&self.runtime, move || {
+        let (runtime, file, is_in_memory) =
+            (self.context.runtime().clone(), self.file.clone(), self.archive_file_name.is_none());
+        Handle::from_future(retry_while_refused(self.context.runtime(), move || {
             let (file, health) = (file.clone(), runtime.disk_health().clone());
             let sync = runtime.run_blocking(move || file.sync());
             async move {

@@ -19,7 +19,9 @@ use super::rebuild::{RebuildPlan, finish_rebuild, remove_rebuilt_copy};
 use crate::{NodeSetup, Services};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-const CHECKS_PER_ERROR: u64 = 40;
+/// The pause after a failed step. Services retry a refused operation at least as often.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const FAILURES_PER_LOG_ENTRY: u64 = 10;
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time that the operator has to examine what was set aside.
 const REBUILT_COPY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
@@ -81,10 +83,11 @@ impl Monitor {
             match self.resolve_reports().await {
                 Ok(()) => failure_count = 0,
                 Err(cause) => {
-                    if failure_count % CHECKS_PER_ERROR == 0 {
+                    if failure_count % FAILURES_PER_LOG_ENTRY == 0 {
                         error!(cause, "the node cannot use its disk");
                     }
                     failure_count += 1;
+                    self.runtime.sleep(RETRY_DELAY).await;
                 }
             }
             let is_ready = || self.services.get().is_some_and(|services| services.get_readiness().is_ok());
@@ -117,7 +120,6 @@ impl Monitor {
             self.probe_disk(resource_error.as_ref())
                 .await
                 .map_err(|error| format!("{error}; the node resumes once the operating system grants the resource"))?;
-            health.clear_resource_error();
         }
         if fatal_write_error.is_some() && resource_error.is_none() && health.get_damage().is_none() {
             // A compaction that cannot read a table would fail again after each restart.
@@ -129,6 +131,12 @@ impl Monitor {
         } else if let Some(cause) = fatal_write_error {
             warn!(cause, "the disk takes writes again; restarting to reopen the files");
             self.runtime.request_exit(ExitRequest::Restart);
+        } else if let Some(error) = resource_error {
+            // The refusal may concern only one file, so the services' own retries must succeed too.
+            let error_count = health.get_resource_error_count();
+            self.runtime.sleep(RETRY_DELAY + CHECK_INTERVAL).await;
+            health.clear_resource_error(error_count);
+            return health.get_resource_error().map_or(Ok(()), |_| Err(error.to_string()));
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
-//! Topologies, genesis assembly and the files of a node.
+//! Topologies, genesis assembly the files of a node, and damage to its data.
 
+mod damage;
 mod files;
 mod topology;
 

@@ -117,8 +117,8 @@ impl ChainDriver {
     async fn read_stored_state(&self, genesis: ChainState, priority: Priority) -> Result<FinalizedBlock, StorageError> {
         let (history, header, state_root) = (self.history.clone(), *genesis.header(), genesis.compute_state_root());
         let history = self.node.runtime.run_blocking(move || history.open_chain(header, state_root)).await?;
-        self.chain.set_history(history);
+        self.chain.set_history(history.clone());
         let (store, index) = (self.store.clone(), self.chain.index());
-        self.node.runtime.run_bulk_job(priority, move || store.restore_state(index, genesis)).await
+        self.node.runtime.run_bulk_job(priority, move || store.restore_state(index, genesis, &history)).await
     }
 }

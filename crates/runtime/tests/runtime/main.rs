@@ -1,5 +1,7 @@
 //! The real and the simulated runtime behave alike, and simulated faults lose what real ones lose.
 
+mod damage;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::ErrorKind,
