@@ -61,6 +61,8 @@ retention, only a balance), and stayed so for 6 s (with retention, 1 s). It ran 
 | Keeps everything | 345 | 159 | 43 | 143 | 0 |
 | `retention_ms = 6000`, fewer kinds of file | 79 | 21 | 14 | 44 | 0 |
 
+A quarter of the same sweep on release 0.4.0 gave 31 exits, 4 ready nodes with failing queries and 1 hang in 71 cases.
+
 The four networks of the first row passed an audit afterwards, no other node reported damage, and none saw a conflicting vote. Most nodes
 were ready again within 2 s, on a loaded machine and with only minutes of history. The stores were too small to have flushed a table, so
 only the runtime's tests cover tables, and nothing covers a sealed journal.

@@ -118,7 +118,7 @@ impl Directory {
         Ok(names)
     }
 
-    /// Returns whether the file or subdirectory `name` exists. A simulated directory exists while it has a file.
+    /// Returns whether the file or subdirectory `name` exists.
     pub fn contains_entry(&self, name: &str) -> io::Result<bool> {
         self.location.join(name).run_operation(Access::Read, |path| self.file_system.contains_entry(path))
     }

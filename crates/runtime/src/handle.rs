@@ -310,7 +310,7 @@ impl Runtime {
         }
         #[cfg(feature = "simulation")]
         if let Some(Store(crate::store::Backend::Simulated(disk))) = &*store
-            && disk.is_store_damaged()
+            && !disk.open_store()
         {
             return Err(storage.data_directory.report_damage(STORE_DIRECTORY, "simulated damage"));
         }

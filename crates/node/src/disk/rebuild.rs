@@ -119,11 +119,7 @@ pub(crate) fn prepare_data_directory(data_directory: &Directory, role: Role) -> 
 fn report_missing_entries(data_directory: &Directory, role: Role) -> io::Result<()> {
     let [store, base, history] = STORE_ENTRIES;
     for (required, dependent) in [(store, base), (store, history), (LOG_DIRECTORY, base)] {
-        // A simulated directory exists only while it has a file.
-        if data_directory.path().is_absolute()
-            && data_directory.contains_entry(dependent)?
-            && !data_directory.contains_entry(required)?
-        {
+        if data_directory.contains_entry(dependent)? && !data_directory.contains_entry(required)? {
             data_directory.report_damage(required, format!("the directory is missing, although `{dependent}` exists"));
         }
     }

@@ -1,7 +1,7 @@
 //! An in-memory disk that tracks which writes are synced.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     ops::{Bound, RangeBounds},
     path::{Path, PathBuf},
@@ -50,6 +50,7 @@ impl FileState {
 #[derive(Clone, Default)]
 pub struct DiskImage {
     files: BTreeMap<PathBuf, FileState>,
+    directories: BTreeSet<PathBuf>,
     keyspaces: Keyspaces,
     synced_keyspaces: Keyspaces,
     unsynced_versions: Vec<Keyspaces>,
@@ -82,11 +83,13 @@ fn get_store_path() -> PathBuf {
 
 impl DiskImage {
     fn has_store(&self) -> bool {
-        self.is_store_damaged || !self.keyspaces.is_empty()
+        self.directories.contains(&get_store_path())
     }
 
     fn remove_store(&mut self) {
-        *self = Self { files: std::mem::take(&mut self.files), is_full: self.is_full, ..Self::default() };
+        self.directories.remove(&get_store_path());
+        let (files, directories) = (std::mem::take(&mut self.files), std::mem::take(&mut self.directories));
+        *self = Self { files, directories, is_full: self.is_full, ..Self::default() };
     }
 }
 
@@ -132,8 +135,11 @@ impl Disk {
         self.0.lock().is_full = is_full;
     }
 
-    pub fn is_store_damaged(&self) -> bool {
-        self.0.lock().is_store_damaged
+    /// Creates the store if it is missing, and returns whether it is intact.
+    pub fn open_store(&self) -> bool {
+        let mut image = self.0.lock();
+        image.directories.insert(get_store_path());
+        !image.is_store_damaged
     }
 
     pub fn list_paths(&self) -> Vec<String> {
@@ -242,7 +248,8 @@ impl Disk {
 }
 
 impl FileSystem for Disk {
-    fn create_directory(&self, _: &Path) -> io::Result<()> {
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        self.0.lock().directories.insert(path.to_owned());
         Ok(())
     }
 
@@ -254,7 +261,7 @@ impl FileSystem for Disk {
 
     fn contains_entry(&self, path: &Path) -> io::Result<bool> {
         let image = self.0.lock();
-        Ok(image.files.keys().any(|file| file.starts_with(path)) || (path == get_store_path() && image.has_store()))
+        Ok(image.files.contains_key(path) || image.directories.contains(path))
     }
 
     fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
@@ -274,7 +281,9 @@ impl FileSystem for Disk {
     }
 
     fn remove_directory(&self, path: &Path) -> io::Result<()> {
-        self.0.lock().files.retain(|file, _| !file.starts_with(path));
+        let image = &mut *self.0.lock();
+        image.files.retain(|file, _| !file.starts_with(path));
+        image.directories.retain(|directory| !directory.starts_with(path));
         Ok(())
     }
 
@@ -287,6 +296,7 @@ impl FileSystem for Disk {
             Ok(suffix) => destination.iter().chain(suffix).collect(),
             Err(_) => path,
         };
+        image.directories = std::mem::take(&mut image.directories).into_iter().map(move_path).collect();
         image.files =
             std::mem::take(&mut image.files).into_iter().map(|(path, file)| (move_path(path), file)).collect();
         Ok(())
