@@ -13,6 +13,9 @@ outcome. Also, `partition` needed separate machines, and a history of 30 million
 because other people's workloads run too. An admitted transaction counts as lost even if the client's nonce repair
 replaced it; otherwise the repair would hide a node that swallows transactions.
 
+The first full run with these checks failed: 67 of 164 endpoints were not compared, because the comparison itself exceeded
+the nodes' limit of 5,000 queries a second for one address. Nothing had required that count to be zero. It now waits and retries.
+
 **The time of finality.** The arrival of a header at the runner is too late a bound: nodes get it at the same time, and the
 runner is the process most likely to be starved. The canonical header `finality_depth` blocks later is wrong after a
 reorg, where a dropped header finalized the block earlier. The runner now records the *timestamp* of each log entry that

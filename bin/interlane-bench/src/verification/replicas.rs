@@ -1,18 +1,21 @@
 //! Asks every endpoint, after the drain, for a sample of the state and of the blocks that clients saw.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::{Bytes, U64, U256};
 use alloy_sol_types::SolCall;
-use anyhow::Result;
-use futures::StreamExt;
-use interlane_api::InterlaneApiClient;
+use anyhow::{Result, ensure};
+use futures::{FutureExt, StreamExt};
+use interlane_api::{ErrorCode, NodeStatus};
 use interlane_execution::abi::IERC20;
 use interlane_primitives::{AssetIndex, Hash};
+use jsonrpsee::core::ClientError;
 use jsonrpsee::core::client::ClientT;
+use jsonrpsee::core::params::ArrayParams;
 use jsonrpsee::rpc_params;
 use jsonrpsee::ws_client::WsClient;
+use serde::de::DeserializeOwned;
 
 use super::expected_state::{ExpectedState, StateKey};
 use crate::load::endpoints::{ChainEndpoints, connect_websocket};
@@ -42,10 +45,10 @@ pub async fn check_replicas(
             .iter()
             .filter_map(|(&key, &value)| Some((key, value?)))
             .take(SAMPLE_COUNT / chains.len());
-        chains[chain_index].urls.iter().map(move |url| {
-            let check = tokio::time::timeout(ENDPOINT_TIMEOUT, check_endpoint(url, signer, block, values.clone()));
-            async move { (url, async { check.await? }.await) }
-        })
+        chains[chain_index]
+            .urls
+            .iter()
+            .map(move |url| check_endpoint(url, signer, block, values.clone()).map(move |result| (url, result)))
     });
     let mut results = futures::stream::iter(checks).buffer_unordered(MAX_CONCURRENT_ENDPOINTS);
     let mut uncompared = Vec::new();
@@ -55,7 +58,7 @@ pub async fn check_replicas(
                 record.violations.merge(violations);
                 record.counters.add("endpoints_compared", 1);
             }
-            Err(error) => uncompared.push(format!("{url} was not compared: {error:#}")),
+            Err(error) => uncompared.push(format!("{url} was not compared: {error}")),
         }
     }
     uncompared
@@ -72,16 +75,21 @@ async fn check_endpoint(
         hash: Hash,
     }
     let client = connect_websocket(url).await?;
-    let last_number = last_block.map_or(0, |block| block.number);
-    while client.get_node_status().await.map(|status| !status.is_ready || status.finalized_block < last_number)? {
+    let (last_number, deadline) = (last_block.map_or(0, |block| block.number), Instant::now() + ENDPOINT_TIMEOUT);
+    let status = loop {
+        let status: NodeStatus = call_method(&client, "interlane_getNodeStatus", rpc_params![]).await?;
+        if status.is_ready && status.finalized_block >= last_number {
+            break status;
+        }
+        ensure!(Instant::now() < deadline, "it is not ready at block {last_number}: {status:?}");
         tokio::time::sleep(POLL_INTERVAL).await;
-    }
+    };
     let mut violations = Violations::default();
     if let Some(last_block) = last_block
-        && client.get_node_status().await?.earliest_block <= last_number
+        && status.earliest_block <= last_number
     {
         let block: Option<Block> =
-            client.request("eth_getBlockByNumber", (U64::from(last_block.number), false)).await?;
+            call_method(&client, "eth_getBlockByNumber", rpc_params![U64::from(last_block.number), false]).await?;
         if block.is_none_or(|block| block.hash != last_block.hash) {
             violations.add(
                 Invariant::FinalResultsPersist,
@@ -110,5 +118,21 @@ async fn fetch_value(client: &WsClient, signer: &Signer<'_>, key: StateKey) -> R
         }
         StateKey::Storage { contract, slot } => ("eth_getStorageAt", rpc_params![contract, U256::from(slot), "latest"]),
     };
-    Ok(client.request(method, parameters).await?)
+    call_method(client, method, parameters).await
+}
+
+/// Repeats the call while the node refuses it as retryable. All chains of a node share this address's rate limit.
+async fn call_method<T: DeserializeOwned>(client: &WsClient, method: &str, parameters: ArrayParams) -> Result<T> {
+    let deadline = Instant::now() + ENDPOINT_TIMEOUT;
+    loop {
+        match client.request(method, parameters.clone()).await {
+            Err(ClientError::Call(error))
+                if ErrorCode::from_code(error.code()).is_some_and(ErrorCode::is_retryable)
+                    && Instant::now() < deadline =>
+            {
+                tokio::time::sleep(POLL_INTERVAL).await
+            }
+            result => return Ok(result?),
+        }
+    }
 }
