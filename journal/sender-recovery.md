@@ -1,5 +1,7 @@
 # Sender recovery
 
+SIMD has since become the default, behind a check: [checked-simd.md](checked-simd.md).
+
 ## Problem
 
 Four nodes each recover every transaction's sender, at 42 to 72 µs, against a few µs in the EVM. That is 5 to 9 cores at

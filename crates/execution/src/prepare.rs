@@ -11,7 +11,7 @@ use crate::gas::INVALID_ITEM_GAS;
 use crate::{Transaction, UnrecoveredTransaction};
 
 /// Items of one parallel task: enough to recover senders efficiently, and to outweigh waking a thread.
-const ITEMS_PER_TASK: usize = 2 * interlane_recovery::EFFICIENT_BATCH_SIZE;
+const ITEMS_PER_TASK: usize = 128;
 /// Items of one task if most have hints. It takes about 8 ms; a larger one would delay its block.
 pub const HINTED_ITEMS_PER_TASK: usize = 400;
 

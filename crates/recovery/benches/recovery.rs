@@ -1,14 +1,16 @@
-//! Single-threaded cost of sender recovery by method and batch size. Add `--features simd-recovery` for that method.
+//! Single-threaded cost of sender recovery by batch size. Set `INTERLANE_DISABLE_SIMD=1` for libraries alone.
 
 use std::time::Instant;
 
 use alloy_primitives::{Address, B256, Signature};
-use interlane_recovery::{has_simd_support, recover_and_create_hints, recover_with_hints};
+use interlane_recovery::{Request, SignerHint, is_simd_enabled, recover_and_create_hints, recover_with_hints};
 use secp256k1::{Message, SECP256K1, SecretKey};
 
-const SIGNATURE_COUNT: usize = 16_384;
+const SIGNATURE_COUNT: usize = 8_192;
 
-fn sign_random_hash() -> ((Signature, B256), Address) {
+type Method<'a> = dyn Fn(&[Request], &[SignerHint]) -> Vec<Option<Address>> + 'a;
+
+fn sign_random_hash() -> (Request, Address) {
     let key = SecretKey::from_byte_array(rand::random()).expect("a random scalar is in range");
     let signing_hash = B256::new(rand::random());
     let (recovery_id, bytes) =
@@ -19,19 +21,32 @@ fn sign_random_hash() -> ((Signature, B256), Address) {
 
 fn main() {
     let (requests, expected): (Vec<_>, Vec<_>) = (0..SIGNATURE_COUNT).map(|_| sign_random_hash()).unzip();
-    let started_at = Instant::now();
-    let admitted = recover_and_create_hints(&requests);
-    println!("admission: {:.1?} per signature", started_at.elapsed() / SIGNATURE_COUNT as u32);
-    let hints: Vec<_> = admitted.iter().map(|result| result.as_ref()?.1.as_ref()).collect();
+    let hints: Vec<SignerHint> =
+        recover_and_create_hints(&requests).into_iter().filter_map(|result| result?.1).collect();
+    let other_key = [secp256k1::constants::GENERATOR_X, secp256k1::constants::GENERATOR_Y].concat();
+    println!("SIMD: {}. Microseconds for each signature:", is_simd_enabled());
+    println!("batch  admission  no hints  true hints  one false hint");
     // A batch of 1 is plain libsecp256k1.
-    for batch_size in [1, 16, 32, 128, 256, 340, 680, 1360, 1] {
-        let started_at = Instant::now();
-        let batches = requests.chunks(batch_size).zip(hints.chunks(batch_size));
-        let signers: Vec<_> =
-            batches.flat_map(|(requests, hints)| recover_with_hints(requests, hints)).flatten().collect();
-        let (cost, method) =
-            (started_at.elapsed() / SIGNATURE_COUNT as u32, if has_simd_support() { "SIMD" } else { "hints" });
-        assert!(signers == expected, "wrong signer at batch size {batch_size}");
-        println!("{method}, batch of {batch_size}: {cost:.1?} per signature");
+    for batch_size in [1, 2, 3, 4, 5, 8, 16, 32, 64, 128, 400] {
+        let measure = |recover: &Method| {
+            let (started_at, batches) = (Instant::now(), requests.chunks(batch_size).zip(hints.chunks(batch_size)));
+            let signers: Vec<Address> =
+                batches.flat_map(|(requests, hints)| recover(requests, hints)).flatten().collect();
+            let cost_us = started_at.elapsed().as_secs_f64() * 1e6 / SIGNATURE_COUNT as f64;
+            assert!(signers == expected, "wrong signer at batch size {batch_size}");
+            cost_us
+        };
+        let admission = measure(&|requests, _| {
+            recover_and_create_hints(requests).into_iter().map(|result| Some(result?.0)).collect()
+        });
+        let unhinted = measure(&|requests, _| recover_with_hints(requests, &[]));
+        let hinted = measure(&|requests, hints| recover_with_hints(requests, &Vec::from_iter(hints.iter().map(Some))));
+        let falsified = measure(&|requests, hints| {
+            // Another sender's key passes every check but the last.
+            let mut false_hint = hints[0];
+            false_hint[..64].copy_from_slice(&other_key);
+            recover_with_hints(requests, &Vec::from_iter([&false_hint].into_iter().chain(&hints[1..]).map(Some)))
+        });
+        println!("{batch_size:5}  {admission:9.1}  {unhinted:8.1}  {hinted:10.1}  {falsified:14.1}");
     }
 }

@@ -11,7 +11,7 @@ use super::point::{Affine, Jacobian};
 use super::scalar::{decompose_scalar, get_digit, recode_residue, recode_signed};
 
 /// `(BETA * x, y)` is `lambda * (x, y)`.
-const BETA: U256 = uint!(0x7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee_U256);
+pub const BETA: U256 = uint!(0x7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee_U256);
 
 const POINT_WINDOW_BITS: usize = 4;
 const POINT_WINDOW_COUNT: usize = 33;

@@ -1,10 +1,16 @@
 //! Differential tests of batch recovery against libsecp256k1.
 
+mod emulated;
+mod faulty_kernels;
+mod limb_bounds;
+mod symbolic;
+
 use alloy_primitives::U256;
 use rand::prelude::*;
 use secp256k1::constants::{CURVE_ORDER, FIELD_SIZE};
 use secp256k1::{PublicKey, SecretKey};
 
+use self::emulated::EmulatedKernel;
 use super::*;
 
 const ORDER: U256 = U256::from_be_bytes(CURVE_ORDER);
@@ -13,13 +19,31 @@ fn recover_separately(requests: &[(Signature, B256)]) -> Vec<Option<Address>> {
     requests.iter().map(|(signature, signing_hash)| recover_signer(signature, *signing_hash)).collect()
 }
 
+/// Returns this CPU's kernel, or the same source on emulated instructions.
+fn get_kernel() -> &'static dyn Kernel {
+    kernel::detect_kernel().unwrap_or(&EmulatedKernel)
+}
+
+/// Returns the kernel's own answers, without any check or fallback.
+fn recover_unchecked(kernel: &dyn Kernel, requests: &[Request]) -> Vec<Option<Address>> {
+    kernel.recover_hints(requests).iter().map(|hint| hint.as_ref().map(derive_signer)).collect()
+}
+
+/// Checks both entry points against libsecp256k1.
+fn check_recovery(kernel: Option<&dyn Kernel>, requests: &[Request]) {
+    let expected = recover_and_create_hints_on(None, requests);
+    assert!(expected.iter().map(|result| Some(result.as_ref()?.0)).eq(recover_separately(requests)));
+    assert_eq!(recover_and_create_hints_on(kernel, requests), expected);
+    assert_eq!(recover_with_hints_on(kernel, requests, &[]), recover_separately(requests));
+}
+
 fn list_boundary_values() -> Vec<U256> {
     let centers = [U256::ZERO, U256::ONE << 52, U256::ONE << 128, ORDER >> 1, ORDER, U256::from_be_bytes(FIELD_SIZE)];
     centers.into_iter().flat_map(|center| [center.wrapping_sub(U256::ONE), center, center + U256::ONE]).collect()
 }
 
 /// About half of all `r` values are the `x` of a point, and with those any `s` and hash recover some key.
-fn check_random_signatures(seed: u64, batch_count: usize) {
+fn check_random_signatures(kernel: &dyn Kernel, seed: u64, batch_count: usize) {
     let mut rng = StdRng::seed_from_u64(seed);
     for batch_size in (0..70).cycle().take(batch_count) {
         let generate_request = |_| {
@@ -29,19 +53,24 @@ fn check_random_signatures(seed: u64, batch_count: usize) {
         let requests: Vec<_> = (0..batch_size).map(generate_request).collect();
         let expected = recover_separately(&requests);
         // The fallback would hide a vector path that never succeeds.
-        assert_eq!(recover_with_simd(&requests).unwrap_or_else(|| recover_signers(&requests)), expected, "seed {seed}");
+        assert_eq!(recover_unchecked(kernel, &requests), expected, "seed {seed}");
+        let hints = kernel.recover_hints(&requests);
+        assert!(verify_with_kernel(kernel, &list_claims(&requests, hints.iter().map(Option::as_ref))), "seed {seed}");
     }
 }
 
 #[test]
 fn random_signatures_match_without_the_fallback() {
-    check_random_signatures(1, 700);
+    if let Some(kernel) = kernel::detect_kernel() {
+        check_random_signatures(kernel, 1, 700);
+    }
+    check_random_signatures(&EmulatedKernel, 1, 20);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn ten_million_random_signatures_match_without_the_fallback() {
-    check_random_signatures(rand::random(), 290_000);
+    check_random_signatures(get_kernel(), rand::random(), 290_000);
 }
 
 fn list_boundary_requests() -> Vec<(Signature, B256)> {
@@ -61,7 +90,7 @@ fn boundary_values_match() {
     let requests = list_boundary_requests();
     let expected = recover_separately(&requests);
     assert!(expected.iter().flatten().count() > 500);
-    assert_eq!(recover_signers(&requests), expected);
+    check_recovery(Some(get_kernel()), &requests);
 }
 
 /// With `R = k * G`, the two scalars can be chosen so that partial sums coincide or cancel.
@@ -87,8 +116,8 @@ fn exceptional_additions_match() {
     let requests = list_exceptional_requests();
     let expected = recover_separately(&requests);
     assert!(expected.contains(&None), "no key is the point at infinity");
-    assert_ne!(recover_with_simd(&requests), Some(expected.clone()), "no valid signature needs the fallback");
-    assert_eq!(recover_signers(&requests), expected);
+    assert_ne!(recover_unchecked(get_kernel(), &requests), expected, "no valid signature needs the fallback");
+    check_recovery(Some(get_kernel()), &requests);
 }
 
 /// Returns valid signatures by `signer_count` keys, with their hints.
@@ -110,10 +139,14 @@ fn create_true_hint(request: &(Signature, B256)) -> SignerHint {
 
 /// Checks the result against plain recovery, and returns whether the hints were accepted.
 fn check_hinted_recovery(requests: &[(Signature, B256)], hints: &[SignerHint]) -> bool {
-    assert_eq!(recover_with_hints(requests, &Vec::from_iter(hints.iter().map(Some))), recover_separately(requests));
-    hints::verify_hints(&Vec::from_iter(
-        requests.iter().zip(hints).map(|((signature, hash), hint)| (signature, hash, hint)),
-    ))
+    let (expected, hints) = (recover_separately(requests), Vec::from_iter(hints.iter().map(Some)));
+    for kernel in [None, Some(get_kernel())] {
+        assert_eq!(recover_with_hints_on(kernel, requests, &hints), expected);
+    }
+    let claims = list_claims(requests, hints.into_iter());
+    let is_accepted = verify_with_library(&claims);
+    assert_eq!(verify_with_kernel(get_kernel(), &claims), is_accepted);
+    is_accepted
 }
 
 fn negate_coordinate(bytes: &mut [u8]) {
@@ -125,7 +158,7 @@ fn true_hints_are_accepted_and_may_be_incomplete() {
     for signer_count in [1, 5, 200] {
         let (requests, hints) = sign_hashes(&mut StdRng::seed_from_u64(3), signer_count);
         assert!(check_hinted_recovery(&requests, &hints));
-        assert!(check_hinted_recovery(&requests, &hints[..MIN_HINTED_BATCH_SIZE]));
+        assert!(check_hinted_recovery(&requests, &hints[..MIN_LIBRARY_CHECK_SIZE]));
     }
 }
 
@@ -135,7 +168,7 @@ fn hints_of_boundary_values_and_of_equal_or_opposite_points_are_accepted() {
     requests.extend(list_exceptional_requests());
     requests.retain(|(signature, signing_hash)| recover_signer(signature, *signing_hash).is_some());
     let hints = Vec::from_iter(requests.iter().map(create_true_hint));
-    for batch_size in [MIN_HINTED_BATCH_SIZE, 300] {
+    for batch_size in [MIN_LIBRARY_CHECK_SIZE, 100, 300, 1_100] {
         for (requests, hints) in requests.chunks(batch_size).zip(hints.chunks(batch_size)) {
             assert!(check_hinted_recovery(requests, hints));
         }
@@ -202,4 +235,16 @@ fn errors_that_cancel_without_coefficients_fail_the_batch() {
     (requests[0], requests[1]) = ((signature, (hash + U256::ONE).into()), (signature, (hash - U256::ONE).into()));
     hints[1] = hints[0];
     assert!(!check_hinted_recovery(&requests, &hints));
+}
+
+#[test]
+fn hints_for_any_part_of_a_batch_give_the_same_signers() {
+    let mut rng = StdRng::seed_from_u64(7);
+    let (mut requests, hints) = sign_hashes(&mut rng, 30);
+    requests[9].0 = Signature::new(U256::ZERO, U256::ONE, false);
+    for (batch_size, hinted_ratio) in (0..30).zip([0.1, 0.5, 0.9].into_iter().cycle()) {
+        let hints = Vec::from_iter(hints.iter().map(|hint| rng.random_bool(hinted_ratio).then_some(hint)));
+        let requests = &requests[..batch_size];
+        assert_eq!(recover_with_hints_on(Some(get_kernel()), requests, &hints), recover_separately(requests));
+    }
 }
