@@ -14,7 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::Config;
 use crate::caller::Caller;
 use crate::error::{Result, RpcError};
-use crate::eth::{Filters, ReceiptLocation};
+use crate::eth::{BlockCache, Filters, ReceiptLocation};
 use crate::query_pool::run_with_low_priority;
 use crate::quota::{Permit, Quota, Resource};
 use crate::view::{HistoryReader, Indexes, View};
@@ -122,6 +122,7 @@ struct ChainData {
     subscriptions: Arc<Quota>,
     outcome_streams: Arc<Quota>,
     filters: Filters,
+    block_cache: BlockCache,
     /// The newest items of `newHeads`, by block number.
     recent_headers: Mutex<BTreeMap<u64, Header>>,
     receipt_waiters: Waiters<Hash, ReceiptLocation>,
@@ -145,6 +146,7 @@ impl Chain {
             subscriptions: Quota::new(Resource::Subscriptions, config.max_subscriptions_per_chain as usize),
             outcome_streams: Quota::new(Resource::OutcomeStreams, config.max_outcome_streams_per_chain as usize),
             filters: Filters::new(config.max_filters_per_chain),
+            block_cache: BlockCache::default(),
             recent_headers: Mutex::default(),
             receipt_waiters: Waiters::default(),
             message_waiters: Waiters::default(),
@@ -167,6 +169,10 @@ impl Chain {
 
     pub fn filters(&self) -> &Filters {
         &self.0.filters
+    }
+
+    pub fn block_cache(&self) -> &BlockCache {
+        &self.0.block_cache
     }
 
     pub fn recent_headers(&self) -> &Mutex<BTreeMap<u64, Header>> {

@@ -37,9 +37,11 @@ pub struct Config {
     pub max_logs: usize,
     /// Blocks that one log query may read. Blocks that the index rules out do not count.
     pub max_log_blocks: usize,
-    /// How long `eth_getTransactionReceipt` waits for a transaction that the node knows to be pending. With 0, wallet
+    /// How long `eth_getTransactionReceipt` waits for any hash, such as the id of a message in flight. With 0, wallet
     /// libraries see a receipt only at their next poll, by default after 4 seconds. See `journal/rpc-server.md`.
     pub receipt_wait_ms: u64,
+    /// How long it waits for a transaction that is being ordered or finalized. viem gives up a request after 10 seconds.
+    pub submitted_receipt_wait_ms: u64,
     /// The default and the maximum of the timeout of `eth_sendRawTransactionSync`.
     pub sync_timeout_ms: NonZeroU64,
     /// How long a block's state stays readable after the next block is finalized.
@@ -73,6 +75,7 @@ impl Default for Config {
             max_logs: 10_000,
             max_log_blocks: 2_000,
             receipt_wait_ms: 1_000,
+            submitted_receipt_wait_ms: 8_000,
             sync_timeout_ms: const { NonZeroU64::new(60_000).unwrap() },
             state_retention_ms: 10_000,
             body_timeout_ms: const { NonZeroU64::new(30_000).unwrap() },

@@ -113,6 +113,16 @@ impl View {
         pooled.is_some_and(|transaction| transaction.nonce >= self.state.get_account(transaction.sender).nonce)
     }
 
+    /// Returns whether the receipt with `hash` needs only ordering and finality, and no lower nonce.
+    pub fn is_submitted(&self, hash: Hash) -> bool {
+        match self.handle.get_pool_transaction(&hash) {
+            Some(pooled) => {
+                self.handle.get_pending_nonce(pooled.sender).is_ok_and(|next_nonce| pooled.nonce < next_nonce)
+            }
+            None => self.find_pending_receipt(hash).is_some(),
+        }
+    }
+
     /// Returns the block and index of the finalized receipt with `hash`.
     pub fn find_receipt(&self, hash: Hash) -> Result<Option<LocatedReceipt>> {
         // Clients poll for pending transactions, whose unused nonce saves the search.

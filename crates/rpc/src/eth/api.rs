@@ -11,7 +11,9 @@ use jsonrpsee::core::{RpcResult, SubscriptionResult};
 use jsonrpsee::proc_macros::rpc;
 use serde::Deserialize;
 
-use super::format::{Block, Transaction};
+use super::block_cache::BlockJson;
+use super::fill::FilledTransaction;
+use super::format::Transaction;
 use super::logs::{LogCursor, LogPage};
 
 /// State or block overrides. They are refused, because ignoring them would give a wrong answer.
@@ -64,7 +66,7 @@ pub trait EthApi {
     #[method(name = "eth_blockNumber")]
     fn get_block_number(&self) -> RpcResult<U64>;
     #[method(name = "eth_getBlockByNumber", aliases = ["eth_getBlockByHash"])]
-    async fn get_block(&self, block: BlockId, has_full_transactions: Option<bool>) -> RpcResult<Option<Block>>;
+    async fn get_block(&self, block: BlockId, has_full_transactions: Option<bool>) -> RpcResult<Option<BlockJson>>;
     #[method(name = "eth_getHeaderByNumber", aliases = ["eth_getHeaderByHash"])]
     async fn get_header(&self, block: BlockId) -> RpcResult<Option<Header>>;
     #[method(name = "eth_getBlockTransactionCountByNumber", aliases = ["eth_getBlockTransactionCountByHash"])]
@@ -111,6 +113,8 @@ pub trait EthApi {
         block_overrides: Option<Overrides>,
     ) -> RpcResult<U64>;
 
+    #[method(name = "eth_fillTransaction")]
+    async fn fill_transaction(&self, request: TransactionRequest) -> RpcResult<FilledTransaction>;
     #[method(name = "eth_sendRawTransaction")]
     async fn send_transaction(&self, transaction: Bytes) -> RpcResult<B256>;
     #[method(name = "eth_sendRawTransactionSync")]

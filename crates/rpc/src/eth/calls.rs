@@ -2,11 +2,11 @@
 
 use alloy_consensus::TxType;
 use alloy_eips::{BlockId, BlockNumberOrTag};
-use alloy_primitives::{Bytes, U64};
+use alloy_primitives::{Address, Bytes, U64, address};
 use alloy_rpc_types_eth::TransactionRequest;
 use interlane_api::ErrorCode;
-use interlane_execution::{CallBlock, CallRequest, ChainState, TransactionError};
-use interlane_primitives::ChainId;
+use interlane_execution::{CallBlock, CallError, CallRequest, ChainState, TransactionError};
+use interlane_primitives::{ChainId, Registry};
 
 use super::api::Overrides;
 use crate::chain::Chain;
@@ -14,6 +14,9 @@ use crate::error::{Result, RpcError};
 
 /// The most by which the time of a call at `latest` trails the base layer's. It is Ethereum's block interval.
 const MAX_LATEST_BLOCK_AGE_MS: u64 = 12_000;
+const MAX_CHEAP_INPUT_BYTES: usize = 2048;
+/// `P256VERIFY`.
+const LAST_ETHEREUM_PRECOMPILE: Address = address!("0x0000000000000000000000000000000000000100");
 
 impl Chain {
     /// Answers `eth_call`.
@@ -24,7 +27,7 @@ impl Chain {
         overrides: [Option<Overrides>; 2],
     ) -> Result<Bytes> {
         let (state, call) = self.prepare_call(request, block.unwrap_or(BlockId::latest()), overrides).await?;
-        self.query(move |view| Ok(state.call(&call, &view.node.get_registry())?.into())).await
+        Ok(self.run_simulation(state, call, ChainState::call).await?.into())
     }
 
     /// Answers `eth_estimateGas`. By default the transaction runs after the speculative blocks.
@@ -40,7 +43,21 @@ impl Chain {
         if is_newest_block(block) {
             (call.block, call.timestamp_ms) = (CallBlock::Next, self.node().get_base_progress().head_timestamp_ms);
         }
-        self.query(move |view| Ok(U64::from(state.estimate_gas(&call, &view.node.get_registry())?))).await
+        Ok(U64::from(self.run_simulation(state, call, ChainState::estimate_gas).await?))
+    }
+
+    /// Runs `simulate` on a query thread, unless it costs less than the switch to one.
+    async fn run_simulation<T: Send + 'static>(
+        &self,
+        state: ChainState,
+        call: CallRequest,
+        simulate: fn(&ChainState, &CallRequest, &Registry) -> std::result::Result<T, CallError>,
+    ) -> Result<T> {
+        let registry = self.node().get_registry();
+        if is_cheap_call(&state, &call) {
+            return Ok(simulate(&state, &call, &registry)?);
+        }
+        self.query(move |_| Ok(simulate(&state, &call, &registry)?)).await
     }
 
     /// Returns the state after `block`, and the call to run on it.
@@ -63,6 +80,13 @@ impl Chain {
     }
 }
 
+/// Returns whether `call` is a short one to an account, a token or the gateway, none of which runs code.
+fn is_cheap_call(state: &ChainState, call: &CallRequest) -> bool {
+    call.input.len() <= MAX_CHEAP_INPUT_BYTES
+        && call.access_list.is_empty()
+        && call.to.is_some_and(|to| to > LAST_ETHEREUM_PRECOMPILE && !state.get_account(to).has_code)
+}
+
 fn is_newest_block(id: BlockId) -> bool {
     matches!(id, BlockId::Number(BlockNumberOrTag::Latest | BlockNumberOrTag::Safe | BlockNumberOrTag::Finalized))
 }
@@ -80,7 +104,7 @@ fn select_environment(id: BlockId, block_time_ms: u64, base_time_ms: u64) -> (Ca
 }
 
 /// As in go-ethereum, `nonce` has no effect, and the fee fields that are present decide the transaction's type.
-fn convert_request(request: TransactionRequest, chain: ChainId) -> Result<CallRequest> {
+pub(super) fn convert_request(request: TransactionRequest, chain: ChainId) -> Result<CallRequest> {
     if let Some(actual) = request.chain_id.map(ChainId).filter(|&actual| actual != chain) {
         return Err(TransactionError::WrongChain { expected: chain, actual }.into());
     }

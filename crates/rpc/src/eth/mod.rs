@@ -1,9 +1,11 @@
 //! The `eth_`, `net_` and `web3_` namespaces.
 
 mod api;
+mod block_cache;
 mod blocks;
 mod calls;
 mod fees;
+mod fill;
 mod filters;
 mod format;
 mod logs;
@@ -25,9 +27,12 @@ use jsonrpsee::{Extensions, PendingSubscriptionSink};
 
 pub(crate) use self::api::EthApiServer;
 use self::api::{Overrides, StorageLists, SubscriptionKind};
+pub(crate) use self::block_cache::BlockCache;
+use self::block_cache::BlockJson;
+use self::fill::FilledTransaction;
 pub(crate) use self::filters::Filters;
 use self::format::{
-    Block, Transaction, format_receipt, format_signed_transaction, format_transaction, iter_receipt_positions,
+    Transaction, format_receipt, format_signed_transaction, format_transaction, iter_receipt_positions,
 };
 use self::logs::{LogCursor, LogPage};
 pub(crate) use self::receipts::ReceiptLocation;
@@ -118,13 +123,14 @@ impl EthApiServer for Chain {
         Ok(U64::from(self.get_view()?.number()))
     }
 
-    async fn get_block(&self, block: BlockId, has_full_transactions: Option<bool>) -> RpcResult<Option<Block>> {
-        let (caller, has_full_transactions) = (Caller::get_current(), has_full_transactions.unwrap_or(false));
-        Ok(self.query(move |view| view.get_formatted_block(block, has_full_transactions, &caller)).await?)
+    async fn get_block(&self, block: BlockId, has_full_transactions: Option<bool>) -> RpcResult<Option<BlockJson>> {
+        Ok(self.get_block_json(block, has_full_transactions.unwrap_or(false)).await?)
     }
 
     async fn get_header(&self, block: BlockId) -> RpcResult<Option<Header>> {
-        Ok(self.get_block(block, None).await?.map(|block| Header { size: None, ..block.header }))
+        let caller = Caller::get_current();
+        let block = self.query(move |view| view.get_formatted_block(block, false, &caller)).await?;
+        Ok(block.map(|block| Header { size: None, ..block.header }))
     }
 
     async fn count_block_transactions(&self, block: BlockId) -> RpcResult<Option<U64>> {
@@ -219,6 +225,10 @@ impl EthApiServer for Chain {
         block_overrides: Option<Overrides>,
     ) -> RpcResult<U64> {
         Ok(self.run_estimate(request, block, [state_overrides, block_overrides]).await?)
+    }
+
+    async fn fill_transaction(&self, request: TransactionRequest) -> RpcResult<FilledTransaction> {
+        Ok(self.fill_request(request).await?)
     }
 
     async fn send_transaction(&self, transaction: Bytes) -> RpcResult<B256> {

@@ -32,17 +32,26 @@ impl Chain {
         }
     }
 
-    /// Answers `eth_getTransactionReceipt`.
+    /// Answers `eth_getTransactionReceipt`. After a null, wallet libraries poll slowly, and viem downloads every new block.
     pub(super) async fn get_imminent_receipt(&self, hash: Hash) -> Result<Option<TransactionReceipt>> {
-        let max_wait = Duration::from_millis(self.config().receipt_wait_ms);
-        let is_imminent = self.node().rollup.genesis().parameters.finality_wait() < max_wait
-            && self.get_view()?.handle.get_pool_transaction(&hash).is_some();
-        let Some(_permit) = is_imminent.then(|| self.reserve_waiting_call().ok()).flatten() else {
+        self.get_handle()?.check_ready()?;
+        let (caller, config) = (Caller::get_current(), self.config());
+        let finality_wait = self.node().rollup.genesis().parameters.finality_wait();
+        // An unknown hash may be the id of a message that is on its way to this chain.
+        let [short_wait, long_wait] = [config.receipt_wait_ms, config.submitted_receipt_wait_ms]
+            .map(Duration::from_millis)
+            .map(|wait| if finality_wait < wait { wait } else { Duration::ZERO });
+        let Some(_permit) = (!short_wait.max(long_wait).is_zero()).then(|| self.reserve_waiting_call().ok()).flatten()
+        else {
             return self.find_formatted_receipt(hash).await;
         };
-        let caller = Caller::get_current();
         caller.release_call_permit();
-        self.wait_for_receipt(hash, caller.received_at + max_wait).await
+        match self.wait_for_receipt(hash, caller.received_at + short_wait).await {
+            Ok(None) if long_wait > short_wait && self.get_view()?.is_submitted(hash) => {
+                self.wait_for_receipt(hash, caller.received_at + long_wait).await
+            }
+            result => result,
+        }
     }
 
     /// Returns the receipt with `hash`, if it is finalized by `deadline`. Only the last search's error is returned.
