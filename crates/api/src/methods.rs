@@ -7,8 +7,8 @@ use jsonrpsee::proc_macros::rpc;
 
 use crate::{
     AssetSupply, BalanceProof, BalancesProof, BlockOutcomes, ChainProof, ChannelCounters, ChannelProof, DeliveryProof,
-    Encoded, MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeProof, PageRequest, RegistryProof,
-    SubmittedDelivery, TransactionProof, TransactionStatus,
+    Encoded, MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeOptions, OutcomeProof, PageRequest,
+    PaymentOutcome, RegistryProof, SubmittedDelivery, TransactionProof, TransactionStatus,
 };
 
 #[rpc(client, server, namespace = "interlane")]
@@ -41,6 +41,10 @@ pub trait InterlaneApi {
     /// one gets [`crate::ErrorCode::TransactionDropped`].
     #[method(name = "getMessagesByTransaction")]
     async fn get_messages_by_transaction(&self, hash: Hash) -> RpcResult<Option<Vec<MessageStatus>>>;
+
+    /// Waits until a transaction is finalized and each of its messages has executed or is paid back, or for a timeout.
+    #[method(name = "waitForOutcome")]
+    async fn wait_for_outcome(&self, hash: Hash, options: Option<OutcomeOptions>) -> RpcResult<PaymentOutcome>;
 
     /// Returns the finalized messages that `wallet` sent from this chain or was sent on it.
     #[method(name = "getMessagesByWallet")]

@@ -29,6 +29,7 @@ const MAX_DELIVERIES_BYTES: usize = 16 * 1024 * 1024;
 const MAX_DELIVERY_JOBS: usize = 32;
 
 pub(crate) fn register_handlers(node: &Arc<Node>) {
+    crate::remote_outcomes::register_handler(node);
     let server = node.clone();
     node.context
         .network

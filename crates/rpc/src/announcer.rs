@@ -1,6 +1,6 @@
-//! One task for each chain reads every finalized block once, and wakes those who wait for a hash in it.
+//! One task for each chain reads every finalized block once, indexes it, and wakes those who wait for a hash in it.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use interlane_history::{ChainHistory, iter_steps};
 use interlane_primitives::MessageId;
@@ -50,7 +50,8 @@ impl Chain {
         }
         for number in first_number.max(earliest_number)..=last_number {
             // Whoever registers after this check finds these blocks by its own search.
-            if self.receipt_waiters().is_empty() && self.message_waiters().is_empty() {
+            let is_indexed = self.indexes().recent.read().get_next_number().is_some();
+            if !is_indexed && self.receipt_waiters().is_empty() && self.message_waiters().is_empty() {
                 break;
             }
             let block = match (history.get_unsynced_block(number), history.clone()) {
@@ -58,6 +59,7 @@ impl Chain {
                 (None, history) => self.run_job(JobClass::OutcomeStream, move || history.get_block(number)).await?,
             };
             let Some(block) = block else { break };
+            self.indexes().recent.write().add_block(&block, Instant::now());
             self.wake_receipt_waiters(&block);
             iter_steps(&block).for_each(|step| self.message_waiters().wake(step.id, || number));
         }

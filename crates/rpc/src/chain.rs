@@ -1,22 +1,25 @@
 //! The server's access to the rollup node, and the limits that keep one chain's queries from starving the others.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use alloy_rpc_types_eth::Header;
 use interlane_api::{BaseProgress, ErrorCode};
 use interlane_primitives::{Address, ChainId, Hash, MessageId, Registry};
 use interlane_rollup::{ChainHandle, RollupHandle};
 use interlane_runtime::Runtime;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Config;
 use crate::caller::Caller;
 use crate::error::{Result, RpcError};
 use crate::eth::{BlockCache, Filters, ReceiptLocation};
+use crate::interlane::RemoteChannel;
+use crate::lookup::SearchCache;
 use crate::query_pool::run_with_low_priority;
-use crate::quota::{Permit, Quota, Resource};
+use crate::quota::{Permit, Quota, Resource, Usage};
 use crate::view::{HistoryReader, Indexes, View};
 use crate::waiters::Waiters;
 
@@ -52,7 +55,11 @@ pub(crate) struct Node {
     pub runtime: Runtime,
     pub rollup: RollupHandle,
     pub config: Config,
-    indexes: Mutex<BTreeMap<ChainId, Arc<Indexes>>>,
+    pub searches: SearchCache,
+    /// Each is created at its first use.
+    chains: RwLock<BTreeMap<ChainId, Chain>>,
+    /// Other nodes count as one client.
+    peer_usage: Arc<Usage>,
     threads: ThreadPermits,
     waiting_calls: Arc<Quota>,
 }
@@ -65,7 +72,9 @@ impl Node {
             threads: ThreadPermits::new(config.query_threads.get()),
             waiting_calls: Quota::new(Resource::WaitingCalls, config.max_waiting_calls),
             config,
-            indexes: Mutex::default(),
+            searches: SearchCache::default(),
+            chains: RwLock::default(),
+            peer_usage: Arc::default(),
         }
     }
 
@@ -101,16 +110,25 @@ impl Node {
         }
     }
 
-    /// Returns the newest finalized view of `chain_id`, unless the node is not ready to answer for it.
-    pub fn get_view(self: &Arc<Self>, chain_id: ChainId) -> Result<View> {
-        let handle = self.get_chain_handle(chain_id)?;
-        Ok(View {
-            node: self.clone(),
-            state: handle.get_finalized_state()?,
-            history: HistoryReader::new(handle.get_history()?.clone()),
-            indexes: self.indexes.lock().entry(chain_id).or_default().clone(),
-            handle,
-        })
+    /// Returns the endpoint of `chain_id`, if the node hosts that chain.
+    pub fn find_chain(self: &Arc<Self>, chain_id: ChainId) -> Option<Chain> {
+        self.rollup.get_chain(chain_id)?;
+        let known = self.chains.read().get(&chain_id).cloned();
+        let create_chain = || {
+            let chain = Chain::new(self.clone(), chain_id);
+            self.runtime.spawn(chain.clone().run_announcer());
+            chain
+        };
+        Some(known.unwrap_or_else(|| self.chains.write().entry(chain_id).or_insert_with(create_chain).clone()))
+    }
+
+    pub fn list_chains(&self) -> Vec<Chain> {
+        self.chains.read().values().cloned().collect()
+    }
+
+    /// Returns the result of [`Chain::get_view`], if the node hosts `chain_id`.
+    pub fn find_view(self: &Arc<Self>, chain_id: ChainId) -> Option<Result<View>> {
+        Some(self.find_chain(chain_id)?.get_view())
     }
 }
 
@@ -123,6 +141,9 @@ struct ChainData {
     outcome_streams: Arc<Quota>,
     filters: Filters,
     block_cache: BlockCache,
+    indexes: Arc<Indexes>,
+    /// The channels to destinations that this node does not host, while calls wait for them.
+    remote_channels: Mutex<BTreeMap<ChainId, Weak<RemoteChannel>>>,
     /// The newest items of `newHeads`, by block number.
     recent_headers: Mutex<BTreeMap<u64, Header>>,
     receipt_waiters: Waiters<Hash, ReceiptLocation>,
@@ -137,7 +158,7 @@ struct ChainData {
 pub(crate) struct Chain(Arc<ChainData>);
 
 impl Chain {
-    pub fn new(node: Arc<Node>, id: ChainId) -> Self {
+    fn new(node: Arc<Node>, id: ChainId) -> Self {
         let config = &node.config;
         Self(Arc::new(ChainData {
             id,
@@ -147,6 +168,8 @@ impl Chain {
             outcome_streams: Quota::new(Resource::OutcomeStreams, config.max_outcome_streams_per_chain as usize),
             filters: Filters::new(config.max_filters_per_chain),
             block_cache: BlockCache::default(),
+            indexes: Arc::default(),
+            remote_channels: Mutex::default(),
             recent_headers: Mutex::default(),
             receipt_waiters: Waiters::default(),
             message_waiters: Waiters::default(),
@@ -195,8 +218,33 @@ impl Chain {
         self.node().get_chain_handle(self.id())
     }
 
+    pub fn indexes(&self) -> &Indexes {
+        &self.0.indexes
+    }
+
+    pub fn remote_channels(&self) -> &Mutex<BTreeMap<ChainId, Weak<RemoteChannel>>> {
+        &self.0.remote_channels
+    }
+
+    /// Returns the newest finalized view, unless the node is not ready to answer for the chain.
     pub fn get_view(&self) -> Result<View> {
-        self.node().get_view(self.id())
+        let handle = self.get_handle()?;
+        Ok(View {
+            node: self.node().clone(),
+            state: handle.get_finalized_state()?,
+            history: HistoryReader::new(handle.get_history()?.clone()),
+            indexes: self.0.indexes.clone(),
+            handle,
+            allows_blocking: true,
+            speculative_blocks: Default::default(),
+        })
+    }
+
+    /// Drops idle filters and old index entries, which can take milliseconds.
+    pub fn remove_expired_entries(&self) {
+        self.0.filters.remove_expired();
+        let expired = self.0.indexes.recent.write().take_expired(Instant::now());
+        drop(expired);
     }
 
     pub fn reserve_subscription(&self) -> Result<Permit> {
@@ -208,7 +256,10 @@ impl Chain {
     }
 
     pub fn reserve_query(&self) -> Result<Permit> {
-        Caller::get_current().acquire_permit(&self.0.queued_queries)
+        match Caller::find_current() {
+            Some(caller) => caller.acquire_permit(&self.0.queued_queries),
+            None => self.0.queued_queries.acquire_permit(&self.node().peer_usage),
+        }
     }
 
     pub fn reserve_waiting_call(&self) -> Result<Permit> {
@@ -220,6 +271,18 @@ impl Chain {
         let _permit = self.reserve_query()?;
         let chain = self.clone();
         self.run_job(JobClass::Query, move || job(&chain.get_view()?)).await
+    }
+
+    /// Runs the short `job` at once, which costs less than a thread switch, and again as a query if it needs the disk.
+    pub async fn query_in_memory<T: Send + 'static>(
+        &self,
+        job: impl Fn(&View) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let result = job(&View { allows_blocking: false, ..self.get_view()? });
+        match result {
+            Err(error) if error.requires_blocking() => self.query(job).await,
+            result => result,
+        }
     }
 
     /// Runs `job` once a thread of `class` is free. The caller bounds the number of waiting jobs.

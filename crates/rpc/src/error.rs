@@ -11,6 +11,8 @@ use jsonrpsee::types::ErrorObjectOwned;
 
 pub(crate) type Result<T> = std::result::Result<T, RpcError>;
 
+const BLOCKING_CODE: i32 = i32::MIN;
+
 /// A JSON-RPC error, with conversions from the errors of other crates.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{}", .0.message())]
@@ -25,6 +27,15 @@ impl RpcError {
     pub fn describe_unconfirmed(hash: Hash, cause: impl std::fmt::Display) -> Self {
         let message = format!("transaction {hash} {cause}; ask for its receipt, and do not sign it again");
         Self::new(ErrorCode::TransactionUnconfirmed, message).with_data(&hash)
+    }
+
+    /// Returns the error by which a query asks for a thread that may block. No client sees it.
+    pub fn describe_blocking() -> Self {
+        Self(ErrorObjectOwned::borrowed(BLOCKING_CODE, "the query needs the disk", None))
+    }
+
+    pub fn requires_blocking(&self) -> bool {
+        self.0.code() == BLOCKING_CODE
     }
 
     pub fn append_message(&self, suffix: impl std::fmt::Display) -> Self {

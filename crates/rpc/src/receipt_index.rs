@@ -1,6 +1,6 @@
-//! Locates the receipts of recent blocks, which are the ones that clients poll for.
+//! Locates the receipts and the queued messages of speculative blocks.
 //!
-//! Without it, each poll scans the speculative blocks or searches the history. See `journal/rpc-server.md`.
+//! Without it, each poll scans those blocks. See `journal/rpc-server.md`.
 
 use std::sync::Arc;
 
@@ -8,11 +8,11 @@ use foldhash::{HashMap, HashSet};
 use interlane_execution::ChainBlock;
 use interlane_primitives::Hash;
 
-/// Finalized blocks whose entries survive an eviction.
-const RETAINED_BLOCKS: u64 = 16;
+/// Finalized blocks whose entries survive an eviction, for queries that have an older list of speculative blocks.
+const RETAINED_BLOCKS: u64 = 4;
 const MIN_EVICTION_LENGTH: usize = 1024;
 
-/// The block number and index of each receipt that a query has seen in a speculative block. A reorg can have replaced
+/// The block number and index of each receipt, by its hash and its messages' ids, that a query has seen in a speculative block. A reorg can have replaced
 /// that block, so callers check the location.
 #[derive(Default)]
 pub(crate) struct ReceiptIndex {
@@ -29,8 +29,10 @@ impl ReceiptIndex {
             return;
         }
         for block in blocks.iter().filter(|block| !self.block_hashes.contains(&block.hash)) {
-            let receipts = block.receipts.iter().enumerate();
-            self.locations.extend(receipts.map(|(index, receipt)| (receipt.hash, (block.header.number, index))));
+            for (index, receipt) in block.receipts.iter().enumerate() {
+                let hashes = receipt.sent_messages.iter().map(|sent| sent.id).chain([receipt.hash]);
+                self.locations.extend(hashes.map(|hash| (hash, (block.header.number, index))));
+            }
         }
         self.block_hashes = blocks.iter().map(|block| block.hash).collect();
         if self.locations.len() > self.eviction_length {

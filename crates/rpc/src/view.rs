@@ -1,5 +1,6 @@
 //! One finalized state of a chain, with the history up to it.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use interlane_api::ErrorCode;
@@ -7,13 +8,14 @@ use interlane_execution::{ChainBlock, ChainState, Origin, Transaction};
 use interlane_history::{ChainHistory, HistoryError};
 use interlane_primitives::{ChainId, Hash};
 use interlane_rollup::ChainHandle;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::Config;
 use crate::chain::Node;
 use crate::error::{Result, RpcError};
 use crate::interlane::OutboxIndex;
 use crate::receipt_index::ReceiptIndex;
+use crate::recent_index::{ReceiptSummary, RecentIndex};
 
 /// A chain's history, for the duration of one query.
 pub(crate) struct HistoryReader {
@@ -53,15 +55,12 @@ impl std::ops::Deref for HistoryReader {
 #[derive(Default)]
 pub(crate) struct Indexes {
     receipts: Mutex<ReceiptIndex>,
+    pub recent: RwLock<RecentIndex>,
     pub outbox: Mutex<OutboxIndex>,
 }
 
 /// A block, and the index of a receipt in it.
 type LocatedReceipt = (Arc<ChainBlock>, usize);
-
-fn check_location(block: Arc<ChainBlock>, index: usize, hash: Hash) -> Option<LocatedReceipt> {
-    (block.receipts.get(index)?.hash == hash).then_some((block, index))
-}
 
 fn scan_block(block: Arc<ChainBlock>, hash: Hash) -> Option<LocatedReceipt> {
     let index = block.receipts.iter().position(|receipt| receipt.hash == hash)?;
@@ -76,6 +75,10 @@ pub(crate) struct View {
     pub state: ChainState,
     pub history: HistoryReader,
     pub indexes: Arc<Indexes>,
+    /// Whether the query runs on a thread that may wait for the disk.
+    pub allows_blocking: bool,
+    /// Read at the first use.
+    pub speculative_blocks: OnceCell<Vec<Arc<ChainBlock>>>,
 }
 
 impl View {
@@ -91,14 +94,19 @@ impl View {
         &self.node.config
     }
 
+    /// Precedes each read of the disk in a query that [`crate::chain::Chain::query_in_memory`] may run.
+    pub fn check_blocking(&self) -> Result<()> {
+        if self.allows_blocking { Ok(()) } else { Err(RpcError::describe_blocking()) }
+    }
+
     /// Returns `result`, that of a lookup of `hash`, unless it is `None` and a block that this node lacks may hold `hash`.
     pub fn confirm_lookup<T>(&self, hash: Hash, result: Option<T>) -> Result<Option<T>> {
         let earliest = self.history.get_earliest_number();
-        // The history is read last, so that a transaction that is finalized meanwhile is found in one of the two.
         if result.is_some()
             || earliest == 1
             || self.find_pending_transaction(hash).is_some()
-            || self.history.find_blocks_by_hash(hash, u64::MAX)?.iter().any(|block| block.header.number >= earliest)
+            || self.find_pending_receipt(hash).is_some()
+            || self.find_all(hash)?.message.is_some()
         {
             return Ok(result);
         }
@@ -123,37 +131,47 @@ impl View {
         }
     }
 
-    /// Returns the block and index of the finalized receipt with `hash`.
-    pub fn find_receipt(&self, hash: Hash) -> Result<Option<LocatedReceipt>> {
+    /// Returns the summary of the finalized receipt with `hash`.
+    pub fn find_summary(&self, hash: Hash) -> Result<Option<ReceiptSummary>> {
+        let recent = self.find_recent(hash);
         // Clients poll for pending transactions, whose unused nonce saves the search.
-        if self.has_unused_nonce(hash) {
+        if !recent.0.is_complete() && self.has_unused_nonce(hash) {
             return Ok(None);
         }
-        let location = self.indexes.receipts.lock().get_location(hash);
-        if let Some((number, index)) = location.filter(|&(number, _)| number <= self.number())
-            && let Ok(Some(block)) = self.history.get_block(number)
-            && let Some(receipt) = check_location(block, index, hash)
-        {
-            return Ok(Some(receipt));
-        }
-        let blocks = self.history.find_blocks_by_hash(hash, self.number())?;
-        Ok(blocks.into_iter().find_map(|block| scan_block(block, hash)))
+        Ok(self.complete_findings(hash, recent)?.receipt.filter(|summary| summary.block_number <= self.number()))
+    }
+
+    /// Returns the block and index of the finalized receipt with `hash`.
+    pub fn find_receipt(&self, hash: Hash) -> Result<Option<LocatedReceipt>> {
+        let Some(ReceiptSummary { block_number, index, .. }) = self.find_summary(hash)? else { return Ok(None) };
+        let block = match self.history.get_unsynced_block(block_number) {
+            Some((_, block)) => Some(block),
+            None => self.check_blocking().and_then(|()| Ok(self.history.get_block(block_number)?))?,
+        };
+        Ok(block.map(|block| (block, index as usize)))
     }
 
     /// Returns the block and index of the receipt with `hash`, if it is after this view's block.
     pub fn find_pending_receipt(&self, hash: Hash) -> Option<LocatedReceipt> {
         // A block enters the history before it leaves the speculative ones, so this order misses none.
-        self.find_speculative_receipt(hash).or_else(|| {
+        let speculative =
+            self.find_speculative_receipt(hash).filter(|(block, index)| block.receipts[*index].hash == hash);
+        speculative.or_else(|| {
             let mut numbers = self.number() + 1..=self.history.get_latest_number();
             numbers.find_map(|number| scan_block(self.history.get_block(number).ok()??, hash))
         })
     }
 
-    fn find_speculative_receipt(&self, hash: Hash) -> Option<LocatedReceipt> {
-        let (blocks, mut receipts) = (self.handle.list_pending_blocks(), self.indexes.receipts.lock());
-        receipts.update_blocks(&blocks);
-        let (number, index) = receipts.get_location(hash)?;
-        check_location(blocks.into_iter().find(|block| block.header.number == number)?, index, hash)
+    /// Returns a speculative receipt that may have `hash`, or may have sent the message with that id.
+    pub fn find_speculative_receipt(&self, hash: Hash) -> Option<LocatedReceipt> {
+        let blocks = self.speculative_blocks.get_or_init(|| {
+            let blocks = self.handle.list_pending_blocks();
+            self.indexes.receipts.lock().update_blocks(&blocks);
+            blocks
+        });
+        let (number, index) = self.indexes.receipts.lock().get_location(hash)?;
+        let block = blocks.iter().find(|block| block.header.number == number && index < block.receipts.len())?;
+        Some((block.clone(), index))
     }
 
     /// Returns the transaction with `hash` from the node's pool or from a speculative block.

@@ -15,6 +15,8 @@ crate::define_methods! {
     401: GetChannels => ChannelProofs,
     402: GetDeliveries => Vec<Result<Arc<Delivery>, Refusal>>,
     403: SubscribeSnapshot => Bytes,
+    420: GetOutcomes => ChannelOutcomes,
+    421: GetOutcomeProof => Bytes,
 }
 
 /// Ranges in one [`GetDeliveries`].
@@ -62,6 +64,32 @@ pub struct ChannelProofs {
     pub header: BlockRef,
     pub chain: Inclusion<ChainRecord>,
     pub channels: Vec<Inclusion<ChannelRecord>>,
+}
+
+/// Call: what `destination` has done with the messages of `source`, as of the finalized `header` or a later one.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetOutcomes {
+    pub header: BlockRef,
+    pub source: ChainId,
+    pub destination: ChainId,
+    pub first_return: u64,
+}
+
+/// The answer to [`GetOutcomes`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ChannelOutcomes {
+    /// The destination has no return from `first_return` on.
+    NoReturns(Box<ChannelProofs>),
+    /// The longest delivery of the returns from `first_return` on.
+    Returns(Arc<Delivery>),
+}
+
+/// Call: the encoded result of `interlane_getOutcomeProof`, from a node that serves JSON-RPC.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetOutcomeProof {
+    pub destination: ChainId,
+    pub source: ChainId,
+    pub nonce: u64,
 }
 
 /// Call: for each range, the longest delivery from its start that the protocol's limits allow.

@@ -33,9 +33,9 @@ impl View {
     pub(super) fn find_block(&self, id: BlockId) -> Result<Option<Arc<ChainBlock>>> {
         match id {
             BlockId::Hash(hash) => {
-                let candidates = self.history.find_blocks_by_hash(hash.block_hash, self.number())?;
+                let candidates = self.history.find_blocks_by_hash(hash.block_hash, u64::MAX)?;
                 let block = candidates.into_iter().find(|block| block.hash == hash.block_hash);
-                self.confirm_lookup(hash.block_hash, block)
+                Ok(self.confirm_lookup(hash.block_hash, block)?.filter(|block| block.header.number <= self.number()))
             }
             BlockId::Number(BlockNumberOrTag::Pending) => match self.handle.list_pending_blocks().pop() {
                 None => self.find_block(BlockId::latest()),

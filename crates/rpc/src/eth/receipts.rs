@@ -70,14 +70,11 @@ impl Chain {
     }
 
     async fn find_formatted_receipt(&self, hash: Hash) -> Result<Option<TransactionReceipt>> {
-        if self.get_view()?.has_unused_nonce(hash) {
-            return Ok(None);
-        }
         let find_receipt = move |view: &View| {
             let receipt = view.confirm_lookup(hash, view.find_receipt(hash)?)?;
             Ok(receipt
                 .and_then(|(block, index)| Some(format_receipt(&block, iter_receipt_positions(&block).nth(index)?))))
         };
-        self.query(find_receipt).await
+        self.query_in_memory(find_receipt).await
     }
 }

@@ -40,7 +40,7 @@ fn review_used_nonce(view: &View, hash: Hash, refusal: &RpcError) -> Result<Hash
     if view.find_pending_receipt(hash).is_some() {
         return Ok(hash);
     }
-    match (view.find_receipt(hash), view.history.get_earliest_number()) {
+    match (view.find_summary(hash), view.history.get_earliest_number()) {
         (Ok(Some(_)), _) => Ok(hash),
         (Ok(None), 1) => Err(refusal.clone()),
         (Ok(None), earliest) => Err(refusal.append_message(format_args!(

@@ -2,7 +2,9 @@
 
 mod outbox_index;
 mod outcomes;
+mod payment;
 mod proofs;
+mod remote;
 mod status;
 mod transactions;
 
@@ -10,8 +12,8 @@ use alloy_primitives::Bytes;
 use alloy_sol_types::SolCall;
 use interlane_api::{
     AssetSupply, BalanceProof, BalancesProof, ChainProof, ChannelCounters, ChannelProof, DeliveryProof, Encoded,
-    InterlaneApiServer, MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeProof, PageRequest,
-    RegistryProof, SubmittedDelivery, TransactionProof, TransactionStatus,
+    InterlaneApiServer, MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeOptions, OutcomeProof,
+    PageRequest, PaymentOutcome, RegistryProof, SubmittedDelivery, TransactionProof, TransactionStatus,
 };
 use interlane_execution::Transaction;
 use interlane_execution::abi::IGateway;
@@ -21,6 +23,8 @@ use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
 use jsonrpsee::{Extensions, PendingSubscriptionSink};
 
 pub(crate) use self::outbox_index::OutboxIndex;
+pub(crate) use self::remote::{RemoteChannel, serve_outcome_proofs};
+pub(crate) use self::status::{describe_finalized_step, describe_message};
 use crate::caller::Caller;
 use crate::chain::{Chain, JobClass};
 use crate::error::{Result, RpcError};
@@ -77,7 +81,7 @@ impl InterlaneApiServer for Chain {
     }
 
     async fn get_message_status(&self, id: MessageId) -> RpcResult<Option<MessageStatus>> {
-        Ok(self.query(move |view| view.get_message_status(id)).await?)
+        Ok(self.query_in_memory(move |view| view.get_message_status(id)).await?)
     }
 
     async fn get_message_by_nonce(&self, destination: ChainId, nonce: u64) -> RpcResult<Option<MessageStatus>> {
@@ -85,11 +89,15 @@ impl InterlaneApiServer for Chain {
     }
 
     async fn get_transaction_status(&self, hash: Hash) -> RpcResult<Option<TransactionStatus>> {
-        Ok(self.query(move |view| view.get_transaction_status(hash)).await?)
+        Ok(self.query_in_memory(move |view| view.get_transaction_status(hash)).await?)
     }
 
     async fn get_messages_by_transaction(&self, hash: Hash) -> RpcResult<Option<Vec<MessageStatus>>> {
-        Ok(self.query(move |view| view.get_messages_by_transaction(hash)).await?)
+        Ok(self.query_in_memory(move |view| view.get_messages_by_transaction(hash)).await?)
+    }
+
+    async fn wait_for_outcome(&self, hash: Hash, options: Option<OutcomeOptions>) -> RpcResult<PaymentOutcome> {
+        Ok(self.wait_for_payment(hash, options.unwrap_or_default()).await?)
     }
 
     async fn get_messages_by_wallet(&self, wallet: Address, page: Option<PageRequest>) -> RpcResult<MessagePage> {
@@ -181,7 +189,7 @@ impl InterlaneApiServer for Chain {
         id: MessageId,
     ) -> SubscriptionResult {
         let (caller, mut known) = (Caller::from_extensions(extensions), None);
-        let find_status = self.query(move |view| Ok((view.number(), view.find_status(id)?)));
+        let find_status = self.query_in_memory(move |view| Ok((view.number(), view.find_status(id)?)));
         let start = caller.clone().run_call(find_status).await.and_then(|(number, status)| {
             let mut initial_step = StepBuilder::default();
             known = status;

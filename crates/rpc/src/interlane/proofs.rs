@@ -56,7 +56,8 @@ impl Chain {
         build: impl FnOnce(Prover) -> Result<T> + Send + 'static,
     ) -> RpcResult<T> {
         let _permit = self.reserve_query()?;
-        let ((state, proof), view) = (self.get_proved_state(age).await?, self.get_view()?);
+        let (state, proof) = self.get_proved_state(age).await?;
+        let view = self.get_view()?;
         Ok(self.run_job(JobClass::Query, move || build(Prover { view: &view, state, proof })).await?)
     }
 

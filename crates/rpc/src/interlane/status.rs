@@ -16,7 +16,13 @@ use crate::view::View;
 const DEFAULT_PAGE_SIZE: usize = 25;
 const MAX_PAGE_SIZE: usize = 100;
 
-fn create_status(id: MessageId, source: ChainId, destination: ChainId, nonce: u64, status: Status) -> MessageStatus {
+pub(super) fn create_status(
+    id: MessageId,
+    source: ChainId,
+    destination: ChainId,
+    nonce: u64,
+    status: Status,
+) -> MessageStatus {
     let waiting_for = match status {
         Status::Pending => Some(format!("the base layer to finalize its block on chain {source}")),
         Status::Sent => Some(format!("a relayer to deliver it to chain {destination}, and finality there")),
@@ -73,13 +79,16 @@ fn describe_step(header: &BlockHeader, step: Step, status: Status) -> MessageSta
     }
 }
 
-/// Returns what the finalized `block` says about the message with `id`.
-pub(super) fn describe_message(block: &ChainBlock, id: MessageId) -> Option<MessageStatus> {
-    let step = iter_steps(block).find(|step| step.id == id)?;
-    Some(describe_step(&block.header, step, get_status_after(step.kind)))
+pub(crate) fn describe_finalized_step(header: &BlockHeader, step: Step) -> MessageStatus {
+    describe_step(header, step, get_status_after(step.kind))
 }
 
-fn find_channel(state: &ChainState, peer: ChainId) -> ChannelRecord {
+/// Returns what the finalized `block` says about the message with `id`.
+pub(crate) fn describe_message(block: &ChainBlock, id: MessageId) -> Option<MessageStatus> {
+    Some(describe_finalized_step(&block.header, iter_steps(block).find(|step| step.id == id)?))
+}
+
+pub(super) fn find_channel(state: &ChainState, peer: ChainId) -> ChannelRecord {
     state.channels().iter_records().map(|(_, &record)| record).find(|record| record.peer == peer).unwrap_or_default()
 }
 
@@ -100,8 +109,7 @@ impl View {
 
     /// Returns the message's finalized steps on this chain alone.
     pub(super) fn find_local_status(&self, id: MessageId) -> Result<Option<MessageStatus>> {
-        let blocks = self.history.find_blocks_by_hash(id, self.number())?;
-        Ok(blocks.iter().filter_map(|block| describe_message(block, id)).reduce(MessageStatus::merge))
+        Ok(self.find_all(id)?.message.map(Arc::unwrap_or_clone))
     }
 
     /// Adds the steps on the channel's other chain, if this node hosts it.
@@ -111,13 +119,15 @@ impl View {
         let is_source = status.source == self.chain_id();
         let peer_id = if is_source { status.destination } else { status.source };
         let is_open = |status: &MessageStatus| status.status != Status::Pending && !status.status.is_terminal();
-        let peer = match self.node.get_view(peer_id) {
-            Err(error) if is_open(&status) && self.node.get_chain_handle(peer_id).is_ok() => {
-                return Err(error.with_data(&status));
-            }
-            result => result.ok(),
+        let peer = match self.node.find_view(peer_id) {
+            None => None,
+            Some(Err(error)) if is_open(&status) => return Err(error.with_data(&status)),
+            Some(result) => result.ok().map(|peer| View { allows_blocking: self.allows_blocking, ..peer }),
         };
-        if let Some(peer) = &peer {
+        // A destination has no step of a message that it has not consumed.
+        let may_have_step =
+            |peer: &&View| !is_source || status.nonce < find_channel(&peer.state, status.source).consumed_messages;
+        if let Some(peer) = peer.as_ref().filter(may_have_step) {
             status = peer.find_local_status(status.id)?.into_iter().fold(status, MessageStatus::merge);
         }
         if !is_open(&status) {
@@ -152,6 +162,7 @@ impl View {
                 return if is_consumed { destination.history.check_retained(0) } else { Ok(()) };
             }
             Some(destination) => {
+                self.check_blocking()?;
                 let queue = QueueId { producer: status.destination, consumer: status.source, kind: QueueKind::Returns };
                 let next = destination.history.read_entries(queue, return_count..return_count + 1, usize::MAX);
                 matches!(next, Ok(QueueEntries::Returns(next)) if next.iter().any(|entry| entry.nonce <= status.nonce))
@@ -166,8 +177,8 @@ impl View {
     fn check_earlier_steps(&self, status: MessageStatus) -> Result<MessageStatus> {
         let lacks_delivery = status.status > Status::Sent && status.delivered.is_none();
         for (chain, is_missing) in [(status.source, status.queued.is_none()), (status.destination, lacks_delivery)] {
-            if is_missing && self.node.get_chain_handle(chain).is_ok() {
-                let result = self.node.get_view(chain).and_then(|view| view.history.check_retained(0));
+            if is_missing && let Some(view) = self.node.find_view(chain) {
+                let result = view.and_then(|view| view.history.check_retained(0));
                 result.map_err(|error| error.with_data(&status))?;
             }
         }
@@ -176,12 +187,12 @@ impl View {
 
     /// Returns the status of a message that this chain queued, even speculatively, or consumed.
     pub(super) fn find_status(&self, id: MessageId) -> Result<Option<MessageStatus>> {
-        let find_pending = |block: &Arc<ChainBlock>| {
-            let step = block.receipts.iter().flat_map(Step::iter_queued).find(|step| step.id == id)?;
+        let find_pending = || {
+            let (block, index) = self.find_speculative_receipt(id)?;
+            let step = Step::iter_queued(&block.receipts[index]).find(|step| step.id == id)?;
             Some(describe_step(&block.header, step, Status::Pending))
         };
-        let status =
-            self.find_local_status(id)?.or_else(|| self.handle.list_pending_blocks().iter().find_map(find_pending));
+        let status = self.find_local_status(id)?.or_else(find_pending);
         let status = match status {
             None if self.history.get_earliest_number() > 1 => self.find_pruned_status(id)?,
             status => status,
@@ -191,6 +202,7 @@ impl View {
 
     /// Returns the status of a message that is in the outbox, although this node lacks the block that queued it.
     fn find_pruned_status(&self, id: MessageId) -> Result<Option<MessageStatus>> {
+        self.check_blocking()?;
         for (destination, nonce) in self.list_outbox_candidates(id)? {
             if let Some(status) = self.find_outbox_status(destination, nonce)?.filter(|status| status.id == id) {
                 return Ok(Some(status));
@@ -218,10 +230,12 @@ impl View {
     }
 
     fn find_statuses_by_transaction(&self, hash: Hash) -> Result<Option<Vec<MessageStatus>>> {
-        if let Some((block, index)) = self.find_receipt(hash)? {
-            let sent_messages = block.receipts[index].sent_messages.iter();
-            return sent_messages
-                .filter_map(|sent| self.find_status(sent.id).transpose())
+        if let Some(summary) = self.find_summary(hash)? {
+            if summary.sent_ids.len() > 1 {
+                self.check_blocking()?;
+            }
+            return (summary.sent_ids.iter())
+                .filter_map(|&id| self.find_status(id).transpose())
                 .map(|status| self.check_earlier_steps(status?))
                 .collect::<Result<_>>()
                 .map(Some);

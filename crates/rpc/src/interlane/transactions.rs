@@ -1,11 +1,11 @@
 //! The status of a signed transaction.
 
 use interlane_api::{DropReason, ErrorCode, TransactionStage, TransactionStatus};
-use interlane_execution::{ChainBlock, Origin};
 use interlane_primitives::{Address, Hash};
 use interlane_rollup::{DropCause, DroppedTransaction};
 
 use crate::error::{Result, RpcError};
+use crate::recent_index::ReceiptSummary;
 use crate::view::View;
 
 fn create_status(hash: Hash, sender: Address, nonce: u64, status: TransactionStage) -> TransactionStatus {
@@ -13,27 +13,27 @@ fn create_status(hash: Hash, sender: Address, nonce: u64, status: TransactionSta
 }
 
 /// Returns `None` for the receipt of a message or return.
-fn describe_receipt(block: &ChainBlock, index: usize, is_finalized: bool) -> Option<TransactionStatus> {
-    let receipt = &block.receipts[index];
-    let Origin::Transaction(transaction) = &receipt.origin else { return None };
-    let stage = match (is_finalized, receipt.is_success) {
+fn describe_receipt(hash: Hash, summary: &ReceiptSummary, is_finalized: bool) -> Option<TransactionStatus> {
+    let (sender, nonce) = summary.sender_and_nonce?;
+    let stage = match (is_finalized, summary.is_success) {
         (false, _) => TransactionStage::Pending,
         (true, true) => TransactionStage::Executed,
         (true, false) => TransactionStage::Reverted,
     };
-    let status = create_status(receipt.hash, transaction.sender, transaction.nonce, stage);
-    Some(TransactionStatus { block_number: is_finalized.then_some(block.header.number), ..status })
+    let status = create_status(hash, sender, nonce, stage);
+    Some(TransactionStatus { block_number: is_finalized.then_some(summary.block_number), ..status })
 }
 
 impl View {
     /// Answers `interlane_getTransactionStatus`.
     pub fn get_transaction_status(&self, hash: Hash) -> Result<Option<TransactionStatus>> {
+        if let Some(summary) = self.find_summary(hash)? {
+            return Ok(describe_receipt(hash, &summary, true));
+        }
         // Read first, so that a transaction that leaves the pool meanwhile is found in a block or among the dropped.
         let pooled = self.handle.get_pool_transaction(&hash);
-        if let Some((block, index)) = self.find_receipt(hash)? {
-            return Ok(describe_receipt(&block, index, true));
-        } else if let Some((block, index)) = self.find_pending_receipt(hash) {
-            return Ok(describe_receipt(&block, index, false));
+        if let Some((block, index)) = self.find_pending_receipt(hash) {
+            return Ok(describe_receipt(hash, &ReceiptSummary::new(&block, index), false));
         }
         let Some(pooled) = pooled else { return self.confirm_lookup(hash, self.find_dropped_status(hash)) };
         let (sender, nonce) = (pooled.sender, pooled.nonce);

@@ -20,7 +20,7 @@ use crate::error::Result;
 use crate::view::View;
 
 /// Consecutive status queries that share one job on a query thread.
-const MAX_GROUPED_QUERIES: usize = 64;
+const MAX_GROUPED_QUERIES: usize = 256;
 /// A job ends early once its responses have this size.
 const MAX_GROUP_BYTES: usize = 1 << 20;
 

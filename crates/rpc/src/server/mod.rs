@@ -41,7 +41,7 @@ use self::rate_limit::QueryLimiter;
 use self::router::Router;
 use self::session::Peer;
 use crate::Config;
-use crate::chain::Node;
+use crate::chain::{Chain, Node};
 use crate::error::RpcError;
 use crate::memory::ConnectionMemory;
 use crate::quota::{Quota, Resource};
@@ -79,6 +79,7 @@ pub async fn start(runtime: Runtime, rollup: RollupHandle, config: Config) -> io
         memory_budget: Quota::new(Resource::BufferedBytes, config.max_buffered_bytes),
         router: Router::new(Node::new(runtime.clone(), rollup, config)),
     });
+    crate::interlane::serve_outcome_proofs(&server.router.node);
     runtime.spawn(server.clone().accept_connections(listener));
     runtime.spawn(server.expire_entries());
     Ok(handle)
@@ -168,7 +169,8 @@ impl Server {
     async fn expire_entries(self: Arc<Self>) {
         loop {
             self.router.node.runtime.sleep(EXPIRY_INTERVAL).await;
-            self.router.list_chains().iter().for_each(|chain| chain.filters().remove_expired());
+            let chains = self.router.node.list_chains();
+            self.router.node.runtime.run_blocking(move || chains.iter().for_each(Chain::remove_expired_entries)).await;
             self.limiter.remove_idle_clients();
             self.clients.remove_idle_clients();
         }

@@ -20,16 +20,12 @@ use crate::eth::EthApiServer;
 pub(super) struct Router {
     pub node: Arc<Node>,
     /// Filled by each chain's first request.
-    routes: RwLock<HashMap<ChainId, (Chain, Methods)>>,
+    methods: RwLock<HashMap<ChainId, Methods>>,
 }
 
 impl Router {
     pub fn new(node: Node) -> Self {
-        Self { node: Arc::new(node), routes: RwLock::default() }
-    }
-
-    pub fn list_chains(&self) -> Vec<Chain> {
-        self.routes.read().values().map(|(chain, _)| chain.clone()).collect()
+        Self { node: Arc::new(node), methods: RwLock::default() }
     }
 
     pub async fn route_request(&self, peer: Peer, request: HttpRequest) -> HttpResponse {
@@ -54,21 +50,19 @@ impl Router {
                 registry.chains.iter().find(|chain| chain.name.eq_ignore_ascii_case(path)).map(|chain| chain.id)
             }
         };
-        let Some(chain_id) = chain_id.filter(|&id| self.node.get_chain_handle(id).is_ok()) else {
+        let Some(chain) = chain_id.and_then(|id| self.node.find_chain(id)) else {
             let paths: Vec<_> = self.node.list_chain_ids().iter().map(|id| format!("/{id}")).collect();
             let message = format!("this node has no chain at the URL's path; its chains are at [{}]", paths.join(", "));
             return Err(RpcError::new(ErrorCode::NotReady, message));
         };
-        if let Some(route) = self.routes.read().get(&chain_id) {
-            return Ok(route.clone());
-        }
-        let create_route = || {
-            let chain = Chain::new(self.node.clone(), chain_id);
-            self.node.runtime.spawn(chain.clone().run_announcer());
+        let create_methods = || {
             let mut module = EthApiServer::into_rpc(chain.clone());
             module.merge(InterlaneApiServer::into_rpc(chain.clone())).expect("the namespaces share no method name");
-            (chain, module.into())
+            module.into()
         };
-        Ok(self.routes.write().entry(chain_id).or_insert_with(create_route).clone())
+        let known = self.methods.read().get(&chain.id()).cloned();
+        let methods =
+            known.unwrap_or_else(|| self.methods.write().entry(chain.id()).or_insert_with(create_methods).clone());
+        Ok((chain, methods))
     }
 }

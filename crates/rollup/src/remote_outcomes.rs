@@ -1,0 +1,126 @@
+//! The proved outcomes of a channel's messages, for a node that hosts its source but not its destination.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_channel::ProvenDelivery;
+use interlane_follower::verify_channel_proofs;
+use interlane_primitives::{
+    BlockRef, ChainId, Hash, Height, NetworkId, NodeId, QueueEntries, QueueId, QueueKind, ReturnReason,
+};
+use interlane_wire::Refusal;
+use interlane_wire::rollup::{ChannelOutcomes, ChannelProofs, GetOutcomes, QueueRange};
+use tokio::sync::Semaphore;
+
+use crate::RollupHandle;
+use crate::node::Node;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Anyone can request returns, and their jobs share the blocking threads with checkpoints and replays.
+const MAX_RETURN_JOBS: usize = 8;
+
+/// What a destination has finalized. A message below `decided_count` has executed, unless it is in `returns` or has an
+/// earlier return than those that were requested.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RemoteOutcomes {
+    pub decided_count: u64,
+    /// By increasing nonce.
+    pub returns: Vec<(u64, ReturnReason)>,
+}
+
+impl RollupHandle {
+    /// Returns the operators and verifiers of `chain` in random order.
+    pub fn shuffle_chain_nodes(&self, chain: ChainId) -> Vec<NodeId> {
+        self.0.context.shuffle_chain_nodes(chain)
+    }
+
+    /// Waits until the base block at `height` is finalized.
+    pub async fn wait_for_finality(&self, height: Height) {
+        let base = &self.0.context.base;
+        loop {
+            let head_height = base.get_head().header.height;
+            if base.get_finalized().header.height >= height {
+                return;
+            }
+            base.wait_for_height(head_height + 1).await;
+        }
+    }
+
+    /// Asks `peer` for the outcomes as of the finalized `header`, and checks them against this node's own headers.
+    pub async fn fetch_outcomes(
+        &self,
+        peer: NodeId,
+        header: BlockRef,
+        source: ChainId,
+        destination: ChainId,
+        first_return: u64,
+    ) -> Option<RemoteOutcomes> {
+        let (node, request) = (&self.0.context, GetOutcomes { header, source, destination, first_return });
+        let answer = node.network.call(peer, &request, CALL_TIMEOUT).await.ok()?;
+        let height = match &answer {
+            ChannelOutcomes::NoReturns(proofs) => proofs.header.height,
+            ChannelOutcomes::Returns(delivery) => delivery.header.height,
+        };
+        // The peer's finalized header can be newer than this node's. An older one is not fetched.
+        node.runtime.timeout(CALL_TIMEOUT, self.wait_for_finality(height)).await.ok()?;
+        let (hash, header) = node.headers.get_header(height)?;
+        verify_outcomes(node.network.network_id(), request, answer, hash, header.chains_root)
+    }
+}
+
+fn verify_outcomes(
+    network_id: NetworkId,
+    GetOutcomes { source, destination, first_return, .. }: GetOutcomes,
+    answer: ChannelOutcomes,
+    header_hash: Hash,
+    chains_root: Hash,
+) -> Option<RemoteOutcomes> {
+    match answer {
+        ChannelOutcomes::NoReturns(proofs) => {
+            let record = proofs.channels.first()?.record;
+            let is_proved = record.peer == source && verify_channel_proofs(&proofs, destination, chains_root);
+            (is_proved && record.returns.leaf_count <= first_return)
+                .then(|| RemoteOutcomes { decided_count: record.consumed_messages, returns: Vec::new() })
+        }
+        ChannelOutcomes::Returns(delivery) => {
+            let queue = QueueId { producer: destination, consumer: source, kind: QueueKind::Returns };
+            let QueueEntries::Returns(entries) = &delivery.entries else { return None };
+            if (delivery.queue(), delivery.start) != (queue, first_return) {
+                return None;
+            }
+            ProvenDelivery::new(network_id, delivery.clone()).ok()?.check_header(header_hash, chains_root).ok()?;
+            let record = delivery.channel.record;
+            let is_whole_queue = delivery.end() == record.returns.leaf_count;
+            let decided_count =
+                if is_whole_queue { record.consumed_messages } else { entries.last()?.nonce.saturating_add(1) };
+            Some(RemoteOutcomes {
+                decided_count,
+                returns: entries.iter().map(|entry| (entry.nonce, entry.reason)).collect(),
+            })
+        }
+    }
+}
+
+pub(crate) fn register_handler(node: &Arc<Node>) {
+    let (server, permits) = (node.clone(), Arc::new(Semaphore::new(MAX_RETURN_JOBS)));
+    node.context.network.serve_calls(move |_, request| prove_outcomes(server.clone(), permits.clone(), request));
+}
+
+async fn prove_outcomes(
+    node: Arc<Node>,
+    permits: Arc<Semaphore>,
+    request: GetOutcomes,
+) -> Result<ChannelOutcomes, Refusal> {
+    let GetOutcomes { header, source, destination, first_return } = request;
+    let outbox = node.require_chain(destination)?.services().proofs.get_committed_outbox(Some(header)).await?;
+    let registry = node.context.get_registry();
+    let channel = registry.find_chain(source).and_then(|(index, _)| outbox.state.channels().prove_record(index));
+    if channel.as_ref().is_none_or(|channel| channel.record.returns.leaf_count <= first_return) {
+        let proofs = ChannelProofs { header: outbox.header, chain: outbox.chain, channels: Vec::from_iter(channel) };
+        return Ok(ChannelOutcomes::NoReturns(Box::new(proofs)));
+    }
+    let queue = QueueId { producer: destination, consumer: source, kind: QueueKind::Returns };
+    let _permit = permits.acquire().await;
+    let build = move || outbox.build_delivery(&registry, QueueRange { queue, start: first_return, end: u64::MAX });
+    node.context.runtime.run_blocking(build).await.map(ChannelOutcomes::Returns)
+}

@@ -1,0 +1,147 @@
+//! The outcomes of messages whose destination this node does not host.
+//!
+//! While calls wait for a channel, one task fetches the destination's proved counter and unconsumed returns after each
+//! finalized base block. Its cost does not depend on the number of calls (`journal/wallet-requests.md`).
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use interlane_api::{ErrorCode, InterlaneApiServer, MessageStatus, OutcomeProof, Status};
+use interlane_primitives::{ChainId, ReturnReason, codec};
+use interlane_rollup::RemoteOutcomes;
+use interlane_wire::Refusal;
+use interlane_wire::rollup::GetOutcomeProof;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use super::status::{create_status, find_channel};
+use crate::chain::{Chain, Node};
+use crate::error::{Result, RpcError};
+use crate::waiters::Waiters;
+
+/// The longest time between two requests. Each goes to the next node, so a failed node costs at most this.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const PROOF_TIMEOUT: Duration = Duration::from_millis(500);
+/// Pause after every node has been asked for a proof. They may finalize the block a moment after this one.
+const PROOF_RETRY_DELAY: Duration = Duration::from_millis(20);
+const PROOF_ROUND_COUNT: usize = 3;
+
+/// What a destination has done with one channel's messages, apart from those whose return the source had consumed.
+pub(super) struct ChannelOutcomes(RemoteOutcomes);
+
+impl ChannelOutcomes {
+    /// Advances `status`, which the source has reported after these outcomes were fetched.
+    pub fn apply_to(&self, status: MessageStatus) -> MessageStatus {
+        let (RemoteOutcomes { decided_count, returns }, nonce) = (&self.0, status.nonce);
+        if status.status != Status::Sent || nonce >= *decided_count {
+            return status;
+        }
+        let outcome = match returns.binary_search_by_key(&nonce, |&(nonce, _)| nonce).map(|index| returns[index].1) {
+            Ok(ReturnReason::Reverted) => Status::Reverted,
+            Ok(ReturnReason::Expired) => Status::Expired,
+            Err(_) => Status::Executed,
+        };
+        create_status(status.id, status.source, status.destination, nonce, outcome).merge(status)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct RemoteChannel {
+    outcomes: Mutex<Option<Arc<ChannelOutcomes>>>,
+    /// By nonce.
+    pub(super) waiters: Waiters<u64, ()>,
+}
+
+impl RemoteChannel {
+    pub(super) fn get_outcomes(&self) -> Option<Arc<ChannelOutcomes>> {
+        self.outcomes.lock().clone()
+    }
+
+    /// Only the channel's task calls this.
+    fn publish_outcomes(&self, outcomes: RemoteOutcomes) {
+        let (known_count, decided_count) =
+            (self.get_outcomes().map(|known| known.0.decided_count), outcomes.decided_count);
+        if known_count < Some(decided_count) {
+            *self.outcomes.lock() = Some(Arc::new(ChannelOutcomes(outcomes)));
+            match known_count {
+                Some(known_count) => (known_count..decided_count).for_each(|nonce| self.waiters.wake(nonce, || ())),
+                None => self.waiters.wake_all(|| ()),
+            }
+        }
+    }
+}
+
+impl Chain {
+    /// Returns the channel to `destination`, which is followed until the result is dropped.
+    pub(super) fn watch_remote_channel(&self, destination: ChainId) -> Arc<RemoteChannel> {
+        let mut channels = self.remote_channels().lock();
+        channels.get(&destination).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let channel = Arc::default();
+            channels.insert(destination, Arc::downgrade(&channel));
+            self.node().runtime.spawn(self.clone().follow_channel(destination, Arc::downgrade(&channel)));
+            channel
+        })
+    }
+
+    async fn follow_channel(self, destination: ChainId, channel: Weak<RemoteChannel>) {
+        let (rollup, mut peers, mut calls) = (&self.node().rollup, Vec::new(), FuturesUnordered::new());
+        while channel.strong_count() > 0 {
+            if peers.is_empty() {
+                peers = rollup.shuffle_chain_nodes(destination);
+            }
+            let header = rollup.get_base_finalized().header.compute_ref();
+            let first_return = self.get_view().map(|view| find_channel(&view.state, destination).consumed_returns);
+            if let (Some(peer), Ok(first_return)) = (peers.pop(), first_return) {
+                calls.push(rollup.fetch_outcomes(peer, header, self.id(), destination, first_return));
+            }
+            let mut next_poll = std::pin::pin!(timeout(POLL_INTERVAL, rollup.wait_for_finality(header.height + 1)));
+            loop {
+                tokio::select! {
+                    _ = &mut next_poll => break,
+                    Some(outcomes) = calls.next() => {
+                        if let Some((channel, outcomes)) = channel.upgrade().zip(outcomes) {
+                            channel.publish_outcomes(outcomes);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the proof of a node of `destination` unchecked, because the client that has asked for it checks it.
+    pub(super) async fn fetch_outcome_proof(&self, destination: ChainId, nonce: u64) -> Result<OutcomeProof> {
+        let (rollup, request) = (&self.node().rollup, GetOutcomeProof { destination, source: self.id(), nonce });
+        for _ in 0..PROOF_ROUND_COUNT {
+            let mut peers = rollup.shuffle_chain_nodes(destination);
+            peers.sort_by_key(|&peer| !rollup.network().is_connected(peer));
+            for peer in peers {
+                if let Ok(Ok(proof)) =
+                    rollup.network().call(peer, &request, PROOF_TIMEOUT).await.map(|bytes| codec::decode(&bytes))
+                {
+                    return Ok(proof);
+                }
+            }
+            sleep(PROOF_RETRY_DELAY).await;
+        }
+        Err(RpcError::new(
+            ErrorCode::NotReady,
+            format!("no node of chain {destination} proved the outcome of nonce {nonce}"),
+        ))
+    }
+}
+
+/// Answers other nodes' [`GetOutcomeProof`], on the server's threads and within its limits.
+pub(crate) fn serve_outcome_proofs(node: &Arc<Node>) {
+    let server = node.clone();
+    node.rollup.network().serve_calls(move |_, GetOutcomeProof { destination, source, nonce }| {
+        let chain = server.find_chain(destination);
+        let proof = server.runtime.spawn(async move { chain?.get_outcome_proof(source, nonce).await.ok()? });
+        async move {
+            let describe_absence =
+                || Refusal::Unavailable(format!("no outcome of nonce {nonce} on chain {destination}"));
+            Ok(codec::encode(&proof.await.ok().flatten().ok_or_else(describe_absence)?.0).into())
+        }
+    });
+}
