@@ -75,7 +75,7 @@ pub(crate) fn assemble_network_with_rules(
     let genesis = Genesis {
         protocol_version: PROTOCOL_VERSION,
         timestamp_ms,
-        parameters: topology.compute_parameters(),
+        parameters: topology.compute_parameters().raise_to_defaults(rules_version),
         validators: list_ids(&placement.validators),
         fault_key: topology.fault_key,
         registry: Registry {

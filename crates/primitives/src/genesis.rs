@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Header, Limits, NetworkId, NodeId, Registry, Usage, hash_value};
+use crate::{Header, Limits, NetworkId, NodeId, Registry, RulesVersion, Usage, hash_value};
 
 /// Input per second for which the default cap on one chain's uncommitted work is sized.
 const CHAIN_INPUT_PER_SECOND: Usage = Usage { bytes: 32 * 1024 * 1024, gas: 10_000_000_000 };
@@ -21,7 +21,7 @@ pub struct Parameters {
     pub finality_depth: u64,
     /// How far a block's timestamp may be ahead of a voting validator's clock.
     pub max_clock_skew_ms: u64,
-    /// How far a slot's anchor may be below the finalized height.
+    /// How far a slot's anchor may be below the finalized height. It is larger for a while after a stall.
     pub max_anchor_lag: u64,
     /// How far a delivery's header may be below its block's anchor.
     pub proof_window: u64,
@@ -38,7 +38,7 @@ pub struct Parameters {
 }
 
 impl Parameters {
-    /// Derives every parameter from the block time and the finality depth.
+    /// Derives every parameter from the block time and the finality depth, as for rules version 1.
     pub fn new(block_time_ms: u64, finality_depth: u64) -> Self {
         let count_blocks = |duration_ms: u64| duration_ms.div_ceil(block_time_ms.max(1));
         let wait_blocks = finality_depth.saturating_add(1);
@@ -62,6 +62,17 @@ impl Parameters {
                 gas: CHAIN_INPUT_PER_SECOND.gas.saturating_mul(buffered_seconds),
             },
         }
+    }
+
+    /// Raises the limits that rules `version` has a higher default for.
+    pub fn raise_to_defaults(self, version: RulesVersion) -> Self {
+        if version < RulesVersion::V2 {
+            return self;
+        }
+        // Ordering goes on until half of this, which covers a stall of 30 s.
+        let wait_blocks = self.finality_depth.saturating_add(1).saturating_mul(2);
+        let block_count = 60_000u64.div_ceil(self.block_time_ms.max(1)).saturating_add(wait_blocks);
+        Self { max_unfinalized_blocks: self.max_unfinalized_blocks.max(block_count), ..self }
     }
 
     /// Returns the parameters in effect at `header`, given those of the genesis.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use interlane_primitives::limits::{MAX_BATCH_USAGE, MAX_FORCED_BYTES, MAX_FORCED_GAS, MAX_SLOT_BYTES};
 use interlane_primitives::{
-    BlockRef, ChainId, ChainIndex, ForcedBatch, Hashable, Height, InputContent, Slot, SlotEntry, SlotHeader, Usage,
-    codec, get_quorum,
+    BlockRef, ChainId, ChainIndex, ForcedBatch, Hashable, Height, InputContent, RulesVersion, Slot, SlotEntry,
+    SlotHeader, Usage, codec, get_quorum,
 };
 
 use crate::builder::Phase;
@@ -85,6 +85,9 @@ impl BlockBuilder<'_> {
             return Err(SettlementError::EntriesMismatch { number: header.number });
         }
         self.check_anchor_and_timestamp(header)?;
+        if !slot.entries.is_empty() && self.rules_version() >= RulesVersion::V2 {
+            check_anchor_height(header.anchor.height, self.parent.get_lowest_input_anchor_height())?;
+        }
         slot.entries.iter().try_for_each(|entry| self.check_entry(entry, header.anchor.height))
     }
 

@@ -8,7 +8,8 @@ use interlane_merkle::IndexTree;
 use interlane_primitives::codec::{self, DecodeError};
 use interlane_primitives::{
     Amount, Block, BlockRef, Body, ChainId, ChainIndex, ChainRecord, Fault, FaultRequest, Genesis, Hash, Hashable,
-    Header, Height, Inclusion, NetworkId, NodeId, Parameters, Registry, SignatureVerifier, Signed,
+    Header, Height, Inclusion, Limits, NetworkId, NodeId, Parameters, Registry, Rules, RulesVersion, SignatureVerifier,
+    Signed,
 };
 
 use crate::activation::compute_rules;
@@ -17,6 +18,8 @@ use crate::state::BlockState;
 use crate::{BlockBuilder, ConfigurationError, SettlementError, Transition, validate_genesis};
 
 const SNAPSHOT_VERSION: u8 = 1;
+/// Blocks that one block may finalize. A finality proof has a header for each.
+const MAX_FINALITY_STEP: u64 = 256;
 
 /// What anchors need of a block.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -138,7 +141,9 @@ impl Settlement {
 
     /// Makes the block with `body`, which produced `state`, the head.
     pub(crate) fn append_block(&mut self, timestamp_ms: u64, body: &Body, mut state: BlockState) {
-        let (height, finalized_height) = (self.head.height + 1, self.compute_next_finalized_height(timestamp_ms));
+        let (height, schedule) = (self.head.height + 1, &state.registry.rules);
+        let finalized_height = self.compute_next_finalized_height(timestamp_ms, schedule.get_current_version());
+        let rules = compute_rules(schedule, &self.genesis_parameters, height, finalized_height);
         let links = Header {
             log_index: self.header.log_index + 1,
             log_parent_hash: self.header.compute_hash(),
@@ -146,7 +151,7 @@ impl Settlement {
             parent_hash: self.head.hash,
             timestamp_ms,
             finalized: self.get_ancestor(finalized_height),
-            rules: compute_rules(&state.registry.rules, &self.genesis_parameters, height, finalized_height),
+            rules: self.widen_anchor_lag(rules, finalized_height),
             ..Header::default()
         };
         self.header = seal_header(links, body, &mut state, self.state());
@@ -160,14 +165,36 @@ impl Settlement {
         retain_newest(&mut self.summaries, summary_count);
     }
 
-    fn compute_next_finalized_height(&self, timestamp_ms: u64) -> Height {
+    fn compute_next_finalized_height(&self, timestamp_ms: u64, version: RulesVersion) -> Height {
         let current = self.header.finalized.height;
         if timestamp_ms < self.finality_stalled_until_ms {
             return current;
         }
-        // Finality catches up in steps after a stall: one jump would invalidate the anchor of every slot in flight.
-        let max_step = (self.parameters.max_anchor_lag / 4).max(2);
+        let max_step = if version >= RulesVersion::V2 {
+            MAX_FINALITY_STEP
+        } else {
+            compute_anchor_step(self.parameters.max_anchor_lag)
+        };
         (self.head.height + 1).saturating_sub(self.parameters.finality_depth).clamp(current, current + max_step)
+    }
+
+    /// Raises `max_anchor_lag` in the next header's `rules` for as long as the lowest anchor trails a jump of finality.
+    fn widen_anchor_lag(&self, mut rules: Rules, finalized_height: Height) -> Rules {
+        let limits = rules.limits.unwrap_or(self.genesis_parameters.to_limits());
+        let lowest_height = self.get_lowest_anchor_height().saturating_add(compute_anchor_step(limits.max_anchor_lag));
+        let max_anchor_lag = finalized_height.saturating_sub(lowest_height);
+        if max_anchor_lag > limits.max_anchor_lag {
+            rules.limits = Some(Limits { max_anchor_lag, ..limits });
+        }
+        rules
+    }
+
+    /// Returns the lowest anchor of a slot that has batches. Unlike an empty slot's, it does not age with a stall,
+    /// because nodes prune the headers that an older one could cite.
+    pub(crate) fn get_lowest_input_anchor_height(&self) -> Height {
+        let target = self.registry().rules.get_target_limits().unwrap_or(self.genesis_parameters.to_limits());
+        let anchor_lag = target.max_anchor_lag.min(self.parameters.max_anchor_lag);
+        self.head.height.saturating_sub(self.parameters.max_unfinalized_blocks.saturating_add(anchor_lag))
     }
 
     fn get_ancestor(&self, height: Height) -> BlockRef {
@@ -291,6 +318,11 @@ fn seal_header(links: Header, body: &Body, state: &mut BlockState, parent: &Bloc
         asset_count: state.escrow.len() as u16,
         ..links
     }
+}
+
+/// Returns how far the lowest anchor may rise in one block. A jump would invalidate every slot in flight.
+fn compute_anchor_step(max_anchor_lag: u64) -> u64 {
+    (max_anchor_lag / 4).max(2)
 }
 
 fn retain_newest<T>(queue: &mut VecDeque<T>, count: u64) {

@@ -38,15 +38,19 @@ pub struct ActivationArgs {
 }
 
 impl ActivationArgs {
-    /// Returns the activation. Limits that are not named keep their values in `registry`, or else in `genesis`.
+    /// Returns the activation. Limits that are not named keep their values in `registry`, or else in `genesis`,
+    /// unless the version has a higher default.
     pub fn to_activation(&self, genesis: &Parameters, registry: &Registry) -> RulesActivation {
         let current = registry.rules.get_target_limits().unwrap_or(genesis.to_limits());
+        let defaults = genesis.raise_to_defaults(RulesVersion(self.rules_version));
         let limits = Limits {
             max_anchor_lag: self.max_anchor_lag.unwrap_or(current.max_anchor_lag),
             proof_window: self.proof_window.unwrap_or(current.proof_window),
             leader_timeout: self.leader_timeout.unwrap_or(current.leader_timeout),
             certificate_lifetime: self.certificate_lifetime.unwrap_or(current.certificate_lifetime),
-            max_unfinalized_blocks: self.max_unfinalized_blocks.unwrap_or(current.max_unfinalized_blocks),
+            max_unfinalized_blocks: self
+                .max_unfinalized_blocks
+                .unwrap_or(current.max_unfinalized_blocks.max(defaults.max_unfinalized_blocks)),
             verifier_change_delay: self.verifier_change_delay.unwrap_or(current.verifier_change_delay),
             max_uncommitted: Usage {
                 bytes: self.max_uncommitted_bytes.unwrap_or(current.max_uncommitted.bytes),

@@ -54,6 +54,44 @@ fn a_long_stall_stops_input_and_finality_then_catches_up() {
     assert_eq!(harness.settlement.header().finalized.height, harness.settlement.head().height - 4);
 }
 
+/// Returns a harness whose next block ends a stall of about `block_count` blocks.
+fn stall_finality(rules: RulesSchedule, block_count: u64) -> Harness {
+    let mut harness = Harness::with_genesis(|genesis| genesis.registry.rules = rules);
+    harness.append_empty(100);
+    harness.append_with_fault(Some(Fault::StallFinality { duration_ms: block_count * 50 }), |_, _| Ok(())).unwrap();
+    harness.append_empty(block_count - 1);
+    harness
+}
+
+#[test]
+fn finality_catches_up_at_once_from_version_2_and_slots_in_flight_stay_valid() {
+    for (version, expected_step) in [(RulesVersion::V1, 12), (RulesVersion::V2, 101)] {
+        let mut harness = stall_finality(RulesSchedule::from_genesis_version(version), 100);
+        let (stalled, genesis_rules) = (harness.settlement.header().finalized, Rules::new(version));
+        let slot = harness.sign_slot(vec![create_batch(ROLLUP_A, 1)]);
+        harness.append_empty(1);
+        assert_eq!(harness.settlement.header().finalized.height, stalled.height + expected_step);
+        harness.append_empty(3);
+        harness.append(|_, builder| builder.add_slot(slot));
+
+        let old_slot = harness.sign_entries(vec![], |slot| slot.anchor = stalled);
+        assert!(matches!(harness.get_refusal(|builder| builder.add_slot(old_slot)), Error::AnchorTooLow { .. }));
+        harness.append_empty(10);
+        assert_eq!(harness.settlement.header().rules, genesis_rules);
+    }
+}
+
+#[test]
+fn only_an_empty_slot_may_keep_the_anchor_of_a_long_stall() {
+    let mut harness = stall_finality(RulesSchedule::from_genesis_version(RulesVersion::V2), 400);
+    let (full, empty) = (harness.sign_slot(vec![create_batch(ROLLUP_A, 1)]), harness.sign_entries(vec![], |_| {}));
+    harness.append_empty(2);
+    assert_eq!(harness.settlement.header().finalized.height, harness.settlement.head().height - 4);
+    assert!(matches!(harness.get_refusal(|builder| builder.add_slot(full)), Error::AnchorTooLow { .. }));
+    harness.append(|_, builder| builder.add_slot(empty));
+    harness.append(|harness, builder| builder.add_slot(harness.sign_slot(vec![create_batch(ROLLUP_A, 1)])));
+}
+
 #[test]
 fn voters_refuse_an_early_or_altered_header() {
     let mut harness = Harness::new();
