@@ -4,11 +4,10 @@ use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use interlane_api::NetworkFile;
 use interlane_audit::{AuditError, AuditReport, AuditedHeight, Auditor, MessageCounts};
 use interlane_client::text::escape_text;
-use interlane_network::Network;
 use interlane_node::{HostDirectory, create_allocation_loader};
-use interlane_primitives::Genesis;
 use interlane_runtime::Runtime;
 use serde_json::json;
 
@@ -38,12 +37,12 @@ impl Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let genesis = args.network.read_file()?.genesis;
+    let file = args.network.read_file()?;
     let allocation_directory = match args.allocation_directory {
         Some(directory) => directory,
         None => HostDirectory::new(&args.network.path.canonicalize()?.with_file_name(""))?.get_allocation_directory(),
     };
-    match audit_network(&genesis, allocation_directory, args.require_resolved).await {
+    match audit_network(&file, allocation_directory, args.require_resolved).await {
         Ok(report) if args.json => print_json(&json!({ "status": "passed", "report": report }))?,
         Ok(report) => print_report(&report),
         Err(AuditError::Violation(violation)) => {
@@ -58,12 +57,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn audit_network(
-    genesis: &Genesis,
+    file: &NetworkFile,
     allocation_directory: PathBuf,
     require_resolved: bool,
 ) -> Result<AuditReport, AuditError> {
-    let network = Network::from_genesis(&Runtime::without_storage(), genesis, None);
-    let auditor = Auditor::new(&network, genesis, create_allocation_loader(allocation_directory)).await?;
+    let network = interlane_node::create_endpoint(&Runtime::without_storage(), file, None);
+    let auditor = Auditor::new(&network, &file.genesis, create_allocation_loader(allocation_directory)).await?;
     let (target_height, is_interactive) = (auditor.fetch_finalized_height().await?, std::io::stderr().is_terminal());
     let show_progress = |text: &str| {
         if is_interactive {

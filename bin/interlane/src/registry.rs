@@ -7,8 +7,8 @@ use interlane_api::{ChainEntry, NetworkFile};
 use interlane_client::text::escape_json;
 use interlane_follower::{BaseClient, FetchError, FinalizedState, VerificationError};
 use interlane_network::Network;
-use interlane_node::create_network_file;
-use interlane_primitives::{ChainId, ChainSet, Genesis};
+use interlane_node::{create_endpoint, create_network_file};
+use interlane_primitives::{ChainId, ChainSet};
 use interlane_runtime::Runtime;
 use interlane_wire::base::ChainFilter;
 
@@ -22,7 +22,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Args {
     #[command(flatten)]
     network: NetworkPath,
-    /// Update the chains, assets and node URLs in the network file. URLs that you have set yourself are kept
+    /// Update the chains, assets, node addresses and node URLs in the network file. URLs that you have set yourself are kept
     #[arg(long)]
     update: bool,
 }
@@ -34,9 +34,9 @@ pub struct Validators {
 }
 
 impl Validators {
-    pub fn new(genesis: &Genesis) -> anyhow::Result<Self> {
-        let network = Network::from_genesis(&Runtime::without_storage(), genesis, None);
-        Ok(Self { client: BaseClient::new(&network, genesis)?, network })
+    pub fn new(file: &NetworkFile) -> anyhow::Result<Self> {
+        let network = create_endpoint(&Runtime::without_storage(), file, None);
+        Ok(Self { client: BaseClient::new(&network, &file.genesis)?, network })
     }
 
     /// Returns the newest finalized header and registry, verified from the genesis.
@@ -61,14 +61,14 @@ pub async fn retry_fetch<T>(fetch: impl AsyncFn() -> Result<T, FetchError>) -> R
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let file = args.network.read_file()?;
-    let registry = Validators::new(&file.genesis)?.fetch_state().await?.registry;
+    let registry = Validators::new(&file)?.fetch_state().await?.registry;
     if args.update {
-        let NetworkFile { mut base, mut rollups, assets, .. } = create_network_file(&file.genesis, &registry);
+        let NetworkFile { mut base, mut rollups, assets, peers, .. } = create_network_file(&file.genesis, &registry);
         for chain in std::iter::once(&mut base).chain(&mut rollups) {
             keep_custom_urls(chain, &file);
         }
         let (rollup_count, asset_count) = (rollups.len(), assets.len());
-        NetworkFile { base, rollups, assets, ..file }.write(&args.network.path)?;
+        NetworkFile { base, rollups, assets, peers, ..file }.write(&args.network.path)?;
         println!("{} now lists {rollup_count} rollups and {asset_count} assets.", args.network.path.display());
     } else {
         print_text(&escape_json(&serde_json::to_string_pretty(&registry)?))?;

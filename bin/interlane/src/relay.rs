@@ -33,7 +33,7 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let file = args.network.read_file()?;
     monitoring::initialize_logging(&ProcessSettings::default())?;
-    let network = Network::from_genesis(&Runtime::without_storage(), &file.genesis, None);
+    let network = interlane_node::create_endpoint(&Runtime::without_storage(), &file, None);
     if let [source, destination] = &args.channel[..] {
         return clear_channel(&network, &file, parse_chain(source, &file)?, parse_chain(destination, &file)?, None)
             .await;

@@ -1,10 +1,11 @@
 //! `network.json`: what a client needs to find a network and to check its answers.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use interlane_primitives::{Address, ChainId, Genesis, Hash};
+use interlane_primitives::{Address, ChainId, Genesis, Hash, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// Version of the `network.json` format.
@@ -39,8 +40,20 @@ pub struct NetworkFile {
     pub nodes: Vec<NodeEntry>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub explorer_url: Option<String>,
+    /// Absent until the registry's addresses differ from those of the genesis.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peers: Option<PeerAddresses>,
     /// The only part of the file that a light client trusts.
     pub genesis: Genesis,
+}
+
+/// Where the nodes were when the file was written. A wrong address cannot impersonate a node, whose key is checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct PeerAddresses {
+    /// That of the registry. The addresses of any later one replace these.
+    pub change_count: u64,
+    pub addresses: BTreeMap<NodeId, String>,
 }
 
 /// The endpoints of a rollup or of the base ledger.

@@ -216,7 +216,7 @@ impl BaseClient {
 
     /// Gives the addresses of the finalized `registry` to the network, unless it has those of a later registry.
     pub fn learn_addresses(&self, registry: &Registry) {
-        self.network().learn_addresses(registry);
+        self.network().learn_addresses(registry.change_count, &registry.addresses);
     }
 
     /// Validators that have been failing come last, so a dead one costs one timeout and not one in every few requests.

@@ -146,7 +146,7 @@ impl Discovery {
     fn accept_proof(&self, checkpoint: Checkpoint) {
         match self.light_client.verify_checkpoint(checkpoint.clone(), None, &select_no_chains()) {
             Ok(state) if state.registry.change_count > self.get_proved_count() => {
-                self.network.learn_addresses(&state.registry);
+                self.network.learn_addresses(state.registry.change_count, &state.registry.addresses);
                 *self.proof.lock() =
                     RegistryProof { change_count: state.registry.change_count, checkpoint: Some(checkpoint) };
             }

@@ -24,7 +24,7 @@ use bytes::Bytes;
 pub use client::Subscription;
 pub use frame::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 pub use interceptor::Direction;
-use interlane_primitives::{Genesis, NetworkId, NodeId, NodeKey, Registry, codec};
+use interlane_primitives::{Genesis, NetworkId, NodeId, NodeKey, codec};
 use interlane_runtime::{Runtime, TimedOut};
 use interlane_wire::{Payload, Refusal};
 use parking_lot::{Mutex, RwLock};
@@ -147,12 +147,12 @@ impl Network {
         addresses.into_iter().for_each(|(peer, address)| self.set_address(*peer, address));
     }
 
-    /// Sets the addresses of the finalized `registry`, unless the endpoint has those of a later one.
-    pub fn learn_addresses(&self, registry: &Registry) {
-        let mut change_count = self.0.change_count.lock();
-        if *change_count < registry.change_count {
-            *change_count = registry.change_count;
-            self.set_addresses(&registry.addresses);
+    /// Sets the `addresses` of the finalized registry with `change_count`, unless the endpoint has those of a later one.
+    pub fn learn_addresses(&self, change_count: u64, addresses: &BTreeMap<NodeId, String>) {
+        let mut known_count = self.0.change_count.lock();
+        if *known_count < change_count {
+            *known_count = change_count;
+            self.set_addresses(addresses);
         }
     }
 

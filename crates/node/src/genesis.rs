@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use interlane_api::{AssetEntry, ChainEntry, NETWORK_FILE_VERSION, NetworkFile, format_rpc_url};
+use interlane_api::{AssetEntry, ChainEntry, NETWORK_FILE_VERSION, NetworkFile, PeerAddresses, format_rpc_url};
 use interlane_primitives::{
     ChainGenesis, ChainSpec, GATEWAY_ADDRESS, Genesis, NodeId, Registry, RulesSchedule, RulesVersion,
     codec::PROTOCOL_VERSION, get_fault_tolerance,
@@ -129,6 +129,8 @@ pub fn create_network_file(genesis: &Genesis, registry: &Registry) -> NetworkFil
         accounts: Vec::new(),
         nodes: Vec::new(),
         explorer_url: None,
+        peers: (registry.addresses != genesis.registry.addresses)
+            .then(|| PeerAddresses { change_count: registry.change_count, addresses: registry.addresses.clone() }),
         genesis: genesis.clone(),
     }
 }

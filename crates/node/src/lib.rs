@@ -12,6 +12,7 @@ mod allocator;
 mod balances;
 mod config;
 mod disk;
+mod endpoint;
 pub mod files;
 mod genesis;
 mod host;
@@ -33,6 +34,7 @@ pub use allocator::Allocator;
 pub use config::{
     CONFIG_VERSION, ListenConfig, LogFormat, NodeConfig, ProcessSettings, RollupSettings, Settings, has_chains,
 };
+pub use endpoint::create_endpoint;
 pub use error::NodeError;
 pub use genesis::{PublicKeys, assemble_network, create_network_file, import_allocations};
 pub use host::{HostDirectory, PreparedNode};

@@ -10,7 +10,6 @@ use std::{
 };
 
 use interlane_api::{NetworkFile, Role};
-use interlane_network::Network;
 use interlane_primitives::NodeKey;
 use interlane_runtime::{ExitRequest, Runtime, RuntimeConfig};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
@@ -147,9 +146,10 @@ async fn start_node(
     start_services: impl AsyncFnOnce(&NodeSetup) -> Result<Services, NodeError>,
 ) -> Result<impl Sized, NodeError> {
     let NodeConfig { name, role, network_file, allocation_directory, listen, settings, .. } = config;
-    let genesis = Arc::new(NetworkFile::read(&network_file)?.genesis);
+    let network_file = NetworkFile::read(&network_file)?;
+    let genesis = Arc::new(network_file.genesis.clone());
     interlane_settlement::validate_genesis(&genesis).map_err(NodeError::Genesis)?;
-    let network = Network::from_genesis(&runtime, &genesis, Some(key));
+    let network = crate::create_endpoint(&runtime, &network_file, Some(key));
     let identity = Identity::check_directory(&network, role)?;
     tracing::info!(name, %role, node_id = %network.node_id(), network_id = %network.network_id(), "starting node");
 

@@ -55,16 +55,21 @@ enum Action {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let genesis = NetworkFile::read(&args.network)?.genesis;
+    let network_file = NetworkFile::read(&args.network)?;
     match args.action {
-        Action::Draft(operation) => draft_operation(&genesis, &args.file, *operation).await,
-        Action::Sign { key } => sign_change(&genesis, &args.file, &key),
-        Action::Submit => submit_change(&genesis, files::read_json(&args.file)?).await,
+        Action::Draft(operation) => draft_operation(&network_file, &args.file, *operation).await,
+        Action::Sign { key } => sign_change(&network_file.genesis, &args.file, &key),
+        Action::Submit => submit_change(&network_file, files::read_json(&args.file)?).await,
     }
 }
 
-async fn draft_operation(genesis: &Genesis, path: &Path, operation: operation::Operation) -> anyhow::Result<()> {
-    let FinalizedState { header, registry, .. } = Validators::new(genesis)?.fetch_state().await?;
+async fn draft_operation(
+    network_file: &NetworkFile,
+    path: &Path,
+    operation: operation::Operation,
+) -> anyhow::Result<()> {
+    let genesis = &network_file.genesis;
+    let FinalizedState { header, registry, .. } = Validators::new(network_file)?.fetch_state().await?;
     let mut change = RegistryChange { sequence: registry.change_count, operations: Vec::new() };
     if path.exists() {
         let draft: ApprovedChange = files::read_json(path)?;
@@ -94,8 +99,8 @@ fn sign_change(genesis: &Genesis, path: &Path, key_path: &Path) -> anyhow::Resul
     Ok(())
 }
 
-async fn submit_change(genesis: &Genesis, approved: ApprovedChange) -> anyhow::Result<()> {
-    let validators = Validators::new(genesis)?;
+async fn submit_change(network_file: &NetworkFile, approved: ApprovedChange) -> anyhow::Result<()> {
+    let (genesis, validators) = (&network_file.genesis, Validators::new(network_file)?);
     let state = validators.fetch_state().await?;
     let (registry, sequence) = (state.registry.clone(), approved.change.sequence);
     let expected = registry.change_count;
