@@ -56,7 +56,9 @@ impl Chain {
             }
             let block = match (history.get_unsynced_block(number), history.clone()) {
                 (Some((_, block)), _) => Some(block),
-                (None, history) => self.run_job(JobClass::OutcomeStream, move || history.get_block(number)).await?,
+                (None, history) => {
+                    self.run_job(JobClass::OutcomeStream, move || Ok(history.get_block(number)?)).await?
+                }
             };
             let Some(block) = block else { break };
             self.indexes().recent.write().add_block(&block, Instant::now());

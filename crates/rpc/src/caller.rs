@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
-use crate::chain::ThreadPermits;
+use crate::clients::Client;
 use crate::error::Result;
 use crate::memory::{ConnectionMemory, Reservation};
 use crate::quota::{Permit, Quota};
@@ -22,8 +22,7 @@ pub(crate) struct Caller {
     /// The entries of a batch share their timeouts, which start here.
     pub received_at: Instant,
     pub memory: Arc<ConnectionMemory>,
-    /// Those of the client on this chain. Its further jobs queue behind its own, and not before other clients'.
-    pub threads: Arc<ThreadPermits>,
+    pub client: Arc<Client>,
     /// One of the concurrent calls of a WebSocket connection.
     call_permit: Mutex<Option<OwnedSemaphorePermit>>,
     /// The estimated size of the answer that is being built.
@@ -33,11 +32,11 @@ pub(crate) struct Caller {
 impl Caller {
     pub fn new(
         memory: Arc<ConnectionMemory>,
-        threads: Arc<ThreadPermits>,
+        client: Arc<Client>,
         call_permit: Option<OwnedSemaphorePermit>,
     ) -> Arc<Self> {
         let (answer, call_permit) = (Mutex::new(memory.create_reservation()), Mutex::new(call_permit));
-        Arc::new(Self { received_at: Instant::now(), memory, threads, call_permit, answer })
+        Arc::new(Self { received_at: Instant::now(), memory, client, call_permit, answer })
     }
 
     /// Returns the caller of the running method. A job on another thread has none.
@@ -60,7 +59,7 @@ impl Caller {
     }
 
     pub fn acquire_permit(&self, quota: &Arc<Quota>) -> Result<Permit> {
-        quota.acquire_permit(self.memory.client_usage())
+        quota.acquire_permit(&self.memory.get_client_usage())
     }
 
     /// Lets the connection read another message. A call that only waits has a quota of its own.

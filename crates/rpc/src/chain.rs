@@ -10,7 +10,6 @@ use interlane_primitives::{Address, ChainId, Hash, MessageId, Registry};
 use interlane_rollup::{ChainHandle, RollupHandle};
 use interlane_runtime::Runtime;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Config;
 use crate::caller::Caller;
@@ -18,37 +17,11 @@ use crate::error::{Result, RpcError};
 use crate::eth::{BlockCache, Filters, ReceiptLocation};
 use crate::interlane::RemoteChannel;
 use crate::lookup::SearchCache;
-use crate::query_pool::run_with_low_priority;
+pub(crate) use crate::query_pool::JobClass;
+use crate::query_pool::{ThreadPermits, acquire_thread, run_with_low_priority};
 use crate::quota::{Permit, Quota, Resource, Usage};
 use crate::view::{HistoryReader, Indexes, View};
 use crate::waiters::Waiters;
-
-/// The kinds of work that have threads of their own, so that an excess of one does not delay the others.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum JobClass {
-    Query,
-    /// Subscriptions whose items are expensive to build.
-    BulkStream,
-    /// Subscriptions that report outcomes. They alone run at the normal priority.
-    OutcomeStream,
-}
-
-/// By [`JobClass`].
-pub(crate) struct ThreadPermits([Arc<Semaphore>; 3]);
-
-impl ThreadPermits {
-    fn new(thread_count: usize) -> Self {
-        Self(std::array::from_fn(|_| Arc::new(Semaphore::new(thread_count))))
-    }
-
-    pub fn for_chain(config: &Config) -> Self {
-        Self::new(config.query_threads.get().div_ceil(2))
-    }
-
-    async fn acquire_permit(&self, class: JobClass) -> OwnedSemaphorePermit {
-        self.0[class as usize].clone().acquire_owned().await.expect("the semaphore is never closed")
-    }
-}
 
 /// What all chains of the server share.
 pub(crate) struct Node {
@@ -69,7 +42,7 @@ impl Node {
         Self {
             runtime,
             rollup,
-            threads: ThreadPermits::new(config.query_threads.get()),
+            threads: ThreadPermits::for_node(&config),
             waiting_calls: Quota::new(Resource::WaitingCalls, config.max_waiting_calls),
             config,
             searches: SearchCache::default(),
@@ -286,21 +259,19 @@ impl Chain {
     }
 
     /// Runs `job` once a thread of `class` is free. The caller bounds the number of waiting jobs.
-    pub async fn run_job<T: Send + 'static>(&self, class: JobClass, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let client_permit = match Caller::find_current() {
-            Some(caller) => Some(caller.threads.acquire_permit(class).await),
-            None => None,
-        };
-        let chain_permit = self.0.threads.acquire_permit(class).await;
-        let permits = (client_permit, chain_permit, self.node().threads.acquire_permit(class).await);
-        // The job holds the permits, because it runs on after its client disconnects.
-        let job = move || {
-            let _permits = permits;
-            job()
-        };
+    pub async fn run_job<T: Send + 'static>(
+        &self,
+        class: JobClass,
+        job: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let client = Caller::find_current()
+            .map(|caller| (caller.client.clone(), caller.client.get_thread_permits(self.id(), self.config())));
+        let lease = acquire_thread(class, client, [&self.0.threads, &self.node().threads]).await?;
+        // The job holds the lease, because it runs on after its client disconnects.
+        let job = move || lease.run_job(job);
         match class {
             JobClass::OutcomeStream => self.node().runtime.run_blocking(job).await,
-            JobClass::Query | JobClass::BulkStream => run_with_low_priority(job).await,
+            _ => run_with_low_priority(job).await,
         }
     }
 

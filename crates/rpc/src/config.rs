@@ -12,11 +12,14 @@ pub struct Config {
     pub listen_address: String,
     /// Web origins that may read answers, or `*` for all. The server holds no keys and has no privileged method.
     pub cors_origins: Vec<String>,
-    /// Like the other limits that clients share, it has a reserve for clients that hold little of it.
+    /// Addresses or CIDR networks of reverse proxies. Their requests count for the client that `X-Forwarded-For` names.
+    pub trusted_proxies: Vec<String>,
+    /// Lowered to fit the limit on file descriptors. Like the other limits that clients share, it has a reserve for
+    /// clients that hold little of it.
     pub max_connections: NonZeroU32,
     pub max_request_bytes: u32,
     pub max_response_bytes: u32,
-    /// Requests and unsent answers of all connections together. Each connection may buffer 256 KiB regardless.
+    /// Requests and unsent answers of all connections together. Each connection may buffer 64 KiB regardless.
     pub max_buffered_bytes: usize,
     pub max_batch_entries: u32,
     pub max_subscriptions_per_connection: u32,
@@ -27,11 +30,12 @@ pub struct Config {
     /// Calls that wait for a receipt, over all chains.
     pub max_waiting_calls: usize,
     /// Low-priority threads that run calls and read history at one time. One chain can occupy half of them.
-    /// The `eth_` and the `interlane_` subscriptions each have as many again.
+    /// Heavy clients, the `eth_` subscriptions and the `interlane_` subscriptions each have as many again.
     pub query_threads: NonZeroUsize,
     /// Queries of one chain that may wait for a thread. Further ones get a retryable error.
     pub max_queued_queries: u32,
-    /// Requests other than transactions from one client address, over all chains. Further ones get a retryable error.
+    /// Requests other than transactions from one client address, over all chains. Each 32 KiB of an answer counts as
+    /// one more. Further ones get a retryable error.
     pub max_queries_per_second: NonZeroU32,
     /// Logs in one answer.
     pub max_logs: usize,
@@ -59,7 +63,8 @@ impl Default for Config {
         Self {
             listen_address: "127.0.0.1:8545".into(),
             cors_origins: vec!["*".into()],
-            max_connections: const { NonZeroU32::new(4096).unwrap() },
+            trusted_proxies: Vec::new(),
+            max_connections: const { NonZeroU32::new(32_768).unwrap() },
             max_request_bytes: 16 << 20,
             max_response_bytes: 64 << 20,
             max_buffered_bytes: 1 << 30,

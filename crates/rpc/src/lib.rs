@@ -4,8 +4,10 @@
 //! names the `pending` tag. `docs/rpc.md` is the reference.
 
 mod announcer;
+mod budget;
 mod caller;
 mod chain;
+mod clients;
 mod config;
 mod error;
 mod eth;

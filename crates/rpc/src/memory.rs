@@ -10,13 +10,14 @@ use crate::error::Result;
 use crate::quota::{Quota, Usage};
 
 /// What a connection may buffer even if the budget is exhausted, so that small requests are always served.
-const GUARANTEED_BYTES: usize = 256 << 10;
+const GUARANTEED_BYTES: usize = 64 << 10;
 /// A connection's subscriptions pause while it has more unsent bytes than this.
 const MAX_UNSENT_BYTES: usize = 256 << 10;
 const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-#[derive(Default)]
 struct ByteCounts {
+    /// That of the client that the bytes count for.
+    client_usage: Arc<Usage>,
     total: usize,
     /// Answers that are queued for the socket.
     unsent: usize,
@@ -25,18 +26,29 @@ struct ByteCounts {
 /// One connection's share of the budget, which is released when the connection closes.
 pub(crate) struct ConnectionMemory {
     budget: Arc<Quota>,
-    client_usage: Arc<Usage>,
     counts: Mutex<ByteCounts>,
     drained: Notify,
 }
 
 impl ConnectionMemory {
     pub fn new(budget: Arc<Quota>, client_usage: Arc<Usage>) -> Arc<Self> {
-        Arc::new(Self { budget, client_usage, counts: Mutex::default(), drained: Notify::new() })
+        Arc::new(Self {
+            budget,
+            counts: Mutex::new(ByteCounts { client_usage, total: 0, unsent: 0 }),
+            drained: Notify::new(),
+        })
     }
 
-    pub fn client_usage(&self) -> &Arc<Usage> {
-        &self.client_usage
+    pub fn get_client_usage(&self) -> Arc<Usage> {
+        self.counts.lock().client_usage.clone()
+    }
+
+    /// Counts the connection's bytes for another client. A proxy's connection serves one after another.
+    pub fn set_client_usage(&self, usage: Arc<Usage>) {
+        let counts = &mut *self.counts.lock();
+        self.budget.add(&usage, counts.total);
+        self.budget.subtract(&counts.client_usage, counts.total);
+        counts.client_usage = usage;
     }
 
     /// Returns an empty reservation.
@@ -47,14 +59,14 @@ impl ConnectionMemory {
     /// Counts an answer that can no longer be refused, until the connection has written as many bytes.
     pub fn add_unsent_bytes(&self, byte_count: usize) {
         let counts = &mut *self.counts.lock();
-        self.budget.add(&self.client_usage, byte_count);
+        self.budget.add(&counts.client_usage, byte_count);
         counts.total += byte_count;
         counts.unsent += byte_count;
     }
 
     fn release_bytes(&self, counts: &mut ByteCounts, byte_count: usize) {
         counts.total -= byte_count;
-        self.budget.subtract(&self.client_usage, byte_count);
+        self.budget.subtract(&counts.client_usage, byte_count);
     }
 
     /// Releases up to `byte_count` unsent bytes.
@@ -78,7 +90,8 @@ impl ConnectionMemory {
         loop {
             let drained = self.drained.notified();
             let is_guaranteed = self.counts.lock().total + byte_count <= GUARANTEED_BYTES;
-            if !self.is_congested() && (is_guaranteed || self.budget.has_capacity(&self.client_usage, byte_count)) {
+            if !self.is_congested() && (is_guaranteed || self.budget.has_capacity(&self.get_client_usage(), byte_count))
+            {
                 return;
             }
             // Other connections release the budget without a notification.
@@ -89,7 +102,8 @@ impl ConnectionMemory {
 
 impl Drop for ConnectionMemory {
     fn drop(&mut self) {
-        self.budget.subtract(&self.client_usage, self.counts.get_mut().total);
+        let counts = self.counts.get_mut();
+        self.budget.subtract(&counts.client_usage, counts.total);
     }
 }
 
@@ -101,13 +115,13 @@ pub(crate) struct Reservation {
 
 impl Reservation {
     pub fn add_bytes(&mut self, byte_count: usize) -> Result<()> {
-        let ConnectionMemory { budget, client_usage, counts, .. } = &*self.memory;
+        let ConnectionMemory { budget, counts, .. } = &*self.memory;
         let counts = &mut *counts.lock();
         if counts.total + byte_count <= GUARANTEED_BYTES {
-            budget.add(client_usage, byte_count);
+            budget.add(&counts.client_usage, byte_count);
         } else {
             let count_refusal = |_: &_| metrics::counter!("interlane_rpc_refused_buffers_total").increment(1);
-            budget.try_add(client_usage, byte_count).inspect_err(count_refusal)?;
+            budget.try_add(&counts.client_usage, byte_count).inspect_err(count_refusal)?;
         }
         counts.total += byte_count;
         self.byte_count += byte_count;
@@ -176,6 +190,6 @@ pub(crate) mod tests {
         assert!(wait.as_mut().now_or_never().is_none());
         memory.release_sent_bytes(2 * LIMIT_BYTES);
         assert!(wait.now_or_never().is_some());
-        assert!(memory.budget.has_capacity(&memory.client_usage, LIMIT_BYTES));
+        assert!(memory.budget.has_capacity(&memory.get_client_usage(), LIMIT_BYTES));
     }
 }

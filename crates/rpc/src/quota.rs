@@ -1,6 +1,6 @@
 //! Limits that all clients share, and that no single client can exhaust for the others.
 //!
-//! One client may fill a limit, because a reverse proxy is one client. A further quarter of the limit is then still
+//! One client may fill a limit, because an unlisted proxy is one client. A further quarter of the limit is then still
 //! available to each client that holds at most 1/64 of it. See `journal/rpc-isolation.md`.
 
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use interlane_api::ErrorCode;
 
 use crate::error::{Result, RpcError};
 
-const RESERVE_DIVISOR: usize = 4;
+pub(crate) const RESERVE_DIVISOR: usize = 4;
 const SHARE_DIVISOR: usize = 64;
 
 /// What a [`Quota`] counts.
@@ -45,6 +45,12 @@ impl Quota {
         let is_within_share = held + amount <= self.limit.div_ceil(SHARE_DIVISOR);
         let reserve = if is_within_share { self.limit / RESERVE_DIVISOR } else { 0 };
         used + amount <= self.limit.saturating_add(reserve)
+    }
+
+    /// Returns whether the client with `usage` has reached its limit, or half of the reserve is taken.
+    pub fn is_nearly_exhausted(&self, usage: &Usage) -> bool {
+        let used = self.used.load(Ordering::Relaxed);
+        !self.is_within_limit(usage, used, 1) || used >= self.limit.saturating_add(self.limit / RESERVE_DIVISOR / 2)
     }
 
     /// Returns whether [`Self::try_add`] would succeed.
@@ -96,6 +102,19 @@ impl Quota {
 pub(crate) struct Permit {
     quota: Arc<Quota>,
     usage: Arc<Usage>,
+}
+
+impl Permit {
+    /// Counts the unit for the client with `usage` instead, unless that exceeds the limit.
+    pub fn transfer(&mut self, usage: &Arc<Usage>) -> Result<()> {
+        self.quota.subtract(&self.usage, 1);
+        let result = self.quota.try_add(usage, 1);
+        match result {
+            Ok(()) => self.usage = usage.clone(),
+            Err(_) => self.quota.add(&self.usage, 1),
+        }
+        result
+    }
 }
 
 impl Drop for Permit {

@@ -163,7 +163,7 @@ async fn build_step<F: FnMut(&Blocks, &mut StepBuilder) -> Result<()> + Send + '
     // A subscriber to outcomes that keeps up is served from memory, without a thread switch.
     let mut blocks = match class {
         JobClass::OutcomeStream => collect_step(numbers.clone().map(|number| Ok(history.get_unsynced_block(number))))?,
-        JobClass::Query | JobClass::BulkStream => Vec::new(),
+        _ => Vec::new(),
     };
     // A step that could never fit the budget would pause the subscription for good.
     let max_bytes = MAX_STEP_BYTES.min(chain.config().max_buffered_bytes / 4);

@@ -1,15 +1,12 @@
 /** Large blocks, and clients that hold connections, on a devnet whose answers are limited to 2 MB. */
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { request } from "node:http";
 import { connect, type Socket } from "node:net";
 import { join } from "node:path";
-import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { keccak256 } from "viem";
 import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
-import { assertError, createRequest, getResult, openSubscription, postJson } from "./support/rpc.js";
+import { assertError, createRequest, getResult, openSubscription, postFrom, postJson } from "./support/rpc.js";
 import { createWallet } from "./support/wallet.js";
 
 const settingsPath = join(repositoryRoot, "sdk/typescript/test/support/small-answers.toml");
@@ -26,13 +23,8 @@ function signLogger(logCount: number) {
 }
 
 /** Asks for the chain id on a new connection from `localAddress`. */
-async function requestChainId(localAddress: string): Promise<any> {
-  const options = { method: "POST", headers: { "content-type": "application/json" }, localAddress, agent: false };
-  const [response] = await once(
-    request(otherUrl, options).end(JSON.stringify(createRequest("eth_chainId"))),
-    "response",
-  );
-  return json(response);
+function requestChainId(localAddress: string) {
+  return postFrom(localAddress, otherUrl, createRequest("eth_chainId"));
 }
 
 test("every log of a block that exceeds max_response_bytes stays retrievable", async (context) => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use alloy_rpc_types_eth::TransactionReceipt;
 use interlane_execution::ChainBlock;
 use interlane_primitives::Hash;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use super::format::{ReceiptPosition, format_receipt, iter_receipt_positions};
 use crate::caller::Caller;
@@ -57,15 +57,21 @@ impl Chain {
     /// Returns the receipt with `hash`, if it is finalized by `deadline`. Only the last search's error is returned.
     pub(super) async fn wait_for_receipt(&self, hash: Hash, deadline: Instant) -> Result<Option<TransactionReceipt>> {
         let waiter = self.receipt_waiters().register(hash);
-        loop {
-            let next_search = match (self.find_formatted_receipt(hash).await, Instant::now()) {
-                (Ok(None), now) if now < deadline => deadline,
-                (Err(_), now) if now < deadline => deadline.min(now + RETRY_DELAY),
-                (result, _) => return result,
-            };
-            if let Ok(ReceiptLocation { block, position }) = timeout_at(next_search, waiter.wait()).await {
-                return Ok(Some(format_receipt(block, *position)));
+        let search_until_deadline = async {
+            loop {
+                sleep_until(match (self.find_formatted_receipt(hash).await, Instant::now()) {
+                    (Ok(None), now) if now < deadline => deadline,
+                    (Err(_), now) if now < deadline => deadline.min(now + RETRY_DELAY),
+                    (result, _) => return result,
+                })
+                .await;
             }
+        };
+        // A search that waits for a thread does not delay a receipt that is announced meanwhile.
+        tokio::select! {
+            biased;
+            ReceiptLocation { block, position } = waiter.wait() => Ok(Some(format_receipt(block, *position))),
+            result = search_until_deadline => result,
         }
     }
 

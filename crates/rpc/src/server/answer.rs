@@ -8,6 +8,7 @@ use jsonrpsee::core::server::MethodResponse;
 use jsonrpsee::types::error::{OVERSIZED_RESPONSE_CODE, reject_too_big_batch_response};
 use jsonrpsee::types::{ErrorObjectOwned, Params};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::message::{Call, Request, create_error_response, write_response};
 use super::session::{Notifications, SEND_METHOD, SYNC_SEND_METHOD, Session};
@@ -68,6 +69,7 @@ impl<'a> AnswerBudget<'a> {
         if byte_count <= SMALL_RESPONSE_BYTES {
             return Ok(());
         }
+        self.session.peer.client.budget.record_answer(byte_count, Instant::now());
         let state = &mut *self.state.lock();
         let result = if byte_count > state.remaining_bytes {
             Err(reject_too_big_batch_response(self.session.chain.config().max_response_bytes as usize))

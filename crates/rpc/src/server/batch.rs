@@ -14,8 +14,8 @@ use serde::Serialize;
 
 use super::answer::{Answer, AnswerBudget};
 use super::message::{Call, NULL_ID, Request, create_error_response};
-use super::rate_limit::Decision;
 use super::session::{REFUSAL_DELAY, SEND_METHOD, SYNC_SEND_METHOD, Session, record_errors};
+use crate::budget::Decision;
 use crate::error::Result;
 use crate::view::View;
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -29,11 +30,11 @@ pub(super) struct Connection<S> {
     has_timed_out: bool,
     blocked_reader: Option<Waker>,
     /// Counts the connection until it closes, including after an upgrade to WebSocket.
-    _permit: Permit,
+    _permit: Arc<Mutex<Permit>>,
 }
 
 impl<S> Connection<S> {
-    pub fn new(stream: S, config: &Config, memory: Arc<ConnectionMemory>, permit: Permit) -> Self {
+    pub fn new(stream: S, config: &Config, memory: Arc<ConnectionMemory>, permit: Arc<Mutex<Permit>>) -> Self {
         let idle_timeout = Duration::from_millis(config.idle_timeout_ms.get());
         Self {
             stream,
@@ -131,7 +132,7 @@ mod tests {
             idle_timeout_ms: (idle_timeout.as_millis() as u64).try_into().unwrap(),
             ..Config::default()
         };
-        (Connection::new(stream, &config, create_memory(0), permit), peer)
+        (Connection::new(stream, &config, create_memory(0), Arc::new(permit.into())), peer)
     }
 
     #[tokio::test]

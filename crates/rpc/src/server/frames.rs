@@ -7,18 +7,31 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use jsonrpsee::types::ErrorObjectOwned;
+use jsonrpsee::types::error::reject_too_big_request;
 use soketto::Parsing;
-use soketto::base::Codec;
+use soketto::base::{Codec, Header};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 
+use super::message::format_refusal;
 use crate::memory::Reservation;
 
 /// Counted for each frame, so that empty messages are bounded too.
 const FRAME_OVERHEAD_BYTES: usize = 16;
+/// The start of a refused message, in which its id is looked for.
+const REFUSED_PREFIX_BYTES: usize = 256;
 
-/// One reservation for each message that soketto returns, in order. The read buffer bounds their number.
-pub(super) type MessageReservations = mpsc::UnboundedReceiver<Reservation>;
+/// The reservation of each message, or the response that refuses it, in order. The read buffer bounds their number.
+pub(super) type MessageReservations = mpsc::UnboundedReceiver<Result<Reservation, String>>;
+
+struct RefusedFrame {
+    header: Header,
+    error: ErrorObjectOwned,
+    masked_prefix: Vec<u8>,
+    /// Whether the connection must close, before soketto sees the header.
+    is_fatal: bool,
+}
 
 /// An upgraded connection, in the form that soketto takes.
 pub(super) struct TrackedStream<S> {
@@ -59,7 +72,8 @@ impl<S: AsyncWrite + Unpin> futures::AsyncWrite for TrackedStream<S> {
 struct FrameTracker {
     /// That of the current message.
     reservation: Reservation,
-    complete_messages: mpsc::UnboundedSender<Reservation>,
+    complete_messages: mpsc::UnboundedSender<Result<Reservation, String>>,
+    refused_frame: Option<RefusedFrame>,
     max_message_bytes: usize,
     partial_header: Vec<u8>,
     remaining_payload_bytes: usize,
@@ -74,6 +88,7 @@ impl FrameTracker {
         let tracker = Self {
             reservation,
             complete_messages,
+            refused_frame: None,
             max_message_bytes,
             partial_header: Vec::new(),
             remaining_payload_bytes: 0,
@@ -88,16 +103,32 @@ impl FrameTracker {
         while let Some(&byte) = bytes.first() {
             let payload_length = self.remaining_payload_bytes.min(bytes.len());
             self.remaining_payload_bytes -= payload_length;
+            let payload = &bytes[..payload_length];
             bytes = &bytes[payload_length.max(1)..];
             if payload_length == 0 {
                 self.push_header_byte(byte)?;
             }
+            if let Some(frame) = self.refused_frame.take() {
+                let payload = if frame.is_fatal { bytes } else { payload };
+                self.continue_refusal(frame, payload)?;
+            }
             if self.remaining_payload_bytes == 0 && std::mem::take(&mut self.is_last_frame) {
                 self.message_bytes = 0;
-                self.complete_messages.send(self.reservation.take_bytes()).ok();
+                self.complete_messages.send(Ok(self.reservation.take_bytes())).ok();
             }
         }
         Ok(())
+    }
+
+    fn continue_refusal(&mut self, mut frame: RefusedFrame, payload: &[u8]) -> io::Result<()> {
+        frame.masked_prefix.extend(payload.iter().take(REFUSED_PREFIX_BYTES - frame.masked_prefix.len()));
+        if !frame.is_fatal && self.remaining_payload_bytes > 0 {
+            self.refused_frame = Some(frame);
+            return Ok(());
+        }
+        Codec::apply_mask(&frame.header, &mut frame.masked_prefix);
+        self.complete_messages.send(Err(format_refusal(&frame.masked_prefix, frame.error.clone()))).ok();
+        if frame.is_fatal { Err(io::Error::other(frame.error)) } else { Ok(()) }
     }
 
     fn push_header_byte(&mut self, byte: u8) -> io::Result<()> {
@@ -108,14 +139,19 @@ impl FrameTracker {
         self.remaining_payload_bytes = header.payload_len();
         if header.opcode().is_control() {
             return Ok(());
-        } else if self.message_bytes + header.payload_len() > self.max_message_bytes {
-            // soketto skips an oversized message of one frame. After a fragmented one, it skips too many bytes.
-            let is_skipped = header.is_fin() && self.message_bytes == 0;
-            return if is_skipped { Ok(()) } else { Err(io::Error::other("a message exceeds max_request_bytes")) };
         }
-        self.message_bytes += header.payload_len();
-        self.is_last_frame = header.is_fin();
-        self.reservation.add_bytes(FRAME_OVERHEAD_BYTES + header.payload_len()).map_err(io::Error::other)
+        let (error, is_fatal) = if self.message_bytes + header.payload_len() > self.max_message_bytes {
+            // soketto skips an oversized message of one frame. After a fragmented one, it skips too many bytes.
+            (reject_too_big_request(self.max_message_bytes as u32), !header.is_fin() || self.message_bytes > 0)
+        } else if let Err(error) = self.reservation.add_bytes(FRAME_OVERHEAD_BYTES + header.payload_len()) {
+            (error.0, true)
+        } else {
+            self.message_bytes += header.payload_len();
+            self.is_last_frame = header.is_fin();
+            return Ok(());
+        };
+        self.refused_frame = Some(RefusedFrame { header, error, masked_prefix: Vec::new(), is_fatal });
+        Ok(())
     }
 }
 
@@ -157,9 +193,10 @@ mod tests {
 
     #[test]
     fn closes_the_connection_only_if_frame_boundaries_would_be_lost() {
-        let (mut tracker, reservations) = FrameTracker::new(create_memory(2 * MEBIBYTE).create_reservation(), MEBIBYTE);
+        let (mut tracker, mut reservations) =
+            FrameTracker::new(create_memory(2 * MEBIBYTE).create_reservation(), MEBIBYTE);
         tracker.inspect_frames(&encode_frame(LAST_TEXT_FRAME, 3 * MEBIBYTE)).unwrap();
-        assert!(reservations.is_empty());
+        assert!(reservations.try_recv().unwrap().is_err() && reservations.is_empty());
         tracker.inspect_frames(&encode_frame(FIRST_TEXT_FRAME, MEBIBYTE)).unwrap();
         assert!(tracker.inspect_frames(&encode_frame(LAST_CONTINUATION_FRAME, 1)).is_err());
     }

@@ -13,6 +13,8 @@ use super::message::create_error_response;
 use super::session::Session;
 use crate::memory::Reservation;
 
+const MAX_DISCARDED_BYTES: usize = 64 << 20;
+
 pub(super) type HttpRequest = hyper::Request<Incoming>;
 pub(super) type HttpResponse = hyper::Response<Full<Bytes>>;
 
@@ -40,7 +42,7 @@ fn has_json_body(request: &HttpRequest) -> bool {
 
 /// Reads `body`, which counts against the memory budget as it arrives.
 async fn read_body(
-    mut body: Incoming,
+    body: &mut Incoming,
     max_bytes: u32,
     reservation: &mut Reservation,
 ) -> Result<Vec<u8>, Box<HttpResponse>> {
@@ -57,6 +59,16 @@ async fn read_body(
     Ok(bytes)
 }
 
+/// Reads the rest of a refused `body`, up to about `max_bytes`, so that its sender gets to read the refusal.
+pub(super) async fn discard_body(body: &mut Incoming, max_bytes: usize) {
+    let mut byte_count = 0;
+    while (byte_count as u64).saturating_add(body.size_hint().lower()) <= max_bytes as u64
+        && let Some(Ok(frame)) = body.frame().await
+    {
+        byte_count += frame.data_ref().map_or(0, Bytes::len);
+    }
+}
+
 pub(super) async fn answer_request(session: Session, request: HttpRequest) -> HttpResponse {
     if request.method() != Method::POST {
         return describe_invalid_request(StatusCode::METHOD_NOT_ALLOWED, "the HTTP method must be POST");
@@ -65,13 +77,19 @@ pub(super) async fn answer_request(session: Session, request: HttpRequest) -> Ht
     }
     let (config, mut reservation) = (session.chain.config(), session.peer.memory.create_reservation());
     let timeout_ms = config.body_timeout_ms;
-    let body = read_body(request.into_body(), config.max_request_bytes, &mut reservation);
+    let mut incoming = request.into_body();
+    let body = read_body(&mut incoming, config.max_request_bytes, &mut reservation);
     match tokio::time::timeout(Duration::from_millis(timeout_ms.get()), body).await {
         Ok(Ok(body)) => {
             let answer = session.answer_message(&body, None).await;
             create_json_response(StatusCode::OK, answer.map(|answer| answer.text).unwrap_or_default())
         }
-        Ok(Err(refusal)) => *refusal,
+        Ok(Err(refusal)) => {
+            let max_bytes = MAX_DISCARDED_BYTES.max(config.max_request_bytes as usize);
+            let discard = async move { discard_body(&mut incoming, max_bytes).await };
+            tokio::spawn(tokio::time::timeout(Duration::from_millis(timeout_ms.get()), discard));
+            *refusal
+        }
         Err(_) => {
             let cause = format!("the request's body did not arrive within body_timeout_ms = {timeout_ms}");
             describe_invalid_request(StatusCode::REQUEST_TIMEOUT, cause)

@@ -6,7 +6,7 @@ use std::fmt;
 use jsonrpsee::core::server::MethodResponse;
 use jsonrpsee::types::error::{INVALID_REQUEST_CODE, PARSE_ERROR_CODE, reject_too_big_batch_request};
 use jsonrpsee::types::{ErrorObjectOwned, Id};
-use serde::de::{DeserializeOwned, IgnoredAny, SeqAccess, Visitor};
+use serde::de::{DeserializeOwned, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
@@ -159,6 +159,36 @@ pub(super) fn write_response(output: &mut String, id: &str, response: &MethodRes
     output.extend([RESPONSE_PREFIX, id, payload]);
 }
 
+/// Stores the first `id` member of an object, whose later members may be cut off.
+struct IdVisitor<'a, 'de>(&'a mut &'de str);
+
+impl<'de> Visitor<'de> for IdVisitor<'_, 'de> {
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a request")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<(), A::Error> {
+        while let Some((Text(name), value)) = members.next_entry::<Text, &RawValue>()? {
+            // A further member shows that a numeric id is not cut off.
+            if name == "id" && value.get().len() <= MAX_ID_BYTES && members.next_key::<IgnoredAny>().is_ok() {
+                *self.0 = value.get();
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the response with `error` to the unparsed request that starts with `prefix`.
+pub(super) fn format_refusal(prefix: &[u8], error: ErrorObjectOwned) -> String {
+    let (mut id, mut output) = (NULL_ID, String::new());
+    serde_json::Deserializer::from_slice(prefix).deserialize_map(IdVisitor(&mut id)).ok();
+    write_response(&mut output, id, &create_error_response(error));
+    output
+}
+
 #[cfg(test)]
 mod tests {
     use jsonrpsee::core::server::ResponsePayload;
@@ -186,6 +216,19 @@ mod tests {
             let mut output = String::new();
             write_response(&mut output, id, &MethodResponse::response(Id::Null, ResponsePayload::success(7), 100));
             assert_eq!(output, format!(r#"{{"jsonrpc":"2.0","id":{id},"result":7}}"#));
+        }
+    }
+
+    #[test]
+    fn a_refusal_has_the_id_of_a_truncated_request_only_if_that_is_whole() {
+        for (prefix, expected) in [
+            (r#"{"jsonrpc": "2.0", "id": 71, "params": ["0x"#, "71"),
+            (r#"{"id": "a"}"#, r#""a""#),
+            (r#"{"jsonrpc": "2.0", "id": 7"#, "null"),
+            (r#"[{"id": 7}]"#, "null"),
+        ] {
+            let refusal = format_refusal(prefix.as_bytes(), reject_too_big_batch_request(1));
+            assert!(refusal.starts_with(&format!("{RESPONSE_PREFIX}{expected},")), "{refusal}");
         }
     }
 

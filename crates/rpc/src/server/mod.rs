@@ -5,12 +5,12 @@
 
 mod answer;
 mod batch;
-mod clients;
 mod connection;
 mod frames;
 mod http;
 mod message;
-mod rate_limit;
+mod proxy;
+mod refusal;
 mod router;
 mod session;
 mod websocket;
@@ -21,38 +21,42 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use governor::clock::MonotonicClock;
 use hyper::StatusCode;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use interlane_rollup::RollupHandle;
 use interlane_runtime::{Listener, Runtime};
 use jsonrpsee::core::server::ConnectionId;
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use tower::{Layer, service_fn};
 use tower_http::cors::CorsLayer;
 
-use self::clients::Clients;
 use self::connection::Connection;
-use self::http::HttpRequest;
-use self::rate_limit::QueryLimiter;
+use self::http::{HttpRequest, HttpResponse};
+use self::proxy::TrustedProxies;
+use self::refusal::{REFUSAL_TIMEOUT, refuse_request};
 use self::router::Router;
 use self::session::Peer;
 use crate::Config;
 use crate::chain::{Chain, Node};
+use crate::clients::Clients;
 use crate::error::RpcError;
 use crate::memory::ConnectionMemory;
-use crate::quota::{Quota, Resource};
+use crate::quota::{Permit, Quota, RESERVE_DIVISOR, Resource};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// File descriptors that connections leave to the node's files, its peers and refused connections.
+const RESERVED_DESCRIPTORS: u64 = 1_500;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds a request's head, and what a connection reads ahead of the memory budget.
-const MAX_READ_BUFFER_BYTES: usize = 128 << 10;
-/// Connections over the limit that are being told so, and how long each may take. Further ones are closed at once.
+const MAX_READ_BUFFER_BYTES: usize = 64 << 10;
+/// Connections over the limit that are being told so. Further ones are closed at once.
 const MAX_REFUSED_CONNECTIONS: usize = 256;
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A running server. It serves until the process ends.
 #[derive(Clone, Copy, Debug)]
@@ -72,10 +76,11 @@ pub async fn start(runtime: Runtime, rollup: RollupHandle, config: Config) -> io
     rollup.set_state_retention(Duration::from_millis(config.state_retention_ms));
     let server = Arc::new(Server {
         cors: build_cors_layer(&config.cors_origins)?,
+        proxies: TrustedProxies::parse(&config.trusted_proxies)
+            .map_err(|cause| io::Error::new(io::ErrorKind::InvalidInput, cause))?,
         clients: Clients::default(),
-        limiter: Arc::new(QueryLimiter::new(config.max_queries_per_second, MonotonicClock)),
-        connections: Quota::new(Resource::Connections, config.max_connections.get() as usize),
-        refused_connections: Semaphore::new(MAX_REFUSED_CONNECTIONS),
+        connections: Quota::new(Resource::Connections, compute_connection_limit(&config)),
+        refused_connections: Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS)),
         memory_budget: Quota::new(Resource::BufferedBytes, config.max_buffered_bytes),
         router: Router::new(Node::new(runtime.clone(), rollup, config)),
     });
@@ -83,6 +88,21 @@ pub async fn start(runtime: Runtime, rollup: RollupHandle, config: Config) -> io
     runtime.spawn(server.clone().accept_connections(listener));
     runtime.spawn(server.expire_entries());
     Ok(handle)
+}
+
+/// Returns `max_connections`, or fewer if those and their reserve could take the descriptors that the node needs.
+fn compute_connection_limit(config: &Config) -> usize {
+    let descriptor_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
+    let available = descriptor_limit.saturating_sub(RESERVED_DESCRIPTORS).max(descriptor_limit / 2) as usize;
+    (config.max_connections.get() as usize).min(available / (RESERVE_DIVISOR + 1) * RESERVE_DIVISOR)
+}
+
+/// Makes `response` the last one of its connection, unless it starts a WebSocket.
+fn request_close(mut response: HttpResponse) -> HttpResponse {
+    if response.status() != StatusCode::SWITCHING_PROTOCOLS {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
 }
 
 fn build_cors_layer(origins: &[String]) -> io::Result<CorsLayer> {
@@ -100,10 +120,10 @@ fn build_cors_layer(origins: &[String]) -> io::Result<CorsLayer> {
 struct Server {
     router: Router,
     cors: CorsLayer,
+    proxies: TrustedProxies,
     clients: Clients,
-    limiter: Arc<QueryLimiter>,
     connections: Arc<Quota>,
-    refused_connections: Semaphore,
+    refused_connections: Arc<Semaphore>,
     memory_budget: Arc<Quota>,
 }
 
@@ -124,20 +144,21 @@ impl Server {
     }
 
     async fn serve_connection(self: Arc<Self>, stream: TcpStream, address: IpAddr, connection_id: ConnectionId) {
-        let (client, config) = (self.clients.get_client(address), &self.router.node.config);
-        let permit = match self.connections.acquire_permit(&client.usage) {
-            Ok(permit) => permit,
-            Err(error) => return self.refuse_connection(stream, &error).await,
+        let config = &self.router.node.config;
+        let (client, proxy) =
+            (self.clients.get_client(address, config), self.proxies.contains(address).then_some(address));
+        // A proxy's connection counts for nobody until its first request names a client.
+        let usage = if proxy.is_some() { Arc::default() } else { client.usage.clone() };
+        let permit = match self.connections.acquire_permit(&usage) {
+            Ok(permit) => Arc::new(Mutex::new(permit)),
+            Err(error) => return Box::pin(self.refuse_connection(stream, &error)).await,
         };
         // Only latency depends on it.
         stream.set_nodelay(true).ok();
-        let memory = ConnectionMemory::new(self.memory_budget.clone(), client.usage.clone());
-        let connection = TokioIo::new(Connection::new(stream, config, memory.clone(), permit));
-        let (peer, router) = (Peer { connection_id, client, memory, limiter: self.limiter.clone() }, &self.router);
-        let service = service_fn(|request: HttpRequest| {
-            let response = Box::pin(router.route_request(peer.clone(), request));
-            async { Ok::<_, Infallible>(response.await) }
-        });
+        let memory = ConnectionMemory::new(self.memory_budget.clone(), usage);
+        let connection = TokioIo::new(Connection::new(stream, config, memory.clone(), permit.clone()));
+        let peer = Peer { connection_id, client, memory };
+        let service = service_fn(|request| Box::pin(self.answer_request(peer.clone(), proxy, &permit, request)));
         let served = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(Duration::from_millis(config.idle_timeout_ms.get()))
@@ -149,30 +170,52 @@ impl Server {
         }
     }
 
+    async fn answer_request(
+        &self,
+        mut peer: Peer,
+        proxy: Option<IpAddr>,
+        permit: &Mutex<Permit>,
+        request: HttpRequest,
+    ) -> Result<HttpResponse, Infallible> {
+        let transfer = proxy.map_or(Ok(()), |proxy| {
+            peer.client =
+                self.clients.get_client(self.proxies.find_client(proxy, request.headers()), &self.router.node.config);
+            peer.memory.set_client_usage(peer.client.usage.clone());
+            permit.lock().transfer(&peer.client.usage)
+        });
+        let usage = peer.client.usage.clone();
+        let response = match transfer {
+            Ok(()) => self.router.route_request(peer, request).await,
+            Err(error) => refuse_request(request, StatusCode::SERVICE_UNAVAILABLE, error.0, ()).await,
+        };
+        // At the limit, no connection stays open for a request that may never come.
+        Ok(if self.connections.is_nearly_exhausted(&usage) { request_close(response) } else { response })
+    }
+
     /// Answers the first request of `stream` with `error`.
     async fn refuse_connection(&self, stream: TcpStream, error: &RpcError) {
         metrics::counter!("interlane_rpc_refused_connections_total").increment(1);
-        let Ok(_permit) = self.refused_connections.try_acquire() else { return };
-        let service = service_fn(|_: HttpRequest| {
-            std::future::ready(Ok::<_, Infallible>(http::create_refusal(
-                StatusCode::SERVICE_UNAVAILABLE,
-                error.0.clone(),
-            )))
+        let Ok(permit) = self.refused_connections.clone().try_acquire_owned().map(Arc::new) else { return };
+        let service = service_fn(|request| {
+            let response = refuse_request(request, StatusCode::SERVICE_UNAVAILABLE, error.0.clone(), permit.clone());
+            async { Ok::<_, Infallible>(request_close(response.await)) }
         });
         let served = http1::Builder::new()
-            .keep_alive(false)
             .max_buf_size(MAX_READ_BUFFER_BYTES)
-            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(self.cors.layer(service)));
+            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(self.cors.layer(service)))
+            .with_upgrades();
         tokio::time::timeout(REFUSAL_TIMEOUT, served).await.ok();
     }
 
     async fn expire_entries(self: Arc<Self>) {
         loop {
             self.router.node.runtime.sleep(EXPIRY_INTERVAL).await;
-            let chains = self.router.node.list_chains();
-            self.router.node.runtime.run_blocking(move || chains.iter().for_each(Chain::remove_expired_entries)).await;
-            self.limiter.remove_idle_clients();
-            self.clients.remove_idle_clients();
+            let server = self.clone();
+            let remove_expired = move || {
+                server.router.node.list_chains().iter().for_each(Chain::remove_expired_entries);
+                server.clients.remove_idle_clients(Instant::now());
+            };
+            self.router.node.runtime.run_blocking(remove_expired).await;
         }
     }
 }

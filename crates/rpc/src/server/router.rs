@@ -11,6 +11,7 @@ use parking_lot::RwLock;
 use soketto::handshake::http::is_upgrade_request;
 
 use super::http::{self, HttpRequest, HttpResponse};
+use super::refusal::refuse_request;
 use super::session::{Peer, Session};
 use super::websocket;
 use crate::chain::{Chain, Node};
@@ -31,7 +32,7 @@ impl Router {
     pub async fn route_request(&self, peer: Peer, request: HttpRequest) -> HttpResponse {
         let session = match self.find_route(request.uri().path().trim_matches('/')) {
             Ok((chain, methods)) => Session::new(peer, chain, methods),
-            Err(error) => return http::create_refusal(StatusCode::NOT_FOUND, error),
+            Err(error) => return refuse_request(request, StatusCode::NOT_FOUND, error.0, ()).await,
         };
         if is_upgrade_request(&request) {
             websocket::upgrade_connection(session, request)

@@ -17,11 +17,11 @@ use serde_json::value::RawValue;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::answer::{Answer, AnswerBudget};
-use super::clients::Client;
 use super::message::{Call, Message, Request, create_error_response, parse_message};
-use super::rate_limit::{Decision, QueryLimiter};
+use crate::budget::Decision;
 use crate::caller::Caller;
 use crate::chain::Chain;
+use crate::clients::Client;
 use crate::memory::ConnectionMemory;
 
 pub(super) const REFUSAL_DELAY: Duration = Duration::from_secs(1);
@@ -47,7 +47,6 @@ pub(super) struct Peer {
     pub connection_id: ConnectionId,
     pub client: Arc<Client>,
     pub memory: Arc<ConnectionMemory>,
-    pub limiter: Arc<QueryLimiter>,
 }
 
 /// One HTTP request, or one WebSocket connection.
@@ -82,8 +81,7 @@ impl Session {
 
     /// Returns the answer to the message `bytes`, unless it has only notifications.
     pub async fn answer_message(&self, bytes: &[u8], call_permit: Option<OwnedSemaphorePermit>) -> Option<Answer> {
-        let threads = self.peer.client.get_thread_permits(&self.chain);
-        let caller = Caller::new(self.peer.memory.clone(), threads, call_permit);
+        let caller = Caller::new(self.peer.memory.clone(), self.peer.client.clone(), call_permit);
         let answer = caller.clone().run_call(async {
             match parse_message(bytes, self.chain.config().max_batch_entries as usize) {
                 Message::Single(request) => Some(self.answer_request(request?).await),
@@ -123,7 +121,7 @@ impl Session {
         }
         let has_recent_transaction =
             || self.last_transaction_time.lock().is_some_and(|time| time.elapsed() < REFUSAL_DELAY);
-        match self.peer.limiter.check_query(self.peer.client.address) {
+        match self.peer.client.budget.check_query(Instant::now().into()) {
             // A delayed refusal occupies one of the connection's concurrent calls, which its transactions need.
             Decision::RefuseAfterDelay if has_recent_transaction() => Decision::Refuse,
             decision => decision,

@@ -7,7 +7,6 @@ use futures::io::{BufReader, BufWriter};
 use hyper::StatusCode;
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
-use jsonrpsee::types::error::reject_too_big_request;
 use soketto::connection::Error;
 use soketto::handshake::http::Server;
 use soketto::{Incoming, Receiver, Sender};
@@ -16,7 +15,7 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::frames::{MessageReservations, TrackedStream};
 use super::http::{HttpRequest, HttpResponse, describe_invalid_request};
-use super::message::create_error_response;
+use super::refusal::REFUSAL_TIMEOUT;
 use super::session::{Notifications, Session};
 use crate::memory::Reservation;
 
@@ -90,16 +89,22 @@ async fn read_messages(
         let mut message = Vec::new();
         match timeout(RECEIVE_TIMEOUT, receiver.receive(&mut message)).await.map_err(std::io::Error::from)? {
             Ok(Incoming::Data(_)) => {
-                let reservation = reservations.try_recv().map_err(std::io::Error::other)?;
+                let reservation =
+                    reservations.try_recv().map_err(std::io::Error::other)?.map_err(std::io::Error::other)?;
                 tokio::spawn(answer_message(session.clone(), message, reservation, call_permit, outgoing.clone()));
             }
             Ok(Incoming::Pong(_)) => {}
             Ok(Incoming::Closed(_)) => return Ok(()),
-            Err(Error::MessageTooLarge { .. }) => {
-                let refusal = create_error_response(reject_too_big_request(session.chain.config().max_request_bytes));
-                outgoing.send(refusal.to_string()).await.ok();
+            Err(error) => {
+                let refusal = std::iter::from_fn(|| reservations.try_recv().ok()).find_map(Result::err);
+                let Some(refusal) = refusal else { return Err(error) };
+                outgoing.send(refusal).await.ok();
+                if !matches!(error, Error::MessageTooLarge { .. }) {
+                    // Closing a socket with unread bytes resets it, which can discard the refusal.
+                    tokio::time::sleep(REFUSAL_TIMEOUT).await;
+                    return Err(error);
+                }
             }
-            Err(error) => return Err(error),
         }
     }
 }

@@ -1,6 +1,9 @@
 /** JSON-RPC without a library, so that tests see the exact replies. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { request } from "node:http";
+import { json } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 import { WebSocket } from "isows";
 import { waitUntil } from "./devnet.js";
@@ -12,6 +15,13 @@ export function createRequest(method: string, params: unknown[] = [], id = 1) {
 export async function postJson(url: string, body: unknown): Promise<any> {
   const text = typeof body === "string" ? body : JSON.stringify(body);
   return (await fetch(url, { method: "POST", headers: { "content-type": "application/json" }, body: text })).json();
+}
+
+/** Posts `body` on a new connection from `localAddress`. */
+export async function postFrom(localAddress: string, url: string, body: unknown, extraHeaders = {}): Promise<any> {
+  const headers = { "content-type": "application/json", ...extraHeaders };
+  const outgoing = request(url, { method: "POST", headers, localAddress, agent: false }).end(JSON.stringify(body));
+  return json((await once(outgoing, "response"))[0]);
 }
 
 export async function getResult(url: string, method: string, ...params: unknown[]) {
