@@ -11,6 +11,7 @@ mod contract;
 mod faults;
 #[cfg(test)]
 mod fixture;
+mod framing;
 mod load;
 mod record;
 mod report;
@@ -52,6 +53,9 @@ enum Command {
         #[arg(long)]
         config: PathBuf,
     },
+    /// Runs some wallets of `run` or `load`.
+    #[command(hide = true)]
+    Wallets,
 }
 
 fn main() -> ExitCode {
@@ -61,6 +65,7 @@ fn main() -> ExitCode {
         Command::Prepare(arguments) => commands::prepare::prepare_network(arguments).map(|()| true),
         Command::Allocate(arguments) => commands::prepare::allocate_wallets(arguments).map(|()| true),
         Command::Node { config } => faults::control::run_controlled_node(&config).map(|()| true),
+        Command::Wallets => load::wallet::run_worker().map(|()| true),
     };
     match result {
         Ok(has_passed) => ExitCode::from(u8::from(!has_passed)),
@@ -77,7 +82,7 @@ fn run_until_interrupted(command: impl Future<Output = Result<bool>>) -> Result<
         log_filter: "error,interlane_bench=warn".into(),
         ..ProcessSettings::default()
     })?;
-    // A client holds three connections per rollup.
+    // A client holds three connections per rollup, and wallet processes inherit the limit.
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
     let executor = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;

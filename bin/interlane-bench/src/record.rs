@@ -35,7 +35,7 @@ impl ClientRecord {
         self.finality_claims.extend(other.finality_claims);
         self.proof_queries.extend(other.proof_queries);
         self.max_dispatch_lag_us = self.max_dispatch_lag_us.max(other.max_dispatch_lag_us);
-        other.counters.0.into_iter().for_each(|(name, count)| self.counters.add(&name, count));
+        self.counters.merge(other.counters);
         self.violations.merge(other.violations);
     }
 }
@@ -48,7 +48,7 @@ pub struct OperationRecord {
     /// Whether a node returned the hash for it.
     pub is_admitted: bool,
     pub receipt: Option<Receipt>,
-    /// Whether a polling client got no status response with one of its results.
+    /// Whether a wallet or a polling client got no response with one of its results.
     pub has_unreported_result: bool,
     /// The gas of the empty transaction that used the nonce after the client abandoned the operation.
     pub repair_gas_used: Option<u32>,
@@ -201,6 +201,11 @@ impl Counters {
             Some(total) => *total += count,
             None => drop(self.0.insert(name.to_owned(), count)),
         }
+    }
+
+    /// Adds the counts of `other`.
+    pub fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(name, count)| *self.0.entry(name).or_default() += count);
     }
 }
 

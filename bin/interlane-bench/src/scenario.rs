@@ -12,10 +12,11 @@ use crate::clock::{RunClock, read_unix_time_ms};
 use crate::cluster::genesis::build_allocation;
 use crate::load::endpoints::ChainEndpoints;
 use crate::load::history::HistoryPlan;
+use crate::load::wallet::WalletProcesses;
 use crate::record::ClientRecord;
 use crate::signing::{SignedSchedule, Signer};
 use crate::wallets::Wallets;
-use crate::workload::Workload;
+use crate::workload::{Protocol, Workload};
 
 /// A workload bound to one network.
 pub struct Scenario<'a> {
@@ -24,6 +25,8 @@ pub struct Scenario<'a> {
     /// By chain index.
     pub chains: Vec<Arc<ChainEndpoints>>,
     pub history: HistoryPlan,
+    /// Present if the clients are wallets.
+    pub wallet_processes: Option<WalletProcesses>,
 }
 
 impl<'a> Scenario<'a> {
@@ -55,6 +58,9 @@ impl<'a> Scenario<'a> {
             signer: Signer { network, wallets },
             chains: chains.collect(),
             history: HistoryPlan::generate(workload)?,
+            wallet_processes: (workload.client.protocol == Protocol::Wallet)
+                .then(WalletProcesses::start)
+                .transpose()?,
         })
     }
 
@@ -81,7 +87,7 @@ impl<'a> Scenario<'a> {
         let light_client = LightClient::new(&self.signer.network.genesis)?;
         let queries =
             tokio::spawn(history.run_queries(self.workload.clone(), self.chains.clone(), light_client, clock));
-        let mut record = crate::load::apply_load(self.workload, &self.chains, &self.signer, schedule, clock).await?;
+        let mut record = crate::load::apply_load(self, schedule, clock).await?;
         record.merge(queries.await?);
         Ok(record)
     }

@@ -62,6 +62,22 @@ async fn partitions_a_leader_and_an_operator_while_wallets_poll() {
 }
 
 #[tokio::test]
+async fn wallets_read_every_outcome_through_faults() {
+    let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
+    let arguments =
+        ["run", WORKLOAD, "--report=report.json", "--node-program", PROGRAM, "--set=client.protocol=wallet"];
+    assert_exit_code(&run_program(directory.path(), &arguments).await, 0);
+
+    let report: Value = files::read_json(&directory.path().join("report.json")).unwrap();
+    let operation_count = report["operations"].as_object().unwrap().values().filter_map(Value::as_u64).sum();
+    for method in ["eth_fillTransaction", "eth_sendRawTransaction", "eth_getTransactionReceipt"] {
+        assert!(report["client_counters"][method].as_u64() >= Some(operation_count), "{}", report["client_counters"]);
+    }
+    assert!(report["operations"]["refunded"].as_u64() > Some(0), "{}", report["operations"]);
+    assert!(report["client_counters"]["wallet_peak_connections"].as_u64() > Some(100));
+}
+
+#[tokio::test]
 async fn two_clients_drive_a_prepared_network_once() {
     let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
     let (directory, ports) = (directory.path(), PortReservation::new().unwrap());

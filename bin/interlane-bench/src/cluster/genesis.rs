@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use crate::contract::{CONTRACTS_PER_ROLLUP, get_contract_address, load_bytecode};
 use crate::wallets::{FEE_ALLOWANCE, Wallets};
-use crate::workload::Workload;
+use crate::workload::{Protocol, Workload};
 
 /// Returns the workload's network, with the replica counts raised to what tolerates one faulty replica.
 pub fn derive_spec(workload: &Workload) -> LocalSpec {
@@ -33,9 +33,9 @@ pub fn derive_spec(workload: &Workload) -> LocalSpec {
     }
 }
 
-/// Lifts the limit of queries for each client address if the workload polls, because all its wallets share an address.
+/// Lifts the limit of queries for each client address if batches poll, because they all come from one address.
 pub fn allow_polling(workload: &Workload, mut settings: Settings) -> Settings {
-    if workload.client.poll_interval_ms > 0 {
+    if workload.client.poll_interval_ms > 0 && workload.client.protocol == Protocol::Batch {
         settings.rpc.max_queries_per_second = NonZeroU32::new(1_000_000).expect("the rate is not 0");
     }
     settings

@@ -98,12 +98,12 @@ impl Cluster {
     }
 
     /// Samples CPU and memory, and detects crashes, until the future is dropped.
-    pub async fn monitor_processes(&self, clock: RunClock) -> Infallible {
+    pub async fn monitor_processes(&self, clock: RunClock, wallet_pids: &[u32]) -> Infallible {
         loop {
             self.record_crashes();
             let processes: Vec<_> =
                 self.nodes.iter().filter_map(|node| Some((node.local.node.role, node.get_pid()?))).collect();
-            self.resources.lock().record_sample(clock.read_time_us(), &processes);
+            self.resources.lock().record_sample(clock.read_time_us(), &processes, wallet_pids);
             tokio::time::sleep(SAMPLE_INTERVAL).await;
         }
     }

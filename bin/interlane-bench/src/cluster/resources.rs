@@ -54,8 +54,8 @@ pub struct ResourceLog {
 }
 
 impl ResourceLog {
-    /// Samples `processes`, each a role and a pid. Without `/proc` it records nothing.
-    pub fn record_sample(&mut self, time_us: i64, processes: &[(Role, u32)]) {
+    /// Samples `processes`, each a role and a pid, and the generator with its `wallet_pids`. Without `/proc` it records nothing.
+    pub fn record_sample(&mut self, time_us: i64, processes: &[(Role, u32)], wallet_pids: &[u32]) {
         let Some((client, machine_cpu_s)) = read_usage(std::process::id()).zip(read_machine_cpu_s()) else { return };
         let mut roles = BTreeMap::<Role, Usage>::new();
         for &(role, pid) in processes {
@@ -65,7 +65,8 @@ impl ResourceLog {
             }
         }
         self.cpu_times_s.values().for_each(|&(role, cpu_s)| roles.entry(role).or_default().cpu_s += cpu_s);
-        self.samples.push(ResourceSample { time_us, roles, client_cpu_s: client.cpu_s, machine_cpu_s });
+        let wallet_cpu_s: f64 = wallet_pids.iter().filter_map(|&pid| Some(read_usage(pid)?.cpu_s)).sum();
+        self.samples.push(ResourceSample { time_us, roles, client_cpu_s: client.cpu_s + wallet_cpu_s, machine_cpu_s });
     }
 
     /// Returns the CPU use between the first and the last sample of `window_us`.

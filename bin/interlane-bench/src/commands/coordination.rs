@@ -5,13 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::{Hash, codec};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use interlane_primitives::Hash;
 use tokio::net::{TcpListener, TcpStream};
 
-const FORMAT_VERSION: u8 = 1;
-/// A record takes about 120 bytes per operation.
-const MAX_VALUE_BYTES: u64 = 32 << 30;
+use crate::framing::Framed;
+
 /// Covers the slowest client's start and signing.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(900);
 const CONNECT_INTERVAL: Duration = Duration::from_millis(250);
@@ -26,8 +24,8 @@ pub struct ClientHello {
     pub lead_time_ms: u64,
 }
 
-/// A stream of length-prefixed values.
-pub struct Connection(TcpStream);
+/// A connection between two client machines.
+pub type Connection = Framed<TcpStream>;
 
 impl Connection {
     /// Connects to client 0, which may not have started yet.
@@ -43,22 +41,6 @@ impl Connection {
             tokio::time::sleep(CONNECT_INTERVAL).await;
         }
     }
-
-    /// Sends one value.
-    pub async fn send_value(&mut self, value: &impl BorshSerialize) -> Result<()> {
-        let bytes = codec::encode_versioned(FORMAT_VERSION, value);
-        self.0.write_u64(bytes.len() as u64).await?;
-        Ok(self.0.write_all(&bytes).await?)
-    }
-
-    /// Receives one value.
-    pub async fn receive_value<T: BorshDeserialize>(&mut self) -> Result<T> {
-        let length = self.0.read_u64().await.context("the other client closed the connection")?;
-        ensure!(length <= MAX_VALUE_BYTES, "a client sent {length} bytes, the maximum is {MAX_VALUE_BYTES}");
-        let mut bytes = Vec::new();
-        (&mut self.0).take(length).read_to_end(&mut bytes).await?;
-        Ok(codec::decode_versioned(FORMAT_VERSION, &bytes)?)
-    }
 }
 
 /// Waits for the other clients. Returns their connections, and the longest lead time of all clients.
@@ -73,7 +55,7 @@ pub async fn accept_clients(
     while !missing_indexes.is_empty() {
         let accepted = tokio::time::timeout(CONNECT_TIMEOUT, listener.accept()).await;
         let mut connection =
-            Connection(accepted.with_context(|| format!("clients {missing_indexes:?} did not connect"))??.0);
+            Framed(accepted.with_context(|| format!("clients {missing_indexes:?} did not connect"))??.0);
         let hello @ ClientHello { client_index, .. } = connection.receive_value().await?;
         ensure!(
             hello.run_hash == own_hello.run_hash,

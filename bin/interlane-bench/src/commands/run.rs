@@ -13,6 +13,7 @@ use crate::cluster::genesis::{allow_polling, derive_spec, write_allocations};
 use crate::cluster::{Cluster, telemetry};
 use crate::faults::control::NodeControl;
 use crate::faults::{BaseObserver, ClientLinks, FaultInjector};
+use crate::load::wallet::WalletProcesses;
 use crate::report::{Measurements, Report};
 use crate::scenario::Scenario;
 use crate::schedule::Schedule;
@@ -67,7 +68,10 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
     let wallets = Wallets::derive(&workload);
     let (network, _ports) = prepare_network(&arguments, &workload, &wallets, directory)?;
     let links = ClientLinks::start(&workload.faults, &network)?;
-    let scenario = Scenario::new(&workload, &network.network_file, &wallets, |url| links.translate_url(url))?;
+    let mut scenario = Scenario::new(&workload, &network.network_file, &wallets, |url| links.translate_url(url))?;
+    if let Some(processes) = &mut scenario.wallet_processes {
+        processes.cuts = links.subscribe_cuts();
+    }
     eprintln!("signing {} operations", schedule.operations.len());
     let schedule = SignedSchedule::sign_local_operations(schedule, &scenario.signer);
 
@@ -155,9 +159,10 @@ async fn measure_run(
             scrape_at(workload.duration_s)
         )
     };
+    let wallet_pids = scenario.wallet_processes.as_ref().map(WalletProcesses::list_pids).unwrap_or_default();
     let (record, faults, metrics_before, metrics_after) = tokio::select! {
         results = run => results,
-        never = cluster.monitor_processes(clock) => match never {},
+        never = cluster.monitor_processes(clock, &wallet_pids) => match never {},
     };
 
     let mut measurements = Measurements {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures::FutureExt;
 use interlane_node::local::{LocalNetwork, LocalNode};
 use interlane_node::{NodeConfig, NodeError};
@@ -22,7 +23,7 @@ use crate::workload::{Fault, FaultAction, PartitionDirection};
 const HELD_TRANSFER_COUNTER: &str = "interlane_faults_held_transfers_total";
 
 /// The addresses on the other side of a partition, as one process sees it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Cut {
     addresses: Vec<String>,
     blocks_sending: bool,
@@ -47,7 +48,8 @@ impl Cut {
         Duration::from_millis(if self.addresses.iter().any(|other| other == address) { self.delay_ms } else { 0 })
     }
 
-    fn blocks_transfer(&self, address: &str, direction: TransferDirection) -> bool {
+    /// Returns whether the cut holds back a transfer with `address`.
+    pub fn blocks_transfer(&self, address: &str, direction: TransferDirection) -> bool {
         let is_blocked = match direction {
             TransferDirection::Send => self.blocks_sending,
             TransferDirection::Receive => self.blocks_receiving,
@@ -123,6 +125,11 @@ impl ClientLinks {
             cuts.extend(is_active.then_some(cut));
         });
         Ok(())
+    }
+
+    /// Returns the clients' cuts, for those that bypass the proxies.
+    pub fn subscribe_cuts(&self) -> watch::Receiver<Vec<Cut>> {
+        self.cuts.subscribe()
     }
 
     /// Returns the URL by which clients reach the endpoint at `url`.

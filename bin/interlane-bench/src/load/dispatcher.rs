@@ -1,6 +1,6 @@
 //! Decides what to send when: scheduled operations, extra submissions, retries, nonce repairs and status queries.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use alloy_primitives::Bytes;
 use foldhash::HashMap;
@@ -9,12 +9,14 @@ use interlane_primitives::ChainIndex;
 use jsonrpsee::types::ErrorObjectOwned;
 
 use super::polling::{Poll, PollLog};
-use super::submitter::{BatchSenders, Request, RequestBatch};
+use super::submitter::Request;
 use super::tracker::Tracker;
+use super::transport::Transport;
+use super::wallet::{Command, Origin};
 use crate::record::DeliveryOutcome;
 use crate::schedule::{ExtraSubmission, InvalidKind};
 use crate::signing::{SignedSchedule, Signer};
-use crate::workload::Client;
+use crate::workload::{Client, Protocol};
 
 /// Retries wait for a multiple of this time, so that they share batches although they are spread over all endpoints.
 const RETRY_GRANULARITY_US: i64 = 20_000;
@@ -37,17 +39,17 @@ pub struct Dispatcher<'a> {
     /// Signed repairs by operation index.
     repairs: HashMap<usize, Bytes>,
     unknown_destination_nonces: HashMap<ChainIndex, u32>,
-    /// By chain, endpoint offset, and whether the batch holds queries.
-    open_batches: BTreeMap<(ChainIndex, usize, bool), RequestBatch>,
-    /// By chain index. The schedule and the retry limit bound what these queues hold.
-    batch_senders: Vec<BatchSenders>,
+    /// The clients have read every result of the operations before this index.
+    reported_count: usize,
+    transport: Transport,
 }
 
 impl<'a> Dispatcher<'a> {
     /// Returns a dispatcher that has sent nothing.
-    pub fn new(signer: &'a Signer, client: Client, schedule: SignedSchedule, batch_senders: Vec<BatchSenders>) -> Self {
+    pub fn new(signer: &'a Signer, client: Client, schedule: SignedSchedule, transport: Transport) -> Self {
+        let reads_results = client.poll_interval_ms > 0 || client.protocol == Protocol::Wallet;
         Self {
-            polls: PollLog::new(if client.poll_interval_ms > 0 { schedule.operations.len() } else { 0 }),
+            polls: PollLog::new(if reads_results { schedule.operations.len() } else { 0 }),
             tracker: Tracker::new(schedule.operations),
             sent_count: 0,
             max_lag_us: 0,
@@ -59,14 +61,27 @@ impl<'a> Dispatcher<'a> {
             poll_queue: VecDeque::new(),
             repairs: HashMap::default(),
             unknown_destination_nonces: HashMap::default(),
-            open_batches: BTreeMap::new(),
-            batch_senders,
+            reported_count: 0,
+            transport,
         }
     }
 
     /// Returns whether everything has been sent and resolved.
-    pub fn is_finished(&self) -> bool {
-        self.extras.is_empty() && self.poll_queue.is_empty() && self.tracker.resolved_count == self.transactions.len()
+    pub fn is_finished(&mut self) -> bool {
+        let operation_count = self.transactions.len();
+        if !self.extras.is_empty() || !self.poll_queue.is_empty() || self.tracker.resolved_count < operation_count {
+            return false;
+        }
+        while self.reported_count < operation_count && !self.is_unknown_to_wallet(self.reported_count) {
+            self.reported_count += 1;
+        }
+        self.reported_count == operation_count
+    }
+
+    /// Returns whether an operation has a finalized result that its wallet has not read.
+    fn is_unknown_to_wallet(&mut self, operation_index: usize) -> bool {
+        let entry = &mut self.tracker.record.operations[operation_index];
+        self.client.protocol == Protocol::Wallet && self.polls.has_unreported_result(operation_index, entry)
     }
 
     /// Sends everything that is due at `now_us`.
@@ -94,9 +109,7 @@ impl<'a> Dispatcher<'a> {
         while let Some((_, operation_index)) = self.poll_queue.pop_front_if(|(due_us, _)| *due_us <= now_us) {
             self.poll_status(operation_index, now_us);
         }
-        while let Some(((chain, ..), batch)) = self.open_batches.pop_first() {
-            self.batch_senders[usize::from(chain.0)].send_batch(batch);
-        }
+        self.transport.flush_requests();
     }
 
     /// Counts a refusal, and repairs the nonce of an operation that is refused for good.
@@ -128,7 +141,7 @@ impl<'a> Dispatcher<'a> {
         } else {
             let request =
                 Request::Operation { operation_index, transaction: self.transactions[operation_index].clone() };
-            self.push_request(self.tracker.record.operations[operation_index].operation.source, retry_count, request);
+            self.push_request(operation_index, None, retry_count, request);
         }
         let queue_index = retry_count.min(self.retry_queues.len() - 1);
         let interval_ms =
@@ -139,9 +152,15 @@ impl<'a> Dispatcher<'a> {
 
     /// As the format requires, an operation is resent until its last message is decided, not only until its receipt.
     fn retry_operation(&mut self, operation_index: usize, retry_count: usize, now_us: i64) {
+        let is_unknown_to_wallet = self.is_unknown_to_wallet(operation_index);
         let entry = &self.tracker.record.operations[operation_index];
         let is_exhausted = retry_count >= self.retry_queues.len() && entry.receipt.is_some();
-        if entry.repair_gas_used.is_none() && entry.get_resolution_time_us().is_none() && !is_exhausted {
+        if entry.repair_gas_used.is_some() {
+            if let Transport::Wallets(senders) = &mut self.transport {
+                let wallet = self.signer.wallets.get_address(entry.operation.source, entry.operation.sender_index);
+                senders.push_command(wallet, Command::Abandon(operation_index));
+            }
+        } else if (entry.get_resolution_time_us().is_none() || is_unknown_to_wallet) && !is_exhausted {
             self.tracker.record.counters.add("retries", 1);
             self.send_operation(operation_index, retry_count, now_us);
         }
@@ -157,7 +176,7 @@ impl<'a> Dispatcher<'a> {
             repair.bytes
         });
         let request = Request::Auxiliary { transaction: transaction.clone() };
-        self.push_request(operation.source, endpoint_offset, request);
+        self.push_request(operation_index, None, endpoint_offset, request);
     }
 
     fn send_extra(&mut self, ExtraSubmission { operation_index, invalid_kind, .. }: ExtraSubmission) {
@@ -166,7 +185,8 @@ impl<'a> Dispatcher<'a> {
         let Some(kind) = invalid_kind else {
             self.tracker.record.counters.add("duplicates_sent", 1);
             return self.push_request(
-                chain,
+                operation_index,
+                None,
                 0,
                 Request::Auxiliary { transaction: self.transactions[operation_index].clone() },
             );
@@ -187,7 +207,7 @@ impl<'a> Dispatcher<'a> {
         let transaction = self.signer.sign_invalid(kind, &template);
         self.tracker.record.counters.add(&format!("invalid_sent_{kind}"), 1);
         self.tracker.record.invalid_hashes.push(transaction.hash);
-        self.push_request(chain, 0, Request::Invalid { kind, transaction: transaction.bytes });
+        self.push_request(operation_index, None, 0, Request::Invalid { kind, transaction: transaction.bytes });
     }
 
     fn schedule_poll(&mut self, operation_index: usize, now_us: i64) {
@@ -213,18 +233,21 @@ impl<'a> Dispatcher<'a> {
             None => (entry.operation.source, Request::Query(entry.transaction_hash, poll)),
         };
         self.tracker.record.counters.add("status_queries_sent", 1);
-        self.push_request(chain, 0, request);
+        self.push_request(operation_index, Some(chain), 0, request);
         self.schedule_poll(operation_index, now_us);
     }
 
-    fn push_request(&mut self, chain: ChainIndex, endpoint_offset: usize, request: Request) {
-        let key = (chain, endpoint_offset, request.is_query());
-        let batch = self.open_batches.entry(key).or_default();
-        batch.endpoint_offset = endpoint_offset;
-        if batch.push_request(request)
-            && let Some(batch) = self.open_batches.remove(&key)
-        {
-            self.batch_senders[usize::from(chain.0)].send_batch(batch);
-        }
+    /// Sends `request` as the operation's sender, to `chain` or else to the operation's source.
+    fn push_request(
+        &mut self,
+        operation_index: usize,
+        chain: Option<ChainIndex>,
+        endpoint_offset: usize,
+        request: Request,
+    ) {
+        let operation = &self.tracker.record.operations[operation_index].operation;
+        let wallet = self.signer.wallets.get_address(operation.source, operation.sender_index);
+        let origin = Origin { wallet, chain: chain.unwrap_or(operation.source), endpoint_offset };
+        self.transport.push_request(origin, operation, request);
     }
 }

@@ -14,6 +14,7 @@ use tokio::sync::Mutex;
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How often the endpoints before the preferred one are asked whether they are ready again.
 const FAILBACK_INTERVAL: Duration = Duration::from_secs(1);
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The endpoints of one chain. Requests go to one of them until it fails, or until an earlier one is ready again.
 pub struct ChainEndpoints {
@@ -34,6 +35,24 @@ impl ChainEndpoints {
     pub fn new(chain: ChainIndex, chain_id: ChainId, urls: &[String]) -> Self {
         let clients = urls.iter().map(|_| Mutex::default()).collect();
         Self { chain, chain_id, urls: urls.to_vec(), clients, preferred_index: AtomicUsize::new(0) }
+    }
+
+    /// Returns the index of the endpoint that requests go to.
+    pub fn get_preferred_index(&self) -> usize {
+        self.preferred_index.load(Ordering::Relaxed)
+    }
+
+    /// Moves the preference away from an endpoint that fails or is not ready, as a load balancer would. A wallet
+    /// cannot tell a hung node from one that holds its request.
+    pub async fn run_health_checks(self: Arc<Self>) {
+        let check_readiness = |client: Arc<WsClient>| async move {
+            let is_ready = client.get_node_status().await?.is_ready;
+            is_ready.then_some(()).ok_or_else(|| ClientError::Custom("the node is not ready".into()))
+        };
+        loop {
+            tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
+            let _ = self.call(check_readiness).await;
+        }
     }
 
     /// Runs `request` on the preferred endpoint, then on the others while it is unreachable or not ready.

@@ -9,7 +9,10 @@ mod subscriber;
 #[cfg(test)]
 mod tests;
 mod tracker;
+mod transport;
+pub mod wallet;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,12 +25,14 @@ use jsonrpsee::types::ErrorObjectOwned;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
+use transport::Transport;
+use wallet::WalletReport;
 
 use crate::clock::{RunClock, to_microseconds};
 use crate::record::ClientRecord;
 use crate::report::statistics::LatencySummary;
-use crate::signing::{SignedSchedule, Signer};
-use crate::workload::Workload;
+use crate::scenario::Scenario;
+use crate::signing::SignedSchedule;
 
 /// Operations that fall due within one interval share a batch. The wait counts as latency.
 const DISPATCH_INTERVAL: Duration = Duration::from_millis(2);
@@ -49,16 +54,17 @@ pub enum Event {
     Unanswered {
         request_count: usize,
     },
+    Wallets {
+        process_index: usize,
+        report: WalletReport,
+    },
+    /// The generator itself has failed, so the run says nothing about the nodes.
+    Failure(anyhow::Error),
 }
 
 /// Sends `schedule` on time, and follows its outcomes until all are final or the drain times out.
-pub async fn apply_load(
-    workload: &Workload,
-    chains: &[Arc<ChainEndpoints>],
-    signer: &Signer<'_>,
-    schedule: SignedSchedule,
-    clock: RunClock,
-) -> Result<ClientRecord> {
+pub async fn apply_load(scenario: &Scenario<'_>, schedule: SignedSchedule, clock: RunClock) -> Result<ClientRecord> {
+    let Scenario { workload, chains, signer, wallet_processes, .. } = scenario;
     let mut is_source = vec![false; chains.len()];
     schedule.operations.iter().for_each(|entry| is_source[usize::from(entry.operation.source.0)] = true);
     let (event_sender, mut events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
@@ -68,7 +74,6 @@ pub async fn apply_load(
     });
     let statuses = futures::future::try_join_all(statuses).await?;
     let mut tasks = JoinSet::new();
-    let mut batch_senders = Vec::new();
     for ((endpoints, status), is_source) in chains.iter().zip(statuses).zip(is_source) {
         let filter = OutcomeFilter { from_block: Some(status.finalized_block + 1), messages_only: !is_source };
         for index in 0..subscriber::SUBSCRIPTIONS_PER_CHAIN {
@@ -80,21 +85,22 @@ pub async fn apply_load(
                 event_sender.clone(),
             ));
         }
-        let query_endpoints = Arc::new(endpoints.clone_disconnected());
-        for endpoints in [endpoints, &query_endpoints] {
-            tasks.spawn(endpoints.clone().run_failback());
+        tasks.spawn(endpoints.clone().run_failback());
+        if wallet_processes.is_some() {
+            tasks.spawn(endpoints.clone().run_health_checks());
         }
-        let mut start_submitter = |endpoints| {
-            let (batch_sender, batches) = futures::channel::mpsc::unbounded();
-            tasks.spawn(submitter::submit_batches(endpoints, batches, clock, event_sender.clone()));
-            batch_sender
-        };
-        let transactions = endpoints.urls.iter().map(|_| start_submitter(endpoints.clone())).collect();
-        let queries = start_submitter(query_endpoints);
-        batch_senders.push(submitter::BatchSenders { transactions, queries });
     }
+    let transport = match wallet_processes {
+        Some(processes) => {
+            Transport::Wallets(processes.connect(signer.network, chains, clock, &event_sender, &mut tasks))
+        }
+        None => {
+            Vec::from_iter(chains.iter().map(|chain| start_submitters(chain, clock, &event_sender, &mut tasks))).into()
+        }
+    };
 
-    let mut dispatcher = Dispatcher::new(signer, workload.client, schedule, batch_senders);
+    let mut dispatcher = Dispatcher::new(signer, workload.client, schedule, transport);
+    let mut connections = ConnectionCounts::default();
     let mut progress = Progress { time_us: to_microseconds(-workload.warmup_s), sent_count: 0, finalized_count: 0 };
     let mut ticks = tokio::time::interval(DISPATCH_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -105,7 +111,7 @@ pub async fn apply_load(
         // Events carry their own arrival time, so handling them once per tick does not add to latency.
         let event_count = events.len();
         for event in std::iter::from_fn(|| events.try_recv().ok()).take(event_count) {
-            handle_event(&mut dispatcher, event);
+            handle_event(&mut dispatcher, &mut connections, event)?;
         }
         let now_us = clock.read_time_us();
         dispatcher.send_due_requests(now_us);
@@ -120,7 +126,35 @@ pub async fn apply_load(
     let mut record = dispatcher.tracker.record;
     record.max_dispatch_lag_us = dispatcher.max_lag_us;
     dispatcher.polls.apply_responses(&mut record);
+    if wallet_processes.is_some() {
+        record.counters.add("wallet_peak_connections", connections.peak as u64);
+    }
     Ok(record)
+}
+
+/// Starts the tasks that send one chain's batches.
+fn start_submitters(
+    endpoints: &Arc<ChainEndpoints>,
+    clock: RunClock,
+    events: &mpsc::Sender<Event>,
+    tasks: &mut JoinSet<()>,
+) -> submitter::BatchSenders {
+    let query_endpoints = Arc::new(endpoints.clone_disconnected());
+    tasks.spawn(query_endpoints.clone().run_failback());
+    let mut start_submitter = |endpoints| {
+        let (batch_sender, batches) = futures::channel::mpsc::unbounded();
+        tasks.spawn(submitter::submit_batches(endpoints, batches, clock, events.clone()));
+        batch_sender
+    };
+    let transactions = endpoints.urls.iter().map(|_| start_submitter(endpoints.clone())).collect();
+    submitter::BatchSenders { transactions, queries: start_submitter(query_endpoints) }
+}
+
+/// The wallets' open connections.
+#[derive(Default)]
+struct ConnectionCounts {
+    by_process: BTreeMap<usize, usize>,
+    peak: usize,
 }
 
 /// Returns whether `error` says that the node already has, or has executed, a transaction with this nonce.
@@ -128,7 +162,7 @@ fn is_repeat_refusal(error: &ErrorObjectOwned) -> bool {
     error.message().starts_with("nonce too low")
 }
 
-fn handle_event(dispatcher: &mut Dispatcher, event: Event) {
+fn handle_event(dispatcher: &mut Dispatcher, connections: &mut ConnectionCounts, event: Event) -> Result<()> {
     match event {
         Event::Blocks { chain, time_us, blocks } => {
             blocks.iter().for_each(|block| dispatcher.tracker.apply_block(chain, time_us, block))
@@ -143,7 +177,21 @@ fn handle_event(dispatcher: &mut Dispatcher, event: Event) {
         Event::Unanswered { request_count } => {
             dispatcher.tracker.record.counters.add("unanswered_requests", request_count as u64)
         }
+        Event::Wallets { process_index, report } => {
+            for (request, code, message) in report.refusals {
+                dispatcher.handle_refusal(&request, &ErrorObjectOwned::owned(code, message, None::<()>));
+            }
+            report.admissions.into_iter().for_each(|(index, hash)| dispatcher.tracker.apply_admission(index, hash));
+            for (poll, response, time_us) in report.responses {
+                dispatcher.polls.add_response(poll, response, time_us);
+            }
+            dispatcher.tracker.record.counters.merge(report.counters);
+            connections.by_process.insert(process_index, report.connection_count);
+            connections.peak = connections.peak.max(connections.by_process.values().sum());
+        }
+        Event::Failure(error) => return Err(error),
     }
+    Ok(())
 }
 
 /// The counts at the previous progress line.

@@ -1,19 +1,20 @@
-//! What a polling client learns from its status queries, and whether that agrees with the finalized outcomes.
+//! What a wallet or a polling client learns from its queries, and whether that agrees with the finalized outcomes.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{ChainIndex, Hash};
 use serde::Deserialize;
 
 use crate::record::{ClientRecord, DeliveryOutcome, FinalityClaim, Invariant, OperationRecord};
 
 /// One status query: of the operation's message at `hop_index`, or else of its transaction.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Poll {
     pub operation_index: usize,
     pub hop_index: Option<u8>,
 }
 
 /// The statuses of transactions and of messages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum PolledStatus {
     Queued,
@@ -28,14 +29,14 @@ pub enum PolledStatus {
     Refunded,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct PolledStep {
     pub block_number: u64,
 }
 
 /// The fields of a transaction's or a message's status that the runner checks.
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct PollResponse {
     #[serde(alias = "hash")]
@@ -119,6 +120,8 @@ impl PollLog {
         let (observations, observation) = (&mut self.0[operation_index], Observation { hop_index, response, time_us });
         let get_key = |known: &Observation| (known.hop_index, known.response.id, known.response.status);
         if observation.count_results() > 0 && observations.iter().all(|known| get_key(known) != get_key(&observation)) {
+            // Most operations get only one.
+            observations.reserve_exact(1);
             observations.push(observation);
         }
     }

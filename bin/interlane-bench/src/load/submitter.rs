@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use alloy_primitives::Bytes;
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures::channel::mpsc::UnboundedSender;
 use futures::{Stream, StreamExt};
 use interlane_api::ErrorCode;
@@ -26,7 +27,7 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 const MAX_CONCURRENT_BATCHES: usize = 1024;
 
 /// One entry of a batch.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     /// The transaction of the operation at `operation_index`.
     Operation {
@@ -70,7 +71,7 @@ impl Request {
     }
 
     /// Returns the method and its one parameter.
-    fn get_call(&self) -> (&'static str, &[u8]) {
+    pub fn get_call(&self) -> (&'static str, &[u8]) {
         match self {
             Self::Operation { transaction, .. }
             | Self::Invalid { transaction, .. }

@@ -92,7 +92,7 @@ fn retries_back_off_rotate_endpoints_and_end_in_a_nonce_repair() {
     schedule.sign_messages(&signer, 0);
     let (sender, mut batches) = futures::channel::mpsc::unbounded();
     let senders = super::submitter::BatchSenders { queries: sender.clone(), transactions: vec![sender] };
-    let mut dispatcher = Dispatcher::new(&signer, workload.client, schedule, vec![senders; 2]);
+    let mut dispatcher = Dispatcher::new(&signer, workload.client, schedule, vec![senders; 2].into());
 
     let sends = (0..8).filter_map(|time_s| {
         dispatcher.send_due_requests(time_s * 1_000_000);

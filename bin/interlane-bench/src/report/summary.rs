@@ -45,7 +45,7 @@ impl fmt::Display for Report {
             writeln!(formatter, "{:18}{:6.2}", "other processes", cores.other_processes)?;
         }
 
-        writeln!(formatter, "\n{:28}{:10}{:>10}  {:14}bounds", "check", "level", "value", "status")?;
+        writeln!(formatter, "\n{:32}{:10}{:>10}  {:14}bounds", "check", "level", "value", "status")?;
         for check in &self.checks {
             let value = check.value.map_or_else(|| "-".to_owned(), |value| value.to_string());
             let bounds = [(">=", check.min), ("<=", check.max)]
@@ -53,7 +53,7 @@ impl fmt::Display for Report {
             let bounds = Vec::from_iter(bounds.into_iter().flatten()).join(", ");
             writeln!(
                 formatter,
-                "{:28}{:10}{value:>10}  {:14}{bounds}",
+                "{:32}{:10}{value:>10}  {:14}{bounds}",
                 check.name,
                 check.level.to_string(),
                 check.status.to_string()

@@ -27,7 +27,7 @@ pub async fn verify_run(
     should_audit: bool,
 ) {
     let Measurements { record, origin_unix_ms, .. } = measurements;
-    let Scenario { workload, signer, chains, history } = scenario;
+    let Scenario { workload, signer, chains, history, .. } = scenario;
     eprintln!("comparing the clients' record with every endpoint");
     record.violations.merge(outcomes::check_outcomes(signer, *origin_unix_ms, &record.operations));
     let expected = expected_state::compute_expected_state(workload, signer.wallets, history, &record.operations);

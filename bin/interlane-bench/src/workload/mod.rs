@@ -151,6 +151,19 @@ pub struct Client {
     pub backoff_multiplier: f64,
     pub max_retries: u8,
     pub poll_interval_ms: u32,
+    #[serde(default)]
+    pub protocol: Protocol,
+}
+
+/// How clients reach the nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Protocol {
+    /// JSON-RPC batches on a few WebSockets.
+    #[default]
+    Batch,
+    /// The calls of a wallet library, one HTTP request each.
+    Wallet,
 }
 
 /// Payments that are finalized before the warm-up, and the queries and replays of them.

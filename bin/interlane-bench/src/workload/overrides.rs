@@ -77,6 +77,8 @@ fn assign_field(document: &mut toml::Value, assignment: &str) -> Result<()> {
         }
         .with_context(|| format!("{path} has no element {key}"))?;
     }
-    *field = value.trim().parse()?;
+    // A shell removes the quotes of a string.
+    let (value, is_word) = (value.trim(), |text: &str| text.starts_with(char::is_alphabetic));
+    *field = value.parse().or_else(|error| if is_word(value) { Ok(value.into()) } else { Err(error) })?;
     Ok(())
 }

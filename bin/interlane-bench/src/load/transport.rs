@@ -1,0 +1,64 @@
+//! Hands the dispatcher's requests to the clients of the workload's protocol.
+
+use std::collections::BTreeMap;
+
+use interlane_primitives::ChainIndex;
+
+use super::submitter::{BatchSenders, Request, RequestBatch};
+use super::wallet::{Command, Origin, Payment, WalletSenders};
+use crate::schedule::Operation;
+
+/// Collects the requests of one dispatch interval.
+pub enum Transport {
+    Batches {
+        /// By chain, endpoint offset, and whether the batch holds queries.
+        open_batches: BTreeMap<(ChainIndex, usize, bool), RequestBatch>,
+        /// By chain index. The schedule and the retry limit bound what these queues hold.
+        senders: Vec<BatchSenders>,
+    },
+    Wallets(WalletSenders),
+}
+
+impl From<Vec<BatchSenders>> for Transport {
+    fn from(senders: Vec<BatchSenders>) -> Self {
+        Self::Batches { open_batches: BTreeMap::new(), senders }
+    }
+}
+
+impl Transport {
+    /// Adds `request`, which is made for `operation`.
+    pub fn push_request(&mut self, origin: Origin, operation: &Operation, request: Request) {
+        let Origin { wallet, chain, endpoint_offset } = origin;
+        match (self, request) {
+            (Self::Batches { open_batches, senders }, request) => {
+                let key = (chain, endpoint_offset, request.is_query());
+                let batch = open_batches.entry(key).or_default();
+                batch.endpoint_offset = endpoint_offset;
+                if batch.push_request(request)
+                    && let Some(batch) = open_batches.remove(&key)
+                {
+                    senders[usize::from(chain.0)].send_batch(batch);
+                }
+            }
+            (Self::Wallets(senders), Request::Operation { operation_index, transaction }) => {
+                let destinations = operation.iter_hops().map(|(_, destination)| destination).collect();
+                let has_gas_limit = operation.kind.is_local() && operation.should_revert();
+                let payment = Payment { operation_index, transaction, destinations, has_gas_limit };
+                senders.push_command(wallet, Command::Pay(origin, payment));
+            }
+            (Self::Wallets(senders), request) => senders.push_command(wallet, Command::Send(origin, request)),
+        }
+    }
+
+    /// Sends everything that was added.
+    pub fn flush_requests(&mut self) {
+        match self {
+            Self::Batches { open_batches, senders } => {
+                while let Some(((chain, ..), batch)) = open_batches.pop_first() {
+                    senders[usize::from(chain.0)].send_batch(batch);
+                }
+            }
+            Self::Wallets(senders) => senders.flush_commands(),
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! HTTP/1.1 connections that each belong to one wallet and carry one request at a time.
+//!
+//! A connection is only a socket, without a task or channels, because the generator shares its cores with the nodes.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+
+use anyhow::{Context, Result};
+use interlane_primitives::Address;
+use interlane_runtime::TransferDirection;
+use rustix::process::{Resource, getrlimit};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::{Semaphore, watch};
+
+use crate::faults::Cut;
+
+/// The headers of Node's `fetch`, between `host` and `content-length`.
+const HEADERS: &str = "connection: keep-alive\r\ncontent-type: application/json\r\naccept: */*\r\n\
+    accept-language: *\r\nsec-fetch-mode: cors\r\nuser-agent: node\r\naccept-encoding: gzip, deflate\r\n";
+const MAX_HEADER_COUNT: usize = 32;
+const MAX_RESPONSE_BYTES: usize = 256 << 20;
+const READ_BYTES: usize = 4096;
+/// Descriptors that the process keeps for other uses.
+const RESERVED_DESCRIPTOR_COUNT: usize = 64;
+
+/// One chain's URL on one node.
+pub struct Endpoint {
+    address: SocketAddr,
+    /// `host:port`, as a partition names it.
+    authority: String,
+    /// The request up to the value of `content-length`.
+    request_prefix: String,
+}
+
+impl Endpoint {
+    pub fn new(url: &str) -> Result<Self> {
+        let rest = url.strip_prefix("http://").context("wallets need RPC URLs that start with http://")?;
+        let (authority, path) = rest.split_once('/').unwrap_or((rest, ""));
+        let addresses = authority.to_socket_addrs().with_context(|| format!("cannot resolve {authority}"))?;
+        Ok(Self {
+            address: addresses
+                .min_by_key(SocketAddr::is_ipv6)
+                .with_context(|| format!("{authority} has no address"))?,
+            authority: authority.into(),
+            request_prefix: format!("POST /{path} HTTP/1.1\r\nhost: {authority}\r\n{HEADERS}content-length: "),
+        })
+    }
+}
+
+/// An HTTP response.
+pub struct Response {
+    pub status: u16,
+    bytes: Vec<u8>,
+    body_start: usize,
+}
+
+impl Response {
+    pub fn body(&self) -> &[u8] {
+        &self.bytes[self.body_start..]
+    }
+}
+
+/// A wallet's local address, and a node's address.
+type Route = (Ipv4Addr, SocketAddr);
+
+/// The idle connections, by route and by age.
+#[derive(Default)]
+struct IdleConnections {
+    streams: BTreeMap<(Route, u64), TcpStream>,
+    routes: BTreeMap<u64, Route>,
+    next_sequence: u64,
+}
+
+impl IdleConnections {
+    fn insert(&mut self, route: Route, stream: TcpStream) {
+        self.streams.insert((route, self.next_sequence), stream);
+        self.routes.insert(self.next_sequence, route);
+        self.next_sequence += 1;
+    }
+
+    fn take_newest(&mut self, route: Route) -> Option<TcpStream> {
+        let (&key, _) = self.streams.range((route, 0)..=(route, u64::MAX)).next_back()?;
+        self.routes.remove(&key.1);
+        self.streams.remove(&key)
+    }
+
+    fn close_oldest(&mut self) -> Option<()> {
+        let (sequence, route) = self.routes.pop_first()?;
+        self.streams.remove(&(route, sequence)).map(drop)
+    }
+}
+
+/// The connections of all wallets of one process.
+pub struct ConnectionPool {
+    idle: RefCell<IdleConnections>,
+    target_count: usize,
+    /// A request holds one. Without a free descriptor it waits, which counts as latency.
+    permits: Semaphore,
+    permit_count: usize,
+    pub cuts: watch::Sender<Vec<Cut>>,
+    /// Connections opened since the caller last reset it.
+    pub opened_count: Cell<u64>,
+}
+
+impl ConnectionPool {
+    /// Keeps idle connections open while there are at most `target_count` connections.
+    pub fn new(target_count: usize) -> Self {
+        let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        let permit_count = limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT).clamp(1, Semaphore::MAX_PERMITS);
+        Self {
+            idle: RefCell::default(),
+            target_count: target_count.min(permit_count),
+            permits: Semaphore::new(permit_count),
+            permit_count,
+            cuts: watch::Sender::default(),
+            opened_count: Cell::default(),
+        }
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.permit_count - self.permits.available_permits() + self.idle.borrow().streams.len()
+    }
+
+    /// Sends `body` on an idle connection of `wallet`, or on a new one. Dropping the future closes the connection.
+    pub async fn post(&self, wallet: Address, endpoint: &Endpoint, body: &str) -> io::Result<Response> {
+        let mut request = Vec::with_capacity(endpoint.request_prefix.len() + body.len() + 16);
+        write!(request, "{}{}\r\n\r\n{body}", endpoint.request_prefix, body.len())?;
+        let _permit = self.permits.acquire().await.expect("the semaphore is never closed");
+        let route = (derive_local_address(wallet), endpoint.address);
+        self.wait_for_link(endpoint, TransferDirection::Send).await;
+        let (stream, (response, is_reusable)) = loop {
+            let idle = self.idle.borrow_mut().take_newest(route);
+            let is_new = idle.is_none();
+            let mut stream = match idle {
+                Some(stream) => stream,
+                None => self.open_connection(route).await?,
+            };
+            match exchange_request(&mut stream, &request).await {
+                Ok(response) => break (stream, response),
+                Err(error) if is_new => return Err(error),
+                // The node has closed it while it was idle.
+                Err(_) => {}
+            }
+        };
+        self.wait_for_link(endpoint, TransferDirection::Receive).await;
+        if is_reusable {
+            self.idle.borrow_mut().insert(route, stream);
+        }
+        Ok(response)
+    }
+
+    async fn wait_for_link(&self, endpoint: &Endpoint, direction: TransferDirection) {
+        let is_open = |cuts: &Vec<Cut>| !cuts.iter().any(|cut| cut.blocks_transfer(&endpoint.authority, direction));
+        if !is_open(&self.cuts.borrow()) {
+            drop(self.cuts.subscribe().wait_for(is_open).await);
+        }
+    }
+
+    async fn open_connection(&self, (local_address, address): Route) -> io::Result<TcpStream> {
+        while self.count_connections() > self.target_count && self.idle.borrow_mut().close_oldest().is_some() {}
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        // Only Linux answers for the whole loopback block, and another machine sees this one's address.
+        if cfg!(target_os = "linux") && address.is_ipv4() && address.ip().is_loopback() {
+            socket.bind((local_address, 0).into())?;
+        }
+        self.opened_count.set(self.opened_count.get() + 1);
+        socket.set_nodelay(true)?;
+        socket.connect(address).await
+    }
+}
+
+/// Returns one of 16 million loopback addresses, outside the block that nodes listen on.
+fn derive_local_address(wallet: Address) -> Ipv4Addr {
+    Ipv4Addr::new(127, wallet[0] % 254 + 1, wallet[1], wallet[2])
+}
+
+/// Returns the response, and whether the connection can carry another request.
+async fn exchange_request(stream: &mut TcpStream, request: &[u8]) -> io::Result<(Response, bool)> {
+    stream.write_all(request).await?;
+    // A waiting request then holds no buffer.
+    stream.readable().await?;
+    let mut bytes = Vec::new();
+    let (status, body_start, body_length, is_reusable) = loop {
+        read_more(stream, &mut bytes, READ_BYTES).await?;
+        let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
+        let mut head = httparse::Response::new(&mut headers);
+        let httparse::Status::Complete(body_start) = head.parse(&bytes).map_err(io::Error::other)? else { continue };
+        let find_header = |name: &str| {
+            let header = head.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name))?;
+            str::from_utf8(header.value).ok()
+        };
+        let length = find_header("content-length").and_then(|value| value.parse::<usize>().ok());
+        let length = length.filter(|&length| length <= MAX_RESPONSE_BYTES);
+        let length = length.ok_or_else(|| io::Error::other("the response has no valid content-length"))?;
+        let is_closing = find_header("connection").is_some_and(|value| value.eq_ignore_ascii_case("close"));
+        break (head.code.unwrap_or_default(), body_start, length, !is_closing);
+    };
+    while let missing_count @ 1.. = (body_start + body_length).saturating_sub(bytes.len()) {
+        read_more(stream, &mut bytes, missing_count).await?;
+    }
+    Ok((Response { status, bytes, body_start }, is_reusable))
+}
+
+async fn read_more(stream: &mut TcpStream, bytes: &mut Vec<u8>, capacity: usize) -> io::Result<()> {
+    bytes.reserve(capacity);
+    if stream.read_buf(bytes).await? == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+}

@@ -1,0 +1,144 @@
+//! Clients that behave like ordinary wallets: each has its own address and connections, and makes viem's calls.
+//!
+//! The wallets run in child processes, because one process may be limited to 20,000 descriptors. The dispatcher still
+//! decides what is sent when, and each result that a wallet reads is checked against the outcome subscriptions.
+
+mod http;
+mod payment;
+mod protocol;
+mod session;
+#[cfg(test)]
+mod tests;
+mod worker;
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures::StreamExt;
+use futures::channel::mpsc::{UnboundedSender, unbounded};
+use interlane_api::NetworkFile;
+use interlane_primitives::Address;
+use parking_lot::Mutex;
+use tokio::io::BufReader;
+use tokio::net::UnixStream;
+use tokio::process::Child;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+
+pub use self::protocol::{Command, Origin, Payment, WalletReport};
+use self::protocol::{Routing, Setup};
+pub use self::worker::run_worker;
+use super::Event;
+use super::endpoints::ChainEndpoints;
+use crate::clock::RunClock;
+use crate::faults::Cut;
+use crate::framing::Framed;
+
+/// Idle connections stay open up to this total. Requests in flight may exceed it.
+const TARGET_CONNECTION_COUNT: usize = 16_384;
+
+/// The running wallet processes. Dropping this kills them.
+pub struct WalletProcesses {
+    children: Vec<Child>,
+    sockets: Mutex<Vec<UnixStream>>,
+    /// The partitions between the clients and the nodes.
+    pub cuts: watch::Receiver<Vec<Cut>>,
+}
+
+impl WalletProcesses {
+    /// Starts one process for every four cores.
+    pub fn start() -> Result<Self> {
+        let process_count = (std::thread::available_parallelism().map_or(1, usize::from) / 4).clamp(2, 16);
+        let (mut children, mut sockets) = (Vec::new(), Vec::new());
+        for _ in 0..process_count {
+            let (socket, child_socket) = UnixStream::pair()?;
+            let mut command = tokio::process::Command::new(std::env::current_exe()?);
+            command.arg("wallets").stdin(OwnedFd::from(child_socket.into_std()?)).kill_on_drop(true);
+            children.push(command.spawn().context("cannot start a wallet process")?);
+            sockets.push(socket);
+        }
+        Ok(Self { children, sockets: sockets.into(), cuts: watch::Sender::default().subscribe() })
+    }
+
+    /// Returns the ids of the processes.
+    pub fn list_pids(&self) -> Vec<u32> {
+        self.children.iter().filter_map(Child::id).collect()
+    }
+
+    /// Sets the processes up for one run. They obey partitions themselves, so they use the URLs of `network`.
+    pub fn connect(
+        &self,
+        network: &NetworkFile,
+        chains: &[Arc<ChainEndpoints>],
+        clock: RunClock,
+        events: &mpsc::Sender<Event>,
+        tasks: &mut JoinSet<()>,
+    ) -> WalletSenders {
+        let setup = Setup {
+            origin_unix_ms: clock.origin_unix_ms,
+            chains: network.iter_chains().map(|chain| (chain.chain_id, chain.rpc_urls.clone())).collect(),
+            target_connection_count: TARGET_CONNECTION_COUNT.div_ceil(self.children.len()),
+        };
+        let mut queues = Vec::new();
+        for (process_index, socket) in self.sockets.lock().drain(..).enumerate() {
+            let (sender, mut batches) = unbounded::<Vec<Command>>();
+            let (setup, events, (reader, writer)) = (setup.clone(), events.clone(), socket.into_split());
+            tasks.spawn(async move {
+                let (mut reports, mut commands) = (Framed(BufReader::new(reader)), Framed(writer));
+                let send_commands = async {
+                    commands.send_value(&setup).await?;
+                    while let Some(batch) = batches.next().await {
+                        commands.send_value(&batch).await?;
+                    }
+                    anyhow::Ok(())
+                };
+                let receive_reports = async {
+                    while events
+                        .send(Event::Wallets { process_index, report: reports.receive_value().await? })
+                        .await
+                        .is_ok()
+                    {}
+                    anyhow::Ok(())
+                };
+                if let Err(error) = tokio::try_join!(send_commands, receive_reports) {
+                    let _ = events.send(Event::Failure(error.context("a wallet process has failed"))).await;
+                }
+            });
+            queues.push((Vec::new(), sender));
+        }
+        WalletSenders { queues, routing: Routing::default(), chains: chains.to_vec(), cuts: self.cuts.clone() }
+    }
+}
+
+/// The dispatcher's queues to the wallet processes.
+pub struct WalletSenders {
+    /// The open batch and the queue of each process. The schedule and the retry limit bound what they hold.
+    queues: Vec<(Vec<Command>, UnboundedSender<Vec<Command>>)>,
+    routing: Routing,
+    chains: Vec<Arc<ChainEndpoints>>,
+    cuts: watch::Receiver<Vec<Cut>>,
+}
+
+impl WalletSenders {
+    /// Adds `command` to the open batch of the process that runs `wallet`.
+    pub fn push_command(&mut self, wallet: Address, command: Command) {
+        let process_index = usize::from(u16::from_be_bytes([wallet[18], wallet[19]])) % self.queues.len();
+        self.queues[process_index].0.push(command);
+    }
+
+    /// Sends the open batches, after any change of the preferred endpoints or the partitions.
+    pub fn flush_commands(&mut self) {
+        let preferred_indexes = self.chains.iter().map(|endpoints| endpoints.get_preferred_index()).collect();
+        let routing = Routing { preferred_indexes, cuts: self.cuts.borrow().clone() };
+        for (batch, sender) in &mut self.queues {
+            if routing != self.routing {
+                batch.insert(0, Command::SetRouting(routing.clone()));
+            }
+            if !batch.is_empty() {
+                let _ = sender.unbounded_send(std::mem::take(batch));
+            }
+        }
+        self.routing = routing;
+    }
+}

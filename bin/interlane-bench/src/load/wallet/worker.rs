@@ -1,0 +1,96 @@
+//! A wallet process. It has one thread, and descriptors of its own.
+
+use std::cell::RefCell;
+use std::os::fd::AsFd;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::Result;
+use foldhash::HashMap;
+use tokio::io::BufReader;
+use tokio::net::UnixStream;
+use tokio::task::{AbortHandle, LocalSet, spawn_local};
+
+use super::protocol::{Command, Origin, Payment, Setup};
+use super::session::{Environment, Session};
+use crate::framing::Framed;
+
+/// Results carry their own times, so this adds nothing to a latency.
+const REPORT_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Serves the dispatcher at the other end of the socket that is this process's standard input.
+pub fn run_worker() -> Result<()> {
+    let socket = std::os::unix::net::UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
+    socket.set_nonblocking(true)?;
+    let executor = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    LocalSet::new().block_on(&executor, async { serve_dispatcher(UnixStream::from_std(socket)?).await })
+}
+
+/// Returns when the dispatcher closes `socket`.
+async fn serve_dispatcher(socket: UnixStream) -> Result<()> {
+    let (reader, writer) = socket.into_split();
+    let (mut commands, mut reports) = (Framed(BufReader::new(reader)), Framed(writer));
+    let Ok(setup) = commands.receive_value::<Setup>().await else { return Ok(()) };
+    let worker = Rc::new(Worker { environment: Environment::new(&setup)?, followers: RefCell::default() });
+    let receive_commands = async {
+        while let Ok(batch) = commands.receive_value::<Vec<Command>>().await {
+            batch.into_iter().for_each(|command| worker.start_command(command));
+        }
+    };
+    let send_reports = async {
+        while reports.send_value(&worker.environment.take_report()).await.is_ok() {
+            tokio::time::sleep(REPORT_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        () = receive_commands => Ok(()),
+        () = send_reports => Ok(()),
+    }
+}
+
+struct Worker {
+    environment: Environment,
+    /// By operation index: the task that waits for its outcome.
+    followers: RefCell<HashMap<usize, AbortHandle>>,
+}
+
+impl Worker {
+    fn start_command(self: &Rc<Self>, command: Command) {
+        let worker = self.clone();
+        match command {
+            Command::SetRouting(routing) => self.environment.set_routing(routing),
+            Command::Send(origin, request) => {
+                spawn_local(async move { worker.open_session(origin).send_request(request).await });
+            }
+            Command::Pay(origin, payment) => {
+                spawn_local(async move {
+                    if worker.open_session(origin).send_payment(&payment).await {
+                        worker.start_follower(origin, payment);
+                    }
+                });
+            }
+            Command::Abandon(operation_index) => self.stop_follower(operation_index),
+        }
+    }
+
+    /// An earlier attempt may be waiting for a hung endpoint, so the new one takes its place.
+    fn start_follower(self: &Rc<Self>, origin: Origin, payment: Payment) {
+        let (worker, operation_index) = (self.clone(), payment.operation_index);
+        self.stop_follower(operation_index);
+        let task = spawn_local(async move {
+            worker.open_session(origin).follow_payment(&payment).await;
+            worker.followers.borrow_mut().remove(&operation_index);
+        });
+        self.followers.borrow_mut().insert(operation_index, task.abort_handle());
+    }
+
+    fn stop_follower(&self, operation_index: usize) {
+        if let Some(task) = self.followers.borrow_mut().remove(&operation_index) {
+            task.abort();
+        }
+    }
+
+    fn open_session(&self, origin: Origin) -> Session<'_> {
+        Session { environment: &self.environment, origin }
+    }
+}
