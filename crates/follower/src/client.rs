@@ -1,8 +1,7 @@
 //! Verified requests to the base validators.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -23,8 +22,6 @@ use crate::{BaseFeed, BaseView, FetchError, FinalizedState, LightClient, Verific
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// A validator that has not accepted the connection after this long no longer delays the request to the next one.
-const CONNECT_DELAY: Duration = Duration::from_millis(100);
 
 struct Inner {
     network: Network,
@@ -32,8 +29,6 @@ struct Inner {
     validators: Vec<NodeId>,
     /// Present in the first client of `network`, and aborted with it.
     _discovery: Option<Task>,
-    /// Each validator's consecutive failed requests.
-    failure_counts: BTreeMap<NodeId, AtomicU64>,
 }
 
 /// Fetches verified data from whichever validators answer. It also keeps its [`Network`]'s addresses up to date with
@@ -50,7 +45,6 @@ impl BaseClient {
             _discovery: start_discovery(network, &light_client, &genesis.validators),
             light_client,
             validators: genesis.validators.clone(),
-            failure_counts: genesis.validators.iter().map(|&validator| (validator, AtomicU64::new(0))).collect(),
         })))
     }
 
@@ -177,41 +171,18 @@ impl BaseClient {
         request: &M,
         verify: impl Fn(M::Response) -> Result<T, VerificationError>,
     ) -> Result<T, FetchError> {
-        let (network, fault_tolerance) = (self.network(), get_fault_tolerance(self.validators().len()));
-        let call_validator = |validator: NodeId| async move {
-            (validator, network.call_with_idle_timeout(validator, request, CALL_TIMEOUT).await)
+        let (network, verify) = (self.network(), &verify);
+        let attempt = |validator| async move {
+            Ok::<_, FetchError>(verify(network.call_with_idle_timeout(validator, request, CALL_TIMEOUT).await?)?)
         };
-        let (mut validators, mut calls) = (self.shuffle_validators().into_iter(), FuturesUnordered::new());
-        let (mut callees, mut last_error, mut is_temporary) = (BTreeSet::new(), None, false);
-        loop {
-            if !callees.iter().any(|&callee| network.is_connected(callee)) {
-                match validators.next() {
-                    Some(validator) => {
-                        callees.insert(validator);
-                        calls.push(call_validator(validator));
-                    }
-                    // After a temporary refusal, another attempt may succeed before an unreachable validator times out.
-                    None if callees.is_empty() || (is_temporary && callees.len() <= fault_tolerance) => {
-                        return Err(last_error.expect("a call has failed"));
-                    }
-                    None => {}
-                }
-            }
-            let Ok(Some((validator, answer))) = self.runtime().timeout(CONNECT_DELAY, calls.next()).await else {
-                continue;
-            };
-            is_temporary |= matches!(answer, Err(NetworkError::Refused(Refusal::Unavailable(_))));
-            match answer.map(&verify) {
-                Ok(Ok(value)) => {
-                    self.0.failure_counts[&validator].store(0, Ordering::Relaxed);
-                    return Ok(value);
-                }
-                Ok(Err(error)) => last_error = Some(error.into()),
-                Err(error) => last_error = Some(error.into()),
-            }
-            self.0.failure_counts[&validator].fetch_add(1, Ordering::Relaxed);
-            callees.remove(&validator);
-        }
+        // After a temporary refusal, another attempt may succeed before an unreachable validator times out.
+        let should_give_up = |errors: &[&FetchError], unfinished_count| {
+            let is_temporary =
+                |error: &&_| matches!(error, FetchError::Network(NetworkError::Refused(Refusal::Unavailable(_))));
+            unfinished_count <= get_fault_tolerance(self.validators().len()) && errors.iter().any(is_temporary)
+        };
+        let result = network.hedge_requests::<M, _, _, _>(self.shuffle_validators(), attempt, should_give_up).await;
+        result.map_err(|mut errors| errors.pop().expect("a genesis has a validator"))
     }
 
     /// Gives the addresses of the finalized `registry` to the network, unless it has those of a later registry.
@@ -219,11 +190,9 @@ impl BaseClient {
         self.network().learn_addresses(registry.change_count, &registry.addresses);
     }
 
-    /// Validators that have been failing come last, so a dead one costs one timeout and not one in every few requests.
     pub(crate) fn shuffle_validators(&self) -> Vec<NodeId> {
         let mut validators = self.0.validators.clone();
         validators.shuffle(&mut self.runtime().create_rng());
-        validators.sort_by_cached_key(|validator| self.0.failure_counts[validator].load(Ordering::Relaxed));
         validators
     }
 

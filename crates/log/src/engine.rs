@@ -20,6 +20,7 @@ use commonware_storage::translator::EightCap;
 use commonware_utils::ordered::Set;
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
 use interlane_network::Network;
+use parking_lot::Mutex;
 
 use crate::adapter::{
     BLOCK_ARCHIVE, BlobStore, CERTIFICATE_ARCHIVE, Channel, CheckedArchive, Context, JOURNAL_PARTITION,
@@ -31,7 +32,7 @@ use crate::entry::Entry;
 use crate::peer_exit::watch_peer_exits;
 use crate::progress::{ActivityReporter, EntryReporter, Progress};
 use crate::rejoin::{JournalSummary, RejoinGuard, VotingStart};
-use crate::split_votes::SplitVoteDetector;
+use crate::view_timeouts::ViewTimeouts;
 use crate::vote_mark::VoteMark;
 use crate::{Application, Config, LogError};
 
@@ -56,6 +57,7 @@ struct Engine {
     context: Context,
     scheme: Scheme,
     transport: Transport,
+    view_timeouts: Arc<Mutex<ViewTimeouts>>,
     page_cache: CacheRef,
     genesis: Digested<Entry>,
     /// The validator set is fixed, so there is one endless consensus epoch.
@@ -78,12 +80,16 @@ pub(crate) async fn start_engine(
         .ok_or(LogError::NotValidator(network.node_id()))?;
     let vote_mark = Arc::new(VoteMark::open(runtime, network.network_id(), network.node_id())?);
     let context = Context::new(runtime.clone(), BlobStore::open(runtime)?);
-    let split_votes = SplitVoteDetector::new(config.clone(), context.clone(), progress.clone());
+    let leaders = validators.iter().map(Into::into).collect();
+    let view_timeouts =
+        ViewTimeouts::new(config.clone(), context.clone(), progress.clone(), leaders, network.node_id());
+    let view_timeouts = Arc::new(Mutex::new(view_timeouts));
     let engine = Engine {
         network: network.clone(),
         context: context.clone(),
         scheme: scheme.clone(),
-        transport: Transport::new(network, validators, vote_mark.clone(), split_votes),
+        transport: Transport::new(network, validators, vote_mark.clone(), view_timeouts.clone()),
+        view_timeouts,
         page_cache: CacheRef::new(page_size(1024), NZUsize!(1024)),
         genesis: Entry::from_block(config.genesis_block.clone()),
         epocher: FixedEpocher::new(NZU64!(u64::MAX)),
@@ -209,7 +215,11 @@ impl Engine {
             blocker: self.transport,
             automaton: inline.clone(),
             relay: inline.clone(),
-            reporter: ActivityReporter { progress: self.progress.clone(), inner: inline },
+            reporter: ActivityReporter {
+                progress: self.progress.clone(),
+                view_timeouts: self.view_timeouts,
+                inner: inline,
+            },
             track_historical_votes: true,
             strategy: Sequential,
             partition: JOURNAL_PARTITION.into(),

@@ -14,7 +14,8 @@ mod peer_exit;
 mod progress;
 mod received_votes;
 mod rejoin;
-mod split_votes;
+mod slow_leaders;
+mod view_timeouts;
 mod vote_mark;
 
 use std::sync::Arc;

@@ -15,6 +15,8 @@ use tokio::sync::watch;
 
 use crate::certificate::{Certificate, Scheme};
 use crate::entry::Entry;
+use crate::view_timeouts::ViewTimeouts;
+use crate::vote_mark::VoteKind;
 
 /// Marshal stops for a sync after each run of acknowledgements, so they are released together. It caches the
 /// blocks until then.
@@ -76,7 +78,16 @@ impl Reporter for EntryReporter {
 #[derive(Clone)]
 pub(crate) struct ActivityReporter<R> {
     pub progress: Arc<Progress>,
+    pub view_timeouts: Arc<Mutex<ViewTimeouts>>,
     pub inner: R,
+}
+
+impl<R> ActivityReporter<R> {
+    fn observe_certificate(&self, certificate: Certificate, kind: VoteKind) {
+        let view = certificate.view().get();
+        self.progress.observe_certificate(certificate);
+        self.view_timeouts.lock().record_certificate(view, kind);
+    }
 }
 
 impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for ActivityReporter<R> {
@@ -85,15 +96,16 @@ impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for ActivityRepo
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         match &activity {
             Activity::Notarization(value) => {
-                self.progress.observe_certificate(Certificate::Notarization(value.clone()))
+                self.observe_certificate(Certificate::Notarization(value.clone()), VoteKind::Notarize)
             }
             Activity::Finalization(value) => {
-                self.progress.observe_certificate(Certificate::Finalization(value.clone()))
+                self.observe_certificate(Certificate::Finalization(value.clone()), VoteKind::Finalize)
             }
             Activity::Nullification(value) => {
                 metrics::counter!("interlane_log_skipped_views_total").increment(1);
-                self.progress.observe_certificate(Certificate::Nullification(value.clone()));
+                self.observe_certificate(Certificate::Nullification(value.clone()), VoteKind::Nullify);
             }
+            Activity::Certification(value) => self.view_timeouts.lock().enter_view(value.view().get() + 1),
             Activity::ConflictingNotarize(votes) => report_conflict(votes),
             Activity::ConflictingFinalize(votes) => report_conflict(votes),
             Activity::NullifyFinalize(votes) => report_conflict(votes),

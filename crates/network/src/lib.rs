@@ -12,6 +12,7 @@ mod budget;
 mod client;
 mod frame;
 mod handshake;
+mod hedging;
 mod interceptor;
 mod outbox;
 mod progress;
@@ -23,6 +24,7 @@ use std::{collections::BTreeMap, marker::PhantomData, sync::Arc};
 use bytes::Bytes;
 pub use client::Subscription;
 pub use frame::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
+pub use hedging::Hedge;
 pub use interceptor::Direction;
 use interlane_primitives::{Genesis, NetworkId, NodeId, NodeKey, codec};
 use interlane_runtime::{Runtime, TimedOut};
@@ -83,6 +85,7 @@ struct Inner {
     change_count: Mutex<u64>,
     connections: client::Connections,
     chunk_counts: Arc<progress::ChunkCounts>,
+    latencies: hedging::Latencies,
     handlers: server::Handlers,
     interceptors: interceptor::Interceptors,
 }
@@ -100,6 +103,7 @@ impl Network {
             change_count: Mutex::default(),
             connections: client::Connections::default(),
             chunk_counts: Arc::default(),
+            latencies: hedging::Latencies::default(),
             handlers: server::Handlers::default(),
             interceptors: interceptor::Interceptors::default(),
         }))

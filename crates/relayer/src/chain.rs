@@ -8,8 +8,12 @@ use interlane_runtime::{Instant, Task};
 use interlane_wire::base::ChainFilter;
 use tracing::debug;
 
+use crate::lateness::Lateness;
 use crate::outboxes::{FollowError, FollowedChain, OutboxUpdate};
 use crate::queue::OpenQueue;
+
+/// Fetches in a row that another node may answer first before the records are followed there too.
+const MAX_LOST_FETCHES: u32 = 3;
 
 /// Identifies a request for deliveries.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,6 +31,7 @@ pub(crate) struct Duty {
     pub progress_height: Height,
     /// The head heights at which takeovers end: of one queue, or with `None` of all.
     pub end_heights: BTreeMap<Option<QueueId>, Height>,
+    pub lateness: Lateness,
 }
 
 impl Duty {
@@ -48,6 +53,7 @@ pub(crate) struct Chain {
     /// How many nodes have been abandoned: in all, and since the last verified records.
     pub attempt: usize,
     failure_count: u64,
+    lost_fetch_count: u32,
     /// The open queues that the chain produces.
     pub queues: BTreeMap<QueueId, OpenQueue>,
     pub duty: Duty,
@@ -61,10 +67,15 @@ impl Chain {
         Self { index, duty: Duty { rank, ..Duty::default() }, ..Self::default() }
     }
 
-    /// Returns the node of the current attempt. Operators come first, which spares the verifiers.
-    pub fn select_node(&self, registry: &Registry) -> NodeId {
+    /// Returns the chain's nodes. Operators come first, which spares the verifiers.
+    pub fn list_nodes(&self, registry: &Registry) -> Vec<NodeId> {
         let spec = &registry.chains[usize::from(self.index.0)];
-        let nodes = [&spec.operators[..], &spec.verifiers[..]].concat();
+        [&spec.operators[..], &spec.verifiers[..]].concat()
+    }
+
+    /// Returns the node of the current attempt.
+    pub fn select_node(&self, registry: &Registry) -> NodeId {
+        let nodes = self.list_nodes(registry);
         nodes[self.attempt % nodes.len()]
     }
 
@@ -84,6 +95,18 @@ impl Chain {
         (self.follower, self.fetch) = (None, None);
         self.attempt += 1;
         self.failure_count += 1;
+    }
+
+    /// Records that `winner` answered a fetch that preferred `source`. A node that keeps losing sends late records too.
+    pub fn record_fetch_winner(&mut self, source: NodeId, winner: NodeId, registry: &Registry) {
+        self.lost_fetch_count = if winner == source { 0 } else { self.lost_fetch_count + 1 };
+        let nodes = self.list_nodes(registry);
+        let step = (0..nodes.len()).find(|step| nodes[(self.attempt + step) % nodes.len()] == winner);
+        if let Some(step @ 1..) = step.filter(|_| self.lost_fetch_count >= MAX_LOST_FETCHES) {
+            metrics::counter!("interlane_relayer_node_changes_total").increment(1);
+            (self.follower, self.lost_fetch_count) = (None, 0);
+            self.attempt += step;
+        }
     }
 
     /// Returns the peers whose record may have changed.

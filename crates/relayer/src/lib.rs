@@ -9,6 +9,7 @@ mod chain;
 mod clearing;
 mod config;
 mod coverage;
+mod lateness;
 mod outboxes;
 mod predecessor;
 mod queue;

@@ -52,6 +52,8 @@ pub(crate) struct OpenQueue {
     /// How many routes timeouts have skipped, and the height at which the preferred route is tried again.
     route_offset: usize,
     route_reset_height: Height,
+    /// The head's and the finalized height at the last base block.
+    last_heights: (Height, Height),
     /// Set by a refusal, until the next base block.
     is_paused: bool,
     /// The head height at which the queue opened or last advanced.
@@ -153,6 +155,13 @@ impl OpenQueue {
     /// Handles a new base block. Ranges whose header a reorg has dropped are submitted again.
     pub fn apply_view(&mut self, view: &BaseView) {
         self.is_paused = false;
+        let (head_height, finalized_height) = (view.head().header.height, view.finalized().header.height);
+        let (last_head, last_finalized) = std::mem::replace(&mut self.last_heights, (head_height, finalized_height));
+        // The blocks that the end of a stall finalizes at once have given no delivery any time.
+        let has_jumped = finalized_height.saturating_sub(last_finalized) > head_height.saturating_sub(last_head).max(1);
+        if let Some(deadline) = self.deadline.as_mut().filter(|_| has_jumped) {
+            deadline.start_height = deadline.start_height.max(finalized_height);
+        }
         self.earlier_counts.retain(|&(_, height)| height >= view.finalized().header.height);
         let canonical = self.submitted.iter().take_while(|submitted| view.get_chains_root(submitted.header).is_some());
         self.submitted.truncate(canonical.count());

@@ -11,6 +11,7 @@ use interlane_channel::ProvenDelivery;
 use interlane_follower::{BaseClient, BaseView, ViewWatch};
 use interlane_network::{Network, NetworkError};
 use interlane_primitives::{ChainId, Delivery, NodeId, Parameters, QueueId, QueueKind};
+use interlane_runtime::Instant;
 use interlane_wire::base::ChainFilter;
 use interlane_wire::rollup::QueueRange;
 use tokio::sync::{Notify, mpsc};
@@ -22,7 +23,7 @@ use crate::outboxes::{FollowError, OutboxEvent, RootSpan, Selection, find_root, 
 use crate::predecessor::watch_predecessor;
 use crate::queue::{OpenQueue, Route};
 use crate::timeouts::Timeouts;
-use crate::transfers::{MAX_FETCHED_RANGES, Transfers};
+use crate::transfers::{MAX_BATCHER_DISADVANTAGE, MAX_FETCHED_RANGES, Transfers};
 use crate::{Config, Status};
 
 const EVENT_QUEUE_CAPACITY: usize = 256;
@@ -30,13 +31,36 @@ const EVENT_QUEUE_CAPACITY: usize = 256;
 const TAKEOVER_WAITS: u64 = 120;
 /// Finality waits for which a queue that stays open avoids a route that has timed out.
 const REROUTE_WAITS: u64 = 40;
+/// Probes that decide whether a batcher is slow, and the other batchers that they compare it with.
+const PROBE_COUNT: u32 = 5;
+const MAX_RIVALS: usize = 2;
 
 /// The result of a request.
 enum Completion {
-    Fetch { producer: ChainId, fetch: Fetch, range_count: usize, deliveries: Vec<ProvenDelivery> },
-    Submission { route: Route, deliveries: Vec<Arc<Delivery>>, result: Result<Vec<Arc<Delivery>>, NetworkError> },
-    Exit { batcher: NodeId },
-    Recovery { batcher: NodeId },
+    Fetch {
+        producer: ChainId,
+        fetch: Fetch,
+        range_count: usize,
+        winner: Option<NodeId>,
+        deliveries: Vec<ProvenDelivery>,
+    },
+    Submission {
+        route: Route,
+        sent_at: Instant,
+        deliveries: Vec<Arc<Delivery>>,
+        result: Result<Vec<Arc<Delivery>>, NetworkError>,
+    },
+    Exit {
+        batcher: NodeId,
+    },
+    Comparison {
+        batcher: NodeId,
+        rivals: Vec<NodeId>,
+        is_slow: bool,
+    },
+    Recovery {
+        batcher: NodeId,
+    },
 }
 
 pub(crate) struct Relayer {
@@ -59,6 +83,8 @@ pub(crate) struct Relayer {
     failed_batchers: BTreeSet<NodeId>,
     /// The batchers whose exit is awaited. One that restarts between two requests fails none, but loses ranges.
     watched_batchers: BTreeSet<NodeId>,
+    /// The batchers that are being compared with others after a slow submission.
+    compared_batchers: BTreeSet<NodeId>,
     predecessor_exit_signal: Arc<Notify>,
     submitted_count: u64,
     /// Messages from this nonce on are not relayed.
@@ -100,6 +126,7 @@ impl Relayer {
             requests: FuturesUnordered::new(),
             failed_batchers: BTreeSet::new(),
             watched_batchers: BTreeSet::new(),
+            compared_batchers: BTreeSet::new(),
             predecessor_exit_signal: Arc::default(),
             submitted_count: 0,
             nonce_limit: u64::MAX,
@@ -167,15 +194,22 @@ impl Relayer {
                 () = self.predecessor_exit_signal.notified() => self.replace_predecessor(),
                 Some(event) = self.events.recv() => self.apply_event(event),
                 Some(completion) = self.requests.next() => match completion {
-                    Completion::Fetch { producer, fetch, range_count, deliveries } => {
-                        self.complete_fetch(producer, fetch, range_count, deliveries);
+                    Completion::Fetch { producer, fetch, range_count, winner, deliveries } => {
+                        self.complete_fetch(producer, fetch, range_count, winner, deliveries);
                     }
-                    Completion::Submission { route, deliveries, result } => {
+                    Completion::Submission { route, sent_at, deliveries, result } => {
+                        self.compare_slow_batcher(route, sent_at, &deliveries);
                         self.complete_submission(route, deliveries, result);
                     }
                     Completion::Exit { batcher } => {
                         self.watched_batchers.remove(&batcher);
-                        self.record_batcher_failure(batcher);
+                        self.record_batcher_failure(batcher, Vec::new());
+                    }
+                    Completion::Comparison { batcher, rivals, is_slow } => {
+                        self.compared_batchers.remove(&batcher);
+                        if is_slow {
+                            self.record_batcher_failure(batcher, rivals);
+                        }
                     }
                     Completion::Recovery { batcher } => drop(self.failed_batchers.remove(&batcher)),
                 },
@@ -347,8 +381,16 @@ impl Relayer {
         };
         let head = &self.view.head().header;
         if let Some(block_count) = queues.entry(id).or_default().set_counts(backlog.end, backlog.start, head) {
-            self.timeouts.record_delay(block_count.saturating_sub(self.parameters.finality_depth));
+            let delay_blocks = block_count.saturating_sub(self.parameters.finality_depth);
+            self.timeouts.record_delay(delay_blocks);
             duty.progress_height = head.height;
+            if duty.rank == BACKUP_RANK
+                && let Some(end_height) = duty.lateness.record_delay(delay_blocks, head.height, &self.parameters)
+            {
+                metrics::counter!("interlane_relayer_timeouts_total", "action" => "lateness").increment(1);
+                let known_height = duty.end_heights.entry(None).or_default();
+                *known_height = end_height.max(*known_height);
+            }
         }
         if backlog.is_empty() {
             queues.remove(&id);
@@ -380,10 +422,14 @@ impl Relayer {
         let ranges: Vec<_> = ranges.take(MAX_FETCHED_RANGES).collect();
 
         let (fetch, range_count) = (Fetch { node, started_at: self.transfers.network.runtime().now() }, ranges.len());
+        let (chains_root, mut nodes) = (self.view.get_chains_root(header)?, chain.list_nodes(self.view.registry()));
+        nodes.sort_by_key(|&other| other != node);
         chain.fetch = Some(fetch);
-        let request = self.transfers.clone().fetch_deliveries(node, header, ranges);
+        let request = self.transfers.clone().fetch_deliveries(nodes, header, chains_root, ranges);
         self.requests.push(
-            request.map(move |deliveries| Completion::Fetch { producer, fetch, range_count, deliveries }).boxed(),
+            request
+                .map(move |(winner, deliveries)| Completion::Fetch { producer, fetch, range_count, winner, deliveries })
+                .boxed(),
         );
         Some(())
     }
@@ -393,18 +439,19 @@ impl Relayer {
         producer: ChainId,
         fetch: Fetch,
         range_count: usize,
+        winner: Option<NodeId>,
         mut fetched: Vec<ProvenDelivery>,
     ) {
         let Some(chain) = self.chains.get_mut(&producer).filter(|chain| chain.fetch == Some(fetch)) else { return };
         chain.fetch = None;
         let elapsed = self.transfers.network.runtime().now() - fetch.started_at;
         metrics::histogram!("interlane_stage_seconds", "stage" => "relay").record(elapsed);
-        fetched.retain(|proven| {
-            let header = proven.delivery().header;
-            self.view.get_chains_root(header).is_some_and(|root| proven.check_header(header.hash, root).is_ok())
-        });
+        // A reorg may have dropped the header meanwhile.
+        fetched.retain(|proven| self.view.get_chains_root(proven.delivery().header).is_some());
         if fetched.len() < range_count {
             chain.abandon_node(&FollowError::NoProof);
+        } else if let Some(winner) = winner {
+            chain.record_fetch_winner(fetch.node, winner, self.view.registry());
         }
 
         let mut submissions = BTreeMap::<Route, Vec<Arc<Delivery>>>::new();
@@ -421,15 +468,43 @@ impl Relayer {
             let label = if route == Route::Validators { "validators" } else { "batcher" };
             metrics::counter!("interlane_relayer_submitted_entries_total", "route" => label).increment(entry_count);
             let request = self.transfers.clone().submit_deliveries(route, deliveries.clone());
-            self.requests.push(request.map(move |result| Completion::Submission { route, deliveries, result }).boxed());
+            let sent_at = self.transfers.network.runtime().now();
+            self.requests
+                .push(request.map(move |result| Completion::Submission { route, sent_at, deliveries, result }).boxed());
         }
         self.start_fetch(producer);
     }
 
-    fn record_batcher_failure(&mut self, batcher: NodeId) {
+    /// Avoids `batcher` until it answers again, and about as fast as `rivals`.
+    fn record_batcher_failure(&mut self, batcher: NodeId, rivals: Vec<NodeId>) {
         if self.failed_batchers.insert(batcher) {
-            self.requests.push(probe_batcher(self.transfers.clone(), batcher).boxed());
+            self.requests.push(wait_for_recovery(self.transfers.clone(), batcher, rivals).boxed());
         }
+    }
+
+    /// After a slow submission, finds out whether the batcher is the cause, or the size, the distance or this relayer.
+    fn compare_slow_batcher(&mut self, route: Route, sent_at: Instant, deliveries: &[Arc<Delivery>]) {
+        let transfers = self.transfers.clone();
+        let (Route::Batcher(batcher), Some(delivery)) = (route, deliveries.first()) else { return };
+        if transfers.network.runtime().now() - sent_at <= MAX_BATCHER_DISADVANTAGE
+            || self.failed_batchers.contains(&batcher)
+            || !self.compared_batchers.insert(batcher)
+        {
+            return;
+        }
+        let routes = list_routes(&self.view, &self.failed_batchers, delivery.queue().consumer);
+        let get_rival =
+            |route| if let Route::Batcher(node) = route { Some(node).filter(|&node| node != batcher) } else { None };
+        let rivals: Vec<_> = routes.into_iter().filter_map(get_rival).take(MAX_RIVALS).collect();
+        let compare = async move {
+            let mut slow_count = 0;
+            for _ in 0..PROBE_COUNT {
+                slow_count += u32::from(transfers.is_batcher_slow(batcher, &rivals).await);
+                transfers.network.runtime().sleep(MAX_BATCHER_DISADVANTAGE).await;
+            }
+            Completion::Comparison { batcher, rivals, is_slow: 2 * slow_count > PROBE_COUNT }
+        };
+        self.requests.push(compare.boxed());
     }
 
     fn complete_submission(
@@ -442,7 +517,7 @@ impl Relayer {
             debug!(?route, %error, "submission failed");
         }
         match route {
-            Route::Batcher(batcher) if result.is_err() => self.record_batcher_failure(batcher),
+            Route::Batcher(batcher) if result.is_err() => self.record_batcher_failure(batcher, Vec::new()),
             Route::Batcher(batcher) if self.watched_batchers.insert(batcher) => {
                 let exit = self.transfers.network.wait_for_close(batcher);
                 self.requests.push(exit.map(move |()| Completion::Exit { batcher }).boxed());
@@ -469,11 +544,12 @@ fn list_routes(view: &BaseView, failed_batchers: &BTreeSet<NodeId>, consumer: Ch
         .collect()
 }
 
-async fn probe_batcher(transfers: Transfers, batcher: NodeId) -> Completion {
-    loop {
+/// A batcher that was slow may answer some probes in time, so it needs several in a row.
+async fn wait_for_recovery(transfers: Transfers, batcher: NodeId, rivals: Vec<NodeId>) -> Completion {
+    let mut success_count = 0;
+    while success_count < if rivals.is_empty() { 1 } else { PROBE_COUNT } {
         transfers.network.runtime().sleep(transfers.timeout).await;
-        if transfers.clone().submit_deliveries(Route::Batcher(batcher), Vec::new()).await.is_ok() {
-            return Completion::Recovery { batcher };
-        }
+        success_count = if transfers.is_batcher_slow(batcher, &rivals).await { 0 } else { success_count + 1 };
     }
+    Completion::Recovery { batcher }
 }

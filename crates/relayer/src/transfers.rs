@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::select_ok;
 use interlane_channel::ProvenDelivery;
 use interlane_network::{Encoded, Network, NetworkError};
-use interlane_primitives::{BlockRef, Delivery, NodeId, codec};
+use interlane_primitives::{BlockRef, Delivery, Hash, NodeId, codec};
 use interlane_wire::base::PostDeliveries;
 use interlane_wire::rollup::{GetDeliveries, QueueRange};
 use interlane_wire::sequencer::SubmitDeliveries;
@@ -21,6 +21,8 @@ pub(crate) const MAX_FETCHED_RANGES: usize = 60;
 const BYTES_PER_MILLISECOND: usize = 4096;
 /// Stands for the transfer time of a fetch, whose size is not known beforehand.
 const FETCH_TRANSFER_TIME: Duration = Duration::from_secs(2);
+/// How much later than another batcher one may answer. A delivery takes several of its round trips.
+pub(crate) const MAX_BATCHER_DISADVANTAGE: Duration = Duration::from_millis(40);
 
 #[derive(Clone)]
 pub(crate) struct Transfers {
@@ -31,15 +33,33 @@ pub(crate) struct Transfers {
 }
 
 impl Transfers {
-    /// Returns the valid deliveries that `node` provides for `ranges`. Their headers are not checked.
+    /// Returns the deliveries for `ranges` under `header`, which has `chains_root`, from whichever of `nodes` first
+    /// proves them all, with that node. If none does, returns the most that one has proved.
     pub async fn fetch_deliveries(
         self,
-        node: NodeId,
+        nodes: Vec<NodeId>,
         header: BlockRef,
+        chains_root: Hash,
         ranges: Vec<QueueRange>,
-    ) -> Vec<ProvenDelivery> {
-        let request = GetDeliveries { header: Some(header), ranges };
-        let answers = self.network.call(node, &request, self.compute_timeout(0) + FETCH_TRANSFER_TIME).await;
+    ) -> (Option<NodeId>, Vec<ProvenDelivery>) {
+        let request = &GetDeliveries { header: Some(header), ranges };
+        let attempt = |node| {
+            self.request_deliveries(node, request).map(move |mut deliveries| {
+                deliveries.retain(|proven| {
+                    proven.delivery().header == header && proven.check_header(header.hash, chains_root).is_ok()
+                });
+                if deliveries.len() == request.ranges.len() { Ok((Some(node), deliveries)) } else { Err(deliveries) }
+            })
+        };
+        // A hung node must not hold up a range that the others cannot prove either, as after a reorg.
+        let should_give_up = |failures: &[&_], unfinished_count| failures.len() > unfinished_count;
+        let result = self.network.hedge_requests::<GetDeliveries, _, _, _>(nodes, attempt, should_give_up).await;
+        result.unwrap_or_else(|partial| (None, partial.into_iter().max_by_key(Vec::len).unwrap_or_default()))
+    }
+
+    /// Returns the well-formed deliveries that `node` provides. Their headers are not checked.
+    async fn request_deliveries(&self, node: NodeId, request: &GetDeliveries) -> Vec<ProvenDelivery> {
+        let answers = self.network.call(node, request, self.compute_timeout(0) + FETCH_TRANSFER_TIME).await;
         let answers = answers.inspect_err(|error| debug!(%node, %error, "cannot fetch deliveries")).unwrap_or_default();
         let deliveries = answers.into_iter().zip(&request.ranges).filter_map(|(answer, range)| {
             let delivery = answer.inspect_err(|error| debug!(%node, queue = %range.queue, %error, "no proof")).ok()?;
@@ -75,6 +95,22 @@ impl Transfers {
                     .map(|&validator| self.network.call_encoded(validator, &request, timeout).boxed());
                 select_ok(calls).await.map(|_| Vec::new())
             }
+        }
+    }
+
+    /// Returns whether `batcher` fails an empty submission, or answers it much later than one of `rivals`.
+    pub async fn is_batcher_slow(&self, batcher: NodeId, rivals: &[NodeId]) -> bool {
+        let probe = |node| self.clone().submit_deliveries(Route::Batcher(node), Vec::new()).boxed();
+        let wait_for_rival = async {
+            if rivals.is_empty() || select_ok(rivals.iter().copied().map(probe)).await.is_err() {
+                std::future::pending::<()>().await;
+            }
+            self.network.runtime().sleep(MAX_BATCHER_DISADVANTAGE).await;
+        };
+        tokio::select! {
+            biased;
+            result = probe(batcher) => result.is_err(),
+            () = wait_for_rival => true,
         }
     }
 

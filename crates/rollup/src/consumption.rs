@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use interlane_follower::verify_channel_proofs;
 use interlane_primitives::{ChainId, ChannelRecord, Inclusion, QueueHead, QueueId, QueueKind};
 use interlane_runtime::Instant;
@@ -17,8 +16,6 @@ use parking_lot::Mutex;
 use crate::context::NodeContext;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a node may take before the next one is asked as well.
-const HEDGE_DELAY: Duration = Duration::from_millis(150);
 const MAX_CONCURRENT_CALLS: usize = 64;
 
 /// How many messages of one queue are executed, or have had their return consumed.
@@ -99,20 +96,14 @@ impl ConsumedCounts {
     async fn fetch_consumed_counts(&self, consumer: ChainId) {
         let request = &GetChannels { chain: consumer, peers: self.node.list_hosted_ids() };
         let fetch_proofs = |peer| async move {
-            let proofs = self.node.network.call(peer, request, CALL_TIMEOUT).await.ok()?;
-            self.verify_channel_proofs(consumer, &proofs).await.then_some(proofs)
+            let proofs = self.node.network.call(peer, request, CALL_TIMEOUT).await.map_err(drop)?;
+            self.verify_channel_proofs(consumer, &proofs).await.then_some(proofs).ok_or(())
         };
-        let (mut peers, mut calls) = (self.node.shuffle_chain_nodes(consumer), FuturesUnordered::new());
-        let proofs = loop {
-            calls.extend(peers.pop().map(&fetch_proofs));
-            match self.node.runtime.timeout(HEDGE_DELAY, calls.next()).await {
-                Ok(Some(Some(proofs))) => break proofs,
-                Ok(None) => {
-                    self.failed_at.lock().insert(consumer, self.node.runtime.now());
-                    return;
-                }
-                Ok(Some(None)) | Err(_) => {}
-            }
+        let peers = self.node.shuffle_chain_nodes(consumer);
+        let answer = self.node.network.hedge_requests::<GetChannels, _, _, _>(peers, fetch_proofs, |_, _| false);
+        let Ok(proofs) = answer.await else {
+            self.failed_at.lock().insert(consumer, self.node.runtime.now());
+            return;
         };
         self.failed_at.lock().remove(&consumer);
         let mut counts = self.counts.lock();

@@ -18,6 +18,7 @@ mod peers;
 mod previews;
 mod relayer_exits;
 mod schedule;
+mod slow_leader;
 mod transaction_queue;
 mod uploads;
 mod watchdog;
@@ -121,6 +122,7 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
         sequencer.runtime().spawn(uploads::run_uploads(sequencer.clone()));
         sequencer.runtime().spawn(consumed_counts::refresh_consumed_counts(sequencer.clone()));
         sequencer.runtime().spawn(leader::run_ordering(sequencer.clone()));
+        sequencer.runtime().spawn(slow_leader::vote_on_slow_leader(sequencer.clone()));
         sequencer.runtime().spawn(watchdog::vote_on_leader_exit(sequencer.clone()));
         cell.get_or_init(|| sequencer);
     });

@@ -142,7 +142,7 @@ pub(crate) async fn vote_on_leader_exit(sequencer: Arc<Sequencer>) {
     }
 }
 
-fn post_vote(sequencer: &Sequencer, order_book: &OrderBook, reason: &'static str) {
+pub(crate) fn post_vote(sequencer: &Sequencer, order_book: &OrderBook, reason: &'static str) {
     let (head, network) = (order_book.head(), &sequencer.network);
     if order_book.view().registry().leaders().contains(&network.node_id()) {
         debug!(reason, epoch = head.epoch.number, height = head.height, "voting to end the epoch");

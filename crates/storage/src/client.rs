@@ -5,25 +5,23 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use interlane_network::{Encoded, Network, NetworkError};
 use interlane_primitives::{
     AvailabilityCertificate, Batch, Bytes, ChainId, Hash, Hashable, Height, NodeId, Registry, SignatureVerifier,
     Signed, get_fault_tolerance, get_quorum,
 };
-use interlane_wire::Refusal;
 use interlane_wire::storage::{
     GetBatches, GetRebuildHeight, GetStoredSnapshotChunk, ListStoredSnapshots, MAX_REQUESTED_BATCHES,
     MAX_SNAPSHOT_CHUNK_BYTES, OfferSnapshot, SnapshotDescriptor, UploadBatches, UploadSnapshotChunk,
 };
+use interlane_wire::{Method, Refusal};
 use rand::seq::SliceRandom;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a member may take before the next one is asked as well.
-const HEDGE_DELAY: Duration = Duration::from_millis(150);
 /// Descriptors that are read from one member's list.
 const MAX_LISTED_SNAPSHOTS: usize = 64;
 
@@ -78,7 +76,10 @@ pub async fn certify_batches(
 /// Returns the batches with `digests`, in that order. Each member of `group` is tried at most once.
 pub async fn fetch_batches(network: &Network, group: &[NodeId], digests: &[Hash]) -> Result<Vec<Batch>, FetchError> {
     let batches = vec![OnceLock::new(); digests.len()];
-    query_members(network, group, |member| fetch_missing_batches(network, member, digests, &batches)).await;
+    query_members::<GetBatches, _, _>(network, group, |member| {
+        fetch_missing_batches(network, member, digests, &batches)
+    })
+    .await;
     batches
         .into_iter()
         .zip(digests)
@@ -111,23 +112,16 @@ async fn fetch_missing_batches(
     }
 }
 
-/// Runs `query` on the members in random order until one succeeds. A slow query continues beside the next one.
-async fn query_members<T, F: Future<Output = Option<T>>>(
+/// Runs `query`, which sends requests of `M`, on the members in random order until one succeeds.
+async fn query_members<M: Method, T, F: Future<Output = Option<T>>>(
     network: &Network,
     group: &[NodeId],
     query: impl Fn(NodeId) -> F,
 ) -> Option<T> {
     let mut members = group.to_vec();
     members.shuffle(&mut network.runtime().create_rng());
-    let mut queries = FuturesUnordered::new();
-    loop {
-        queries.extend(members.pop().map(&query));
-        if let Ok(finished) = network.runtime().timeout(HEDGE_DELAY, queries.next()).await
-            && let Some(value) = finished?
-        {
-            return Some(value);
-        }
-    }
+    let attempt = |member| query(member).map(|result| result.ok_or(()));
+    network.hedge_requests::<M, _, _, _>(members, attempt, |_, _| false).await.ok()
 }
 
 /// The rate from one verifier to one member, which leaves most of the link to attestations. The reference load needs
@@ -203,7 +197,7 @@ pub async fn fetch_snapshot_chunk(
         let chunk = network.call(member, &GetStoredSnapshotChunk { chain, hash }, TRANSFER_TIMEOUT).await.ok()?;
         (chunk.len() <= MAX_SNAPSHOT_CHUNK_BYTES && SnapshotDescriptor::hash_chunk(&chunk) == hash).then_some(chunk)
     };
-    query_members(network, group, fetch_chunk).await.ok_or(FetchError::Chunk(hash))
+    query_members::<GetStoredSnapshotChunk, _, _>(network, group, fetch_chunk).await.ok_or(FetchError::Chunk(hash))
 }
 
 /// Returns the lowest base height that validators must keep: a quorum of each group can rebuild its rollups from it.

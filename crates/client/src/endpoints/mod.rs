@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use interlane_network::Hedge;
 use jsonrpsee::http_client::HttpClient;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::endpoint::Endpoint;
 pub use self::endpoint::LatencySample;
@@ -21,7 +22,6 @@ use crate::ClientError;
 use crate::client::LastFailure;
 
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(25);
-const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// How long the last endpoints may take once others have replied.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -49,9 +49,7 @@ impl Endpoints {
     }
 
     /// Sends `request` to the fastest endpoints, each at most once, until `count_missing` of the replies is 0.
-    ///
-    /// `count_missing` returns the least number of further replies that could decide. That many requests run
-    /// concurrently, and one more after each hedge delay without a reply. The result has at least one reply.
+    /// The result has at least one reply. See [`Hedge::collect_replies`].
     async fn collect_replies<T, F>(
         &self,
         request: &impl Fn(HttpClient) -> F,
@@ -61,42 +59,16 @@ impl Endpoints {
         F: Future<Output = Reply<T>>,
     {
         let ranked = self.rank_endpoints();
-        let hedge_delay = (ranked[0].get_latency() * 2).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
-        let send_request = |rank: usize| {
-            let endpoint = ranked[rank];
-            async move { (rank, endpoint.send_request(request).await) }
-        };
-        let (mut running, mut replies) = (FuturesUnordered::new(), Vec::new());
-        let (mut unanswered_ranks, mut next_rank, mut hedge_count) = (BTreeSet::new(), 0, 0);
-        while let missing_count @ 1.. = count_missing(&replies) {
-            while running.len() < missing_count + hedge_count && next_rank < ranked.len() {
-                running.push(send_request(next_rank));
-                unanswered_ranks.insert(next_rank);
-                next_rank += 1;
-            }
+        let hedge = Hedge::new(ranked.len(), ranked[0].get_latency(), MIN_HEDGE_DELAY);
+        let get_straggler_timeout = |replies: &[Reply<T>], unanswered_ranks: &BTreeSet<usize>| {
             let is_usable = |reply: &&Reply<T>| matches!(reply, Ok(_) | Err(ClientError::Refused { .. }));
             let is_known_hung = |&rank: &usize| ranked[rank].get_latency() >= STRAGGLER_TIMEOUT * 2;
-            let delay = if next_rank < ranked.len() {
-                // It doubles, because a request that is slow everywhere gains nothing from more copies.
-                (hedge_delay * (1 << hedge_count.min(8))).min(MAX_HEDGE_DELAY)
-            } else if replies.iter().filter(is_usable).count() < running.len().min(2) {
-                // One fast liar must not end the wait for several slow endpoints.
-                Duration::MAX
-            } else if unanswered_ranks.iter().all(is_known_hung) {
-                hedge_delay
-            } else {
-                STRAGGLER_TIMEOUT
-            };
-            match timeout(delay, running.next()).await {
-                Ok(Some((rank, reply))) => {
-                    unanswered_ranks.remove(&rank);
-                    replies.push(reply);
-                }
-                Err(_) if next_rank < ranked.len() => hedge_count += 1,
-                Ok(None) | Err(_) => break,
-            }
-        }
-        replies
+            // One fast liar must not end the wait for several slow endpoints.
+            (replies.iter().filter(is_usable).count() >= unanswered_ranks.len().min(2))
+                .then(|| if unanswered_ranks.iter().all(is_known_hung) { hedge.first_delay } else { STRAGGLER_TIMEOUT })
+        };
+        let send_request = |rank: usize| ranked[rank].send_request(request);
+        hedge.collect_replies(send_request, count_missing, get_straggler_timeout, |delay, _| sleep(delay)).await
     }
 
     /// Repeats `request` on each endpoint independently, every `interval`, until that endpoint has a result. Returns

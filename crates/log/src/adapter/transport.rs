@@ -28,7 +28,7 @@ use crate::backfill_requests::BackfillRequests;
 use crate::certificate::Scheme;
 use crate::entry::MAX_ENTRY_BYTES;
 use crate::received_votes::ReceivedVotes;
-use crate::split_votes::SplitVoteDetector;
+use crate::view_timeouts::ViewTimeouts;
 use crate::vote_mark::{VoteId, VoteMark};
 
 /// Unread messages of one peer on one channel. Each peer has its own queue, so a flood displaces no other peer.
@@ -55,7 +55,7 @@ struct Shared {
     validators: Set<PublicKey>,
     vote_mark: Arc<VoteMark>,
     received_votes: Arc<ReceivedVotes>,
-    split_votes: Mutex<SplitVoteDetector>,
+    view_timeouts: Arc<Mutex<ViewTimeouts>>,
     backfill_requests: BackfillRequests,
     queues: Mutex<BTreeMap<(Channel, NodeId), PeerQueue>>,
     blocked_until: Mutex<BTreeMap<NodeId, Instant>>,
@@ -72,14 +72,14 @@ impl Transport {
         network: &Network,
         validators: Set<PublicKey>,
         vote_mark: Arc<VoteMark>,
-        split_votes: SplitVoteDetector,
+        view_timeouts: Arc<Mutex<ViewTimeouts>>,
     ) -> Self {
         let shared = Arc::new(Shared {
             network: network.clone(),
             validators,
             vote_mark,
             received_votes: ReceivedVotes::serve_peers(network),
-            split_votes: split_votes.into(),
+            view_timeouts,
             backfill_requests: BackfillRequests::new(network),
             queues: Mutex::default(),
             blocked_until: Mutex::default(),
@@ -135,7 +135,7 @@ impl Shared {
         if channel == Channel::Vote && bytes.len() <= max_length && self.queues.lock().contains_key(&(channel, peer)) {
             self.received_votes.insert_vote(peer, &bytes);
             if let Ok(vote) = decode_vote(bytes.clone()) {
-                self.split_votes.lock().record_peer_vote(peer, vote);
+                self.view_timeouts.lock().record_peer_vote(peer, vote);
             }
         }
         let enqueue = |(key, queue): &PeerQueue| {
@@ -151,7 +151,7 @@ impl Shared {
     /// Returns `false` for a vote below `min_view`, which must not be sent.
     fn record_vote(&self, bytes: Bytes, min_view: u64) -> std::io::Result<bool> {
         let vote = decode_vote(bytes)?;
-        self.split_votes.lock().record_own_vote(vote);
+        self.view_timeouts.lock().record_own_vote(vote);
         if vote.view < min_view { Ok(false) } else { self.vote_mark.record_vote(vote).map(|()| true) }
     }
 }

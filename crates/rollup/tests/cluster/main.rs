@@ -11,6 +11,7 @@ mod recovery;
 mod relaying;
 mod restarts;
 mod slow_node;
+mod slow_peers;
 mod snapshots;
 mod speculation;
 mod traffic;

@@ -1,0 +1,101 @@
+//! One slow node against the same node dead, in simulated time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_runtime::simulation::LinkConfig;
+
+use crate::harness::*;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Dead,
+    Hung,
+    Throttled(u64, u64),
+    SlowJobs(u64),
+    SlowLink(u64),
+}
+
+const RELAYERS: [&str; 2] = ["relayer-0", "relayer-1"];
+
+fn apply_fault(cluster: &Cluster, host: &'static str, fault: Fault) {
+    let simulation = cluster.simulation.clone();
+    match fault {
+        Fault::Dead => simulation.kill_process(host),
+        Fault::Hung => simulation.set_paused(host, true),
+        Fault::Throttled(pause_ms, period_ms) => drop(cluster.simulation.runtime().spawn(async move {
+            for (is_paused, duration_ms) in [(true, pause_ms), (false, period_ms - pause_ms)].into_iter().cycle() {
+                simulation.set_paused(host, is_paused);
+                simulation.sleep(Duration::from_millis(duration_ms)).await;
+            }
+        })),
+        Fault::SlowJobs(delay_ms) => simulation.set_job_delay(host, Duration::from_millis(delay_ms)),
+        Fault::SlowLink(delay_ms) => {
+            let link = LinkConfig { latency: Duration::from_millis(delay_ms), ..LinkConfig::default() };
+            for peer in [&VALIDATORS[..], &SEQUENCERS, &ROLLUP_HOSTS, &RELAYERS]
+                .concat()
+                .into_iter()
+                .filter(|&peer| peer != host)
+            {
+                simulation.set_link(host, peer, link);
+                simulation.set_link(peer, host, link);
+            }
+        }
+    }
+}
+
+/// Returns the longest wait of a payment that is sent from about two seconds after `fault` has begun on `host`.
+fn measure_latency(host: &'static str, fault: Fault) -> Duration {
+    let configure = |config: &mut interlane_rollup::Config| {
+        let genesis = Arc::make_mut(&mut config.genesis);
+        genesis.parameters = Default::default();
+        genesis.registry.chains[1..].iter_mut().for_each(|spec| spec.batchers = vec![2, 1, 0]);
+    };
+    let mut latency = Duration::MAX;
+    run_configured_cluster(configure, async |mut cluster| {
+        for index in [0, 1] {
+            let config = interlane_relayer::Config { index, count: 2, ..Default::default() };
+            cluster.start_relayer(&cluster.connect_relayer(index), config);
+        }
+        cluster.sleep_ms(1000).await;
+        cluster.run_traffic(async |cluster| apply_fault(cluster, host, fault)).await;
+        latency = cluster.run_traffic(async |_| {}).await.max_latency;
+    });
+    latency
+}
+
+fn assert_slow_costs_no_more_than_dead(host: &'static str) {
+    use Fault::*;
+    let limit = measure_latency(host, Dead) + Duration::from_millis(100);
+    for fault in
+        [Hung, Throttled(400, 450), Throttled(120, 150), SlowJobs(80), SlowLink(30), SlowLink(70), SlowLink(250)]
+    {
+        let latency = measure_latency(host, fault);
+        assert!(latency <= limit, "{fault:?} on {host}: the latency is {latency:?}, and the limit {limit:?}");
+    }
+}
+
+#[test]
+fn slow_validator_costs_no_more_than_a_dead_one() {
+    assert_slow_costs_no_more_than_dead(VALIDATORS[1]);
+}
+
+#[test]
+fn slow_leading_sequencer_costs_no_more_than_a_dead_one() {
+    assert_slow_costs_no_more_than_dead(SEQUENCERS[0]);
+}
+
+#[test]
+fn slow_operator_costs_no_more_than_a_dead_one() {
+    assert_slow_costs_no_more_than_dead(OPERATOR);
+}
+
+#[test]
+fn slow_verifier_costs_no_more_than_a_dead_one() {
+    assert_slow_costs_no_more_than_dead(VERIFIERS[0]);
+}
+
+#[test]
+fn slow_relayer_costs_no_more_than_a_dead_one() {
+    assert_slow_costs_no_more_than_dead(RELAYERS[1]);
+}
