@@ -1,7 +1,7 @@
 /** Compares one recorded reply with the replay. */
 
 import { isDeepStrictEqual } from "node:util";
-import { isHex, keccak256, type Hex } from "viem";
+import { isHex, keccak256, parseTransaction, type Hex } from "viem";
 import type { Freshness } from "./freshness.js";
 import {
   getEventStatus,
@@ -13,7 +13,7 @@ import {
   type Model,
   type Report,
 } from "./model.js";
-import { ERROR_CODES, GATEWAY, type Exchange } from "./record.js";
+import { ERROR_CODES, GATEWAY, isSend, type Exchange } from "./record.js";
 
 const DELIVERY_METHODS = ["interlane_getDeliveryProof", "interlane_submitDelivery", "interlane_forceDelivery"];
 const SUBSCRIPTION_METHODS = ["interlane_subscribeOutcomes", "eth_subscribe"];
@@ -75,6 +75,8 @@ export class AnswerCheck {
         return this.checkEquality(result, chain.blocks[Number(params[0])].receipts);
       case "eth_getTransactionReceipt":
         return result ? this.checkEquality(result, receipt) : this.checkAbsence("the receipt", receipt?.blockNumber);
+      case "eth_sendRawTransactionSync":
+        return this.checkEquality(result, chain.receipts.get(keccak256(params[0])));
       case "eth_getTransactionByHash":
         if (!result?.blockHash) return this.checkAbsence("the transaction", receipt?.blockNumber);
         return this.checkEquality(
@@ -229,15 +231,19 @@ export class AnswerCheck {
     );
   }
 
-  private checkError({ code, message }: NonNullable<Exchange["error"]>) {
+  private checkError({ code, message, data }: NonNullable<Exchange["error"]>) {
     const { method, params, endMs } = this.exchange;
     const { transport, notReady, overloaded, pruned, invalid, unknown, nonceTooLow } = ERROR_CODES;
+    const { unconfirmed, notAdmitted, nonceGap } = ERROR_CODES;
     if ([transport, notReady, overloaded, pruned].includes(code)) return;
-    const isSend = method === "eth_sendRawTransaction";
-    if (isSend && code === ERROR_CODES.unconfirmed && message.includes(keccak256(params[0]))) return;
+    const isSynchronous = method === "eth_sendRawTransactionSync";
+    if (isSend(this.exchange) && code === unconfirmed && data === keccak256(params[0])) return;
+    if (isSynchronous && code === notAdmitted && data === keccak256(params[0])) return;
+    if (isSynchronous && code === nonceGap && Number(data) < (parseTransaction(params[0]).nonce ?? 0)) return;
     // A dropped transaction can still execute through another node, unless another one has finalized its nonce.
     if (method === "interlane_getMessagesByTransaction" && code === ERROR_CODES.dropped) {
-      if (!message.includes("its nonce is finalized") || !this.chain.receipts.has(params[0])) return;
+      const receipt = this.chain.receipts.get(params[0]);
+      if (!receipt || (data.reason !== "nonceUsed" && Number(receipt.blockNumber) > this.minimumNumber)) return;
     }
     // The notification that ends a subscription has a text and no code.
     if (SUBSCRIPTION_METHODS.includes(method) && code === undefined) return;
@@ -246,7 +252,7 @@ export class AnswerCheck {
     const requestedNumber = Number(params[0]?.toBlock ?? params[0]?.fromBlock ?? parseStateRead(this.exchange)?.block);
     const isUnknownBlock = code === unknown || message.includes("beyond current head");
     if (isUnknownBlock && requestedNumber > this.minimumNumber) return;
-    if (isSend && [invalid, nonceTooLow].includes(code)) {
+    if (isSend(this.exchange) && [invalid, nonceTooLow].includes(code)) {
       const hash = keccak256(params[0]);
       const receipt = this.chain.receipts.get(hash);
       if (!receipt) return;

@@ -46,6 +46,30 @@ export async function addRollup(cluster: Cluster, operator: Node) {
   );
 }
 
+/** Activates the newest rules with higher limits, and runs `injectFault` again and again until they are in effect. */
+export async function activateRules(cluster: Cluster, injectFault: () => Promise<unknown>) {
+  const countActivations = async () => (await readRegistry(cluster)).rules?.activations.length ?? 0;
+  const count = await countActivations();
+  const limits = { "proof-window": 700, "certificate-lifetime": 1_500, "max-unfinalized-blocks": 300 };
+  const options = Object.entries(limits).map(([name, value]) => `--${name} ${value + 10 * count}`);
+  await applyChange(cluster, `activate-rules ${options.join(" ")}`);
+  await cluster.recorder.waitUntil("the activation", async () => {
+    await injectFault();
+    return !(await cluster.waitUntilReady()) || (await countActivations()) > count;
+  });
+}
+
+/** Stops every node, and starts it again with `interlaneBinary`. */
+export async function upgradeNodes(cluster: Cluster) {
+  const { nodes } = cluster.network;
+  await Promise.all(nodes.map((node) => cluster.killNode(node, "SIGTERM")));
+  cluster.recorder.addEvent("upgrade", interlaneBinary);
+  for (const node of nodes) {
+    node.command[0] = interlaneBinary;
+    await cluster.startNode(node, "current");
+  }
+}
+
 /** Moves a rollup to another operator, and then assigns it to its former operators too. */
 export async function moveRollup(cluster: Cluster, chainId: number, random: Random) {
   const operators = cluster.getNodes("operator");
@@ -55,10 +79,13 @@ export async function moveRollup(cluster: Cluster, chainId: number, random: Rand
   const setOperators = async (...nodes: Node[]) =>
     applyChange(cluster, `set-operators --rollup ${chainId} --operators ${await readKeys(cluster, ...nodes)}`);
   if (!former.includes(target)) addEndpoint(cluster, target, chainId);
+  const recordRemoval = () => removed.forEach(({ name }) => cluster.recorder.addEvent("unassign", name));
   await setOperators(target);
+  recordRemoval();
   await sleep(random.drawInteger(3_000, 9_000));
   for (const { name } of removed) cluster.recordPoolLoss(name, [chainId]);
   await setOperators(target, ...removed);
+  recordRemoval();
 }
 
 /** Replaces a sequencer or verifier by a new node, and stops `oldNode` once the change has taken effect. */

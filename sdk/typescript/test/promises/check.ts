@@ -1,10 +1,22 @@
 /** Checks a record against every promise. A pure function of the record. */
 
 import { keccak256 } from "viem";
+import { AdmissionCheck, isPossibleAdmission } from "./admissions.js";
 import { AnswerCheck } from "./answers.js";
 import { Freshness } from "./freshness.js";
 import { Model, parseStateRead, type CHECKS, type Report } from "./model.js";
-import { ERROR_CODES, PRIORITY_REFUSAL, type Action, type Entry, type Exchange, type Setup } from "./record.js";
+import {
+  ERROR_CODES,
+  isSend,
+  PRIORITY_REFUSAL,
+  type Action,
+  type Entry,
+  type Exchange,
+  type RunEvent,
+  type Setup,
+} from "./record.js";
+
+const EMPTY_TRIE_ROOT = keccak256("0x80");
 
 export type Violation = { check: keyof typeof CHECKS; detail: string; exchange?: Exchange };
 
@@ -30,10 +42,13 @@ function checkSupply(setup: Setup, exchanges: Exchange[], finalExchanges: Exchan
   }
 }
 
-function checkDurability(model: Model, finalExchanges: Exchange[], report: Report) {
-  const answers = finalExchanges.filter(({ method, result }) => method === "eth_getBlockReceipts" && result);
+function checkDurability({ hasRetention }: Setup, model: Model, finalExchanges: Exchange[], report: Report) {
+  const answers = finalExchanges.filter(
+    ({ method, result, error }) =>
+      method === "eth_getBlockReceipts" && (result || (hasRetention && error?.code === ERROR_CODES.pruned)),
+  );
   const served = new Set(answers.map(({ node, chainId, params }) => `${node}/${chainId}/${Number(params[0])}`));
-  for (const exchange of finalExchanges.filter(({ result }) => result?.earliestBlock > 1)) {
+  for (const exchange of finalExchanges.filter(({ result }) => !hasRetention && result?.earliestBlock > 1)) {
     report("durability", `the earliest block is ${exchange.result.earliestBlock}, expected 1`, exchange);
   }
   const chainIds = new Map(finalExchanges.map(({ node, chainId }) => [`${node}/${chainId}`, chainId]));
@@ -66,14 +81,13 @@ function checkPriorities(model: Model, exchanges: Exchange[], report: Report): n
   const batches = new Map<string, { refused: number[]; passed: number[]; exchange: Exchange }>();
   const sends = exchanges.filter(({ method }) => method === "eth_sendRawTransaction");
   // A node returns the hash of a transaction that it already holds, whatever its priority.
-  const acceptanceCounts = new Map<string, number>();
-  for (const { node, params, error } of sends) {
-    if (error && error.code !== ERROR_CODES.transport) continue;
-    acceptanceCounts.set(node + params[0], (acceptanceCounts.get(node + params[0]) ?? 0) + 1);
-  }
+  // It can have got it from another node's block.
+  const firstAdmissionTimes = new Map<string, number>();
+  for (const { params, startMs } of exchanges.filter((exchange) => isSend(exchange) && isPossibleAdmission(exchange)))
+    firstAdmissionTimes.set(params[0], Math.min(startMs, firstAdmissionTimes.get(params[0]) ?? Infinity));
   for (const exchange of sends) {
     const { node, chainId, startMs, params, error } = exchange;
-    if (!error && acceptanceCounts.get(node + params[0])! > 1) continue;
+    if (!error && firstAdmissionTimes.get(params[0])! < startMs) continue;
     const key = `${node}/${chainId}/${startMs}`;
     if (!batches.has(key)) batches.set(key, { refused: [], passed: [], exchange });
     const { maxPriorityFeePerGas = 0n, nonce = 0 } = model.transactions.get(keccak256(params[0]))!;
@@ -88,6 +102,27 @@ function checkPriorities(model: Model, exchanges: Exchange[], report: Report): n
       report("priority", `rank ${refusedRank} was refused, and rank ${passedRank} passed`, exchange);
   }
   return splitBatches.length;
+}
+
+/** A kill, an old disk or a refused resource must not count as damage. */
+function checkRebuilds(events: RunEvent[], report: Report) {
+  const damagedNodes = new Set<string>();
+  for (const { action, subject } of events) {
+    if (action === "damage") damagedNodes.add(subject);
+    if (action === "rebuild" && !damagedNodes.has(subject)) report("damage", `${subject} set intact data aside`);
+  }
+}
+
+/** Drops the requests that release 0.4.0 does not know, and gives its empty blocks the root that they have today. */
+function convertOldAnswers(exchanges: Exchange[], upgradeMs: number): Exchange[] {
+  const emptyRoot = exchanges.find(({ result }) => result?.transactions?.length === 0)?.result.transactionsRoot;
+  return exchanges.flatMap((exchange) => {
+    const { startMs, result, error } = exchange;
+    if (startMs >= upgradeMs) return exchange;
+    if (error?.code === ERROR_CODES.methodNotFound) return [];
+    if (!emptyRoot || result?.transactionsRoot !== emptyRoot) return exchange;
+    return { ...exchange, result: { ...result, transactionsRoot: EMPTY_TRIE_ROOT, receiptsRoot: EMPTY_TRIE_ROOT } };
+  });
 }
 
 function countOutcomes({ chainIds: [baseChainId] }: Setup, model: Model): Record<string, number> {
@@ -110,7 +145,11 @@ export function checkRecord(entries: Entry[]) {
   const report: Report = (check, detail, exchange) => void violations.push({ check, detail, exchange });
   const setup = entries.find((entry) => entry.type === "setup")!;
   const events = entries.filter((entry) => entry.type === "event");
-  const exchanges = entries.filter((entry) => entry.type === "exchange");
+  const upgradeMs = events.find(({ action }) => action === "upgrade")?.timeMs ?? 0;
+  const exchanges = convertOldAnswers(
+    entries.filter((entry) => entry.type === "exchange"),
+    upgradeMs,
+  );
   const finalReadMs = events.find(({ action }) => action === "final-read")?.timeMs ?? Infinity;
   const finalExchanges = exchanges.filter(({ startMs }) => startMs >= finalReadMs);
 
@@ -127,10 +166,13 @@ export function checkRecord(entries: Entry[]) {
   }
   checkSupply(setup, exchanges, finalExchanges, report);
   checkStatusOrder(exchanges, report);
-  checkDurability(model, finalExchanges, report);
+  checkDurability(setup, model, finalExchanges, report);
+  new AdmissionCheck(model, exchanges, events, freshness, report).checkAnswers(upgradeMs);
+  checkRebuilds(events, report);
   const splitBatches = checkPriorities(model, exchanges, report);
 
-  const counts = { exchanges: exchanges.length, ...countOutcomes(setup, model) };
+  const droppedStatuses = exchanges.filter(({ result }) => result?.status === "dropped").length;
+  const counts = { exchanges: exchanges.length, ...countOutcomes(setup, model), droppedStatuses };
   for (const [name, count] of Object.entries(counts)) if (count === 0) report("coverage", `the count of ${name} is 0`);
   const listSubjects = ({ method, node, chainId }: Exchange) => [method, `chain ${chainId} on ${node}`];
   const answered = new Set(exchanges.filter(({ error }) => !error).flatMap(listSubjects));
@@ -149,6 +191,9 @@ export function checkRecord(entries: Entry[]) {
     registryChanges: countEvents("change"),
     snapshotImports: statistics.reduce((sum, { snapshotImportCount }) => sum + snapshotImportCount, 0),
     scratchReads: statistics.reduce((sum, { scratchReadCount }) => sum + scratchReadCount, 0),
+    damagedFiles: countEvents("damage"),
+    rebuilds: countEvents("rebuild"),
+    clockSteps: countEvents("clock-step"),
     splitBatches,
     orderedBatches: countEvents("ordered"),
     overloadRefusals: exchanges.filter(

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
-import { closeSync, existsSync, openSync, readdirSync, readFileSync } from "node:fs";
+import { closeSync, existsSync, openSync, readdirSync, readFileSync, statSync } from "node:fs";
 import { rm } from "node:fs/promises";
 import { join } from "node:path";
 import { promisify } from "node:util";
@@ -20,6 +20,8 @@ type NetworkFile = {
   accounts: { address: Hex; privateKey: Hex }[];
   nodes: Node[];
 };
+
+const OWN_RESTART_PATTERN = /(set damaged data aside|restarting to reopen the files).*/g;
 
 /** Returns the state letter of each thread that has not exited. */
 function readThreadStates(pid: number): string[] {
@@ -56,6 +58,7 @@ export class Cluster {
   onEndpointAdded?: (endpoint: Endpoint) => void;
   readonly chainIds: number[];
   private readonly poolLossCounts = new Map<string, number>();
+  private readonly logCursors = new Map<string, { byteCount: number; restartCount: number }>();
 
   private constructor(
     readonly network: NetworkFile,
@@ -71,6 +74,7 @@ export class Cluster {
     this.endpoints = chains.flatMap(({ chainId, rpcUrls }) =>
       rpcUrls.map((url) => ({ node: findNode(url).name, chainId, url })),
     );
+    setInterval(() => network.nodes.forEach((node) => this.recordOwnRestarts(node)), 500).unref();
     process.on("exit", () => network.nodes.filter(isRunning).forEach(({ pid }) => process.kill(pid, "SIGKILL")));
   }
 
@@ -104,6 +108,20 @@ export class Cluster {
   recordPoolLoss(node: string, chainIds = this.chainIds) {
     for (const chainId of chainIds)
       this.poolLossCounts.set(`${node}/${chainId}`, this.countPoolLosses({ node, chainId }) + 1);
+  }
+
+  /** A node that restarts itself keeps its process id, so only its log shows the loss of its pool. */
+  private recordOwnRestarts(node: Node) {
+    const cursor = this.logCursors.get(node.name) ?? { byteCount: 0, restartCount: 0 };
+    const byteCount = statSync(this.getLogPath(node)).size;
+    if (byteCount === cursor.byteCount) return;
+    const lines = readFileSync(this.getLogPath(node), "utf8").match(OWN_RESTART_PATTERN) ?? [];
+    for (const line of lines.slice(cursor.restartCount)) {
+      console.log(`  ${node.name}: ${line.slice(0, 300)}`);
+      this.recorder.addEvent(line.includes("damaged") ? "rebuild" : "restart", node.name);
+      setTimeout(() => this.recordPoolLoss(node.name), 1_000);
+    }
+    this.logCursors.set(node.name, { byteCount, restartCount: lines.length });
   }
 
   countSnapshotImports(node: Node): number {
@@ -171,6 +189,12 @@ export class Cluster {
     );
     await copyDirectory(node.dataDir, `${node.dataDir}.backup`);
     this.signalNode(node, "resume", "SIGCONT");
+  }
+
+  /** Copies the files of a running node one at a time, so that they are from different moments. */
+  async backUpFiles({ dataDir }: Node) {
+    // `cp` fails on the files that the node deletes meanwhile, and copies the others.
+    await copyDirectory(dataDir, `${dataDir}.backup`).catch(() => {});
   }
 
   /** Returns false if a node has exited or stays unready. Both are recorded. */

@@ -1,13 +1,17 @@
 /** The fault schedule: every scenario in a seeded order, repeated until the time is over. */
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { addRollup, moveRollup, replaceNode } from "./changes.js";
+import { activateRules, addRollup, moveRollup, replaceNode, upgradeNodes } from "./changes.js";
+import { runWithClockOffset } from "./clocks.js";
 import { isReady, type Cluster, type Disk, type Node } from "./cluster.js";
+import { damageFile, refuseDescriptors } from "./damage.js";
 import { EXPENSIVE_CALL, STORAGE_CALL, type Load } from "./load.js";
 import type { Random } from "./random.js";
 import { getTimeMs } from "./record.js";
 
 const ROLES = ["base", "sequencer", "operator", "verifier", "relayer"];
+/** The time from a node's start to the end of the first scan of its small files. */
+const FIRST_SCAN_MS = 7_000;
 
 function createScenarios(cluster: Cluster, load: Load, random: Random): Record<string, () => Promise<unknown>> {
   const pickNode = (role: string) => random.pickItem(cluster.getNodes(role));
@@ -76,7 +80,69 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
     await cluster.recorder.waitUntil(`the catch-up of ${node.name}`, () => countCatchUps() > initialCount, 1);
   };
   const getRollupPeers = (node: Node) => cluster.getNodes("operator", "verifier").filter((peer) => peer !== node);
+  const restartWithDamage = async (node: Node, pattern?: RegExp) => {
+    await cluster.killNode(node, random.pickItem(["SIGKILL", "SIGTERM"]));
+    damageFile(cluster, node, random, pattern);
+    await cluster.startNode(node, "current");
+  };
+  /** A node can report readiness until its first scan has found the damage. */
+  const waitForRepairs = () => sleep(FIRST_SCAN_MS).then(() => cluster.waitUntilReady());
+  const stepClocks = async (nodes: Node[], offsetSeconds: number, runTask: () => Promise<unknown>) => {
+    await runWithClockOffset(cluster, nodes, offsetSeconds, runTask);
+    await waitForBlocks(30);
+  };
   return {
+    "damage-one-per-role": async () => {
+      await Promise.all(["base", "operator", "verifier"].map((role) => restartWithDamage(pickNode(role))));
+      await waitForRepairs();
+    },
+    "damage-all-rollup-nodes": async () => {
+      await Promise.all(cluster.getNodes("operator", "verifier").map((node) => restartWithDamage(node)));
+      await waitForRepairs();
+    },
+    // The rebuild succeeds only if each validator had its batches back before the next one lost them.
+    "damage-batches-of-each-validator": async () => {
+      for (const node of random.shuffleItems(cluster.getNodes("base"))) {
+        await restartWithDamage(node, /^batches\/.*segment$/);
+        if (!(await cluster.waitUntilReady())) return;
+      }
+      await restartNodes(cluster.getNodes("operator", "verifier"), "empty");
+    },
+    "restore-copies-of-running-nodes": async () => {
+      const nodes = pickOnePerRole();
+      await Promise.all(nodes.map((node) => cluster.backUpFiles(node)));
+      for (const { name } of nodes) cluster.recorder.addEvent("damage", name);
+      await restartNodes(nodes, "old");
+      if (await waitForRepairs()) await Promise.all(nodes.map((node) => cluster.backUpDisk(node)));
+    },
+    "refuse-descriptors": () => {
+      const nodes = random.pickItem([pickOnePerRole(), cluster.network.nodes]);
+      return Promise.all(nodes.map((node) => refuseDescriptors(node, random.drawInteger(2_000, 12_000))));
+    },
+    "step-clocks-back": () =>
+      stepClocks(random.pickItem([cluster.getNodes("base"), cluster.network.nodes]), -10, () => waitForBlocks(30)),
+    // No message may expire early.
+    "step-clocks-forward": () => {
+      const nodes = random.pickItem([random.shuffleItems(cluster.getNodes("base")).slice(1), cluster.network.nodes]);
+      return stepClocks(nodes, random.pickItem([5, 3_600]), () => sleep(3_000));
+    },
+    "step-clocks-of-one-per-role": () =>
+      stepClocks(pickOnePerRole(), random.pickItem([-3_600, -2, 2, 3_600]), () => waitForBlocks(30)),
+    "activate-rules": () =>
+      activateRules(cluster, () => restartNodes(pickOnePerRole(), random.pickItem(["current", "old", "empty"]))),
+    // With retention, the validators must keep every block that the stopped verifiers need.
+    "wipe-each-validator-without-verifiers": async () => {
+      const verifiers = random.shuffleItems(cluster.getNodes("verifier")).slice(1);
+      await Promise.all(verifiers.map((node) => cluster.killNode(node)));
+      for (let roundIndex = 0; roundIndex < 3; roundIndex++) {
+        for (const node of random.shuffleItems(cluster.getNodes("base"))) {
+          await restartNodes([node], "empty", 2_000);
+          await waitForReadiness(node);
+        }
+      }
+      await Promise.all(verifiers.map((node) => cluster.startNode(node, "current")));
+      await waitForBlocks(30);
+    },
     // Two throttled verifiers make progress only if they attest to the same blocks.
     "throttle-verifiers-of-quorum": async () => {
       const [killed, ...others] = random.shuffleItems(cluster.getNodes("verifier"));
@@ -230,27 +296,40 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
   };
 }
 
+export type Schedule = {
+  durationMs: number;
+  names?: string[];
+  /** Selects the scenarios whose index modulo `count` is `index`, and runs each once, whatever `durationMs` is. */
+  shard?: { index: number; count: number };
+  isUpgrade: boolean;
+};
+
 /** Every node is ready before the next scenario starts, so at most one validator at a time lacks its data. */
-export async function injectFaults(
-  cluster: Cluster,
-  load: Load,
-  random: Random,
-  durationMs: number,
-  selectedNames?: string[],
-) {
-  const deadlineMs = getTimeMs() + durationMs;
+export async function injectFaults(cluster: Cluster, load: Load, random: Random, schedule: Schedule) {
+  const { durationMs, shard, isUpgrade } = schedule;
+  const deadlineMs = shard ? Infinity : getTimeMs() + durationMs;
   const scenarios = createScenarios(cluster, load, random);
-  const unknownName = selectedNames?.find((name) => !(name in scenarios));
+  const unknownName = schedule.names?.find((name) => !(name in scenarios));
   if (unknownName) throw new Error(`unknown scenario ${unknownName}; expected one of ${Object.keys(scenarios)}`);
+  const names = (schedule.names ?? Object.keys(scenarios)).filter(
+    (_, index) => !shard || index % shard.count === shard.index,
+  );
+  if (names.length === 0) throw new Error("--shard selects no scenario");
   await sleep(4_000);
   for (const node of cluster.network.nodes) await cluster.backUpDisk(node);
-  for (;;) {
-    for (const name of random.shuffleItems(selectedNames ?? Object.keys(scenarios))) {
+  if (isUpgrade) {
+    await sleep(15_000);
+    await upgradeNodes(cluster);
+    if (!(await cluster.waitUntilReady())) return;
+    await scenarios["activate-rules"]();
+  }
+  do {
+    for (const name of random.shuffleItems(names)) {
       console.log(`${new Date().toISOString()} ${name}`);
       await scenarios[name]();
       if (!(await cluster.waitUntilReady())) return;
       await sleep(random.drawInteger(500, 3_000));
       if (getTimeMs() > deadlineMs) return;
     }
-  }
+  } while (!shard);
 }

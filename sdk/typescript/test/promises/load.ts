@@ -12,13 +12,15 @@ import {
   type Hex,
 } from "viem";
 import { privateKeyToAccount, type PrivateKeyAccount } from "viem/accounts";
+import { isPossibleAdmission } from "./admissions.js";
 import type { Cluster } from "./cluster.js";
 import { Random } from "./random.js";
 import { ERROR_CODES, FILLED_SLOT_COUNT, GATEWAY, GATEWAY_ABI, type Endpoint } from "./record.js";
-import type { Recorder } from "./recorder.js";
+import type { Recorder, Request } from "./recorder.js";
 
 const SENDERS_PER_CHAIN = 6;
 const SCENARIO_ACCOUNT_INDEX = SENDERS_PER_CHAIN + 1;
+const RESIGNING_ACCOUNT_INDEX = SENDERS_PER_CHAIN + 2;
 /** A batch that is accepted within this time is ordered, unless the chain is overloaded (`docs/rpc.md`). */
 const BATCH_TIMEOUT_MS = 250;
 /** Creation code of 3 kB that hashes until it is out of gas, so a few hundred transactions overload a chain. */
@@ -48,9 +50,16 @@ export class Load {
   isStopping = false;
   /** Transactions with a receipt, by chain id. */
   readonly confirmed = new Map<number, { raw: Hex; hash: Hex }[]>();
+  /** Transactions whose nonce went to another one, by chain id. */
+  readonly displacedHashes = new Map<number, Hex[]>();
+  /** The transactions in the blocks that the readers have recorded. */
+  readonly finalizedHashes = new Set<Hex>();
   readonly wallets: Hex[];
   readonly contracts: Hex[];
   private readonly forcedCalls: Call[] = [];
+  /** The first nonce of account 0 that may lack a receipt, by chain id. */
+  private readonly firstSenderNonces = new Map<number, number>();
+  private readonly resignedVariants = new Map<string, Hex[]>();
   private readonly scenarioNonces = new Map<number, number>();
 
   constructor(
@@ -61,7 +70,10 @@ export class Load {
     this.wallets = cluster.network.accounts.map(({ address }) => address);
     const from = this.wallets[SENDERS_PER_CHAIN];
     this.contracts = [0n, 1n].map((nonce) => getContractAddress({ from, nonce }).toLowerCase() as Hex);
-    for (const chainId of cluster.chainIds) this.confirmed.set(chainId, []);
+    for (const chainId of cluster.chainIds) {
+      this.confirmed.set(chainId, []);
+      this.displacedHashes.set(chainId, []);
+    }
   }
 
   async deployRecipients() {
@@ -86,7 +98,8 @@ export class Load {
     const senders = this.cluster.chainIds.flatMap((chainId) =>
       Array.from({ length: SENDERS_PER_CHAIN }, (_, index) => this.runSender(chainId, index)),
     );
-    await Promise.all([...senders, this.repeatDeliveries()]);
+    const resigningSenders = this.cluster.chainIds.map((chainId) => this.runResigningSender(chainId));
+    await Promise.all([...senders, ...resigningSenders, this.repeatDeliveries()]);
   }
 
   /** Calls `injectFault` as soon as a batch is answered. If the answer means that it is ordered, it is never resent. */
@@ -125,11 +138,20 @@ export class Load {
     await this.recorder.waitUntil(`the backlog of chain ${chainId}`, () => submitMissing().then(() => hasReceipts));
   }
 
-  /** Sends 1,000 old transactions a second for 8 s. A node refuses by priority only above 200 a second. */
+  /**
+   * Sends 1,000 transactions with used nonces a second for 8 s. A node refuses by priority only above 200 a second, and
+   * never bytes that have executed.
+   */
   async floodEndpoint(endpoint: Endpoint, random: Random) {
-    const confirmed = this.confirmed.get(endpoint.chainId)!;
-    for (let batchIndex = 0; batchIndex < 80; batchIndex++, await sleep(100)) {
-      const copies = Array.from({ length: 100 }, () => ({ variants: [random.pickItem(confirmed).raw] }));
+    const account = privateKeyToAccount(this.cluster.network.accounts[0].privateKey);
+    const usedNonceCount = this.firstSenderNonces.get(endpoint.chainId) ?? 0;
+    const transactions: Hex[] = [];
+    for (let index = 0; index < 300 && usedNonceCount > 0; index++) {
+      const call = { to: account.address, value: BigInt(index), maxPriorityFeePerGas: random.pickItem([0n, 1n, 2n]) };
+      transactions.push(await signCall(account, endpoint.chainId, random.drawInteger(0, usedNonceCount), call));
+    }
+    for (let batchIndex = 0; batchIndex < 80 && usedNonceCount > 0; batchIndex++, await sleep(100)) {
+      const copies = Array.from({ length: 100 }, () => ({ variants: [random.pickItem(transactions)] }));
       void this.submitBatch(endpoint, copies);
     }
   }
@@ -210,8 +232,43 @@ export class Load {
           this.cluster.getEndpoints(chainId).map((target) => this.submitBatch(target, submissions.slice(1))),
         );
       await this.waitForReceipts(chainId, submissions, random);
+      if (accountIndex === 0) this.firstSenderNonces.set(chainId, nonce);
       if (random.drawBoolean(15)) sendCopy(random.pickItem(this.confirmed.get(chainId)!).raw);
     }
+  }
+
+  /** Believes each refusal, and signs another transaction with that nonce. The refused one is never sent again. */
+  private async runResigningSender(chainId: number) {
+    const random = new Random(`${this.seed}/resigning-sender/${chainId}`);
+    const account = privateKeyToAccount(this.cluster.network.accounts[RESIGNING_ACCOUNT_INDEX].privateKey);
+    for (let nonce = 0; !this.isStopping; nonce++) {
+      const submission: Submission = { variants: [] };
+      // Error 6 must leave nothing in the pool that executes once the gap closes.
+      for (let offset = random.drawBoolean(10) ? 1 : 0; ; offset = 0, await sleep(300)) {
+        const raw = await signCall(account, chainId, nonce + offset, this.createTransfer(random));
+        const endpoint = random.pickItem(this.cluster.getEndpoints(chainId));
+        const acceptor = { endpoint, poolLossCount: this.cluster.countPoolLosses(endpoint) };
+        const request: Request =
+          offset > 0 || random.drawBoolean(70)
+            ? ["eth_sendRawTransactionSync", raw, random.pickItem([2_000, 3_000])]
+            : ["eth_sendRawTransaction", raw];
+        const exchange = await this.recorder.sendRequest(endpoint, ...request);
+        this.getResignedVariants(chainId, nonce + offset).unshift(raw);
+        if (!exchange.error && offset === 0) submission.acceptor = acceptor;
+        if (offset === 0 && (isPossibleAdmission(exchange) || exchange.error!.code === ERROR_CODES.nonceTooLow)) break;
+      }
+      submission.variants = this.getResignedVariants(chainId, nonce);
+      await this.waitForReceipt(chainId, submission, random);
+    }
+  }
+
+  private getResignedVariants(chainId: number, nonce: number): Hex[] {
+    const key = `${chainId}/${nonce}`;
+    return this.resignedVariants.get(key) ?? this.resignedVariants.set(key, []).get(key)!;
+  }
+
+  private createTransfer(random: Random): Call {
+    return { to: random.pickItem(this.wallets), value: BigInt(random.drawInteger(1, 1_000_000_000)) };
   }
 
   private async submitTransaction(endpoint: Endpoint, submission: Submission): Promise<boolean> {
@@ -246,10 +303,14 @@ export class Load {
     for (; ; await sleep(200)) {
       const endpoint = random.pickItem(this.cluster.getEndpoints(chainId));
       if (this.needsSubmission(submission)) await this.submitTransaction(endpoint, submission);
-      for (const raw of submission.variants) {
-        const hash = keccak256(raw);
-        const { result } = await this.recorder.sendRequest(endpoint, "eth_getTransactionReceipt", hash);
-        if (result) return void this.confirmed.get(chainId)!.push({ raw, hash });
+      const hashes = submission.variants.map((raw) => keccak256(raw));
+      if (submission.acceptor && random.drawBoolean(30))
+        void this.recorder.sendRequest(submission.acceptor.endpoint, "interlane_getTransactionStatus", hashes[0]);
+      for (const [index, hash] of hashes.entries()) {
+        const { result, error } = await this.recorder.sendRequest(endpoint, "eth_getTransactionReceipt", hash);
+        if (!result && !(error?.code === ERROR_CODES.pruned && this.finalizedHashes.has(hash))) continue;
+        this.displacedHashes.get(chainId)!.push(...hashes.filter((other) => other !== hash));
+        return void this.confirmed.get(chainId)!.push({ raw: submission.variants[index], hash });
       }
     }
   }

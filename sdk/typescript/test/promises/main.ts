@@ -1,14 +1,15 @@
 /** A black-box check of the promises under load and faults. `docs/promises.md` describes its options. */
 
 import { randomInt } from "node:crypto";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { parseArgs } from "node:util";
 import { findBasePort, interlaneBinary } from "../support/devnet.js";
 import { checkRecord, type Violation } from "./check.js";
+import { enableClockSteps } from "./clocks.js";
 import { Cluster } from "./cluster.js";
-import { injectFaults } from "./faults.js";
+import { injectFaults, type Schedule } from "./faults.js";
 import { Load } from "./load.js";
 import { CHECKS, getEventStatus, parseGatewayEvents } from "./model.js";
 import { checkMutations } from "./mutations.js";
@@ -25,7 +26,9 @@ const { values: options } = parseArgs({
     seed: { type: "string", default: String(randomInt(1_000_000)) },
     duration: { type: "string", default: "200" },
     scenario: { type: "string", multiple: true },
+    shard: { type: "string" },
     settings: { type: "string" },
+    "upgrade-from": { type: "string" },
     record: { type: "string" },
     mutate: { type: "boolean" },
     keep: { type: "boolean" },
@@ -35,6 +38,12 @@ const { values: options } = parseArgs({
 function parseInteger(name: "seed" | "duration"): number {
   if (!/^\d+$/.test(options[name])) throw new Error(`--${name} is "${options[name]}", expected a whole number`);
   return Number(options[name]);
+}
+
+function parseShard(text: string): Schedule["shard"] {
+  const [, number, count] = /^(\d+)\/(\d+)$/.exec(text)?.map(Number) ?? [];
+  if (!(number >= 1 && number <= count)) throw new Error(`--shard is "${text}", expected K/N with K from 1 to N`);
+  return { index: number - 1, count };
 }
 
 async function waitForOutcomes(recorder: Recorder, readers: ChainReader[]) {
@@ -52,14 +61,17 @@ async function waitForOutcomes(recorder: Recorder, readers: ChainReader[]) {
   });
 }
 
-async function recordRun(seed: number, durationMs: number, outputDirectory: string): Promise<string> {
+async function recordRun(seed: number, schedule: Schedule, outputDirectory: string): Promise<string> {
   console.log(`seed ${seed}; the record and the nodes' logs are in ${outputDirectory}`);
   const recordPath = join(outputDirectory, "record.jsonl");
   const recorder = new Recorder(recordPath);
   const basePort = process.env.INTERLANE_BASE_PORT ?? String(await findBasePort());
   const settings = options.settings ? ["--settings", resolve(options.settings)] : [];
+  const hasRetention = options.settings !== undefined && /^retention_ms/m.test(readFileSync(options.settings, "utf8"));
+  const oldBinary = options["upgrade-from"] && resolve(options["upgrade-from"]);
+  if (options.scenario?.some((name) => name.startsWith("step-clocks")) ?? true) enableClockSteps(outputDirectory);
   const cluster = await Cluster.startDevnet(
-    [interlaneBinary, "devnet", "--base-port", basePort, ...settings],
+    [oldBinary ?? interlaneBinary, "devnet", "--base-port", basePort, ...settings],
     outputDirectory,
     recorder,
   );
@@ -73,7 +85,8 @@ async function recordRun(seed: number, durationMs: number, outputDirectory: stri
   const holders = [
     ...new Set([...load.wallets, ...load.contracts, ...genesisBlocks.map(({ result }) => result.miner)]),
   ];
-  const setup: Setup = { type: "setup", seed, chainIds, assets: network.assets.map(({ address }) => address), holders };
+  const assets = network.assets.map(({ address }) => address);
+  const setup: Setup = { type: "setup", seed, chainIds, assets, holders, hasRetention };
   recorder.addEntry(setup);
   const readers = chainIds.map((chainId) => new ChainReader(chainId, cluster, recorder, setup, load));
   await Promise.all(readers.map((reader) => reader.readBalances()));
@@ -82,7 +95,7 @@ async function recordRun(seed: number, durationMs: number, outputDirectory: stri
   await recorder.waitForTask("the deployment of the recipients", load.deployRecipients());
 
   const clients = load.runClients();
-  await injectFaults(cluster, load, new Random(`${seed}/faults`), durationMs, options.scenario);
+  await injectFaults(cluster, load, new Random(`${seed}/faults`), schedule);
   load.isStopping = true;
   await recorder.waitForTask("a receipt for every signed nonce", clients);
   await waitForOutcomes(recorder, readers);
@@ -116,9 +129,15 @@ function printViolations(violations: Violation[]) {
 }
 
 for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
-const [seed, durationMs] = [parseInteger("seed"), parseInteger("duration") * 1000];
+const seed = parseInteger("seed");
+const schedule: Schedule = {
+  durationMs: parseInteger("duration") * 1000,
+  names: options.scenario,
+  shard: options.shard === undefined ? undefined : parseShard(options.shard),
+  isUpgrade: options["upgrade-from"] !== undefined,
+};
 const outputDirectory = options.record ? undefined : mkdtempSync(join(tmpdir(), "interlane-promises-"));
-const entries = await readRecord(options.record ?? (await recordRun(seed, durationMs, outputDirectory!)));
+const entries = await readRecord(options.record ?? (await recordRun(seed, schedule, outputDirectory!)));
 const { violations, counts } = checkRecord(entries);
 console.log(JSON.stringify(counts));
 printViolations(violations);

@@ -13,7 +13,7 @@ import {
   zeroAddress,
   type Hex,
 } from "viem";
-import { FILLED_SLOT_COUNT, GATEWAY, GATEWAY_ABI, type Exchange, type Setup } from "./record.js";
+import { FILLED_SLOT_COUNT, GATEWAY, GATEWAY_ABI, isSend, type Exchange, type Setup } from "./record.js";
 
 export const MAX_CLOCK_SKEW_MS = 500;
 const SEND_SELECTOR = toFunctionSelector(GATEWAY_ABI[0]);
@@ -32,6 +32,9 @@ export const CHECKS = {
   durability: "P6: in the end every endpoint serves every final block",
   freshness: "P6: no answer is stale",
   refusal: "an error is documented, and a permanent one is true",
+  admission: "a refused transaction never executes, and an admitted one is never refused",
+  status: "a transaction's status is true, and a node that admitted it has one",
+  damage: "a node sets data aside only if it was damaged",
   priority: "an overloaded chain prefers higher gas prices, then lower nonces",
   coverage: "the run exercised every outcome and endpoint",
 };
@@ -156,7 +159,7 @@ export class Model {
       const { chainId, method, params, result, endMs } = exchange;
       const chain = this.chains.get(chainId)!;
       const getBlock = (number: unknown) => (chain.blocks[Number(number)] ??= { firstSeenMs: endMs });
-      if (method === "eth_sendRawTransaction") this.transactions.set(keccak256(params[0]), parseTransaction(params[0]));
+      if (isSend(exchange)) this.transactions.set(keccak256(params[0]), parseTransaction(params[0]));
       if (!result) continue;
       if (method === "eth_getBlockByNumber") getBlock(result.number).header ??= result;
       if (method === "eth_getBlockReceipts") getBlock(params[0]).receipts ??= result;

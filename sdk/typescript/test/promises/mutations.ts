@@ -138,6 +138,35 @@ const MUTATIONS: [Violation["check"], string, (record: RecordCopy) => unknown][]
         .forEach(({ result }) => (Object.values<string[]>(result)[0][1] = "0xffffff")),
   ],
   [
+    "admission",
+    "a transaction executes after its only call was refused",
+    (record) =>
+      record
+        .selectExchanges("eth_sendRawTransactionSync")
+        .forEach((exchange) => (exchange.error = { code: ERROR_CODES.overloaded, message: "overloaded" })),
+  ],
+  [
+    "status",
+    "a dropped transaction becomes null",
+    (record) =>
+      record
+        .selectExchanges("interlane_getTransactionStatus", ({ result }) => result.status === "dropped")
+        .forEach((exchange) => (exchange.result = null)),
+  ],
+  [
+    "status",
+    "a pending transaction is dropped for good",
+    (record) =>
+      record
+        .selectExchanges("interlane_getTransactionStatus", ({ result }) => result.status === "pending")
+        .forEach(({ result }) => Object.assign(result, { status: "dropped", reason: "nonceUsed" })),
+  ],
+  [
+    "damage",
+    "an intact node is rebuilt",
+    (record) => record.entries.unshift({ type: "event", action: "rebuild", subject: "base-0", timeMs: 0 }),
+  ],
+  [
     "coverage",
     "a method is always refused",
     (record) =>

@@ -18,10 +18,7 @@ import {
 import type { Recorder, Request } from "./recorder.js";
 
 const BATCH_SIZE = 100;
-// No retention is set, so a node may call history pruned only until it has backfilled it.
-const RETRYABLE_CODES = [ERROR_CODES.transport, ERROR_CODES.notReady, ERROR_CODES.overloaded, ERROR_CODES.pruned];
-
-const isRetryable = ({ error }: Exchange) => error !== undefined && RETRYABLE_CODES.includes(error.code);
+const RETRYABLE_CODES = [ERROR_CODES.transport, ERROR_CODES.notReady, ERROR_CODES.overloaded];
 
 const createBlockRequests = (number: number): Request[] => [
   ["eth_getBlockByNumber", toHex(number), false],
@@ -85,6 +82,8 @@ export class ChainReader {
       if (number % 20 === 1) requests.push(createLogRequest(number, Math.min(number + 19, this.recordedNumber)));
     }
     for (const { hash } of this.load.confirmed.get(this.chainId)!) requests.push(["eth_getTransactionReceipt", hash]);
+    for (const hash of this.load.displacedHashes.get(this.chainId)!)
+      requests.push(["interlane_getTransactionStatus", hash], ["interlane_getMessagesByTransaction", hash]);
     for (const id of new Set(this.messageIds)) requests.push(["interlane_getMessageStatus", id]);
     for (const wallet of this.load.wallets) requests.push(["interlane_getMessagesByWallet", wallet, { limit: 100 }]);
     await Promise.all(this.endpoints.map((endpoint) => this.readWithRetries(endpoint, requests)));
@@ -98,6 +97,12 @@ export class ChainReader {
     ];
   }
 
+  /** Without retention, a node may call history pruned only until it has backfilled it. */
+  private isRetryable({ error }: Exchange): boolean {
+    if (error?.code === ERROR_CODES.pruned) return !this.setup.hasRetention;
+    return error !== undefined && RETRYABLE_CODES.includes(error.code);
+  }
+
   private async readWithRetries(endpoint: Endpoint, requests: Request[]) {
     for (let offset = 0; offset < requests.length; offset += BATCH_SIZE) {
       let remaining = requests.slice(offset, offset + BATCH_SIZE);
@@ -105,7 +110,7 @@ export class ChainReader {
         `answers of ${endpoint.node} for chain ${this.chainId}`,
         async () => {
           const exchanges = await this.recorder.sendBatch(endpoint, remaining);
-          remaining = remaining.filter((_, index) => isRetryable(exchanges[index]));
+          remaining = remaining.filter((_, index) => this.isRetryable(exchanges[index]));
           return remaining.length === 0;
         },
       );
@@ -126,6 +131,7 @@ export class ChainReader {
         if (number !== this.recordedNumber + 1 || !exchanges[2 * index].result || !receipts) continue;
         this.recordedNumber = number;
         this.blockHashes.push(exchanges[2 * index].result.hash);
+        for (const { transactionHash } of receipts) this.load.finalizedHashes.add(transactionHash);
         const logs = receipts.flatMap((receipt: any) => receipt.logs).filter((log: any) => log.address === GATEWAY);
         this.gatewayLogs.push(...logs);
         this.messageIds.push(...logs.map((log: any) => log.topics[1]));
@@ -189,6 +195,7 @@ export class ChainReader {
     const random = new Random(`${this.setup.seed}/reader/${this.chainId}/${endpoint.node}`);
     const pickOldOrRecent = <T>(items: T[]) => random.pickItem(random.drawBoolean(50) ? items : items.slice(-10));
     const confirmed = this.load.confirmed.get(this.chainId)!;
+    const displacedHashes = this.load.displacedHashes.get(this.chainId)!;
     for (; !this.isStopping && this.endpoints.includes(endpoint); await sleep(300)) {
       if (confirmed.length === 0 || this.messageIds.length === 0) continue;
       const number = random.drawInteger(1, this.recordedNumber + 1);
@@ -208,6 +215,8 @@ export class ChainReader {
         ["eth_getTransactionCount", wallet, "latest"],
         ["eth_getTransactionReceipt", hash],
         ["eth_getTransactionByHash", hash],
+        ["interlane_getTransactionStatus", hash],
+        ["interlane_getTransactionStatus", displacedHashes.length > 0 ? pickOldOrRecent(displacedHashes) : hash],
         ["interlane_getMessagesByTransaction", hash],
         ["interlane_getMessageStatus", id],
         [

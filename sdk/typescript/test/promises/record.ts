@@ -16,6 +16,8 @@ export const GATEWAY_ABI = parseAbi([
 export const ERROR_CODES = {
   transport: 0,
   unconfirmed: 4,
+  notAdmitted: 5,
+  nonceGap: 6,
   pruned: 4444,
   invalid: -32000,
   unknown: -32001,
@@ -23,6 +25,8 @@ export const ERROR_CODES = {
   dropped: -32003,
   overloaded: -32005,
   nonceTooLow: -32021,
+  methodNotFound: -32601,
+  internal: -32603,
 };
 
 export const PRIORITY_REFUSAL = "prefers higher gas prices";
@@ -41,14 +45,24 @@ export type Exchange = {
   startMs: number;
   endMs: number;
   result?: any;
-  error?: { code: number; message: string };
+  error?: { code: number; message: string; data?: any };
 };
 
-export type Setup = { type: "setup"; seed: number; chainIds: number[]; assets: Hex[]; holders: Hex[] };
+export const isSend = ({ method }: Exchange) => method.startsWith("eth_sendRawTransaction");
+
+export type Setup = {
+  type: "setup";
+  seed: number;
+  chainIds: number[];
+  assets: Hex[];
+  holders: Hex[];
+  hasRetention: boolean;
+};
 
 /**
  * `exit` is a stop that the run did not cause. `ordered` marks a batch that is never resent. `final-read` follows the
- * last fault and the last transaction.
+ * last fault and the last transaction. `rebuild` and `restart` are a node's own reactions to damaged data and to a refused
+ * resource. `unassign` takes a rollup from a node.
  */
 export type Action =
   | "kill"
@@ -59,6 +73,12 @@ export type Action =
   | "resume"
   | "wipe"
   | "restore"
+  | "damage"
+  | "rebuild"
+  | "restart"
+  | "unassign"
+  | "clock-step"
+  | "upgrade"
   | "exit"
   | "timeout"
   | "ordered"
