@@ -256,15 +256,75 @@ that delay it was 4 of 22, in seeds 401, 402, 404, 405 and 407.
 Wiping every rollup node took 83 s in seed 401, near the limit. No consumer was running to prove what the snapshots omit, so the
 nodes refused them and replayed from block 0, through two overloads.
 
+## The check of the changes after 0.4.0
+
+Model instances that wrote none of the product added 10 scenarios, 3 checks, retention and an upgrade.
+
+| Source | Promise | How it is exercised | Check |
+|---|---|---|---|
+| `rpc.md` | A refused transaction never executes, and an admitted one is never refused | A wallet believes each refusal and signs its nonce again, also through `eth_sendRawTransactionSync` | `admission` |
+| `rpc.md` | A transaction that leaves the pool is `dropped`, with a true reason | Statuses of pending, final and displaced transactions | `status` |
+| `disk-faults.md` | Damaged data is rebuilt and never served, and intact data is never set aside | A random file is flipped, zeroed, truncated, deleted or reverted; copies of running nodes; refused descriptors | All, `damage` |
+| `protocol.md` | A clock step stops nothing and expires nothing early | Steps of 2 s to an hour, on one node of each role, a quorum of validators or all nodes | `resolution`, `deadline` |
+| P6 | Validators that are rebuilt in turn keep what a rollup needs | Three rounds of wipes while two verifiers are down, also with retention | `resolution` |
+| `operations.md` | An upgrade and an activation keep all history and messages | 0.4.0 is replaced under load, and nodes restart until the new rules are active | All |
+
+### Runs
+
+All ran on `4762a75`, up to five at a time on 32 busy cores. Seeds 501 to 504 together ran each of the 47 scenarios once.
+
+| Seed | Settings | Scenarios | Seconds, with judging | Replies | Restarts | Rebuilds | Result |
+|---|---|---|---|---|---|---|---|
+| 501 | default | `--shard 1/4` | 192 | 527,635 | 300 | 3 | Passed |
+| 502 | snapshots | `--shard 2/4` | 231 | 597,834 | 77 | 6 | **Failed**: finding 16 |
+| 503 | state on disk | `--shard 3/4` | 290 | 848,038 | 43 | 0 | Passed |
+| 504 | default | `--shard 4/4` | 114 | 303,884 | 57 | 0 | Passed |
+| 505 | retention | 4 | 86 | 178,989 | 37 | 2 | Passed |
+| 506 | default, from 0.4.0 | 4 | 106 | 310,486 | 99 | 2 | Passed |
+| 507 | default, `--mutate` | 1 | 195 | 134,030 | 0 | 0 | Passed, every alteration detected |
+
+Finding 16: one query reached a damaged index file before the node's first scan. It got the undocumented error -32603,
+with the file's absolute path, instead of an error that says to retry. No answer was wrong.
+
+### Changes to existing tests
+
+This is a model's review of the changes from `6a83835` to `4762a75`. It read the Rust tests and did not run them. Tests that
+only follow a renamed or reshaped function are not listed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_rollup_at_its_cap_...` | 100 transactions declare the billion gas that one did | As strict: same gas, timing and assertions |
+| Storage harness | `max_uncommitted.bytes` is 256 MiB, because nothing commits there | As strict: no assertion changed, and none is about that cap |
+| `one_wrong_clock_neither_...` | A validator that is an hour behind must be unready | As strict: it follows a new rule, and the bounds on time and progress are the same |
+| `outbox.rs`, three tests | An added rollup's notice is 10 blocks in two; the third counts 2 scheduled operations | As strict: the waits are the same |
+| `a_rollup_is_added_once_...` | Asserts after the notice | As strict; a new test covers the notice |
+| `deployment.rs` | A duplicate name is refused when drafted, not when submitted | As strict for the command. The refusal by validators is left to the settlement tests |
+| Settlement and execution harnesses | Networks start on the newest rules | As strict for version 2. Version 1 keeps the release archives and tests of its differences |
+| `upgrade/mod.rs` | Empty blocks' roots and a delivery's `v` have new expected values | As strict: both are compared exactly |
+| `files.rs` | A reworded error, and more inputs | Stricter |
+| `restarts.rs` | An admitted transaction is interrupted, not refused | Stricter: it still asserts the halt |
+| `a_polling_client_learns_...`, the runner's verdicts | A response must state the result; three more verdicts | Stricter |
+| Signature recovery | Also runs on an emulated kernel, and compares both checks of hints | Stricter |
+| RPC `memory.rs` | Asserts capacity for the whole limit, not a usage of 0 | Equivalent |
+| RPC `frames.rs` | The case of frame bytes before the handshake went with `inspect_http` | Removed with its mechanism |
+| `json-rpc.test.ts` | An estimate with `gas` of 0 also has an extreme price | As strict; `calls.rs` covers a limit of 0 |
+| `promises/answers.ts` | Accepts errors 4 and -32003 | **Weaker**, restored: `dropped` passed for a transaction whose receipt the node had to know |
+| `promises/changes.ts` | `add-rollup` returned before the notice ended | **Weaker**, restored: seed 504 ended before its rollup started. The scenario now waits |
+| `priority` in `promises/check.ts` | Ignores the success of bytes that the node accepted twice | **Weaker**, restored: the flood sent only executed bytes, which are no longer refused. It now signs new ones, and a success is ignored only after an earlier possible admission. Seed 503 judged 46 split batches |
+
+Two tests failed for faults of their own. `docs.test.ts` asked for subscription methods over HTTP, and now asks over
+WebSocket. `monitoring.test.ts` relied on the previous test's relayer for uncommitted input, and now sends its own.
+
 ## Not covered
 
 - Lies, reorgs, partitions and power loss. SIGKILL keeps unsynced writes.
 - Scale. The load is closed-loop, about 50 transactions per second on 3 rollups, on a busy machine. No latency is judged.
 - The finality of a root at the moment of delivery. The check sees that the source's final chain has the message.
 - That a gap delays no other channel, and progress during most faults. Resolution is required only after the faults.
-- Retention, traffic on an added rollup, added assets, moved nodes, return callbacks and messages that contracts send.
+- That retention keeps a block for its whole period. Traffic on an added rollup, added assets, moved nodes, return callbacks and messages that contracts send.
 - That an overloaded chain refuses only the excess, and the order of its refusals across batches.
-- `interlane_getBalancesProof`, `rpc.max_buffered_bytes`, disk scans, the forced rejoin and upgrades.
+- `interlane_getBalancesProof`, `rpc.max_buffered_bytes`, full disks and the forced rejoin.
+- The command line, the SDKs and the explorer. The check speaks plain JSON-RPC, and their own tests use lying endpoints.
 - Snapshots and tries of a large state: the readers sample about 1,300 keys of a rollup, and only state roots cover the 256,000 added ones. A failing scratch file.
 - The scenarios after a batch answer were not run on 0.1.0, where they should fail.
 - Compute threads that starve while the I/O threads run. SIGSTOP stops both, and the record does not show whether execution waited for hashing.

@@ -8,7 +8,7 @@ import { tmpdir } from "node:os";
 import { delimiter, dirname, join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { findBasePort, interlaneBinary, repositoryRoot, runProgram, waitUntil } from "./support/devnet.js";
-import { createRequest, postJson } from "./support/rpc.js";
+import { createRequest, openSubscription, postJson } from "./support/rpc.js";
 
 const readPage = (name: string) => readFileSync(join(repositoryRoot, "docs", name), "utf8");
 const findSection = (page: string, title: string) => page.split(`\n## ${title}\n`)[1].split("\n## ")[0];
@@ -83,7 +83,11 @@ test("the references of the command line, the RPC and the explorer", async (cont
   );
   assert.ok(methods.length > 50, `${methods.length} documented methods`);
   for (const method of methods) {
-    assert.notEqual((await postJson(rollups[0].rpcUrls[0], createRequest(method))).error?.code, -32601, method);
+    // Subscriptions exist only on WebSocket.
+    const reply = /_(un)?subscribe/.test(method)
+      ? (await openSubscription(context, rollups[0].rpcUrls[0], method)).reply
+      : await postJson(rollups[0].rpcUrls[0], createRequest(method));
+    assert.notEqual(reply.error?.code, -32601, method);
   }
 });
 

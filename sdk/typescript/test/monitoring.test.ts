@@ -59,6 +59,9 @@ test("a validator reports the age of input that its stopped verifiers do not com
   const pattern = /^interlane_base_uncommitted_input_age_seconds\{chain="(\d+)"\} (\S+)$/gm;
   const readAge = async (chainId: number) =>
     Number([...(await fetchText(`${metricsUrl}/metrics`)).matchAll(pattern)].find((row) => +row[1] === chainId)?.[2]);
+  // The previous test can stop its relayer before that has submitted a delivery.
+  const wallet = createWallet(network, network.rollups[1]);
+  await wallet.sendTransaction({ to: wallet.account.address });
   await waitUntil("an age of 2 s", async () => (await readAge(network.rollups[1].chainId)) >= 2);
   assert.equal(await readAge(network.base.chainId), 0);
 });

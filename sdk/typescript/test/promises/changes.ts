@@ -31,19 +31,23 @@ async function applyChange(cluster: Cluster, operation: string) {
   cluster.recorder.addEvent("change", operation);
 }
 
-/** The new rollup gets no traffic, but the readiness of its nodes depends on it once its notice has passed. */
+function waitForScheduledChanges(cluster: Cluster, subject: string) {
+  return cluster.recorder.waitUntil(subject, async () => {
+    await sleep(1_000);
+    return (await readRegistry(cluster)).scheduled.length === 0;
+  });
+}
+
+/** The new rollup gets no traffic, but the readiness of its nodes depends on it from now on. */
 export async function addRollup(cluster: Cluster, operator: Node) {
-  const { chains, scheduled } = await readRegistry(cluster);
-  const scheduledChains = scheduled.flatMap(
-    ([, operation]: [number, { addChain?: object }]) => operation.addChain ?? [],
-  );
-  const { id, feeAccount } = [...chains, ...scheduledChains].at(-1);
+  const { id, feeAccount } = (await readRegistry(cluster)).chains.at(-1);
   const verifiers = await readKeys(cluster, ...cluster.getNodes("verifier"));
   const nodes = `--operators ${await readKeys(cluster, operator)} --verifiers ${verifiers}`;
   await applyChange(
     cluster,
     `add-rollup --name added-${id + 1} --chain-id ${id + 1} --fee-account ${feeAccount} ${nodes}`,
   );
+  await waitForScheduledChanges(cluster, `the start of chain ${id + 1}`);
 }
 
 /** Activates the newest rules with higher limits, and runs `injectFault` again and again until they are in effect. */
@@ -108,10 +112,7 @@ export async function replaceNode(cluster: Cluster, oldNode: Node) {
   for (const { chainId } of cluster.endpoints.filter((endpoint) => endpoint.node === oldNode.name))
     addEndpoint(cluster, node, chainId);
   await applyChange(cluster, `replace-${node.role} ${keys}`);
-  await cluster.recorder.waitUntil(`the replacement of ${oldNode.name}`, async () => {
-    await sleep(1_000);
-    return (await readRegistry(cluster)).scheduled.length === 0;
-  });
+  await waitForScheduledChanges(cluster, `the replacement of ${oldNode.name}`);
   await cluster.removeNode(oldNode);
 }
 
