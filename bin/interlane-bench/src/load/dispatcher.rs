@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use alloy_primitives::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use interlane_api::ErrorCode;
 use interlane_primitives::ChainIndex;
 use jsonrpsee::types::ErrorObjectOwned;
@@ -36,6 +36,8 @@ pub struct Dispatcher<'a> {
     /// Queue `n` holds the due time and index of each operation that has been resent `n` times.
     retry_queues: Vec<VecDeque<(i64, usize)>>,
     poll_queue: VecDeque<(i64, usize)>,
+    /// The operations whose latest status query has not ended. They send no other, or a slow node would get more load.
+    open_polls: HashSet<usize>,
     /// Signed repairs by operation index.
     repairs: HashMap<usize, Bytes>,
     unknown_destination_nonces: HashMap<ChainIndex, u32>,
@@ -59,6 +61,7 @@ impl<'a> Dispatcher<'a> {
             extras: schedule.extras.into(),
             retry_queues: vec![VecDeque::new(); usize::from(client.max_retries) + 1],
             poll_queue: VecDeque::new(),
+            open_polls: HashSet::default(),
             repairs: HashMap::default(),
             unknown_destination_nonces: HashMap::default(),
             reported_count: 0,
@@ -110,6 +113,13 @@ impl<'a> Dispatcher<'a> {
             self.poll_status(operation_index, now_us);
         }
         self.transport.flush_requests();
+    }
+
+    /// Allows the next status query of the operations at `operation_indexes`.
+    pub fn close_polls(&mut self, operation_indexes: &[usize]) {
+        for operation_index in operation_indexes {
+            self.open_polls.remove(operation_index);
+        }
     }
 
     /// Counts a refusal, and repairs the nonce of an operation that is refused for good.
@@ -232,8 +242,12 @@ impl<'a> Dispatcher<'a> {
             }
             None => (entry.operation.source, Request::Query(entry.transaction_hash, poll)),
         };
-        self.tracker.record.counters.add("status_queries_sent", 1);
-        self.push_request(operation_index, Some(chain), 0, request);
+        if self.open_polls.insert(operation_index) {
+            self.tracker.record.counters.add("status_queries_sent", 1);
+            self.push_request(operation_index, Some(chain), 0, request);
+        } else {
+            self.tracker.record.counters.add("status_queries_skipped", 1);
+        }
         self.schedule_poll(operation_index, now_us);
     }
 

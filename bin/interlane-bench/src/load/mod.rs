@@ -54,6 +54,8 @@ pub enum Event {
     Unanswered {
         request_count: usize,
     },
+    /// The status queries of the operations at these indexes have been answered, refused or abandoned.
+    PollsEnded(Vec<usize>),
     Wallets {
         process_index: usize,
         report: WalletReport,
@@ -177,7 +179,9 @@ fn handle_event(dispatcher: &mut Dispatcher, connections: &mut ConnectionCounts,
         Event::Unanswered { request_count } => {
             dispatcher.tracker.record.counters.add("unanswered_requests", request_count as u64)
         }
+        Event::PollsEnded(operation_indexes) => dispatcher.close_polls(&operation_indexes),
         Event::Wallets { process_index, report } => {
+            dispatcher.close_polls(&report.polled_indexes);
             for (request, code, message) in report.refusals {
                 dispatcher.handle_refusal(&request, &ErrorObjectOwned::owned(code, message, None::<()>));
             }

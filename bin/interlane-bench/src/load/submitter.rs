@@ -67,7 +67,12 @@ impl RequestBatch {
 impl Request {
     /// Returns whether the request asks for a status.
     pub fn is_query(&self) -> bool {
-        matches!(self, Self::Query(..))
+        self.get_polled_index().is_some()
+    }
+
+    /// Returns the index of the operation whose status the request asks for.
+    pub fn get_polled_index(&self) -> Option<usize> {
+        if let Self::Query(_, poll) = self { Some(poll.operation_index) } else { None }
     }
 
     /// Returns the method and its one parameter.
@@ -130,6 +135,10 @@ pub async fn submit_batches(
                     }
                 };
             let _ = events.send(event).await;
+            let polled_indexes = Vec::from_iter(batch.requests.iter().filter_map(Request::get_polled_index));
+            if !polled_indexes.is_empty() {
+                let _ = events.send(Event::PollsEnded(polled_indexes)).await;
+            }
         })
         .await;
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use futures::channel::mpsc::{UnboundedReceiver, unbounded};
 use interlane_api::{BlockOutcomes, ErrorCode, MessageEvent, NodeStatus, Status, TransactionOutcome};
 use interlane_primitives::{ChainId, ChainIndex, Hash};
 use jsonrpsee::core::client::ClientT;
@@ -13,12 +14,14 @@ use serde_json::json;
 use super::dispatcher::Dispatcher;
 use super::endpoints::ChainEndpoints;
 use super::polling::{Poll, PollLog};
+use super::submitter::{BatchSenders, RequestBatch};
 use super::tracker::Tracker;
 use crate::fixture::{create_network_file, create_payment, load_workload, resolve_operation};
 use crate::record::{ClientRecord, DeliveryOutcome, Invariant, OperationStatus};
 use crate::schedule::Schedule;
 use crate::signing::{SignedSchedule, Signer};
 use crate::wallets::Wallets;
+use crate::workload::Client;
 
 fn create_block(number: u64, transaction_hash: Option<Hash>, events: &[(u8, Status, Option<Hash>)]) -> BlockOutcomes {
     let create_event = |&(id, status, cause): &(u8, _, _)| MessageEvent {
@@ -81,18 +84,36 @@ fn reports_second_outcomes_nonce_gaps_and_conflicting_blocks() {
     assert_eq!(apply_after_execution(conflicting_block), [Invariant::FinalResultsPersist]);
 }
 
+/// Returns a dispatcher of one payment, and the batches that it sends.
+fn create_dispatcher<'a>(signer: &'a Signer, client: Client) -> (Dispatcher<'a>, UnboundedReceiver<RequestBatch>) {
+    let schedule = Schedule { operations: vec![create_payment(0).operation], extras: Vec::new() };
+    let mut schedule = SignedSchedule::sign_local_operations(schedule, signer);
+    schedule.sign_messages(signer, 0);
+    let (sender, batches) = unbounded();
+    let senders = BatchSenders { queries: sender.clone(), transactions: vec![sender] };
+    (Dispatcher::new(signer, client, schedule, vec![senders; 2].into()), batches)
+}
+
+#[test]
+fn an_operation_has_one_open_poll() {
+    let workload = load_workload("smoke", &["client.retry_interval_ms=60000", "client.poll_interval_ms=1000"]).unwrap();
+    let signer = Signer { network: &create_network_file(&workload), wallets: &Wallets::derive(&workload) };
+    let (mut dispatcher, mut batches) = create_dispatcher(&signer, workload.client);
+
+    let send_times_s = (0..8).filter(|&time_s| {
+        dispatcher.close_polls(if time_s == 5 { &[0] } else { &[] });
+        dispatcher.send_due_requests(time_s * 1_000_000);
+        batches.try_recv().is_ok()
+    });
+    assert_eq!(Vec::from_iter(send_times_s), [0, 1, 5]);
+}
+
 #[test]
 fn retries_back_off_rotate_endpoints_and_end_in_a_nonce_repair() {
     let workload = load_workload("smoke", &["client.retry_interval_ms=1000", "client.max_retries=2"]).unwrap();
     let signer = Signer { network: &create_network_file(&workload), wallets: &Wallets::derive(&workload) };
-    let operation = create_payment(0).operation;
-    let repair_hash = signer.sign_repair(&operation).hash;
-    let mut schedule =
-        SignedSchedule::sign_local_operations(Schedule { operations: vec![operation], extras: Vec::new() }, &signer);
-    schedule.sign_messages(&signer, 0);
-    let (sender, mut batches) = futures::channel::mpsc::unbounded();
-    let senders = super::submitter::BatchSenders { queries: sender.clone(), transactions: vec![sender] };
-    let mut dispatcher = Dispatcher::new(&signer, workload.client, schedule, vec![senders; 2].into());
+    let repair_hash = signer.sign_repair(&create_payment(0).operation).hash;
+    let (mut dispatcher, mut batches) = create_dispatcher(&signer, workload.client);
 
     let sends = (0..8).filter_map(|time_s| {
         dispatcher.send_due_requests(time_s * 1_000_000);

@@ -87,6 +87,7 @@ impl Session<'_> {
             }),
             _ => self.call::<IgnoredAny>(method, &parameters).await.map(drop),
         };
+        report.borrow_mut().polled_indexes.extend(request.get_polled_index());
         match result {
             Ok(()) => true,
             Err(CallError::Unanswered) => {

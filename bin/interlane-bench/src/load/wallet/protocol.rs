@@ -64,6 +64,8 @@ pub struct WalletReport {
     pub refusals: Vec<(Request, i32, String)>,
     /// The results that wallets have read, each with its time.
     pub responses: Vec<(Poll, PollResponse, i64)>,
+    /// The operations whose status query has ended.
+    pub polled_indexes: Vec<usize>,
     pub counters: Counters,
     /// The open ones.
     pub connection_count: usize,
