@@ -33,6 +33,7 @@ mod endpoints;
 mod error;
 mod messages;
 mod nonces;
+mod outcome;
 mod overview;
 pub mod parse;
 mod receipts;

@@ -4,7 +4,7 @@
 //! reason and the follow-on messages are as the nodes report them.
 
 use futures::future::select_all;
-use interlane_api::{ErrorCode, InterlaneApiClient, MessageStatus, Status};
+use interlane_api::{ChannelProof, DeliveryProof, ErrorCode, InterlaneApiClient, MessageStatus, OutcomeProof, Status};
 use interlane_primitives::{ChainId, MessageId, QueueKind, ReturnReason};
 use jsonrpsee::core::ClientError as RpcError;
 use jsonrpsee::http_client::HttpClient;
@@ -72,15 +72,6 @@ impl Client {
         .await
     }
 
-    /// Waits until a message has executed, or its value is back with the sender.
-    pub async fn wait_for_outcome(&self, source: ChainId, id: MessageId) -> Result<MessageStatus, ClientError> {
-        let mut message = self.wait_for_progress(source, id, Status::Sent).await?;
-        while !message.status.is_terminal() {
-            message = self.wait_for_progress(source, id, message.status).await?;
-        }
-        Ok(message)
-    }
-
     /// Returns when one of the two fastest endpoints announces a later status, or fails.
     async fn wait_for_notification(&self, chain: ChainId, id: MessageId, known: Status) -> Result<(), ClientError> {
         let mut subscriptions = Vec::new();
@@ -109,12 +100,23 @@ impl Client {
             _ => return Ok(reported),
         };
         let proof = rpc.get_delivery_proof(reported.destination, QueueKind::Messages, reported.nonce, 1).await?.0;
+        self.verify_sending(source, id, reported, proof).map(Some)
+    }
+
+    /// Returns `reported` with the id, channel, nonce and content that `proof` shows, and the status `Sent`.
+    pub(crate) fn verify_sending(
+        &self,
+        source: ChainId,
+        id: MessageId,
+        reported: MessageStatus,
+        proof: DeliveryProof,
+    ) -> Result<MessageStatus, ClientError> {
         let message = self.verifier.verify_message(source, id, proof)?;
         let (destination, nonce) = (message.destination, message.nonce);
-        Ok(Some(replace_status(
-            MessageStatus { id, destination, nonce, content: Some(message.into()), ..reported },
+        Ok(replace_status(
+            MessageStatus { id, source, destination, nonce, content: Some(message.into()), ..reported },
             Status::Sent,
-        )))
+        ))
     }
 
     /// Returns the status after the destination's step, and the queue index of the message's return.
@@ -133,8 +135,18 @@ impl Client {
             },
         };
         let Some(proof) = rpc.get_outcome_proof(sent.source, sent.nonce).await? else { return Ok(None) };
+        self.verify_delivery(sent, reported, proof.0).map(Some)
+    }
+
+    /// Returns the status that `proof` shows after the destination's step, and the queue index of the return.
+    pub(crate) fn verify_delivery(
+        &self,
+        sent: &MessageStatus,
+        reported: Option<MessageStatus>,
+        proof: OutcomeProof,
+    ) -> Result<(MessageStatus, Option<u64>), ClientError> {
         let (status, return_index) =
-            match self.verifier.verify_outcome(sent.source, sent.destination, sent.nonce, proof.0)? {
+            match self.verifier.verify_outcome(sent.source, sent.destination, sent.nonce, proof)? {
                 Outcome::Executed => (Status::Executed, None),
                 Outcome::Returned { reason: ReturnReason::Reverted, index } => (Status::Reverted, Some(index)),
                 Outcome::Returned { reason: ReturnReason::Expired, index } => (Status::Expired, Some(index)),
@@ -142,10 +154,7 @@ impl Client {
         let reported = reported.unwrap_or_else(|| replace_status(sent.clone(), status));
         check_field("claim of execution", status == Status::Executed, reported.status == Status::Executed)?;
         let MessageStatus { waiting_for, delivered, revert_data, revert_reason, .. } = replace_status(reported, status);
-        Ok(Some((
-            MessageStatus { status, waiting_for, delivered, revert_data, revert_reason, ..sent.clone() },
-            return_index,
-        )))
+        Ok((MessageStatus { status, waiting_for, delivered, revert_data, revert_reason, ..sent.clone() }, return_index))
     }
 
     async fn fetch_return(
@@ -155,13 +164,22 @@ impl Client {
         index: u64,
     ) -> Result<Option<MessageStatus>, ClientError> {
         let Some(proof) = rpc.get_channel_proof(delivered.destination).await? else { return Ok(None) };
-        if self.verifier.verify_channel(delivered.source, delivered.destination, &proof.0)?.consumed_returns <= index {
-            return Ok(None);
-        }
-        let status = if delivered.status == Status::Expired { Status::Refunded } else { Status::Returned };
+        let Some(message) = self.verify_return(delivered, index, &proof.0)? else { return Ok(None) };
         let reported = ignore_pruning(fetch_known_steps(&rpc, delivered.id).await)?;
         let returned = reported.and_then(|reported| reported.returned);
-        Ok(Some(MessageStatus { status, waiting_for: None, returned, ..delivered.clone() }))
+        Ok(Some(MessageStatus { returned, ..message }))
+    }
+
+    /// Returns the terminal status of `delivered`, if `proof` shows that its source has paid the return at `index`.
+    pub(crate) fn verify_return(
+        &self,
+        delivered: &MessageStatus,
+        index: u64,
+        proof: &ChannelProof,
+    ) -> Result<Option<MessageStatus>, ClientError> {
+        let record = self.verifier.verify_channel(delivered.source, delivered.destination, proof)?;
+        let status = if delivered.status == Status::Expired { Status::Refunded } else { Status::Returned };
+        Ok((record.consumed_returns > index).then(|| MessageStatus { status, waiting_for: None, ..delivered.clone() }))
     }
 }
 

@@ -101,11 +101,11 @@ export function interlaneActions(network: NetworkFile, options?: ClientOptions) 
 
       /** Waits for the proved outcome of the one message that the transaction with `hash` sent. */
       async waitForMessageOutcome({ hash, ...waitOptions }: { hash: Hash } & WaitOptions) {
-        const messages = await interlane.waitForMessages({ chain: client.chain.id, hash, ...waitOptions });
+        const messages = await interlane.waitForOutcomes({ chain: client.chain.id, hash, ...waitOptions });
         if (messages.length !== 1) {
-          throw new RangeError(`transaction ${hash} sent ${messages.length} messages, expected 1; use waitForMessages`);
+          throw new RangeError(`transaction ${hash} sent ${messages.length} messages, expected 1; use waitForOutcomes`);
         }
-        return { ...messages[0], status: await interlane.waitForOutcome(messages[0], waitOptions) };
+        return messages[0];
       },
 
       /** Spends the nonce of `payment` on an empty transaction, and waits until one of the two is final. */

@@ -6,10 +6,17 @@ import { BoundedMap } from "./bounded-map.js";
 import { deliveryCoder } from "./encoding.js";
 import { Endpoints } from "./endpoints.js";
 import { checkCondition, checkEqual, TransactionRevertedError } from "./errors.js";
-import { LightClient, type SentMessage } from "./light-client.js";
-import { findChainEntry, getFinalityWaitMs, type ChainSelector, type Genesis, type NetworkFile } from "./network.js";
+import { LightClient, type Outcome, type SentMessage } from "./light-client.js";
+import {
+  findChainEntry,
+  getFinalityWaitMs,
+  getRetryIntervalMs,
+  type ChainSelector,
+  type Genesis,
+  type NetworkFile,
+} from "./network.js";
 import { checkPayment, type Payment } from "./payment.js";
-import { getTimeoutMs, pollUntilFound, type WaitOptions } from "./polling.js";
+import { getTimeoutMs, pollUntilFound, sleep, type WaitOptions } from "./polling.js";
 import { PaymentResolver, type Receipt } from "./resolver.js";
 import {
   isFinal,
@@ -22,6 +29,15 @@ import {
 import { escapeText, parseAddress, parseHash } from "./text.js";
 
 const MAX_REMEMBERED_STATUSES = 10_000;
+const OUTCOME_HOLD_MS = 8000;
+
+export type MessageOutcome = SentMessage & { status: FinalStatus };
+
+/** The `proofs` of `interlane_waitForOutcome`. */
+interface OutcomeProofs {
+  transaction: Hex;
+  messages: { outcome: Hex | null; return: Hex | null }[];
+}
 
 type AssetList = Genesis["registry"]["assets"];
 
@@ -53,6 +69,12 @@ export function listSentMessages(source: number, receipt: Receipt): SentMessage[
 function requireSentMessages(source: number, receipt: Receipt): SentMessage[] {
   if (receipt.isSuccess) return listSentMessages(source, receipt);
   throw new TransactionRevertedError(`transaction ${receipt.hash} reverted on chain ${source}, so nothing was sent`);
+}
+
+/** Returns the status of a message with `outcome`, if its source has paid at least `consumedReturnCount` returns. */
+function deriveStatus(outcome: Outcome, consumedReturnCount: number): Status {
+  if (outcome.status === "executed" || consumedReturnCount <= outcome.returnIndex) return outcome.status;
+  return outcome.status === "expired" ? "refunded" : "returned";
 }
 
 /** A client of a whole network. It trusts the genesis and no endpoint. */
@@ -124,6 +146,47 @@ export class InterlaneClient {
   }: { chain: ChainSelector; hash: Hash } & WaitOptions): Promise<SentMessage[]> {
     const resolver = this.#getResolver(chain);
     return requireSentMessages(resolver.chainId, await resolver.waitForReceipt(parseHash(hash), options));
+  }
+
+  /**
+   * Waits for the proved final status of each message that the transaction with `hash` sent from `chain`.
+   *
+   * One held call to the source chain usually gives all the proofs. If that is overdue, this also does what
+   * `waitForMessages` and `waitForOutcome` do, and fails as they fail.
+   */
+  async waitForOutcomes({
+    chain,
+    hash: hashText,
+    ...options
+  }: { chain: ChainSelector; hash: Hash } & WaitOptions): Promise<MessageOutcome[]> {
+    const [resolver, hash, controller] = [this.#getResolver(chain), parseHash(hashText), new AbortController()];
+    const signal = AbortSignal.any([controller.signal, ...(options.signal ? [options.signal] : [])]);
+    const timeoutMs = getTimeoutMs(options, this.#finalityWaitMs);
+    const waitForEachStep = async () => {
+      const delayMs = Math.min(getRetryIntervalMs(this.network.genesis), timeoutMs / 2);
+      await sleep(delayMs, signal);
+      signal.throwIfAborted();
+      const receipt = await resolver.waitForReceipt(hash, { timeoutMs: timeoutMs - delayMs, signal }, false);
+      const waitForMessage = async (message: SentMessage) => ({
+        ...message,
+        status: await this.waitForOutcome(message, { timeoutMs, signal }),
+      });
+      return { receipt, outcomes: await Promise.all(listSentMessages(resolver.chainId, receipt).map(waitForMessage)) };
+    };
+    const params = [hash, { timeoutMs: OUTCOME_HOLD_MS, includeProofs: true }];
+    const heldCall = resolver.endpoints.waitForVerified(
+      { method: "interlane_waitForOutcome", params, holdMs: OUTCOME_HOLD_MS },
+      ({ proofs }) => proofs && this.#verifyOutcomes(resolver.chainId, hash, proofs),
+      signal,
+    );
+    const steps = waitForEachStep();
+    try {
+      const { receipt, outcomes } = await Promise.race([heldCall.catch(() => steps), steps]);
+      requireSentMessages(resolver.chainId, receipt);
+      return outcomes;
+    } finally {
+      controller.abort();
+    }
   }
 
   /** Returns the payment with `hash`, if this process signed it or a node has its transaction. */
@@ -246,12 +309,27 @@ export class InterlaneClient {
     }
   }
 
+  /** Returns null unless `proofs` show the receipt of `hash`, and the final status of every message in it. */
+  #verifyOutcomes(source: number, hash: Hash, proofs: OutcomeProofs) {
+    const receipt = this.lightClient.verifyTransaction(proofs.transaction, source, hash);
+    const outcomes: MessageOutcome[] = [];
+    for (const [index, message] of listSentMessages(source, receipt).entries()) {
+      const { outcome: outcomeProof, return: returnProof } = proofs.messages[index] ?? {};
+      if (!outcomeProof) return null;
+      const outcome = this.lightClient.verifyOutcome(outcomeProof, message);
+      const record = returnProof && this.lightClient.verifyChannel(returnProof, source, message.destination);
+      const status = deriveStatus(outcome, Number(record?.consumedReturns ?? 0));
+      if (!isFinal(status)) return null;
+      this.#provedStatuses.set(message.id, status);
+      outcomes.push({ ...message, status });
+    }
+    return { receipt, outcomes };
+  }
+
   async #fetchOutcome(message: SentMessage): Promise<Status> {
     const outcome = await this.#getDestinationOutcome(message);
     if (!outcome || outcome.status === "executed") return outcome?.status ?? "sent";
-    const consumedCount = await this.#getConsumedCount(message.source, message.destination, "returns");
-    if (consumedCount <= outcome.returnIndex) return outcome.status;
-    return outcome.status === "expired" ? "refunded" : "returned";
+    return deriveStatus(outcome, await this.#getConsumedCount(message.source, message.destination, "returns"));
   }
 
   #getDestinationOutcome(message: SentMessage, minDenials?: number) {

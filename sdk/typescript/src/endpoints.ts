@@ -1,10 +1,11 @@
-/** Endpoint selection. Every request of this package goes through `Endpoints.query`. */
+/** Endpoint selection. Every request that a node answers at once goes through `Endpoints.query`. */
 
 import { RpcRequestError, type Hash } from "viem";
 import { Endpoint } from "./endpoint.js";
 import { EndpointError } from "./errors.js";
 import { computeNetworkId } from "./genesis.js";
 import type { ChainEntry, NetworkFile } from "./network.js";
+import { sleep } from "./polling.js";
 import { escapeText } from "./text.js";
 
 const DEFAULT_REQUEST_TIMEOUT_MS = 5000;
@@ -15,6 +16,8 @@ const MAX_HEDGE_DELAY_MS = 500;
 const FAILURE_LATENCY_MS = 100;
 /** How long a request outlives its query, which keeps the connection of a healthy endpoint open. */
 const ABORT_DELAY_MS = 250;
+/** The first delay before a held call is repeated on an endpoint that did not hold it. */
+const MIN_REPEAT_DELAY_MS = 100;
 
 /** One query's access to one endpoint. */
 export interface Connection {
@@ -164,6 +167,31 @@ export class Endpoints {
     if (found !== null || replies.length >= minDenials) return found;
     const chainName = escapeText(this.entry.name);
     throw new EndpointError([], `only one endpoint of ${chainName} answered ${method}, so its null is not believed`);
+  }
+
+  /**
+   * Repeats a call that a node holds for up to `holdMs` on the two fastest endpoints, until `verify` makes a value of an
+   * answer. No endpoint delays the other. It ends only with a value or with `signal`.
+   */
+  waitForVerified<T>(
+    { method, params, holdMs }: { method: string; params: unknown[]; holdMs: number },
+    verify: (result: any) => T | null,
+    signal: AbortSignal,
+  ): Promise<T> {
+    const repeatCall = async (endpoint: Endpoint) => {
+      for (let delayMs = MIN_REPEAT_DELAY_MS; !signal.aborted; delayMs = Math.min(2 * delayMs, holdMs)) {
+        const startMs = performance.now();
+        const callSignal = AbortSignal.any([signal, AbortSignal.timeout(holdMs + this.requestTimeoutMs)]);
+        const value = await endpoint
+          .request(method, params, callSignal)
+          .then(verify)
+          .catch(() => null);
+        if (value !== null) return value;
+        await sleep(startMs + delayMs - performance.now(), signal);
+      }
+      throw signal.reason;
+    };
+    return Promise.any(this.#rankEndpoints().slice(0, 2).map(repeatCall));
   }
 
   /** Subscribes to the message with `id` on the two fastest endpoints. Returns the functions that unsubscribe. */

@@ -8,7 +8,7 @@ export {
   type SendOptions,
   type SendParameters,
 } from "./actions.js";
-export { InterlaneClient, type ClientOptions, type RelayResult } from "./client.js";
+export { InterlaneClient, type ClientOptions, type MessageOutcome, type RelayResult } from "./client.js";
 export { computeMessageId, type Message } from "./encoding.js";
 export {
   EndpointError,

@@ -15,8 +15,17 @@ export function getTimeoutMs({ timeoutMs }: WaitOptions, finalityWaitMs: number)
   return timeoutMs ?? 180_000 + 20 * finalityWaitMs;
 }
 
-export function sleep(delayMs: number): Promise<void> {
-  return new Promise((resolve) => setTimeout(resolve, delayMs));
+/** Resolves after `delayMs`, or as soon as `signal` is aborted. */
+export function sleep(delayMs: number, signal?: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const finishSleep = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", finishSleep);
+      resolve();
+    };
+    const timer = setTimeout(finishSleep, signal?.aborted ? 0 : Math.max(0, delayMs));
+    signal?.addEventListener("abort", finishSleep);
+  });
 }
 
 export interface PollOptions {

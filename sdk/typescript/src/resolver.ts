@@ -51,9 +51,9 @@ export class PaymentResolver {
   }
 
   /** Waits for the proved receipt of the transaction with `hash`, whoever signed it. */
-  async waitForReceipt(hash: Hash, options: WaitOptions): Promise<Receipt> {
+  async waitForReceipt(hash: Hash, options: WaitOptions, isRecentlySubmitted: boolean = true): Promise<Receipt> {
     const known = this.outbox.getPayment(hash);
-    if (known) return this.resumePayment(known, options, true);
+    if (known) return this.resumePayment(known, options, isRecentlySubmitted);
     try {
       return await this.#pollUntilFound(`receipt of transaction ${hash}`, () => this.#findReceipt(hash), options);
     } catch (error) {

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createWalletClient, encodeFunctionData, keccak256, publicActions, zeroAddress } from "viem";
+import { createWalletClient, encodeFunctionData, keccak256, publicActions, zeroAddress, type Hash } from "viem";
 import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
 import {
   createTransport,
@@ -14,7 +14,7 @@ import {
   type SendParameters,
 } from "../src/index.js";
 import { startDevnet, waitUntil } from "./support/devnet.js";
-import { startLyingEndpoint } from "./support/lying-endpoint.js";
+import { createProxy, neverAnswer, startLyingEndpoint } from "./support/lying-endpoint.js";
 import { getResult } from "./support/rpc.js";
 
 const { network, signalRole } = await startDevnet();
@@ -66,6 +66,39 @@ test("a send that can never be delivered is refused with its cause", async () =>
   await assert.rejects(wallet.sendMessage({ ...payment, destination: source.name }), /SendToOwnChain/);
   await assert.rejects(wallet.sendMessage({ ...payment, destination: "nowhere" }), /unknown chain nowhere/);
   await assert.rejects(wallet.sendMessage({ ...payment, asset: "NONE" }), /unknown asset NONE/);
+});
+
+test("one request to the source proves an outcome, and a false answer proves none", async (context) => {
+  const method = "interlane_waitForOutcome";
+  const methods: string[] = [];
+  let answer = createProxy(source.rpcUrls[0]);
+  const url = await startLyingEndpoint(context, (name, params) => (methods.push(name), answer(name, params)));
+  const sourceOnly = {
+    ...network,
+    rollups: network.rollups.map((chain) => ({ ...chain, rpcUrls: chain === source ? [url] : [] })),
+  };
+  const waitForStatus = async (file: NetworkFile, hash: Hash, timeoutMs?: number) =>
+    (await new InterlaneClient(file).waitForOutcomes({ chain: source.name, hash, timeoutMs }))[0].status;
+  const [executed, returned] = [await sendPayment(), await sendPayment({ payload: "0x01" })];
+  assert.equal(await waitForStatus(sourceOnly, returned.hash), "returned");
+  methods.length = 0;
+  assert.equal(await waitForStatus(sourceOnly, executed.hash), "executed");
+  assert.deepEqual(methods, [method]);
+
+  const fetchAnswer = (hash: Hash) => getResult(source.rpcUrls[0], method, hash, { includeProofs: true });
+  const [other, own] = [await fetchAnswer(executed.hash), await fetchAnswer(returned.hash)];
+  const falseClaim = { ...own, messages: [{ ...own.messages[0], status: "executed" }] };
+  const channelOnly = { outcome: `0x00${own.proofs.messages[0].return.slice(2)}` };
+  for (answer of [
+    neverAnswer,
+    () => other,
+    () => ({ ...falseClaim, proofs: null }),
+    () => ({ ...falseClaim, proofs: { ...own.proofs, messages: [] } }),
+    () => ({ ...falseClaim, proofs: { ...own.proofs, messages: [channelOnly] } }),
+  ]) {
+    await assert.rejects(waitForStatus(sourceOnly, returned.hash, 300));
+    assert.equal(await waitForStatus(replaceUrls(source, [url, ...source.rpcUrls]), returned.hash), "returned");
+  }
 });
 
 test("a lying endpoint cannot forge, swap, replay or withhold an answer", async (context) => {

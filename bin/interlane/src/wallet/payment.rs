@@ -145,7 +145,7 @@ impl<'a> Payment<'a> {
             return Err(ClientError::TransactionReverted(receipt.hash)).context("nothing was sent");
         };
         self.unresolved = Some(UnresolvedPayment { hash: receipt.hash, message_id: Some(id) });
-        let mut message = self.follow_message(source, id).await?;
+        let mut message = self.follow_message(source, id, receipt.hash).await?;
         if let Some(step) = &mut message.queued {
             // The step is one node's report, and the receipt is proved.
             (step.transaction_hash, step.block_number) = (receipt.hash, receipt.block_number);
@@ -158,21 +158,24 @@ impl<'a> Payment<'a> {
         Ok(())
     }
 
-    async fn follow_message(&self, source: ChainId, id: MessageId) -> Result<MessageStatus> {
-        let mut message = self.client.wait_for_progress(source, id, Status::Pending).await?;
-        loop {
+    async fn follow_message(&self, source: ChainId, id: MessageId, hash: Hash) -> Result<MessageStatus> {
+        let report_status = |status: Status| {
             if !self.common.json {
-                self.report_stage(format!("{} message {id}", message.status));
+                self.report_stage(format!("{status} message {id}"));
             }
-            if self.follow.no_wait || message.status.is_terminal() {
-                return Ok(message);
-            }
-            message = if self.follow.relay {
-                self.client.relay_message(source, id).await?
-            } else {
-                self.client.wait_for_progress(source, id, message.status).await?
-            };
+        };
+        report_status(Status::Sent);
+        let message = if self.follow.no_wait {
+            self.client.wait_for_progress(source, id, Status::Pending).await?
+        } else if self.follow.relay {
+            self.client.relay_message(source, id).await?
+        } else {
+            self.client.follow_message(source, id, Some(hash), |step| report_status(step.status)).await?
+        };
+        if message.status != Status::Sent {
+            report_status(message.status);
         }
+        Ok(message)
     }
 
     fn report_stage(&self, stage: String) {

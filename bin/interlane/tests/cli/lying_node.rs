@@ -21,6 +21,7 @@ pub const STATUS: &str = "interlane_getMessageStatus";
 const DELIVERY: &str = "interlane_getDeliveryProof";
 const OUTCOME: &str = "interlane_getOutcomeProof";
 const CHANNEL: &str = "interlane_getChannelProof";
+const HELD_OUTCOME: &str = "interlane_waitForOutcome";
 pub const SUBMIT: &str = "eth_sendRawTransaction";
 
 type Answers = Vec<(&'static str, Value)>;
@@ -48,6 +49,7 @@ impl LyingNode {
             DELIVERY,
             OUTCOME,
             CHANNEL,
+            HELD_OUTCOME,
             SUBMIT,
             "eth_getTransactionCount",
             "eth_estimateGas",
@@ -158,14 +160,41 @@ async fn client_detects_each_lie_and_fails_over() {
     // The reverted message is said to have executed, with the proof of the message before it.
     let false_status = json!(interlane_client::MessageStatus { status: Status::Executed, ..failed.clone() });
     let [alone, client] =
-        destination_node.set_answers(vec![(STATUS, false_status.clone()), (OUTCOME, earlier_outcome)]);
+        destination_node.set_answers(vec![(STATUS, false_status.clone()), (OUTCOME, earlier_outcome.clone())]);
     expect_invalid(alone.get_message(source, failed.id).await);
     assert_eq!(client.wait_for_outcome(source, failed.id).await.unwrap(), failed);
 
     // A return is said to be paid, with counters from before that.
-    let [alone, client] = source_node.set_answers(vec![(STATUS, json!(failed)), (CHANNEL, earlier_channel)]);
+    let [alone, client] = source_node.set_answers(vec![(STATUS, json!(failed)), (CHANNEL, earlier_channel.clone())]);
     assert_eq!(alone.get_message(source, failed.id).await.unwrap().unwrap().status, Status::Reverted);
     assert_eq!(client.wait_for_outcome(source, failed.id).await.unwrap().status, Status::Returned);
+
+    // One endpoint of the source suffices for an outcome, and it cannot prove a false one.
+    let fetch_held_outcome = async |message: &interlane_client::MessageStatus| {
+        let hash = message.queued.as_ref().unwrap().transaction_hash;
+        source_node.fetch_answer(HELD_OUTCOME, json!([hash, { "includeProofs": true }])).await
+    };
+    let (paid_answer, failed_answer) = (fetch_held_outcome(&paid).await, fetch_held_outcome(&failed).await);
+    let mut source_only = network.clone();
+    source_only.rollups[0].rpc_urls = vec![source_node.url.clone()];
+    source_only.rollups[1].rpc_urls.clear();
+    let options = ClientOptions { timeout: Duration::from_secs(1), ..ClientOptions::new(&network.genesis.parameters) };
+    let alone = Client::with_options(source_only, options).unwrap();
+    for (pointer, value, expected_alone) in [
+        ("/isFinal", json!(true), Some(Status::Returned)),
+        ("/messages/0/status", json!("executed"), None),
+        ("/proofs", Value::Null, None),
+        ("/proofs", paid_answer["proofs"].clone(), None),
+        ("/proofs/messages/0/outcome", earlier_outcome, None),
+        ("/proofs/messages/0/return", earlier_channel, None),
+    ] {
+        let mut answer = failed_answer.clone();
+        *answer.pointer_mut(pointer).unwrap() = value;
+        let [_, client] = source_node.set_answers(vec![(HELD_OUTCOME, answer)]);
+        let status = alone.wait_for_outcome(source, failed.id).await.ok().map(|message| message.status);
+        assert_eq!(status, expected_alone, "{pointer}");
+        assert_eq!(client.wait_for_outcome(source, failed.id).await.unwrap(), failed, "{pointer}");
+    }
 
     // An invented message and transaction, with the proofs of real ones.
     let invented = interlane_primitives::Hash::repeat_byte(1);

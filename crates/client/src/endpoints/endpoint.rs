@@ -89,7 +89,8 @@ impl Endpoint {
         Err(error)
     }
 
-    fn connect_http(&self) -> Result<HttpClient, ClientError> {
+    /// Returns the HTTP client. A held call uses it directly, because its duration is not a latency.
+    pub fn connect_http(&self) -> Result<HttpClient, ClientError> {
         if let Some(client) = self.client.get() {
             return Ok(client.clone());
         }

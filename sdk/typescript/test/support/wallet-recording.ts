@@ -41,11 +41,11 @@ export async function recordWallet(network: DevnetFile) {
     const exchange = { rollup, method: call.method, params: call.params, response: {} };
     exchanges.push(exchange);
     const replacement = replacements[call.method]?.shift();
-    const { id, jsonrpc, ...answer } = replacement ?? (await postJson(network.rollups[rollup].rpcUrls[0], call));
-    exchange.response = answer;
+    const { result, error } = replacement ?? (await postJson(network.rollups[rollup].rpcUrls[0], call));
+    exchange.response = { result, error };
     response
       .setHeader("content-type", "application/json")
-      .end(JSON.stringify({ jsonrpc: "2.0", id: call.id, ...answer }));
+      .end(JSON.stringify({ jsonrpc: "2.0", id: call.id, result, error }));
   }).listen(0, "127.0.0.1");
   await once(proxy, "listening");
 
