@@ -79,8 +79,14 @@ impl<V: CodecShared> CheckedArchive<V> {
         let inner = inner.map_err(|error| context.blobs().directory().report_damage(&format!("{name}-*"), error))?;
         let archive = Self { inner, context, name, pruned_index: 0 };
         let mut byte_count = 0;
-        for index in archive.list_ranges().into_iter().flat_map(|(first, last)| first..=last).rev() {
+        let ranges = archive.list_ranges();
+        for index in ranges.iter().flat_map(|&(first, last)| first..=last).rev() {
             let value = archive.get_intact_value(Identifier::Index(index)).await;
+            let is_boundary = || ranges.iter().any(|&(first, last)| index == first || index == last);
+            // Marshal would panic at every start, before the rebuild is scheduled.
+            if value.is_none() && (name == CERTIFICATE_ARCHIVE || is_boundary()) {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, format!("value {index} of {name} is damaged")));
+            }
             byte_count += ENTRY_COST_BYTES + value.map_or(0, |value| value.encode_size());
             if byte_count >= START_CHECK_BYTES {
                 break;
