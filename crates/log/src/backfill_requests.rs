@@ -18,12 +18,33 @@ use tokio::sync::Notify;
 const REQUEST_TAG: u8 = 0;
 const ERROR_TAG: u8 = 2;
 const CHECKS_PER_TIMEOUT: u32 = 8;
+/// The answers to failed requests still occupy the link, so repeated false timeouts would congest it without end.
+const SLOW_PEER_TIMEOUT_FACTOR: u32 = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PeerStatus {
+    Responsive,
+    /// It has sent nothing since its requests failed.
+    Silent,
+    /// It has answered after a timeout, and has had unanswered requests ever since.
+    Slow,
+}
 
 /// One peer's unanswered requests.
 struct PeerRequests {
     ids: BTreeSet<u64>,
     chunk_count: u64,
     last_progress_at: Instant,
+    status: PeerStatus,
+}
+
+impl PeerRequests {
+    fn record_progress(&mut self, now: Instant) {
+        self.last_progress_at = now;
+        if self.status == PeerStatus::Silent {
+            self.status = PeerStatus::Slow;
+        }
+    }
 }
 
 pub(crate) struct BackfillRequests {
@@ -44,50 +65,60 @@ impl BackfillRequests {
 
     pub fn record_sent_message(&self, peer: NodeId, message: &[u8]) {
         if let Some((id, REQUEST_TAG)) = decode_prefix(message) {
-            let create_requests = || PeerRequests {
+            let mut peers = self.peers.lock();
+            let previous = peers.remove(&peer);
+            let status = previous.as_ref().map_or(PeerStatus::Responsive, |requests| requests.status);
+            let mut requests = previous.filter(|requests| !requests.ids.is_empty()).unwrap_or_else(|| PeerRequests {
                 ids: BTreeSet::new(),
                 chunk_count: self.network.get_chunk_count::<BackfillMessage>(peer),
                 last_progress_at: self.network.runtime().now(),
-            };
-            self.peers.lock().entry(peer).or_insert_with(create_requests).ids.insert(id);
+                status,
+            });
+            requests.ids.insert(id);
+            peers.insert(peer, requests);
             self.request_signal.notify_one();
         }
     }
 
+    /// An answer to a failed request is progress too, because the open requests are queued behind it.
     pub fn record_received_message(&self, peer: NodeId, message: &[u8]) {
         let mut peers = self.peers.lock();
         if let Some((id, _)) = decode_prefix(message).filter(|&(_, tag)| tag != REQUEST_TAG)
             && let Some(requests) = peers.get_mut(&peer)
-            && requests.ids.remove(&id)
         {
-            requests.last_progress_at = self.network.runtime().now();
-            peers.retain(|_, requests| !requests.ids.is_empty());
+            requests.record_progress(self.network.runtime().now());
+            if requests.ids.remove(&id) && requests.ids.is_empty() {
+                peers.remove(&peer);
+            }
         }
     }
 
     /// Waits until a peer with unanswered requests has been idle for `idle_timeout`. Returns an error message for each.
     pub async fn wait_for_idle_peer(&self, idle_timeout: Duration) -> (NodeId, Vec<Bytes>) {
         loop {
-            if let Some((peer, requests)) = self.take_idle_peer(idle_timeout) {
+            if let Some((peer, ids)) = self.take_idle_requests(idle_timeout) {
                 let encode_error = |id: u64| [&id.to_be_bytes()[..], &[ERROR_TAG]].concat().into();
-                return (peer, requests.ids.into_iter().map(encode_error).collect());
+                return (peer, ids.into_iter().map(encode_error).collect());
             }
-            if self.peers.lock().is_empty() {
+            if self.peers.lock().values().all(|requests| requests.ids.is_empty()) {
                 self.request_signal.notified().await;
             }
             self.network.runtime().sleep(idle_timeout / CHECKS_PER_TIMEOUT).await;
         }
     }
 
-    fn take_idle_peer(&self, idle_timeout: Duration) -> Option<(NodeId, PeerRequests)> {
-        let (mut peers, now) = (self.peers.lock(), self.network.runtime().now());
-        let is_idle = |&peer: &NodeId, requests: &mut PeerRequests| {
+    fn take_idle_requests(&self, idle_timeout: Duration) -> Option<(NodeId, BTreeSet<u64>)> {
+        let now = self.network.runtime().now();
+        self.peers.lock().iter_mut().find_map(|(&peer, requests)| {
             let chunk_count = self.network.get_chunk_count::<BackfillMessage>(peer);
             if std::mem::replace(&mut requests.chunk_count, chunk_count) < chunk_count {
-                requests.last_progress_at = now;
+                requests.record_progress(now);
             }
-            now - requests.last_progress_at >= idle_timeout
-        };
-        peers.extract_if(.., is_idle).next()
+            let factor = if requests.status == PeerStatus::Slow { SLOW_PEER_TIMEOUT_FACTOR } else { 1 };
+            (!requests.ids.is_empty() && now - requests.last_progress_at >= idle_timeout * factor).then(|| {
+                requests.status = PeerStatus::Silent;
+                (peer, std::mem::take(&mut requests.ids))
+            })
+        })
     }
 }

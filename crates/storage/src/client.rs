@@ -102,7 +102,8 @@ async fn fetch_missing_batches(
             return batches.iter().all(|batch| batch.get().is_some()).then_some(());
         }
         let request = GetBatches(indexes.iter().map(|&index| digests[index]).collect());
-        let answer = network.call(member, &request, TRANSFER_TIMEOUT).await.ok().filter(|answer| !answer.is_empty())?;
+        let answer = network.call_with_idle_timeout(member, &request, TRANSFER_TIMEOUT).await;
+        let answer = answer.ok().filter(|answer| !answer.is_empty())?;
         for (index, batch) in indexes.into_iter().zip(answer) {
             if let Some(batch) = batch.filter(|batch| batch.compute_hash() == digests[index]) {
                 batches[index].get_or_init(|| batch);
