@@ -12,10 +12,15 @@ use interlane_execution::{AccountGroup, Allocation, UnsignedTransaction, Wallet}
 use interlane_primitives::{Address, Amount, AssetIndex, Bytes, ChainId, GATEWAY_ADDRESS, Hash};
 use rand::prelude::*;
 
-use crate::cluster::{ADDED_ROLLUP, CHAINS, Cluster, LEDGER};
+use crate::cluster::{ADDED_ROLLUP, CHAINS, Cluster, Host, LEDGER};
 use crate::schedule::choose;
 
 const WALLET_COUNT: usize = 4;
+const GAS_LIMIT: u64 = 200_000;
+/// An upper bound of the gas for one byte of input.
+const GAS_PER_BYTE: u64 = 64;
+/// Initialization code that uses all its gas at once.
+const INVALID_OPCODE: u8 = 0xfe;
 const RETRY_INTERVAL_MS: u64 = 1_000;
 
 /// A payment to an address that nothing else pays.
@@ -33,6 +38,8 @@ struct PendingTransaction {
     hash: Hash,
     raw: Bytes,
     next_attempt_ms: u64,
+    /// The node that gets the first attempt, instead of a random one.
+    first_host: Option<Host>,
 }
 
 pub struct Clients {
@@ -91,6 +98,22 @@ impl Clients {
         }
     }
 
+    /// Sends `host` enough gas to fill one execution job.
+    pub fn create_heavy_transactions(&mut self, chain: ChainId, host: Host) {
+        for wallet_index in 0..WALLET_COUNT {
+            self.sign_call(wallet_index, chain, None, 0, vec![INVALID_OPCODE], 16_000_000);
+            self.pending.last_mut().expect("it was just added").first_host = Some(host);
+        }
+    }
+
+    /// Forces a transaction with `byte_count` bytes of input, which a base block then carries.
+    pub fn force_large_transaction(&mut self, chain: ChainId, byte_count: usize) {
+        let (recipient, mut input) = (Address::new(self.rng.random()), vec![0; byte_count]);
+        self.rng.fill_bytes(&mut input);
+        self.sign_transaction(chain, recipient, 0, input);
+        self.force_transaction(self.pending.len() - 1);
+    }
+
     /// Pays the ledger to include every pending rollup transaction.
     pub fn force_pending_transactions(&mut self) {
         for index in 0..self.pending.len() {
@@ -107,7 +130,9 @@ impl Clients {
         let now_ms = runtime.get_unix_time_ms();
         for transaction in self.pending.iter_mut().filter(|transaction| transaction.next_attempt_ms <= now_ms) {
             transaction.next_attempt_ms = now_ms + RETRY_INTERVAL_MS;
-            let candidates = handles.iter().map(|(_, handle)| handle).filter(|handle| handle.id() == transaction.chain);
+            let first_host = transaction.first_host.take();
+            let hosted = handles.iter().filter(|(host, _)| first_host.is_none_or(|first| first == *host));
+            let candidates = hosted.map(|(_, handle)| handle).filter(|handle| handle.id() == transaction.chain);
             let Some(handle) = candidates.choose(&mut self.rng).cloned() else { continue };
             let (raw, task_runtime) = (transaction.raw.clone(), runtime.clone());
             runtime.spawn(async move {
@@ -158,17 +183,36 @@ impl Clients {
     }
 
     fn sign_with_wallet(&mut self, wallet_index: usize, chain: ChainId, to: Address, value: Amount, input: Vec<u8>) {
+        let gas_limit = GAS_LIMIT.max(GAS_LIMIT / 2 + GAS_PER_BYTE * input.len() as u64);
+        self.sign_call(wallet_index, chain, Some(to), value, input, gas_limit);
+    }
+
+    fn sign_call(
+        &mut self,
+        wallet_index: usize,
+        chain: ChainId,
+        to: Option<Address>,
+        value: Amount,
+        input: Vec<u8>,
+        gas_limit: u64,
+    ) {
         let next_nonce = self.nonces.entry((chain, wallet_index)).or_default();
-        let (nonce, to, value, input) = (*next_nonce, Some(to), U256::from(value), input.into());
+        let (nonce, value, input) = (*next_nonce, U256::from(value), input.into());
         *next_nonce += 1;
         let raw = self.wallets[wallet_index].sign_transaction(UnsignedTransaction {
             chain,
             nonce,
-            gas_limit: 200_000,
+            gas_limit,
             to,
             value,
             input,
         });
-        self.pending.push(PendingTransaction { chain, hash: keccak256(&raw), raw, next_attempt_ms: 0 });
+        self.pending.push(PendingTransaction {
+            chain,
+            hash: keccak256(&raw),
+            raw,
+            next_attempt_ms: 0,
+            first_host: None,
+        });
     }
 }

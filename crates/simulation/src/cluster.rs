@@ -1,7 +1,8 @@
 //! The simulated hosts, each running the production services of one node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use interlane_api::Role;
 use interlane_execution::Allocation;
@@ -10,13 +11,14 @@ use interlane_faults::Liar;
 use interlane_network::Network;
 use interlane_node::{AllocationLoader, NodeSetup, Services, Settings};
 use interlane_primitives::{
-    ApprovedChange, AssetIndex, AssetSpec, ChainId, ChainSpec, Genesis, Hashable, NodeKey, RegistryChange,
-    RegistryOperation,
+    ApprovedChange, AssetIndex, AssetSpec, ChainId, ChainSpec, Genesis, Hashable, NodeId, NodeKey, RegistryChange,
+    RegistryOperation, RulesSchedule,
 };
 use interlane_rollup::ChainHandle;
-use interlane_runtime::Runtime;
 use interlane_runtime::simulation::{START_TIME_MS, Simulation};
+use interlane_runtime::{ExitRequest, Runtime};
 use interlane_settlement::testing::TestNetwork;
+use interlane_wire::Method;
 
 use crate::schedule::Schedule;
 
@@ -53,6 +55,12 @@ pub struct Cluster {
     pub fault_key: NodeKey,
     pub allocations: AllocationLoader,
     pub processes: BTreeMap<Host, Process>,
+    /// The sequence number of the next change of the registry.
+    pub change_count: u64,
+    /// Any other host that reports damage fails the run.
+    pub damaged_hosts: BTreeSet<Host>,
+    network: OnceLock<Network>,
+    addresses: BTreeMap<NodeId, String>,
     identities: BTreeMap<Host, (Role, Option<NodeKey>)>,
     governors: Vec<NodeKey>,
     settings: Settings,
@@ -64,6 +72,7 @@ impl Cluster {
         let TestNetwork { mut genesis, validators, sequencers, verifiers, operator, governors, fault_key } =
             TestNetwork::new(ROLLUPS.len() as u64);
         (genesis.timestamp_ms, genesis.parameters) = (START_TIME_MS, schedule.parameters);
+        genesis.registry.rules = RulesSchedule::from_genesis_version(schedule.genesis_rules);
         for chain in &mut genesis.registry.chains {
             chain.genesis = allocation.compute_genesis()?;
         }
@@ -77,12 +86,17 @@ impl Cluster {
 
         let mut settings = Settings { retention_ms: schedule.retention_ms, ..Settings::default() };
         settings.rollup.max_replay_ms = schedule.max_replay_ms;
+        settings.rollup.snapshot_interval_ms = schedule.snapshot_interval_ms;
         settings.rollup.state_memory_bytes = Some(schedule.state_memory_bytes);
         // Small values, so that a run of seconds has several checkpoints and segments.
         settings.rollup.checkpoint_interval_ms = Some(700);
         settings.storage.segment_size_bytes = 16 * 1024;
         settings.relayer.count = RELAYERS.len() as u16;
         Ok(Self {
+            network: OnceLock::new(),
+            change_count: 0,
+            damaged_hosts: BTreeSet::new(),
+            addresses: genesis.registry.addresses.clone(),
             simulation,
             genesis: Arc::new(genesis),
             fault_key,
@@ -103,7 +117,7 @@ impl Cluster {
     pub fn start_node(&mut self, host: Host, can_lie: bool) -> anyhow::Result<()> {
         let (runtime, (role, key)) = (self.simulation.start_process(host), self.identities[host].clone());
         let network = Network::from_genesis(&runtime, &self.genesis, key);
-        if let Some(address) = self.genesis.registry.addresses.get(&network.node_id()) {
+        if let Some(address) = self.addresses.get(&network.node_id()) {
             network.listen(address)?;
         }
         let liar = can_lie.then(|| Liar::install(&network, self.genesis.clone())).transpose()?;
@@ -122,15 +136,53 @@ impl Cluster {
         Ok(())
     }
 
-    /// Returns the change that [`crate::schedule::Fault::ChangeRegistry`] describes.
-    pub fn approve_change(&self, verifier: Host) -> anyhow::Result<ApprovedChange> {
+    /// Returns the driver's own endpoint. The first call draws its key from the simulation's seed.
+    pub fn get_network(&self) -> &Network {
+        self.network.get_or_init(|| Network::from_genesis(self.simulation.runtime(), &self.genesis, None))
+    }
+
+    pub fn get_node_id(&self, host: Host) -> NodeId {
+        self.identities[host].1.as_ref().expect("only relayers have no key").id()
+    }
+
+    /// Makes `host` listen on `address` from its next start.
+    pub fn move_node(&mut self, host: Host, address: String) {
+        self.get_network().set_address(self.get_node_id(host), &address);
+        self.addresses.insert(self.get_node_id(host), address);
+    }
+
+    /// Returns the hosts that ask for a restart. A node that stops, or that reports damage where there is none, is an error.
+    pub fn list_restart_requests(&self) -> anyhow::Result<Vec<Host>> {
+        let mut hosts = Vec::new();
+        for (&host, Process { runtime, .. }) in &self.processes {
+            if let Some(damage) = runtime.disk_health().get_damage() {
+                anyhow::ensure!(self.damaged_hosts.contains(host), "{host} has intact files, but reports: {damage}");
+            }
+            match runtime.get_exit_request() {
+                Some(ExitRequest::Restart) => hosts.push(host),
+                Some(ExitRequest::Error(message)) => anyhow::bail!("{host} stopped: {message}"),
+                None => {}
+            }
+        }
+        Ok(hosts)
+    }
+
+    /// Sends `request` to every validator.
+    pub fn post_request(&self, request: impl Method) {
+        for &validator in &self.genesis.validators {
+            self.get_network().runtime().spawn(self.get_network().call(validator, &request, Duration::from_secs(1)));
+        }
+    }
+
+    /// Returns the operations that [`crate::schedule::Fault::ChangeRegistry`] describes.
+    pub fn list_change_operations(&self, verifier: Host) -> anyhow::Result<Vec<RegistryOperation>> {
         let spec = self.genesis.registry.chains[1].clone();
         let (chain, mut operators, mut verifiers) = (spec.id, spec.operators.clone(), spec.verifiers.clone());
         let verifier_index = VERIFIERS.iter().position(|host| *host == verifier).expect("the host is a verifier");
         std::mem::swap(&mut operators[0], &mut verifiers[verifier_index]);
         let (address, issuer) = (derive_asset_address(AssetIndex(1)), [1; 20].into());
         let genesis = Allocation::default().compute_genesis()?;
-        let operations = vec![
+        Ok(vec![
             RegistryOperation::SetOperators { chain, operators },
             RegistryOperation::SetVerifiers { chain, verifiers, threshold: spec.threshold },
             RegistryOperation::AddChain(ChainSpec { id: ADDED_ROLLUP, name: "added".into(), genesis, ..spec }),
@@ -141,10 +193,14 @@ impl Cluster {
                 issued_amount: 1_000,
                 ..AssetSpec::default()
             }),
-        ];
-        let change = RegistryChange { sequence: 0, operations };
+        ])
+    }
+
+    /// Returns the next change, with `operations` and the governors' signatures.
+    pub fn approve_change(&self, operations: Vec<RegistryOperation>) -> ApprovedChange {
+        let change = RegistryChange { sequence: self.change_count, operations };
         let sign_change = |key: &NodeKey| key.sign_hash(self.genesis.compute_network_id(), change.compute_hash());
-        Ok(ApprovedChange { signatures: self.governors.iter().map(sign_change).collect(), change })
+        ApprovedChange { signatures: self.governors.iter().map(sign_change).collect(), change }
     }
 
     /// Returns every chain of every running node.
@@ -156,10 +212,12 @@ impl Cluster {
 
     /// Checks that every running node is ready.
     pub fn check_ready(&self) -> anyhow::Result<()> {
-        for (host, process) in &self.processes {
-            let readiness = process.services.get().map_or(Err("it is starting".into()), Services::get_readiness);
-            readiness.map_err(|reason| anyhow::anyhow!("{host} is not ready: {reason}"))?;
-        }
-        Ok(())
+        self.processes.keys().try_for_each(|host| self.check_node_ready(host))
+    }
+
+    pub fn check_node_ready(&self, host: Host) -> anyhow::Result<()> {
+        let services = self.processes.get(host).and_then(|process| process.services.get());
+        let readiness = services.map_or(Err("it is starting".into()), Services::get_readiness);
+        readiness.map_err(|reason| anyhow::anyhow!("{host} is not ready: {reason}"))
     }
 }

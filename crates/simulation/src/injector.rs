@@ -5,19 +5,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_faults::Liar;
-use interlane_network::Network;
 use interlane_primitives::FaultRequest;
 use interlane_runtime::simulation::{DiskImage, LinkConfig};
-use interlane_wire::Method;
 use interlane_wire::base::{PostChange, PostFault};
 use tracing::info;
 
 use crate::cluster::{Cluster, Host, list_hosts};
 use crate::schedule::{DiskOutcome, Fault, Schedule};
 
+/// Identifies a fault that a scenario has started.
+pub struct FaultId(usize);
+
 pub struct Injector<'a> {
     schedule: &'a Schedule,
-    network: Network,
+    /// The faults of the scenario, by id. An ended one is `None`.
+    scripted_faults: Vec<Option<Fault>>,
+    pub has_scenario_ended: bool,
     /// Indexes into the schedule's faults.
     active_indexes: Vec<usize>,
     has_ended: bool,
@@ -30,9 +33,18 @@ pub struct Injector<'a> {
 impl<'a> Injector<'a> {
     /// Starts every node of `cluster`.
     pub fn start(schedule: &'a Schedule, cluster: &mut Cluster) -> anyhow::Result<Self> {
-        let network = Network::from_genesis(cluster.simulation.runtime(), &cluster.genesis, None);
+        // A later draw of its key would change the runs of the regression seeds.
+        cluster.get_network();
         let (active_indexes, has_ended, backups, liars) = Default::default();
-        let mut injector = Self { schedule, network, active_indexes, has_ended, backups, liars };
+        let mut injector = Self {
+            schedule,
+            scripted_faults: Vec::new(),
+            has_scenario_ended: false,
+            active_indexes,
+            has_ended,
+            backups,
+            liars,
+        };
         injector.configure_cluster(cluster)?;
         Ok(injector)
     }
@@ -41,7 +53,7 @@ impl<'a> Injector<'a> {
     pub fn advance_to(&mut self, elapsed_ms: u64, cluster: &mut Cluster) -> anyhow::Result<()> {
         let faults = &self.schedule.faults;
         let active_indexes = Vec::from_iter((0..faults.len()).filter(|&index| faults[index].0.contains(&elapsed_ms)));
-        let has_ended = elapsed_ms >= self.schedule.get_end_ms();
+        let has_ended = self.has_scenario_ended && elapsed_ms >= self.schedule.get_end_ms();
         if (&active_indexes, has_ended) == (&self.active_indexes, self.has_ended) {
             return Ok(());
         }
@@ -54,15 +66,32 @@ impl<'a> Injector<'a> {
                 Fault::Crash { hosts, disk } => hosts.iter().for_each(|host| self.crash_node(cluster, host, *disk)),
                 &Fault::Base(fault) => {
                     let request = FaultRequest { sequence: index as u64 + 1, fault };
-                    self.post_request(cluster, PostFault(cluster.fault_key.sign(self.network.network_id(), request)));
+                    cluster
+                        .post_request(PostFault(cluster.fault_key.sign(cluster.get_network().network_id(), request)));
                 }
                 Fault::ChangeRegistry { verifier } => {
-                    self.post_request(cluster, PostChange(cluster.approve_change(verifier)?))
+                    cluster.post_request(PostChange(cluster.approve_change(cluster.list_change_operations(verifier)?)))
                 }
                 _ => {}
             }
         }
         (self.active_indexes, self.has_ended) = (active_indexes, has_ended);
+        self.configure_cluster(cluster)
+    }
+
+    /// Starts `fault`, which must not need a backup or a request to the base layer.
+    pub fn start_fault(&mut self, fault: Fault, cluster: &mut Cluster) -> anyhow::Result<FaultId> {
+        info!(?fault, "started a fault");
+        if let Fault::Crash { hosts, disk } = &fault {
+            hosts.iter().for_each(|host| self.crash_node(cluster, host, *disk));
+        }
+        self.scripted_faults.push(Some(fault));
+        self.configure_cluster(cluster).map(|()| FaultId(self.scripted_faults.len() - 1))
+    }
+
+    pub fn end_fault(&mut self, id: FaultId, cluster: &mut Cluster) -> anyhow::Result<()> {
+        let fault = self.scripted_faults[id.0].take();
+        info!(?fault, "ended a fault");
         self.configure_cluster(cluster)
     }
 
@@ -76,18 +105,15 @@ impl<'a> Injector<'a> {
         cluster.processes.remove(host);
     }
 
-    fn post_request(&self, cluster: &Cluster, request: impl Method) {
-        for &validator in &cluster.genesis.validators {
-            self.network.runtime().spawn(self.network.call(validator, &request, Duration::from_secs(1)));
-        }
-    }
-
     fn configure_cluster(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
-        let active: Vec<&Fault> = self.active_indexes.iter().map(|&index| &self.schedule.faults[index].1).collect();
+        let random_faults = self.active_indexes.iter().map(|&index| &self.schedule.faults[index].1);
+        let active: Vec<&Fault> = random_faults.chain(self.scripted_faults.iter().flatten()).collect();
         for host in list_hosts() {
             self.configure_links(cluster, host, &active);
             let is_full = active.iter().any(|fault| matches!(fault, Fault::FillDisk { host: full } if *full == host));
-            cluster.simulation.set_disk_full(host, is_full);
+            let is_filled =
+                active.iter().any(|fault| matches!(fault, Fault::FillDisks { hosts } if hosts.contains(&host)));
+            cluster.simulation.set_disk_full(host, is_full || is_filled);
             let is_crashed =
                 active.iter().any(|fault| matches!(fault, Fault::Crash { hosts, .. } if hosts.contains(&host)));
             if self.has_ended && self.schedule.lost_hosts.contains(&host) {
@@ -106,6 +132,7 @@ impl<'a> Injector<'a> {
                 match fault {
                     Fault::Lie { hosts, lie } if hosts.contains(&host) => lies.push(*lie),
                     Fault::SkewClock { host: skewed, offset_ms } if *skewed == host => clock_offset_ms = *offset_ms,
+                    Fault::StepClocks { hosts, offset_ms } if hosts.contains(&host) => clock_offset_ms += offset_ms,
                     Fault::DelayJobs { hosts, delay_ms } if hosts.contains(&host) => job_delay_ms = *delay_ms,
                     _ => {}
                 }
@@ -120,6 +147,11 @@ impl<'a> Injector<'a> {
     }
 
     fn configure_links(&self, cluster: &Cluster, source: Host, active: &[&Fault]) {
+        let limits = active.iter().filter_map(|fault| match fault {
+            Fault::LimitBandwidth { hosts, megabits } if hosts.contains(&source) => Some(megabits * 1_000_000),
+            _ => None,
+        });
+        cluster.simulation.set_bandwidth(source, limits.min());
         let latency = Duration::from_micros(self.schedule.link_latency_us);
         for destination in list_hosts().into_iter().filter(|destination| *destination != source) {
             let mut config = LinkConfig { latency, jitter: latency / 2, loss_ratio: 0.0, reset_ratio: 0.0 };

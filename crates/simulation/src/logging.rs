@@ -17,7 +17,7 @@ use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 /// The errors that nodes have logged on this thread, such as a validator's conflicting votes.
 pub struct Alarms {
     messages: Arc<Mutex<Vec<String>>>,
-    expected_fragments: Vec<String>,
+    expected_fragments: Mutex<Vec<String>>,
     _subscriber: DefaultGuard,
 }
 
@@ -37,11 +37,21 @@ impl Alarms {
         let subscriber = tracing_subscriber::registry()
             .with(printer.with_filter(filter))
             .with(ErrorRecorder(messages.clone()).with_filter(LevelFilter::ERROR));
-        Self { messages, expected_fragments, _subscriber: tracing::subscriber::set_default(subscriber) }
+        Self {
+            messages,
+            expected_fragments: Mutex::new(expected_fragments),
+            _subscriber: tracing::subscriber::set_default(subscriber),
+        }
+    }
+
+    /// Makes the errors that contain one of `fragments` no failures from now on.
+    pub fn expect_errors(&self, fragments: &[&str]) {
+        self.expected_fragments.lock().extend(fragments.iter().map(|&fragment| fragment.to_owned()));
     }
 
     pub fn check(&self) -> anyhow::Result<()> {
-        let is_expected = |message: &String| self.expected_fragments.iter().any(|fragment| message.contains(fragment));
+        let is_expected =
+            |message: &String| self.expected_fragments.lock().iter().any(|fragment| message.contains(fragment));
         let alarm = self.messages.lock().drain(..).find(|message| !is_expected(message));
         alarm.map_or(Ok(()), |message| Err(anyhow::anyhow!("a node logged an error: {message}")))
     }

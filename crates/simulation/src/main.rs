@@ -5,10 +5,12 @@
 
 mod clients;
 mod cluster;
+mod driver;
 mod injector;
 mod logging;
 mod monitor;
 mod run;
+mod scenario;
 mod schedule;
 
 use std::collections::BTreeMap;
@@ -46,7 +48,7 @@ enum Arguments {
 }
 
 fn replay_seed(seed: u64, skipped_faults: &[usize]) -> anyhow::Result<()> {
-    let mut schedule = Schedule::generate(&mut StdRng::seed_from_u64(seed));
+    let mut schedule = Schedule::generate(seed, &mut StdRng::seed_from_u64(seed));
     for (index, (period, fault)) in schedule.faults.drain(..).enumerate() {
         println!("fault {index} at {period:?} ms: {fault:?}");
     }
@@ -121,9 +123,30 @@ mod tests {
         }
     }
 
+    /// A run fails unless its scenario has taken effect.
+    #[test]
+    fn first_seed_of_each_scenario_passes() {
+        std::thread::scope(|scope| {
+            for seed in (scenario::FIRST_SCENARIO_SEED..).take(scenario::SCENARIOS.len()) {
+                scope
+                    .spawn(move || run_seed(seed, &[]).unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}")));
+            }
+        });
+    }
+
     #[test]
     fn validator_restored_from_a_backup_just_after_a_power_loss_votes_once() {
         assert_eq!(run_seed(1_031_215, &[]).err().map(|error| format!("{error:#}")), None);
+    }
+
+    #[test]
+    fn validator_with_a_damaged_newest_certificate_is_rebuilt() {
+        assert_eq!(run_seed(10_000_355, &[]).err().map(|error| format!("{error:#}")), None);
+    }
+
+    #[test]
+    fn timeouts_on_a_narrow_link_do_not_congest_it() {
+        assert_eq!(run_seed(10_000_065, &[]).err().map(|error| format!("{error:#}")), None);
     }
 
     #[test]

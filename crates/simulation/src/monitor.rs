@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use interlane_audit::AuditedHeight;
-use interlane_primitives::{ChainId, Hash, Header};
+use interlane_primitives::{ChainId, Hash, Header, InputContent, Parameters};
 use interlane_rollup::NotReady;
 
 use crate::cluster::{Cluster, Host};
@@ -20,6 +20,12 @@ pub struct Monitor {
     pub header: Header,
     /// The hashes of all audited receipts.
     pub receipt_hashes: BTreeSet<Hash>,
+    /// The digests of all audited batches.
+    pub batch_digests: Vec<Hash>,
+    /// The number of registry changes at the last audited header.
+    pub change_count: u64,
+    /// Blocks that were committed when their inputs had left the window that rollup nodes keep in memory.
+    pub late_block_count: u64,
     /// For each chain, the Unix time at which each block from number 1 was audited.
     audit_times_ms: BTreeMap<ChainId, Vec<u64>>,
     /// The first claim about each block, by chain and number. The base layer has no chain id.
@@ -28,10 +34,23 @@ pub struct Monitor {
 
 impl Monitor {
     /// Records a height that has passed the audit.
-    pub fn record_height(&mut self, audited: &AuditedHeight, unix_time_ms: u64) -> anyhow::Result<()> {
+    pub fn record_height(
+        &mut self,
+        audited: &AuditedHeight,
+        parameters: &Parameters,
+        unix_time_ms: u64,
+    ) -> anyhow::Result<()> {
         self.header = audited.base.header.clone();
         self.record_claim("the audit", None, self.header.height, audited.base.hash)?;
+        self.change_count = audited.base.registry.change_count;
+        for input in audited.base.chains.iter().flat_map(|update| &update.inputs) {
+            if let InputContent::Batches(batches) = &input.content {
+                self.batch_digests.extend(batches.iter().map(|batch| batch.digest));
+            }
+        }
         for block in &audited.blocks {
+            let latest_input_height = block.header.anchor.height + parameters.max_anchor_lag;
+            self.late_block_count += u64::from(self.header.height > latest_input_height + parameters.proof_window);
             self.record_claim("the audit", Some(block.header.chain), block.header.number, block.hash)?;
             self.audit_times_ms.entry(block.header.chain).or_default().push(unix_time_ms);
             self.receipt_hashes.extend(block.receipts.iter().map(|receipt| receipt.hash));

@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use interlane_faults::Lie;
-use interlane_primitives::{Fault as BaseFault, NodeId, Parameters};
+use interlane_primitives::{Fault as BaseFault, NodeId, Parameters, RulesVersion};
 use rand::prelude::*;
 
 use crate::cluster::{Host, OPERATOR, RELAYERS, ROLLUPS, SEQUENCERS, VALIDATORS, VERIFIERS, list_hosts};
+use crate::scenario::Scenario;
 
 /// Faults start, and clients create transactions, for this long.
 pub const LOAD_DURATION_MS: u64 = 5_000;
@@ -42,6 +43,15 @@ pub enum Fault {
         host: Host,
         offset_ms: i64,
     },
+    StepClocks {
+        hosts: Vec<Host>,
+        offset_ms: i64,
+    },
+    /// Limits what each of `hosts` sends and receives per second. The lowest limit applies.
+    LimitBandwidth {
+        hosts: Vec<Host>,
+        megabits: u64,
+    },
     /// Each job of `hosts` waits for a thread.
     DelayJobs {
         hosts: Vec<Host>,
@@ -49,6 +59,10 @@ pub enum Fault {
     },
     FillDisk {
         host: Host,
+    },
+    /// Unlike [`Self::FillDisk`], it lets a crashed node start on the full disk.
+    FillDisks {
+        hosts: Vec<Host>,
     },
     Lie {
         hosts: Vec<Host>,
@@ -61,12 +75,25 @@ pub enum Fault {
     },
 }
 
+impl Fault {
+    /// Returns a fragment of each error that a correct node may log under this fault, whatever the nodes' keys are.
+    pub fn list_expected_errors(&self) -> &'static [&'static str] {
+        match self {
+            Self::FillDisk { .. } | Self::FillDisks { .. } => &["no storage space"],
+            _ => &[],
+        }
+    }
+}
+
 /// Everything that a seed decides, apart from the clients' operations and the order of tasks.
 #[derive(Clone, Debug)]
 pub struct Schedule {
+    pub scenario: Option<Scenario>,
+    pub genesis_rules: RulesVersion,
     pub parameters: Parameters,
     pub link_latency_us: u64,
     pub retention_ms: Option<u64>,
+    pub snapshot_interval_ms: Option<u64>,
     /// A low value makes restarted rollup nodes load snapshots.
     pub max_replay_ms: Option<u64>,
     /// Zero makes rollup nodes keep their states in the scratch file.
@@ -75,6 +102,8 @@ pub struct Schedule {
     pub faults: Vec<(Range<u64>, Fault)>,
     /// Killed when the last fault ends, and never restarted. The network must resolve everything without them.
     pub lost_hosts: Vec<Host>,
+    /// The one validator that the random faults let lose data or lie.
+    pub faulty_validator: Host,
 }
 
 /// The trusted quorums each tolerate one member that loses data or lies.
@@ -84,7 +113,7 @@ struct FaultyMembers {
 }
 
 impl Schedule {
-    pub fn generate(rng: &mut StdRng) -> Self {
+    pub fn generate(seed: u64, rng: &mut StdRng) -> Self {
         let mut parameters = Parameters::new(choose(rng, &[50, 100, 100, 250]), rng.random_range(1..=4));
         parameters.verifier_change_delay = 4 * (parameters.finality_depth + 1);
         let members = FaultyMembers { validator: choose(rng, &VALIDATORS), verifier: choose(rng, &VERIFIERS) };
@@ -117,7 +146,11 @@ impl Schedule {
         };
         // Drawing from a copy keeps the client traffic of the regression seeds.
         faults.extend(generate_job_delay(&mut StdRng::from_rng(&mut rng.clone())));
-        Self {
+        let mut schedule = Self {
+            scenario: Scenario::select(seed),
+            genesis_rules: RulesVersion::NEWEST,
+            snapshot_interval_ms: None,
+            faulty_validator: members.validator,
             parameters,
             link_latency_us: choose(rng, &[100, 1_000, 10_000]),
             retention_ms: rng.random_ratio(1, 4).then_some(3_000),
@@ -126,13 +159,16 @@ impl Schedule {
             state_memory_bytes: if faults[0].0.start.is_multiple_of(2) { 0 } else { usize::MAX },
             faults,
             lost_hosts,
+        };
+        if let Some(scenario) = schedule.scenario {
+            scenario.adjust_schedule(&mut schedule);
         }
+        schedule
     }
 
     /// Returns a fragment of each error that a correct node may log under these faults.
     pub fn list_expected_errors(&self, validator_ids: &[NodeId]) -> Vec<String> {
         let describe_error = |fault: &Fault| match fault {
-            Fault::FillDisk { .. } => Some("no storage space".into()),
             Fault::Lie { hosts, lie: Lie::CorruptMessages } => {
                 let liar_id = validator_ids[VALIDATORS.iter().position(|host| hosts.contains(host))?];
                 Some(format!(
@@ -142,7 +178,12 @@ impl Schedule {
             }
             _ => None,
         };
-        self.faults.iter().filter_map(|(_, fault)| describe_error(fault)).collect()
+        let fixed_errors = self.faults.iter().flat_map(|(_, fault)| fault.list_expected_errors());
+        self.faults
+            .iter()
+            .filter_map(|(_, fault)| describe_error(fault))
+            .chain(fixed_errors.map(|&error| error.into()))
+            .collect()
     }
 
     /// Returns the time at which the load and every fault have ended.
@@ -209,7 +250,7 @@ fn generate_lie(rng: &mut StdRng, members: &FaultyMembers) -> Fault {
 }
 
 /// Returns one host, one role, a random subset or every host.
-fn generate_hosts(rng: &mut StdRng) -> Vec<Host> {
+pub fn generate_hosts(rng: &mut StdRng) -> Vec<Host> {
     match rng.random_range(0..10) {
         0..4 => vec![choose(rng, &list_hosts())],
         4..7 => {

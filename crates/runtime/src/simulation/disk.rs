@@ -59,7 +59,7 @@ pub struct DiskImage {
 }
 
 /// A change to a synced file. Offsets wrap around at the file's length.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub enum FileDamage {
     FlipBit {
         bit_offset: u64,
@@ -79,6 +79,12 @@ pub enum FileDamage {
 /// The store has no files in simulation, so this path stands for all of them.
 fn get_store_path() -> PathBuf {
     Path::new(DATA_DIRECTORY).join(STORE_DIRECTORY)
+}
+
+impl std::fmt::Debug for DiskImage {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("DiskImage").field("file_count", &self.files.len()).finish_non_exhaustive()
+    }
 }
 
 impl DiskImage {

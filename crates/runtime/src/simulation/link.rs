@@ -48,6 +48,7 @@ impl Default for LinkConfig {
 }
 
 /// A host's network interface, whose bandwidth all of its connections share.
+#[derive(Default)]
 pub(super) struct Interface {
     pub bits_per_second: u64,
     /// For sending and for receiving.
@@ -62,6 +63,8 @@ pub(super) struct LinkState {
     pub isolated_hosts: BTreeSet<String>,
     /// By host.
     pub interfaces: BTreeMap<String, Interface>,
+    /// The sum of the times that writes have spent in the interfaces.
+    pub bandwidth_delay: Duration,
     /// The host and the accept queue of each address.
     listeners: BTreeMap<String, (Weak<Process>, mpsc::Sender<Socket>)>,
 }
@@ -76,6 +79,10 @@ impl Links {
     pub fn update<T>(&self, update: impl FnOnce(&mut LinkState) -> T) {
         update(&mut self.state.lock());
         self.changed.notify_waiters();
+    }
+
+    pub fn get_bandwidth_delay(&self) -> Duration {
+        self.state.lock().bandwidth_delay
     }
 
     pub fn remove_listeners(&self, host: &str) {
@@ -104,6 +111,7 @@ impl Links {
                 end_time = end_time.max(busy_until[direction]);
             }
         }
+        state.bandwidth_delay += end_time - now;
         end_time - now
     }
 

@@ -208,11 +208,14 @@ impl Simulation {
     /// Limits what `host` sends, and what it receives, to `bits_per_second`. `None` removes the limit.
     pub fn set_bandwidth(&self, host: &str, bits_per_second: Option<u64>) {
         self.0.environment.links.update(|links| match bits_per_second {
-            Some(bits_per_second) => links
-                .interfaces
-                .insert(host.into(), link::Interface { bits_per_second, busy_until: Default::default() }),
-            None => links.interfaces.remove(host),
+            Some(bits_per_second) => links.interfaces.entry(host.into()).or_default().bits_per_second = bits_per_second,
+            None => drop(links.interfaces.remove(host)),
         });
+    }
+
+    /// Returns the sum of the delays that [`Self::set_bandwidth`] has added to writes.
+    pub fn get_bandwidth_delay(&self) -> Duration {
+        self.0.environment.links.get_bandwidth_delay()
     }
 
     /// Holds back everything that `source` sends to `destination`, as TCP does during a one-way partition.
