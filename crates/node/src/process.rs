@@ -106,12 +106,10 @@ fn start_threads(config: &NodeConfig) -> Result<&'static tokio::runtime::Runtime
     // Starved I/O threads miss announced batches and their signer hints, which adds to the load.
     rustix::process::nice(niceness / 2).ok();
     let executor = start_executor("io", io_threads)?;
+    interlane_runtime::start_job_threads(compute_threads);
     rustix::process::nice(niceness - niceness / 2).ok();
     let compute_pool = rayon::ThreadPoolBuilder::new().num_threads(compute_threads).thread_name(|_| "compute".into());
     compute_pool.build_global().map_err(NodeError::for_component("the compute threads"))?;
-    if is_rollup_node {
-        interlane_runtime::start_job_threads();
-    }
     Ok(executor)
 }
 

@@ -18,10 +18,10 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tracing::debug;
 
-use crate::admission::Admission;
 use crate::chain::{ChainTracker, RETRY_DELAY};
 use crate::context::NodeContext;
 use crate::inputs::ChainInput;
+use crate::pool::ChainPool;
 use crate::preparation::{Preparation, Preparer, start_preparations};
 
 /// One sequencer's announced batches that no input has named. Further ones are fetched once they are ordered.
@@ -122,13 +122,8 @@ pub(crate) struct BatchService {
 }
 
 impl BatchService {
-    pub fn new(
-        node: Arc<NodeContext>,
-        chain: Arc<ChainTracker>,
-        admission: Arc<Admission>,
-        cache: Arc<BatchCache>,
-    ) -> Self {
-        Self { preparer: Arc::new(Preparer::new(chain.id(), admission)), node, chain, cache }
+    pub fn new(node: Arc<NodeContext>, chain: Arc<ChainTracker>, pool: Arc<ChainPool>, cache: Arc<BatchCache>) -> Self {
+        Self { preparer: Arc::new(Preparer::new(chain.clone(), pool)), node, chain, cache }
     }
 
     /// Returns whether the batches of `input` are known to exist. A preview can name any digest, so only the base

@@ -37,8 +37,8 @@ pub struct Config {
 impl Config {
     /// Returns the default settings.
     pub fn new(genesis: Arc<Genesis>, load_allocation: AllocationLoader) -> Self {
-        // About 100,000 transactions per second, for one finality wait and for clients' retries to close nonce gaps.
-        let buffered_seconds = genesis.parameters.finality_wait().as_secs().min(60) as usize + 6;
+        // About 100,000 transactions per second, for one finality wait and a burst of 10 s. Only a backlog uses it.
+        let buffered_seconds = genesis.parameters.finality_wait().as_secs().min(60) as usize + 16;
         let gap_timeout = Duration::from_secs(180) + 8 * genesis.parameters.finality_wait();
         Self {
             genesis,

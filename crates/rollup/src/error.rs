@@ -5,7 +5,7 @@ use std::time::Duration;
 use interlane_execution::{RestoreError, TransactionError};
 use interlane_history::HistoryError;
 use interlane_primitives::codec::DecodeError;
-use interlane_primitives::{Address, Amount, ChainId, Height};
+use interlane_primitives::{Address, Amount, ChainId};
 use interlane_wire::Refusal;
 
 /// Why a node does not answer for a chain. Ask another node, or retry later.
@@ -34,8 +34,12 @@ impl From<NotReady> for Refusal {
 /// Why a chain does not take a transaction at the moment.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Overload {
-    #[error("the chain is at its capacity, and prefers higher gas prices, then lower nonces")]
-    LowPriority,
+    #[error("the transaction pool is nearly full, and takes only senders that it already has or that pay more")]
+    NewSender,
+    #[error("the sender has more than {limit} bytes in a transaction pool that is half full")]
+    SenderShareFull { limit: usize },
+    #[error("nonce {nonce} of the sender was refused, and must be sent again first")]
+    PredecessorRefused { nonce: u64 },
     #[error("the transaction pool is full")]
     PoolFull,
     #[error("more than {limit} transactions are waiting for admission")]
@@ -44,29 +48,19 @@ pub enum Overload {
     GapQueueFull,
     #[error("too many transactions are waiting to force an item into chain {chain}")]
     ForcedQueueFull { chain: ChainId },
-    #[error("no sequencer has accepted transactions for {lag:?}")]
-    SubmissionLag { lag: Duration },
-    #[error("execution lags by {lag:?}")]
-    ExecutionLag { lag: Duration },
-    #[error("commitments lag by {lag:?}")]
-    CommitmentLag { lag: Duration },
-    #[error("finality has stalled at base height {finalized_height}")]
-    FinalityStall { finalized_height: Height },
 }
 
 impl Overload {
     /// Returns the value of the `reason` label in metrics.
     pub(crate) fn get_label(&self) -> &'static str {
         match self {
-            Self::LowPriority => "low_priority",
+            Self::NewSender => "new_sender",
+            Self::SenderShareFull { .. } => "sender_share_full",
+            Self::PredecessorRefused { .. } => "predecessor_refused",
             Self::PoolFull => "pool_full",
             Self::AdmissionQueueFull { .. } => "admission_queue_full",
             Self::GapQueueFull => "gap_queue_full",
             Self::ForcedQueueFull { .. } => "forced_queue_full",
-            Self::SubmissionLag { .. } => "submission_lag",
-            Self::ExecutionLag { .. } => "execution_lag",
-            Self::CommitmentLag { .. } => "commitment_lag",
-            Self::FinalityStall { .. } => "finality_stall",
         }
     }
 }

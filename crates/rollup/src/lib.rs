@@ -16,7 +16,6 @@
 
 mod admission;
 mod attestation;
-mod backlog;
 mod base;
 mod base_monitor;
 mod batches;
@@ -44,6 +43,7 @@ mod server;
 mod snapshot;
 mod state_memory;
 mod submission;
+mod window;
 
 pub use config::{AllocationLoader, Config};
 pub use error::{AdmissionError, NotReady, Overload, StorageError};

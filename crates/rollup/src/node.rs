@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 use tracing::info;
 
-use crate::admission::{Admission, SenderCache};
+use crate::admission::Admission;
 use crate::attestation::ReportQueue;
 use crate::batches::{BatchCache, BatchService};
 use crate::chain::{ChainDriver, ChainTracker, DriverDependencies, RecoveryLimits};
@@ -37,7 +37,6 @@ pub(crate) struct Node {
     pub history: Arc<History>,
     pub store: Arc<StateStore>,
     pub consumed: Arc<ConsumedCounts>,
-    senders: Arc<SenderCache>,
     /// The size of the transactions of all chains that wait for a lower nonce.
     shared_pool_state: Arc<SharedPoolState>,
     reports: Arc<ReportQueue>,
@@ -70,7 +69,6 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
         history: Arc::new(history),
         store: Arc::new(store),
         consumed: Arc::new(ConsumedCounts::new(context.clone())),
-        senders: Arc::default(),
         shared_pool_state: Arc::default(),
         reports: Arc::default(),
         recovery_limits: Arc::default(),
@@ -108,9 +106,8 @@ impl Node {
         let node = &self.context;
         let tracker = Arc::new(ChainTracker::new(node.clone(), id, index));
         let pool = Arc::new(ChainPool::new(node, id, self.submissions.clone(), self.shared_pool_state.clone()));
-        let admission = Arc::new(Admission::new(node.clone(), tracker.clone(), pool.clone(), self.senders.clone()));
-        let batches =
-            Arc::new(BatchService::new(node.clone(), tracker.clone(), admission.clone(), self.batches.clone()));
+        let admission = Arc::new(Admission::new(node.clone(), tracker.clone(), pool.clone()));
+        let batches = Arc::new(BatchService::new(node.clone(), tracker.clone(), pool.clone(), self.batches.clone()));
         let proofs = Arc::new(ProofService::new(node.clone(), tracker.clone()));
         let snapshots = Arc::new(SnapshotService::new(
             node.clone(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_execution::{ChainBlock, Origin, Receipt, Transaction, TransactionError};
-use interlane_primitives::{ChainId, Hash};
+use interlane_primitives::{ChainId, Hash, Parameters};
 use interlane_runtime::Instant;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
@@ -15,6 +15,11 @@ use crate::submission::SubmissionQueue;
 
 /// I/O threads, which all chains share, also take the pool's lock.
 const MAX_REMOVALS_PER_LOCK: usize = 512;
+
+/// Returns how long a batcher has to get a transaction ordered.
+pub(crate) fn compute_resubmit_timeout(parameters: &Parameters) -> Duration {
+    Duration::from_millis(750) + 3 * parameters.block_time()
+}
 
 pub(crate) struct ChainPool {
     id: ChainId,
@@ -32,7 +37,8 @@ impl ChainPool {
     ) -> Self {
         let limits = PoolLimits {
             capacity_bytes: node.config.pool_capacity_bytes,
-            resubmit_timeout: Duration::from_millis(750) + 3 * node.parameters.block_time(),
+            resubmit_timeout: compute_resubmit_timeout(&node.parameters),
+            deferral_timeout: Duration::from_millis(750) + node.parameters.finality_wait(),
             gap_timeout: node.config.gap_timeout,
         };
         let mempool = Mutex::new(Mempool::new(limits, shared));

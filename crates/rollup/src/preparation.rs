@@ -9,27 +9,28 @@ use std::sync::Arc;
 use alloy_primitives::keccak256;
 use futures::future::join_all;
 use interlane_execution::{HINTED_ITEMS_PER_TASK, PreparedBatch, Transaction, UnpreparedBatch, prepare_batches};
-use interlane_primitives::{ChainId, Item, NetworkId};
-use interlane_runtime::Runtime;
+use interlane_primitives::{Item, NetworkId};
+use interlane_runtime::{JobClass, Runtime};
 use interlane_wire::sequencer::{AnnouncedBatch, SignerHint};
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::admission::Admission;
+use crate::chain::ChainTracker;
 use crate::context::NodeContext;
+use crate::pool::ChainPool;
 
 /// One chain's jobs that are running or in the process's queue.
 const MAX_JOBS_PER_CHAIN: usize = 8;
 
 /// What the preparations of one chain share.
 pub(crate) struct Preparer {
-    chain: ChainId,
-    admission: Arc<Admission>,
+    chain: Arc<ChainTracker>,
+    pool: Arc<ChainPool>,
     job_permits: Arc<Semaphore>,
 }
 
 impl Preparer {
-    pub fn new(chain: ChainId, admission: Arc<Admission>) -> Self {
-        Self { chain, admission, job_permits: Arc::new(Semaphore::new(MAX_JOBS_PER_CHAIN)) }
+    pub fn new(chain: Arc<ChainTracker>, pool: Arc<ChainPool>) -> Self {
+        Self { chain, pool, job_permits: Arc::new(Semaphore::new(MAX_JOBS_PER_CHAIN)) }
     }
 }
 
@@ -55,7 +56,7 @@ impl Preparation {
     }
 
     fn may_have_admitted(&self) -> bool {
-        self.preparer.admission.pool().lock().get_transaction_count() > 0
+        self.preparer.pool.lock().get_transaction_count() > 0
     }
 
     /// Fills `admitted`. It takes the pool's lock, so it must not run on a low-priority thread.
@@ -65,7 +66,7 @@ impl Preparation {
                 Item::Transaction(raw) => Some(keccak256(raw)),
                 Item::Delivery(_) => None,
             }));
-            let mempool = self.preparer.admission.pool().lock();
+            let mempool = self.preparer.pool.lock();
             self.admitted = hashes.into_iter().map(|hash| mempool.get_transaction(&hash?).cloned()).collect();
         }
         self
@@ -83,7 +84,7 @@ impl Preparation {
 
     fn get_range(&self, range: Range<usize>) -> UnpreparedBatch<'_> {
         UnpreparedBatch {
-            chain: self.preparer.chain,
+            chain: self.preparer.chain.id(),
             signer_hints: self.signer_hints.get(range.start..).unwrap_or_default(),
             recovered: self.admitted.get(range.start..).unwrap_or_default(),
             items: &self.items[range],
@@ -143,7 +144,7 @@ async fn prepare_large_batch(runtime: Runtime, network_id: NetworkId, preparatio
         if preparation.output.is_closed() {
             return;
         }
-        jobs.push(preparation.preparer.admission.start_signature_job(move || {
+        jobs.push(preparation.preparer.chain.run_job(JobClass::Signatures, move || {
             let _permit = permit;
             prepare_batches(network_id, &[shared.get_range(range)])
         }));

@@ -23,6 +23,8 @@ use tracing::debug;
 
 use crate::ChainHandle;
 use crate::node::Node;
+use crate::pool::compute_resubmit_timeout;
+use crate::window::SendWindow;
 
 /// Least time between two calls to one batcher, which cuts a batch far less often.
 const SEND_INTERVAL: Duration = Duration::from_millis(4);
@@ -83,7 +85,7 @@ struct Route {
 struct Part {
     handle: ChainHandle,
     generation: usize,
-    released_at: Instant,
+    taken_at: Instant,
     transactions: Vec<AdmittedTransaction>,
 }
 
@@ -96,12 +98,21 @@ struct Answer {
 struct Submitter {
     node: Arc<Node>,
     routes: BTreeMap<ChainId, Route>,
+    windows: BTreeMap<ChainId, SendWindow>,
+    /// Timers do not fire before this time, because a finality stall holds back what was sent before it.
+    timers_resume_at: Instant,
     calls: FuturesUnordered<BoxFuture<'static, Answer>>,
 }
 
 pub(crate) async fn run_submission(node: Arc<Node>) {
     let runtime = &node.context.runtime;
-    let mut submitter = Submitter { node: node.clone(), routes: BTreeMap::new(), calls: FuturesUnordered::new() };
+    let mut submitter = Submitter {
+        node: node.clone(),
+        routes: BTreeMap::new(),
+        windows: BTreeMap::new(),
+        timers_resume_at: Instant::default(),
+        calls: FuturesUnordered::new(),
+    };
     let mut timer = runtime.sleep(TIMER_INTERVAL);
     loop {
         tokio::select! {
@@ -120,7 +131,18 @@ pub(crate) async fn run_submission(node: Arc<Node>) {
 }
 
 impl Submitter {
+    /// Returns whether nothing is ordered, so that transactions must wait in the pools.
+    fn is_finality_stalled(&self) -> bool {
+        let head = self.node.context.base.get_head();
+        self.node.context.parameters.get_effective(&head.header).is_finality_stalled(&head.header)
+    }
+
+    /// A chain with transactions left schedules itself again.
     fn send_transactions(&mut self) {
+        if self.is_finality_stalled() {
+            return self.node.submissions.pushed.notify_one();
+        }
+        let (now, block_time) = (self.node.context.runtime.now(), self.node.context.parameters.block_time());
         let chains = std::mem::take(&mut *self.node.submissions.chains.lock());
         let mut calls = BTreeMap::<NodeId, Vec<Part>>::new();
         let mut call_bytes = MAX_CALL_BYTES;
@@ -129,10 +151,15 @@ impl Submitter {
             if !route.refused.is_empty() {
                 continue;
             }
-            let (released_at, transactions) = handle.pool().update(|mempool| {
-                (mempool.get_oldest_outgoing_time(), mempool.take_outgoing(call_bytes.min(MAX_BATCH_BYTES)))
-            });
-            let Some(released_at) = released_at.filter(|_| !transactions.is_empty()) else { continue };
+            let load = handle.tracker().read_progress().measure_load(now);
+            let window = self.windows.entry(handle.id()).or_default();
+            let allowance = window.compute_allowance(load, block_time, now);
+            let (transactions, work) =
+                handle.pool().update(|mempool| mempool.take_outgoing(call_bytes.min(MAX_BATCH_BYTES), allowance, now));
+            if transactions.is_empty() {
+                continue;
+            }
+            window.record_send(work, allowance, load, now);
             call_bytes -= transactions.iter().map(|transaction| transaction.raw.len()).sum::<usize>();
             if handle.index() == ChainIndex::LEDGER {
                 let transactions = transactions.into_iter().map(|transaction| transaction.raw).collect();
@@ -146,7 +173,7 @@ impl Submitter {
             if let Some(index) = route.generation.checked_rem(batchers.len()) {
                 route.outstanding_count += 1;
                 route.batcher.get_or_insert(batchers[index]);
-                let part = Part { handle, generation: route.generation, released_at, transactions };
+                let part = Part { handle, generation: route.generation, taken_at: now, transactions };
                 calls.entry(batchers[index]).or_default().push(part);
             }
         }
@@ -189,6 +216,10 @@ impl Submitter {
 
     fn check_timers(&mut self) {
         let now = self.node.context.runtime.now();
+        if self.is_finality_stalled() {
+            self.timers_resume_at = now + compute_resubmit_timeout(&self.node.context.parameters);
+            return;
+        }
         let disconnected = std::mem::take(&mut *self.node.submissions.disconnected_batchers.lock());
         for handle in self.node.list_chains() {
             if handle.pool().lock().is_idle() {
@@ -198,10 +229,10 @@ impl Submitter {
             let route = self.routes.entry(handle.id()).or_default();
             if route.outstanding_count == 0 {
                 for part in std::mem::take(&mut route.refused).into_values().rev() {
-                    handle.pool().update(|mempool| mempool.return_outgoing(part.transactions, part.released_at));
+                    handle.pool().update(|mempool| mempool.return_outgoing(part.transactions, part.taken_at));
                 }
             }
-            let has_timed_out = route.refused.is_empty() && fire_timers(&handle, now);
+            let has_timed_out = route.refused.is_empty() && now >= self.timers_resume_at && fire_timers(&handle, now);
             let batchers = handle.tracker().list_batchers();
             let batcher_count = batchers.len();
             if batcher_count < 2 {
@@ -235,7 +266,7 @@ impl Route {
         if is_repeated {
             // With every batcher down, each is tried once per timer check.
             self.refused
-                .insert(now, Part { handle: handle.clone(), generation, released_at: now, transactions: Vec::new() });
+                .insert(now, Part { handle: handle.clone(), generation, taken_at: now, transactions: Vec::new() });
         }
         metrics::counter!("interlane_rollup_batcher_changes_total").increment(1);
         if let Some(state) = handle.tracker().get_tip_state() {

@@ -18,8 +18,9 @@ use tokio::sync::oneshot;
 #[cfg(feature = "simulation")]
 use crate::simulation::Process;
 use crate::{
-    Directory, DiskHealth, ExitRequest, Instant, LinkFilter, Listener, Priority, STORE_DIRECTORY, Sleep, Socket, Store,
-    Task, TimedOut, exit::ExitSignal, file_system::OsFileSystem, priority::BACKGROUND_POOL, socket::FilteredLink,
+    CpuShare, Directory, DiskHealth, ExitRequest, Instant, JobClass, LinkFilter, Listener, Priority, STORE_DIRECTORY,
+    Sleep, Socket, Store, Task, TimedOut, exit::ExitSignal, file_system::OsFileSystem, job_pool,
+    priority::BACKGROUND_POOL, priority::read_thread_cpu_time, socket::FilteredLink,
 };
 
 /// Where a node keeps its files.
@@ -172,26 +173,37 @@ impl Runtime {
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
-        self.start_job(job, |_, job| drop(crate::job_pool::JOB_POOL.spawn(async { job() })))
+        self.start_job(job, |_, job| job_pool::push_job(0, job))
     }
 
-    /// Like [`Self::compute`], for work that can use any number of threads, such as checking signatures. On a busy
-    /// machine it leaves the cores to serial work, such as a chain's execution, which cannot make up for lost time.
-    pub fn compute_at_low_priority<T, F>(&self, job: F) -> impl Future<Output = T> + Send + Unpin + 'static + use<T, F>
+    /// Like [`Self::compute`], at the priority that `class` has for the owner of `share`.
+    pub fn run_job<T, F>(
+        &self,
+        class: JobClass,
+        share: &CpuShare,
+        job: F,
+    ) -> impl Future<Output = T> + Send + Unpin + 'static + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
-        self.start_job(job, |_, job| drop(crate::job_pool::LOW_PRIORITY_JOB_POOL.spawn(async { job() })))
-    }
-
-    /// Like [`Self::compute`], at [`Priority::Background`]. Parallel iterators in `job` keep the normal priority.
-    pub fn compute_in_background<T, F>(&self, job: F) -> impl Future<Output = T> + Send + Unpin + 'static + use<T, F>
-    where
-        T: Send + 'static,
-        F: FnOnce() -> T + Send + 'static,
-    {
-        self.start_job(job, |_, job| drop(crate::job_pool::BACKGROUND_JOB_POOL.spawn(async { job() })))
+        self.start_job(job, |_, job| {
+            if !share.is_within_share(class, std::time::Instant::now()) {
+                return job_pool::push_job(class.get_niceness(false), job);
+            }
+            let share = share.clone();
+            let measured_job = move || {
+                let start = read_thread_cpu_time();
+                job();
+                share.record_job(
+                    class,
+                    read_thread_cpu_time().saturating_sub(start),
+                    job_pool::get_thread_count(),
+                    std::time::Instant::now(),
+                );
+            };
+            job_pool::push_job(class.get_niceness(true), Box::new(measured_job));
+        })
     }
 
     /// Starts `job`, which may block on the disk or run for long, on a thread of its own, and returns its result.
@@ -228,7 +240,7 @@ impl Runtime {
     fn start_job<T: Send + 'static>(
         &self,
         job: impl FnOnce() -> T + Send + 'static,
-        submit: fn(&tokio::runtime::Handle, Box<dyn FnOnce() + Send>),
+        submit: impl FnOnce(&tokio::runtime::Handle, Box<dyn FnOnce() + Send>),
     ) -> futures::future::BoxFuture<'static, T> {
         let (sender, receiver) = oneshot::channel();
         let job = move || drop(sender.send(std::panic::catch_unwind(std::panic::AssertUnwindSafe(job))));

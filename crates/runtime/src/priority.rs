@@ -4,8 +4,9 @@
 //! (`journal/catching-up-under-load.md`).
 
 use std::sync::LazyLock;
+use std::time::Duration;
 
-use rustix::process::{getpid, getpriority_process, setpriority_process};
+use rustix::process::{Pid, getpid, getpriority_process, setpriority_process};
 
 /// How a job of [`Runtime::run_bulk_job`](crate::Runtime::run_bulk_job) competes for the CPU.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,12 +28,37 @@ pub(crate) static BACKGROUND_POOL: LazyLock<rayon::ThreadPool> = LazyLock::new(|
 
 /// Sets the calling thread's nice value to the main thread's plus `increment`. Only Linux has one for each thread.
 pub fn add_thread_niceness(increment: i32) {
-    if cfg!(target_os = "linux")
-        && let Err(error) =
-            getpriority_process(Some(getpid())).and_then(|main| setpriority_process(None, main + increment))
-    {
-        tracing::debug!(%error, increment, "cannot lower the priority of a thread");
+    ThreadHandle::get_current().set_niceness(increment);
+}
+
+/// Names a thread of this process to the kernel, if that has a nice value for each.
+#[derive(Clone, Copy)]
+pub(crate) struct ThreadHandle(Option<Pid>);
+
+impl ThreadHandle {
+    pub fn get_current() -> Self {
+        let path = std::fs::read_link("/proc/thread-self").ok();
+        Self(path.and_then(|path| Pid::from_raw(path.file_name()?.to_str()?.parse().ok()?)))
     }
+
+    /// Sets the thread's nice value to the main thread's plus `increment`.
+    pub fn set_niceness(self, increment: i32) {
+        if self.0.is_some()
+            && let Err(error) =
+                getpriority_process(Some(getpid())).and_then(|main| setpriority_process(self.0, main + increment))
+        {
+            tracing::debug!(%error, increment, "cannot set the priority of a thread");
+        }
+    }
+}
+
+/// Returns the CPU time that the calling thread has used.
+#[allow(unsafe_code, reason = "std has no clock for a thread")]
+pub(crate) fn read_thread_cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call only writes `time`, and leaves it unchanged on an error.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Gives the calling thread the `SCHED_IDLE` policy, which any waking thread preempts at once. Only Linux has it.

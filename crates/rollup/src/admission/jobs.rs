@@ -5,10 +5,12 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use alloy_primitives::keccak256;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use interlane_execution::{Transaction, UnrecoveredTransaction};
-use interlane_primitives::{Bytes, ChainId, ChainIndex};
+use interlane_primitives::{Bytes, ChainId, ChainIndex, Hash};
+use interlane_runtime::JobClass;
 use rayon::prelude::*;
 
 use super::Admission;
@@ -17,10 +19,11 @@ use crate::AdmissionError;
 use crate::context::record_stage;
 use crate::mempool::Candidate;
 
-/// A larger job's transactions are added to the pool on a compute thread, because all chains share the I/O threads.
-const MAX_INLINE_INSERTIONS: usize = 128;
-
-type RecoveryResult = Result<Candidate, AdmissionError>;
+enum Recovered {
+    /// The pool already has the transaction with this hash.
+    Repeat(Hash),
+    New(Result<Candidate, AdmissionError>),
+}
 
 impl Admission {
     /// Runs a job for each group of queued requests.
@@ -40,21 +43,31 @@ impl Admission {
 
     async fn run_admission_job(self: &Arc<Self>, requests: Vec<Request>) {
         let admission = self.clone();
-        let recovery = move || (admission.recover_requests(&requests), requests, admission);
-        let (recovered, requests, admission) = self.start_signature_job(recovery).await;
-        if recovered.len() <= MAX_INLINE_INSERTIONS {
-            self.insert_recovered(requests, recovered);
-        } else {
-            let _guard = self.insertion_lock.lock().await;
-            self.node.runtime.compute(move || admission.insert_recovered(requests, recovered)).await;
-        }
+        let admit_all = move || {
+            let recovered = admission.recover_requests(&requests);
+            admission.insert_recovered(requests, recovered);
+        };
+        self.chain.run_job(JobClass::Admission, admit_all).await;
     }
 
-    fn recover_requests(&self, requests: &[Request]) -> Vec<RecoveryResult> {
-        let items: Vec<_> =
-            requests.iter().flat_map(|request| request.transactions.iter().map(move |raw| (request, raw))).collect();
-        let recovered: Vec<_> = items.par_chunks(4 * MAX_JOB_SIZE).map(|items| recover_chunk(self, items)).collect();
-        recovered.into_iter().flatten().collect()
+    /// A repeat costs one hash, and no recovery.
+    fn recover_requests(&self, requests: &[Request]) -> Vec<Recovered> {
+        let items = Vec::from_iter(
+            requests.iter().flat_map(|request| request.transactions.iter().map(move |raw| (request, raw))),
+        );
+        let hashes = Vec::from_iter(items.iter().map(|(_, raw)| keccak256(raw)));
+        let repeats = {
+            let mempool = self.pool.lock();
+            Vec::from_iter(
+                hashes.into_iter().map(|hash| mempool.get_transaction(&hash).map(|_| Recovered::Repeat(hash))),
+            )
+        };
+        let new_items = Vec::from_iter(
+            items.into_iter().zip(&repeats).filter(|(_, repeat)| repeat.is_none()).map(|(item, _)| item),
+        );
+        let chunks: Vec<_> = new_items.par_chunks(4 * MAX_JOB_SIZE).map(|items| recover_chunk(self, items)).collect();
+        let mut candidates = chunks.into_iter().flatten().map(Recovered::New);
+        repeats.into_iter().filter_map(|repeat| repeat.or_else(|| candidates.next())).collect()
     }
 
     /// Returns the chain into which a transaction of the ledger forces an item.
@@ -71,49 +84,51 @@ impl Admission {
     }
 
     /// Adds `recovered` to the pool and answers `requests`.
-    fn insert_recovered(&self, requests: Vec<Request>, recovered: Vec<RecoveryResult>) {
+    fn insert_recovered(&self, requests: Vec<Request>, recovered: Vec<Recovered>) {
         let (mut recovered, now) = (recovered.into_iter(), self.node.runtime.now());
-        let wait = now - requests[0].received_at;
-        record_stage("admission", wait);
-        let (transaction_count, mut gapped_count) = (recovered.len(), 0);
-        for Request { transactions, reply, .. } in requests {
+        record_stage("admission", now - requests[0].received_at);
+        for Request { transactions, readiness, reply, .. } in requests {
             let results = self.pool.update(|mempool| {
-                let insert = |result: RecoveryResult| {
-                    let candidate = result?;
-                    let (&Transaction { hash, sender, nonce, .. }, account) =
-                        (&*candidate.transaction, candidate.account);
-                    mempool.insert(candidate, now)?;
-                    gapped_count +=
-                        usize::from(nonce > account.nonce && mempool.get_next_nonce(&sender) <= Some(nonce));
-                    Ok(hash)
+                let insert = |recovered| match recovered {
+                    Recovered::Repeat(hash) => Ok(hash),
+                    Recovered::New(candidate) => {
+                        let candidate = candidate?;
+                        let hash = candidate.transaction.hash;
+                        match (mempool.insert(candidate, now), &readiness) {
+                            (Ok(()), _) => Ok(hash),
+                            // A lagging state can lack the sender's funds and its latest nonces.
+                            (
+                                Err(
+                                    AdmissionError::InsufficientFunds { .. }
+                                    | AdmissionError::NonceGap { .. }
+                                    | AdmissionError::NonceTooHigh { .. },
+                                ),
+                                Err(error),
+                            ) => Err(error.clone().into()),
+                            (Err(error), _) => Err(error),
+                        }
+                    }
                 };
                 recovered.by_ref().take(transactions.len()).map(insert).collect()
             });
             // The client may have disconnected.
             drop(reply.send(results));
         }
-        self.controller.lock().record_job(transaction_count, gapped_count, wait, now);
     }
 }
 
-fn recover_chunk(admission: &Admission, items: &[(&Request, &Bytes)]) -> Vec<RecoveryResult> {
-    let Some((Request { state, finalized_state, expects_retries, .. }, _)) = items.last() else { return Vec::new() };
+fn recover_chunk(admission: &Admission, items: &[(&Request, &Bytes)]) -> Vec<Result<Candidate, AdmissionError>> {
+    let Some((Request { state, finalized_state, .. }, _)) = items.last() else { return Vec::new() };
     let mut unrecovered = Vec::with_capacity(items.len());
-    let decode = |&(_, raw): &(&Request, &Bytes)| -> Result<_, AdmissionError> {
-        let transaction = UnrecoveredTransaction::decode(raw.clone(), admission.chain.id())?;
-        if *expects_retries && let Some(sender) = admission.senders.find_sender(raw) {
-            return Ok(Some(Arc::new(transaction.with_sender(sender))));
-        }
-        unrecovered.push(transaction);
-        Ok(None)
+    let decode = |&(_, raw): &(&Request, &Bytes)| {
+        UnrecoveredTransaction::decode(raw.clone(), admission.chain.id())
+            .map(|transaction| unrecovered.push(transaction))
     };
     let outcomes: Vec<_> = items.iter().map(decode).collect();
     let mut recovered = UnrecoveredTransaction::recover_all(unrecovered);
     let transactions = Vec::from_iter(outcomes.into_iter().map(|outcome| {
-        let transaction = match outcome? {
-            Some(transaction) => transaction,
-            None => Arc::new(recovered.next().expect("recover_all returns one result for each transaction")?),
-        };
+        outcome?;
+        let transaction = Arc::new(recovered.next().expect("recover_all returns one result for each transaction")?);
         admission.check_ledger_rules(&transaction).map(|forced_chain| (transaction, forced_chain))
     }));
     let mut accounts =

@@ -1,37 +1,26 @@
 //! Checks clients' transactions and adds them to their chain's pool.
 //!
-//! Overload is refused first, before any signature is recovered: the `controller` decides how many transactions, and
-//! `shedding` which. The others wait in the chain's `queue` for one of its `jobs`.
+//! A refusal holds back all later nonces of its sender until the client retries, which takes seconds. So a slow chain
+//! refuses nothing: transactions wait in its pool, and `submission` sends them as fast as the chain executes. Only a
+//! full pool or a full `queue` refuses. A client without a response sends again, so the `jobs` outrank execution.
 
-mod controller;
 mod jobs;
 mod queue;
-mod sender_cache;
-mod shedding;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use interlane_execution::{ChainBlock, UnrecoveredTransaction};
 use interlane_primitives::{Bytes, Hash};
-use interlane_runtime::Instant;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, oneshot};
 
-use self::controller::OverloadController;
 use self::queue::{Request, RequestQueue};
-pub(crate) use self::sender_cache::SenderCache;
-use self::shedding::{LoadShedder, Priority};
 use crate::chain::ChainTracker;
 use crate::context::NodeContext;
 use crate::pool::ChainPool;
-use crate::{AdmissionError, NotReady, Overload};
+use crate::{AdmissionError, NotReady};
 
-/// How far execution, commitments or submission may lag before all new transactions are refused.
-///
-/// A refusal holds all later nonces of its sender until the client retries, so a brief lag is cheaper to wait out.
-const MAX_PIPELINE_LAG: Duration = Duration::from_millis(2500);
 /// The limit of [`Admission::wait_for_execution`], which a nonce gap or a change of leader reaches.
 const EXECUTION_TIMEOUT: Duration = Duration::from_millis(250);
 /// Further calls of [`Admission::wait_for_execution`] return at once. A WebSocket runs 256 calls at a time, so waiting
@@ -45,68 +34,30 @@ pub(crate) struct Admission {
     node: Arc<NodeContext>,
     chain: Arc<ChainTracker>,
     pool: Arc<ChainPool>,
-    senders: Arc<SenderCache>,
-    controller: Mutex<OverloadController>,
-    shedder: Mutex<LoadShedder>,
     queue: Mutex<RequestQueue>,
     pushed: Notify,
-    /// Keeps all but one of the chain's jobs from blocking a compute thread on the pool's lock.
-    insertion_lock: tokio::sync::Mutex<()>,
     execution_waiters: Semaphore,
 }
 
 impl Admission {
-    pub fn new(
-        node: Arc<NodeContext>,
-        chain: Arc<ChainTracker>,
-        pool: Arc<ChainPool>,
-        senders: Arc<SenderCache>,
-    ) -> Self {
-        Self {
-            node,
-            chain,
-            pool,
-            senders,
-            controller: Mutex::default(),
-            shedder: Mutex::default(),
-            queue: Mutex::default(),
-            pushed: Notify::new(),
-            insertion_lock: Default::default(),
-            execution_waiters: Semaphore::new(MAX_EXECUTION_WAITERS),
-        }
-    }
-
-    /// Returns the pool that holds the admitted transactions.
-    pub fn pool(&self) -> &ChainPool {
-        &self.pool
-    }
-
-    /// Keeps the senders of `block` if clients are likely to repeat its transactions.
-    pub fn record_executed(&self, block: &ChainBlock) {
-        if self.expects_retries() {
-            self.senders.insert_block(block);
-        }
+    pub fn new(node: Arc<NodeContext>, chain: Arc<ChainTracker>, pool: Arc<ChainPool>) -> Self {
+        let execution_waiters = Semaphore::new(MAX_EXECUTION_WAITERS);
+        Self { node, chain, pool, queue: Mutex::default(), pushed: Notify::new(), execution_waiters }
     }
 
     /// See [`crate::ChainHandle::submit_transactions`].
-    pub async fn submit_transactions(
-        &self,
-        transactions: Vec<Bytes>,
-        allows_gaps: bool,
-    ) -> Vec<Result<Hash, AdmissionError>> {
-        let admitted_share = self.record_arrival(&transactions);
-        if admitted_share >= 1.0 || self.chain.check_ready().is_err() {
-            return self.admit_transactions(transactions, allows_gaps).await;
+    pub async fn submit_transactions(&self, transactions: Vec<Bytes>, allows_gaps: bool) -> Vec<AdmissionResult> {
+        if transactions.is_empty() {
+            return Vec::new();
         }
-        let is_admitted = self.select_admitted(&transactions, admitted_share);
-        let admitted = transactions.into_iter().zip(&is_admitted).filter(|(_, is_admitted)| **is_admitted);
-        let mut results =
-            self.admit_transactions(admitted.map(|(raw, _)| raw).collect(), allows_gaps).await.into_iter();
-        let refusal = AdmissionError::from(Overload::LowPriority);
-        record_refusals(&refusal, is_admitted.len() - results.len());
-        let get_result =
-            |is_admitted: bool| is_admitted.then(|| results.next()).flatten().unwrap_or(Err(refusal.clone()));
-        is_admitted.into_iter().map(get_result).collect()
+        let transaction_count = transactions.len();
+        let result = match self.queue_request(transactions, allows_gaps) {
+            Ok(receiver) => receiver.await.map_err(|_| AdmissionError::Interrupted),
+            Err(error) => Err(error),
+        };
+        let results = result.unwrap_or_else(|error| vec![Err(error); transaction_count]);
+        record_refusals(&results);
+        results
     }
 
     /// See [`crate::ChainHandle::wait_for_execution`].
@@ -114,7 +65,7 @@ impl Admission {
         let opens_gap = |error: &AdmissionError| {
             error.is_retryable() && !matches!(error, AdmissionError::NonceUsedSpeculatively(_))
         };
-        if results.iter().any(|result| result.as_ref().is_err_and(opens_gap)) || self.is_overloaded() {
+        if results.iter().any(|result| result.as_ref().is_err_and(opens_gap)) || self.has_backlog() {
             return;
         }
         let Ok(_permit) = self.execution_waiters.try_acquire() else { return };
@@ -129,60 +80,10 @@ impl Admission {
         }
     }
 
-    /// Counts `transactions` as offered load, and returns the share of them that the chain can take.
-    fn record_arrival(&self, transactions: &[Bytes]) -> f64 {
-        let (now, backlog) = (self.node.runtime.now(), self.chain.read_progress().backlog().estimate);
-        let mut controller = self.controller.lock();
-        controller.record_arrival(transactions.len(), transactions.iter().map(Bytes::len).sum(), now);
-        controller.compute_admitted_share(&backlog, now)
-    }
-
-    fn is_overloaded(&self) -> bool {
-        let backlog = self.chain.read_progress().backlog().estimate;
-        self.controller.lock().detect_overload(&backlog, self.node.runtime.now())
-    }
-
-    /// Returns whether clients are likely to repeat transactions that the chain has executed.
-    fn expects_retries(&self) -> bool {
-        self.is_overloaded() || self.chain.read_progress().backlog().was_recently_slow(self.node.runtime.now())
-    }
-
-    /// Starts `job`, which checks signatures and must not take the chain's locks. An overloaded chain gets only the
-    /// CPU time that the others leave.
-    pub fn start_signature_job<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
-    where
-        T: Send + 'static,
-        F: FnOnce() -> T + Send + 'static,
-    {
-        match self.is_overloaded() {
-            true => self.node.runtime.compute_in_background(job).left_future(),
-            false => self.node.runtime.compute_at_low_priority(job).right_future(),
-        }
-    }
-
-    /// Returns which of `transactions` an overloaded chain takes. Invalid ones pass, to be refused with their cause.
-    fn select_admitted(&self, transactions: &[Bytes], admitted_share: f64) -> Vec<bool> {
-        let find_priority =
-            |raw: &Bytes| Some(Priority::from(&UnrecoveredTransaction::decode(raw.clone(), self.chain.id()).ok()?));
-        let priorities = Vec::from_iter(transactions.iter().map(find_priority));
-        let valid = priorities.iter().flatten().copied();
-        let mut selection = self.shedder.lock().select_admitted(valid, admitted_share).into_iter();
-        priorities.iter().map(|priority| priority.and_then(|_| selection.next()).unwrap_or(true)).collect()
-    }
-
-    async fn admit_transactions(&self, transactions: Vec<Bytes>, allows_gaps: bool) -> Vec<AdmissionResult> {
-        if transactions.is_empty() {
-            return Vec::new();
-        }
-        let transaction_count = transactions.len();
-        let result = match self.queue_request(transactions, allows_gaps) {
-            Ok(receiver) => receiver.await.map_err(|_| AdmissionError::Interrupted),
-            Err(error) => Err(error),
-        };
-        result.unwrap_or_else(|error| {
-            record_refusals(&error, transaction_count);
-            vec![Err(error); transaction_count]
-        })
+    /// Returns whether a new transaction will wait in the pool for longer than [`Self::wait_for_execution`] would.
+    fn has_backlog(&self) -> bool {
+        let oldest = self.pool.lock().get_oldest_outgoing_time();
+        oldest.is_some_and(|time| self.node.runtime.now() > time + EXECUTION_TIMEOUT)
     }
 
     fn queue_request(
@@ -190,45 +91,20 @@ impl Admission {
         transactions: Vec<Bytes>,
         allows_gaps: bool,
     ) -> Result<oneshot::Receiver<Vec<AdmissionResult>>, AdmissionError> {
-        let (finalized_state, state) = (self.chain.get_finalized_state()?, self.chain.get_pending_state()?);
-        let received_at = self.node.runtime.now();
-        self.check_load(received_at)?;
-        let ((reply, receiver), expects_retries) = (oneshot::channel(), self.expects_retries());
+        let (finalized_state, state) = self.chain.get_admission_states()?;
+        let ((reply, receiver), received_at) = (oneshot::channel(), self.node.runtime.now());
+        let readiness = self.chain.check_ready();
         self.queue.lock().push_request(Request {
             state,
             finalized_state,
+            readiness,
             transactions,
             allows_gaps,
             received_at,
-            expects_retries,
             reply,
         })?;
         self.pushed.notify_one();
         Ok(receiver)
-    }
-
-    fn check_load(&self, now: Instant) -> Result<(), Overload> {
-        let head = self.node.base.get_head();
-        let parameters = self.node.parameters.get_effective(&head.header);
-        let finalized_height = head.header.finalized.height;
-        if parameters.is_finality_stalled(&head.header) {
-            return Err(Overload::FinalityStall { finalized_height });
-        }
-        let find_lag = |since: Option<Instant>, block_count: u32| {
-            let limit = MAX_PIPELINE_LAG + block_count * parameters.block_time();
-            since.map(|since| now.duration_since(since)).filter(|&lag| lag > limit)
-        };
-        if let Some(lag) = find_lag(self.pool.lock().get_oldest_outgoing_time(), 1) {
-            return Err(Overload::SubmissionLag { lag });
-        }
-        let progress = self.chain.read_progress();
-        if let Some(lag) = find_lag(progress.get_arrival_after(progress.get_tip_number()), 1) {
-            return Err(Overload::ExecutionLag { lag });
-        }
-        match find_lag(progress.get_arrival_after(progress.get_committed_number()), 2) {
-            Some(lag) => Err(Overload::CommitmentLag { lag }),
-            None => Ok(()),
-        }
     }
 
     /// Refuses the queued requests of a chain that has stopped.
@@ -237,11 +113,13 @@ impl Admission {
     }
 }
 
-fn record_refusals(error: &AdmissionError, transaction_count: usize) {
-    let reason = match error {
-        AdmissionError::Overloaded(overload) => overload.get_label(),
-        _ => "not_ready",
-    };
-    metrics::counter!("interlane_rollup_retryable_refusals_total", "reason" => reason)
-        .increment(transaction_count as u64);
+fn record_refusals(results: &[AdmissionResult]) {
+    let reasons = results.iter().filter_map(|result| match result {
+        Err(AdmissionError::Overloaded(overload)) => Some(overload.get_label()),
+        Err(AdmissionError::NotReady(_) | AdmissionError::Interrupted) => Some("not_ready"),
+        _ => None,
+    });
+    for (count, reason) in reasons.dedup_with_count() {
+        metrics::counter!("interlane_rollup_retryable_refusals_total", "reason" => reason).increment(count as u64);
+    }
 }

@@ -8,7 +8,7 @@ use interlane_runtime::Instant;
 use tokio::sync::oneshot;
 
 use super::AdmissionResult;
-use crate::Overload;
+use crate::{NotReady, Overload};
 
 const MAX_QUEUED_TRANSACTIONS: usize = 32_768;
 /// One chain's concurrent jobs. 50,000 tx/s need over three cores, and a thread gets a third of one on a busy machine.
@@ -20,10 +20,11 @@ pub(super) const MAX_JOB_SIZE: usize = 256;
 pub(super) struct Request {
     pub state: ChainState,
     pub finalized_state: ChainState,
+    /// An error means that the states lag.
+    pub readiness: Result<(), NotReady>,
     pub transactions: Vec<Bytes>,
     pub allows_gaps: bool,
     pub received_at: Instant,
-    pub expects_retries: bool,
     pub reply: oneshot::Sender<Vec<AdmissionResult>>,
 }
 

@@ -11,6 +11,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use interlane_runtime::JobClass;
+
 use super::{ChainDriver, PendingBlock, Progress};
 use crate::context::record_stage;
 
@@ -84,7 +86,7 @@ impl ChainDriver {
                 chain.notify_progress();
             }
         };
-        if is_hashed { job() } else { self.node.runtime.compute(job).await }
+        if is_hashed { job() } else { self.chain.run_job(JobClass::Execution, job).await }
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use interlane_execution::{ChainState, ExecutionError};
 use interlane_primitives::Height;
+use interlane_runtime::JobClass;
 use tracing::{debug, warn};
 
 use super::job::{ExecutionJob, HashingPolicy, ReadyInput};
@@ -47,14 +48,14 @@ impl ChainDriver {
         };
         let load_dependencies = async {
             self.wait_for_disk().await;
-            let batches = futures::future::join_all(self.batches.request_batches(&input.input)).await;
             self.wait_for_header(headers, input.input.anchor.height).await;
-            batches
+            let started_at = self.node.runtime.now();
+            (futures::future::join_all(self.batches.request_batches(&input.input)).await, started_at)
         };
-        let batches = tokio::select! {
+        let (batches, started_at) = tokio::select! {
             biased;
             () = wait_for_removal() => return Ok(()),
-            batches = load_dependencies => batches,
+            loaded = load_dependencies => loaded,
         };
         let first = ReadyInput { input, batches };
         loop {
@@ -66,6 +67,11 @@ impl ChainDriver {
             };
             let error = match result {
                 Ok(blocks) => {
+                    let (work, now) = (blocks.iter().map(|block| block.input.work).sum(), self.node.runtime.now());
+                    self.chain.update_progress_if(|progress| {
+                        progress.record_execution(work, now - started_at, now);
+                        false
+                    });
                     let is_current = |block: &Arc<PendingBlock>| {
                         !self.chain.read_progress().inputs().contradicts(block.input.cursor)
                     };
@@ -93,11 +99,9 @@ impl ChainDriver {
         let view = ExecutionView { headers: self.node.headers.clone(), registry: self.node.get_registry() };
         let hashing = HashingPolicy::NewestBlock(self.chain.clone());
         let (job, driver) = (ExecutionJob { runtime: self.node.runtime.clone(), parent, view, hashing }, self.clone());
-        self.node.runtime.compute(move || {
+        self.chain.run_job(JobClass::Execution, move || {
             let mut first = Some(first);
-            let blocks = job.execute_blocks(|parent| first.take().or_else(|| driver.find_ready_input(parent)))?;
-            blocks.iter().for_each(|block| driver.admission.record_executed(&block.executed.block));
-            Ok(blocks)
+            job.execute_blocks(|parent| first.take().or_else(|| driver.find_ready_input(parent)))
         })
     }
 

@@ -15,9 +15,9 @@ use itertools::Itertools;
 
 use super::MAX_CHAIN_LAG;
 use crate::NotReady;
-use crate::backlog::{Backlog, BacklogMonitor};
 use crate::context::record_stage;
 use crate::inputs::{ChainInput, InputChain, get_window_length};
+use crate::window::{CapacityEstimator, ChainLoad};
 
 /// A node is unready once an ordered input has waited this long, and one block time, for its execution.
 const MAX_EXECUTION_LAG: Duration = Duration::from_millis(2500);
@@ -82,7 +82,7 @@ pub(crate) struct Progress {
     /// Those in effect at the base head.
     parameters: Parameters,
     inputs: InputChain,
-    backlog: BacklogMonitor,
+    capacity: CapacityEstimator,
     /// The finalized record, then each later one. Empty until the feed has started.
     records: VecDeque<BaseRecord>,
     /// From the live feed.
@@ -110,7 +110,7 @@ impl Progress {
             genesis_parameters: parameters,
             parameters,
             inputs: InputChain::new(parameters, InputCursor::default()),
-            backlog: BacklogMonitor::new(parameters.block_time()),
+            capacity: CapacityEstimator::default(),
             records: VecDeque::new(),
             unchecked: VecDeque::new(),
             replayed: VecDeque::new(),
@@ -127,10 +127,6 @@ impl Progress {
 
     pub fn inputs(&self) -> &InputChain {
         &self.inputs
-    }
-
-    pub fn backlog(&self) -> &BacklogMonitor {
-        &self.backlog
     }
 
     pub fn finalized_height(&self) -> Height {
@@ -344,32 +340,19 @@ impl Progress {
             block.resume_height = height;
         }
         self.inputs.prune(u64::MAX, self.finalized_height.saturating_sub(get_window_length(&self.parameters)));
-        // The backlog of a catch-up is not an overload, and must not cause refusals once the chain is ready.
-        if self.has_caught_up
-            && (update.is_some()
-                || self.get_completed_number() < self.inputs.get_tip().number
-                || !self.backlog.estimate.delay.is_zero())
-        {
-            self.backlog.record_backlog(self.measure_backlog(now), now);
-        }
         update.is_some() || before != (self.inputs.start().number, self.inputs.get_tip(), self.records.len())
     }
 
-    /// Returns the number of the newest block that is both executed and committed.
-    fn get_completed_number(&self) -> u64 {
-        self.get_tip_number().min(self.get_committed_number())
+    pub fn record_execution(&mut self, work: u64, duration: Duration, now: Instant) {
+        self.capacity.record_execution(work, duration, now);
     }
 
-    fn measure_backlog(&self, now: Instant) -> Backlog {
-        let completed_number = self.get_completed_number();
-        let completed_bytes = self.inputs.count_bytes_through(completed_number);
-        let usage = self.records.back().map(|record| record.chain.record.uncommitted).unwrap_or_default();
-        let cap = self.parameters.max_uncommitted;
-        Backlog {
-            completed_bytes,
-            pending_bytes: self.inputs.count_bytes_through(u64::MAX) - completed_bytes,
-            age: self.get_arrival_after(completed_number).map(|arrival| now - arrival).unwrap_or_default(),
-            cap_share: (usage.bytes as f64 / cap.bytes as f64).max(usage.gas as f64 / cap.gas as f64),
+    pub fn measure_load(&self, now: Instant) -> ChainLoad {
+        let completed_number = self.get_tip_number().min(self.get_committed_number());
+        let is_in_window = completed_number >= self.inputs.start().number;
+        ChainLoad {
+            work_per_second: self.capacity.get_work_per_second(now),
+            pending_work: if is_in_window { self.inputs.sum_work_after(completed_number) } else { u64::MAX },
         }
     }
 

@@ -6,6 +6,7 @@ use interlane_execution::{ChainState, GenesisError};
 use interlane_follower::BaseEvent;
 use interlane_history::ChainHistory;
 use interlane_primitives::{BlockRef, ChainId, ChainIndex, ChainRecord, Inclusion, NodeId};
+use interlane_runtime::{CpuShare, JobClass};
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, watch};
@@ -26,6 +27,7 @@ pub(crate) struct ChainTracker {
     finalized_number: watch::Sender<u64>,
     progress_changed: Notify,
     commitment_changed: Notify,
+    cpu_share: CpuShare,
 }
 
 impl ChainTracker {
@@ -40,6 +42,7 @@ impl ChainTracker {
             finalized_number: watch::Sender::new(0),
             progress_changed: Notify::new(),
             commitment_changed: Notify::new(),
+            cpu_share: CpuShare::default(),
         }
     }
 
@@ -53,6 +56,15 @@ impl ChainTracker {
 
     pub fn lock_recent_states(&self) -> MutexGuard<'_, RecentStates> {
         self.recent_states.lock()
+    }
+
+    /// Starts `job`, and counts its CPU time against the chain's share.
+    pub fn run_job<T, F>(&self, class: JobClass, job: F) -> impl Future<Output = T> + Send + Unpin + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        self.node.runtime.run_job(class, &self.cpu_share, job)
     }
 
     pub fn read_progress(&self) -> RwLockReadGuard<'_, Progress> {
@@ -154,6 +166,19 @@ impl ChainTracker {
     pub fn get_finalized_state(&self) -> Result<ChainState, NotReady> {
         self.check_ready()?;
         self.progress.read().finalized().map(|block| block.state.clone()).ok_or(NotReady::Loading { chain: self.id })
+    }
+
+    /// Returns the finalized and the pending state, even if they lag. Otherwise a busy node's clients would move to the
+    /// other nodes, and repeat their transactions there.
+    pub fn get_admission_states(&self) -> Result<(ChainState, ChainState), NotReady> {
+        self.node.base.check_feed()?;
+        let progress = self.progress.read();
+        if !progress.has_caught_up() {
+            progress.check_ready(self.id, self.node.runtime.now())?;
+        }
+        let (finalized, tip) =
+            progress.finalized().zip(progress.get_tip_state()).ok_or(NotReady::Loading { chain: self.id })?;
+        Ok((finalized.state.clone(), tip.clone()))
     }
 
     pub fn get_pending_state(&self) -> Result<ChainState, NotReady> {

@@ -6,8 +6,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use interlane_primitives::{BlockInput, Hash, Header, Height, InputContent, InputCursor, Parameters, SlotInput, Usage};
+use interlane_primitives::{BlockInput, Hash, Header, Height, InputCursor, Parameters, SlotInput, Usage};
 use interlane_runtime::Instant;
+
+use crate::window::compute_work;
 
 /// Batches in one chain's previews. About 100 arrive per second, and each is kept while its anchor is valid.
 const MAX_PREVIEWED_BATCHES: usize = 65_536;
@@ -27,19 +29,14 @@ pub(crate) struct ChainInput {
     /// The base block that holds the input. `None` for a preview.
     pub base_height: Option<Height>,
     pub received_at: Instant,
+    /// See [`compute_work`].
+    pub work: u64,
 }
 
 impl ChainInput {
     pub fn new(input: BlockInput, base_height: Option<Height>, now: Instant) -> Arc<Self> {
-        let cursor = input.to_cursor();
-        Arc::new(Self { input, cursor, base_height, received_at: now })
-    }
-
-    fn count_bytes(&self) -> u64 {
-        match &self.input.content {
-            InputContent::Batches(batches) => batches.iter().map(|batch| batch.usage.bytes).sum(),
-            InputContent::Forced(batch) => batch.compute_usage().bytes,
-        }
+        let (cursor, work) = (input.to_cursor(), compute_work(input.content.compute_charge()));
+        Arc::new(Self { input, cursor, base_height, received_at: now, work })
     }
 }
 
@@ -57,8 +54,6 @@ pub(crate) struct InputChain {
     parameters: Parameters,
     /// The cursor before the window. It is finalized.
     start: InputCursor,
-    /// The size of the inputs that have left the window.
-    pruned_bytes: u64,
     confirmed: VecDeque<Arc<ChainInput>>,
     speculative: Vec<Arc<ChainInput>>,
     speculative_usage: Usage,
@@ -76,7 +71,6 @@ impl InputChain {
             genesis_parameters: parameters,
             parameters,
             start,
-            pruned_bytes: 0,
             confirmed: VecDeque::new(),
             speculative: Vec::new(),
             speculative_usage: Usage::default(),
@@ -120,10 +114,10 @@ impl InputChain {
         cursor.number >= self.start.number && self.get_input_hash(cursor.number) != Some(cursor.hash)
     }
 
-    /// Returns the size of the base layer's inputs up to block `number`, counted from the last reset.
-    pub fn count_bytes_through(&self, number: u64) -> u64 {
-        let inputs = self.confirmed.iter().take_while(|input| input.cursor.number <= number);
-        self.pruned_bytes + inputs.map(|input| input.count_bytes()).sum::<u64>()
+    /// Returns the work of the base layer's inputs after block `number`.
+    pub fn sum_work_after(&self, number: u64) -> u64 {
+        let inputs = self.confirmed.iter().rev().take_while(|input| input.cursor.number > number);
+        inputs.map(|input| input.work).fold(0, u64::saturating_add)
     }
 
     /// Applies a base block, which replaces every block at or above its height.
@@ -187,7 +181,6 @@ impl InputChain {
             |input: &mut Arc<ChainInput>| input.cursor.number <= number && input.base_height <= Some(finalized_height);
         while let Some(input) = self.confirmed.pop_front_if(is_obsolete) {
             self.start = input.cursor;
-            self.pruned_bytes += input.count_bytes();
         }
     }
 
@@ -212,7 +205,8 @@ impl InputChain {
         if self.speculative_usage.fits_within(self.parameters.max_uncommitted) {
             let mut cursor = self.get_tip();
             let input = cursor.advance_by_slot(slot.clone());
-            let input = ChainInput { input, cursor, base_height: None, received_at: *received_at };
+            let work = compute_work(input.content.compute_charge());
+            let input = ChainInput { input, cursor, base_height: None, received_at: *received_at, work };
             self.speculative.push(Arc::new(input));
         }
     }

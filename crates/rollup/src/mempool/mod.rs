@@ -1,10 +1,12 @@
 //! One chain's admitted transactions, from admission until their nonce is finalized.
 //!
-//! A transaction is *gapped* while a lower nonce of its sender is missing, and *released* once it has been queued for
-//! the batcher. Each sender has one timer. If a transaction that was released before the timer started is still not
-//! executed when it fires, the sender's transactions are released again.
+//! A transaction is *gapped* while a lower nonce of its sender is missing, *released* once it is in the `schedule`, and
+//! *sent* once it has been taken for the batcher. Each sender has one timer. If a transaction that was sent before the
+//! timer started is still not executed when it fires, the sender's transactions are released again.
 
 mod dropped;
+mod refusals;
+mod schedule;
 mod shares;
 
 use std::cmp::Reverse;
@@ -16,16 +18,20 @@ use std::time::Duration;
 
 use alloy_primitives::U256;
 use alloy_primitives::map::{AddressHashMap, B256HashMap};
+use interlane_execution::gas::BASE_FEE;
 use interlane_execution::{Account, Transaction};
-use interlane_primitives::{Address, ChainId, Hash};
+use interlane_primitives::{Address, ChainId, Hash, Usage};
 use interlane_runtime::Instant;
 use interlane_wire::sequencer::AdmittedTransaction;
 use parking_lot::Mutex;
 
 use self::dropped::DropLog;
 pub use self::dropped::{DropCause, DroppedTransaction};
+use self::refusals::RefusedNonces;
+use self::schedule::{Release, Schedule};
 use self::shares::{Share, Shares};
 use crate::error::{AdmissionError, Overload};
+use crate::window::{Allowance, compute_work};
 
 /// How far a gapped nonce may be above the sender's next nonce.
 const MAX_NONCE_GAP: u64 = 65_536;
@@ -39,12 +45,18 @@ const FORCED_CHAIN_DIVISOR: usize = 16;
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 /// Further timers wait for the next check. Each reads the state twice, on a task that all chains share.
 const MAX_FIRED_TIMERS: usize = 512;
+/// Further releases wait for the next send. Those that another node has sent yield nothing, but hold the pool's lock.
+const MAX_TAKEN_RELEASES: usize = 8192;
+/// One sender may hold a quarter of a pool that is half full, and at least this much.
+const MIN_SENDER_SHARE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy)]
 pub(crate) struct PoolLimits {
     /// Gapped transactions may fill half of this, and those of all the process's chains together all of it.
     pub capacity_bytes: usize,
     pub resubmit_timeout: Duration,
+    /// Newer transactions overtake those that have waited this long, and take their own lower nonces along.
+    pub deferral_timeout: Duration,
     /// A sender's gapped transactions are dropped once none has been released for this long.
     pub gap_timeout: Duration,
 }
@@ -76,14 +88,18 @@ struct SenderQueue {
     transactions: BTreeMap<u64, Arc<Transaction>>,
     /// The nonce after the last released transaction.
     next_nonce: u64,
+    /// The nonce after the last sent transaction.
+    sent_nonce: u64,
+    /// The lowest priority fee of the released and unsent transactions, so that one fee cannot pay for many.
+    unsent_fee: u128,
     /// The nonce in the pending state when it was last read.
     state_nonce: u64,
     /// The maximum cost of the transactions from `state_nonce` on.
     reserved_cost: U256,
     released_at: Instant,
-    /// A timer with another deadline is obsolete.
-    timer_deadline: Instant,
-    /// `next_nonce` when the timer started.
+    /// A timer with another deadline is obsolete. A sender that only waits in the schedule has none.
+    timer_deadline: Option<Instant>,
+    /// `sent_nonce` when the timer started.
     timer_nonce: u64,
     timeout_count: u32,
     /// None of the transactions is in a block below this one.
@@ -101,10 +117,12 @@ impl SenderQueue {
         Self {
             transactions: BTreeMap::new(),
             next_nonce: nonce,
+            sent_nonce: nonce,
+            unsent_fee: 0,
             state_nonce: nonce,
             reserved_cost: U256::ZERO,
             released_at: now,
-            timer_deadline: now,
+            timer_deadline: None,
             timer_nonce: nonce,
             timeout_count: 0,
             first_block: u64::MAX,
@@ -134,7 +152,10 @@ pub(crate) struct Mempool {
     by_hash: B256HashMap<Arc<Transaction>>,
     senders: AddressHashMap<SenderQueue>,
     timers: BinaryHeap<Reverse<(Instant, Address)>>,
-    outgoing: VecDeque<(Instant, AdmittedTransaction)>,
+    schedule: Schedule,
+    /// Transactions that a batcher refused, with the time of that call.
+    returned: VecDeque<(Instant, AdmittedTransaction)>,
+    refused: RefusedNonces,
     used_bytes: usize,
     gapped_bytes: usize,
     shares: Shares,
@@ -145,10 +166,27 @@ fn get_footprint(transaction: &Transaction) -> usize {
     transaction.raw.len() + TRANSACTION_OVERHEAD_BYTES
 }
 
+fn get_priority_fee(transaction: &Transaction) -> u128 {
+    let max_fee = transaction.max_fee_per_gas.saturating_sub(BASE_FEE.into());
+    transaction.max_priority_fee_per_gas.map_or(max_fee, |fee| fee.min(max_fee))
+}
+
 impl Mempool {
     pub fn new(limits: PoolLimits, shared: Arc<SharedPoolState>) -> Self {
-        let (by_hash, senders, timers, outgoing, shares) = Default::default();
-        Self { limits, by_hash, senders, timers, outgoing, used_bytes: 0, gapped_bytes: 0, shares, shared }
+        let (by_hash, senders, timers, schedule, returned, refused, shares) = Default::default();
+        Self {
+            limits,
+            by_hash,
+            senders,
+            timers,
+            schedule,
+            returned,
+            refused,
+            used_bytes: 0,
+            gapped_bytes: 0,
+            shares,
+            shared,
+        }
     }
 
     pub fn get_transaction_count(&self) -> usize {
@@ -157,7 +195,7 @@ impl Mempool {
 
     /// Returns whether the pool has no transaction and no timer.
     pub fn is_idle(&self) -> bool {
-        self.timers.is_empty()
+        self.timers.is_empty() && self.get_oldest_outgoing_time().is_none()
     }
 
     pub fn get_transaction(&self, hash: &Hash) -> Option<&Arc<Transaction>> {
@@ -211,8 +249,7 @@ impl Mempool {
         // `nonce` is below `next_nonce` if a rollback has reopened a gap.
         let first_nonce = next_nonce.clamp(state.nonce, nonce);
         self.by_hash.insert(hash, transaction);
-        self.release_from(sender, first_nonce, now);
-        if is_new_sender {
+        if !self.release_from(sender, first_nonce, now) && is_new_sender {
             self.start_timer(sender, now);
         }
         Ok(())
@@ -253,14 +290,33 @@ impl Mempool {
             return Err(AdmissionError::NonceTooHigh { expected: next_nonce + MAX_NONCE_GAP, actual: nonce });
         }
         let footprint = get_footprint(transaction);
-        if self.used_bytes + footprint > self.limits.capacity_bytes {
-            return Err(Overload::PoolFull.into());
+        if let Some(missing) = self.refused.find_missing(&sender, next_nonce).filter(|&missing| missing < nonce) {
+            return Err(Overload::PredecessorRefused { nonce: missing }.into());
         }
-        self.check_forced_capacity(candidate, footprint)?;
+        let result = self.check_capacity(transaction, footprint, next_nonce);
+        let result = result.and_then(|()| self.check_forced_capacity(candidate, footprint));
+        result.inspect_err(|_| self.refused.record_refusal(sender, nonce, next_nonce))?;
         if nonce > next_nonce {
             self.free_gap_capacity(sender, footprint)?;
         }
         Ok(())
+    }
+
+    /// As the pool fills, it refuses a sender that holds much of it, then new senders, and only then all others.
+    fn check_capacity(&self, transaction: &Transaction, footprint: usize, next_nonce: u64) -> Result<(), Overload> {
+        let (capacity, used_bytes) = (self.limits.capacity_bytes, self.used_bytes + footprint);
+        let limit = MIN_SENDER_SHARE_BYTES.max(capacity / 4);
+        let pays_more = || get_priority_fee(transaction) > self.schedule.get_lowest_fee().unwrap_or(0);
+        match self.senders.get(&transaction.sender) {
+            _ if used_bytes > capacity => Err(Overload::PoolFull),
+            // Admitted transactions wait for this one.
+            Some(queue) if queue.gapped_bytes > 0 && transaction.nonce <= next_nonce => Ok(()),
+            Some(queue) if used_bytes > capacity / 2 && queue.byte_count > limit => {
+                Err(Overload::SenderShareFull { limit })
+            }
+            None if self.used_bytes > capacity - capacity / 4 && !pays_more() => Err(Overload::NewSender),
+            _ => Ok(()),
+        }
     }
 
     /// Keeps the calls that wait for a stopped rollup, and their senders' other transactions, from filling the ledger's pool.
@@ -307,15 +363,23 @@ impl Mempool {
         self.gapped_bytes = byte_count;
     }
 
-    /// Releases the consecutive transactions from `first_nonce`. Those after them are gapped.
-    fn release_from(&mut self, sender: Address, first_nonce: u64, now: Instant) {
-        let Some(queue) = self.senders.get_mut(&sender) else { return };
+    /// Releases the consecutive transactions from `first_nonce`. Those after them are gapped. Returns whether
+    /// there were any.
+    fn release_from(&mut self, sender: Address, first_nonce: u64, now: Instant) -> bool {
+        let Some(queue) = self.senders.get_mut(&sender) else { return false };
         let mut next_nonce = first_nonce;
+        queue.sent_nonce = queue.sent_nonce.min(first_nonce);
+        if queue.sent_nonce.max(queue.state_nonce) >= first_nonce {
+            queue.unsent_fee = u128::MAX;
+        }
         while let Some(transaction) = queue.transactions.get(&next_nonce) {
-            let Transaction { raw, signer_hint, .. } = &**transaction;
-            self.outgoing.push_back((now, AdmittedTransaction { raw: raw.clone(), signer_hint: signer_hint.clone() }));
-            queue.released_at = now;
+            queue.unsent_fee = queue.unsent_fee.min(get_priority_fee(transaction));
             next_nonce += 1;
+        }
+        let is_released = next_nonce > first_nonce;
+        if is_released {
+            self.schedule.push_release(queue.unsent_fee, Release { time: now, sender, end_nonce: next_nonce });
+            queue.released_at = now;
         }
         let crossed = queue.transactions.range(next_nonce.min(queue.next_nonce)..next_nonce.max(queue.next_nonce));
         let crossed_bytes: usize = crossed.map(|(_, transaction)| get_footprint(transaction)).sum();
@@ -325,6 +389,7 @@ impl Mempool {
         queue.gapped_bytes = update_bytes(queue.gapped_bytes);
         queue.update_share(sender, &mut self.shares);
         self.set_gapped_bytes(update_bytes(self.gapped_bytes));
+        is_released
     }
 
     /// Removes a transaction, and records it as dropped unless `find_cause` returns `None` for its hash.
@@ -371,12 +436,22 @@ impl Mempool {
         }
     }
 
+    /// Starts the timer of `sender` again, unless its next transaction waits in the schedule, whose send will do so.
+    fn restart_timer(&mut self, sender: Address, now: Instant) {
+        match self.senders.get_mut(&sender) {
+            Some(queue) if (queue.sent_nonce..queue.next_nonce).contains(&queue.state_nonce) => {
+                queue.timer_deadline = None
+            }
+            _ => self.start_timer(sender, now),
+        }
+    }
+
     fn start_timer(&mut self, sender: Address, now: Instant) {
         let Some(queue) = self.senders.get_mut(&sender) else { return };
-        queue.timer_nonce = queue.next_nonce;
-        queue.timer_deadline =
-            now + self.limits.resubmit_timeout * (1 << queue.timeout_count.min(MAX_BACKOFF_EXPONENT));
-        self.timers.push(Reverse((queue.timer_deadline, sender)));
+        queue.timer_nonce = queue.sent_nonce;
+        let deadline = now + self.limits.resubmit_timeout * (1 << queue.timeout_count.min(MAX_BACKOFF_EXPONENT));
+        queue.timer_deadline = Some(deadline);
+        self.timers.push(Reverse((deadline, sender)));
     }
 
     /// Releases the transactions whose gap was closed by the executed `(sender, nonce)` pairs, which may have come
@@ -415,12 +490,12 @@ impl Mempool {
         get_finalized_nonce: impl Fn(Address) -> u64,
     ) -> usize {
         // A transaction that is still queued here cannot have timed out at the batcher.
-        let observed_until = self.get_oldest_outgoing_time().map_or(observed_until, |time| time.min(observed_until));
+        let observed_until = self.returned.front().map_or(observed_until, |(time, _)| observed_until.min(*time));
         let (mut fired_count, mut resubmitted_count) = (0, 0);
         while fired_count < MAX_FIRED_TIMERS
             && let Some(&Reverse((deadline, sender))) = self.timers.peek().filter(|timer| timer.0.0 <= observed_until)
         {
-            if let Some(queue) = self.senders.get_mut(&sender).filter(|queue| queue.timer_deadline == deadline) {
+            if let Some(queue) = self.senders.get_mut(&sender).filter(|queue| queue.timer_deadline == Some(deadline)) {
                 fired_count += 1;
                 let state = get_state(sender);
                 queue.set_state_nonce(state.nonce);
@@ -440,22 +515,22 @@ impl Mempool {
                 if let Some(nonce) = get_finalized_nonce(sender).checked_sub(1) {
                     self.remove_range(sender, 0..=nonce, |_| Some(DropCause::NonceUsed));
                 }
-                self.start_timer(sender, now);
+                self.restart_timer(sender, now);
             }
             self.timers.pop();
         }
         resubmitted_count
     }
 
-    /// Replaces the outgoing queue by every transaction that has not been executed, for a new batcher.
+    /// Releases every transaction again that was sent and has not been executed, for a new batcher.
     pub fn resubmit_all(&mut self, now: Instant, get_state: impl Fn(Address) -> Account) {
-        self.outgoing.clear();
-        let unexecuted = self.senders.iter().filter(|(_, queue)| queue.state_nonce < queue.next_nonce);
+        self.returned.clear();
+        let unexecuted = self.senders.iter().filter(|(_, queue)| queue.state_nonce < queue.sent_nonce);
         let mut senders: Vec<Address> = unexecuted.map(|(&sender, _)| sender).collect();
         senders.sort_unstable();
         for sender in senders {
             self.resubmit_sender(sender, get_state(sender), now);
-            self.start_timer(sender, now);
+            self.restart_timer(sender, now);
         }
     }
 
@@ -465,30 +540,74 @@ impl Mempool {
         if first.is_some_and(|transaction| transaction.compute_max_cost() > U256::from(state.balance)) {
             self.remove_transaction(sender, state.nonce, |_| Some(DropCause::InsufficientFunds));
         }
-        let queued_count = self.outgoing.len();
-        self.release_from(sender, state.nonce, now);
-        self.outgoing.len() > queued_count
+        if let Some(queue) = self.senders.get_mut(&sender) {
+            queue.set_state_nonce(state.nonce);
+        }
+        self.release_from(sender, state.nonce, now)
     }
 
-    /// Returns when the first transaction of the outgoing queue was released.
+    /// Returns since when a transaction has been waiting to be sent, if any is.
     pub fn get_oldest_outgoing_time(&self) -> Option<Instant> {
-        self.outgoing.front().map(|(time, _)| *time)
+        self.returned.front().map(|(time, _)| *time).or_else(|| self.schedule.get_oldest_time())
     }
 
-    /// Takes released transactions in order, while they fit `remaining_bytes`.
-    pub fn take_outgoing(&mut self, mut remaining_bytes: usize) -> Vec<AdmittedTransaction> {
-        let mut transactions = Vec::new();
-        while let Some((_, transaction)) = self.outgoing.pop_front_if(|(_, next)| next.raw.len() <= remaining_bytes) {
+    /// Takes released transactions while they fit `remaining_bytes` and some of `allowance` is left, and returns them with
+    /// their work. Those that a batcher has refused come first, and have been counted before.
+    pub fn take_outgoing(
+        &mut self,
+        mut remaining_bytes: usize,
+        allowance: Allowance,
+        now: Instant,
+    ) -> (Vec<AdmittedTransaction>, u64) {
+        let (mut transactions, mut work) = (Vec::new(), 0);
+        while let Some((_, transaction)) = self.returned.pop_front_if(|(_, next)| next.raw.len() <= remaining_bytes) {
             remaining_bytes -= transaction.raw.len();
             transactions.push(transaction);
         }
-        transactions
+        for _ in 0..MAX_TAKEN_RELEASES {
+            let Some((Release { sender, end_nonce, .. }, is_deferred)) =
+                self.schedule.find_next(self.limits.deferral_timeout, now)
+            else {
+                break;
+            };
+            if !self.returned.is_empty() || (is_deferred && allowance.is_reserved) {
+                break;
+            }
+            let Some(queue) = self.senders.get_mut(&sender) else {
+                self.schedule.remove_next();
+                continue;
+            };
+            let (end_nonce, taken_count) = (end_nonce.min(queue.next_nonce), transactions.len());
+            let (was_in_flight, mut is_complete) = (queue.sent_nonce > queue.state_nonce, true);
+            let first_nonce = queue.sent_nonce.max(queue.state_nonce).min(end_nonce);
+            for (nonce, transaction) in queue.transactions.range(first_nonce..end_nonce) {
+                let Transaction { ref raw, ref signer_hint, gas_limit, .. } = **transaction;
+                is_complete = work < allowance.work && raw.len() <= remaining_bytes;
+                if !is_complete {
+                    break;
+                }
+                (remaining_bytes, queue.sent_nonce) = (remaining_bytes - raw.len(), nonce + 1);
+                work += compute_work(Usage { bytes: raw.len() as u64, gas: gas_limit });
+                transactions.push(AdmittedTransaction { raw: raw.clone(), signer_hint: signer_hint.clone() });
+            }
+            if is_complete {
+                queue.sent_nonce = queue.sent_nonce.max(end_nonce);
+                self.schedule.remove_next();
+            }
+            if queue.timer_deadline.is_none() || (!was_in_flight && transactions.len() > taken_count) {
+                self.start_timer(sender, now);
+            }
+            if !is_complete {
+                break;
+            }
+        }
+        (transactions, work)
     }
 
-    /// Puts transactions that a batcher refused back at the front of the outgoing queue.
-    pub fn return_outgoing(&mut self, transactions: Vec<AdmittedTransaction>, released_at: Instant) {
+    /// Puts transactions that a batcher refused back before all others.
+    pub fn return_outgoing(&mut self, transactions: Vec<AdmittedTransaction>, sent_at: Instant) {
         for transaction in transactions.into_iter().rev() {
-            self.outgoing.push_front((released_at, transaction));
+            self.returned.push_front((sent_at, transaction));
         }
     }
 

@@ -7,11 +7,17 @@ use super::*;
 
 const SENDER: Address = Address::repeat_byte(7);
 const TIMEOUT: Duration = Duration::from_secs(1);
+const UNLIMITED: Allowance = Allowance { work: u64::MAX, is_reserved: false };
 const FOOTPRINT: usize = TRANSACTION_OVERHEAD_BYTES + 1;
 
 fn create_pool() -> Mempool {
     Mempool::new(
-        PoolLimits { capacity_bytes: 8 * FOOTPRINT, resubmit_timeout: TIMEOUT, gap_timeout: 10 * TIMEOUT },
+        PoolLimits {
+            capacity_bytes: 8 * FOOTPRINT,
+            resubmit_timeout: TIMEOUT,
+            deferral_timeout: TIMEOUT,
+            gap_timeout: 10 * TIMEOUT,
+        },
         Arc::default(),
     )
 }
@@ -63,7 +69,11 @@ fn insert_nonces(pool: &mut Mempool, nonces: impl IntoIterator<Item = u64>) -> R
 }
 
 fn take_nonces(pool: &mut Mempool) -> Vec<u8> {
-    pool.take_outgoing(1000).iter().map(|transaction| transaction.raw[0]).collect()
+    take_nonces_at(pool, Instant::default(), UNLIMITED)
+}
+
+fn take_nonces_at(pool: &mut Mempool, now: Instant, allowance: Allowance) -> Vec<u8> {
+    pool.take_outgoing(1000, allowance, now).0.iter().map(|transaction| transaction.raw[0]).collect()
 }
 
 fn fire_timers(pool: &mut Mempool, seconds: u32, state: Account) -> usize {
@@ -150,7 +160,8 @@ fn resubmits_unexecuted_transactions_with_backoff() {
     take_nonces(&mut pool);
     assert_eq!(fire_timers(&mut pool, 1, create_state(1)), 0);
     assert_eq!(fire_timers(&mut pool, 2, create_state(1)), 1);
-    assert_eq!(take_nonces(&mut pool), [1, 2]);
+    // The timeout counts from the send, and has doubled.
+    assert_eq!(take_nonces_at(&mut pool, Instant::default() + 2 * TIMEOUT, UNLIMITED), [1, 2]);
     assert_eq!(fire_timers(&mut pool, 3, create_state(1)), 0);
     assert_eq!(fire_timers(&mut pool, 4, create_state(3)), 0);
     // A rollback undoes all three.
@@ -274,4 +285,74 @@ fn calls_that_wait_for_one_rollup_leave_the_ledger_pool_to_others() {
     }
     pool.apply_finalized([&*create_other_candidate(1, 0).transaction].into_iter());
     assert_eq!(pool.shares.get_forced_bytes(ChainId(8)), (FOOTPRINT, 2 * FOOTPRINT));
+}
+
+/// Inserts a transaction whose one byte is `10 * sender + nonce`.
+fn insert_from(
+    pool: &mut Mempool,
+    sender: u8,
+    nonce: u8,
+    priority_fee: u128,
+    now: Instant,
+) -> Result<(), AdmissionError> {
+    let (mut candidate, id) = (create_candidate(nonce.into(), 1, 0), 10 * sender + nonce);
+    let transaction = Arc::get_mut(&mut candidate.transaction).unwrap();
+    (transaction.sender, transaction.raw, transaction.hash) =
+        (Address::repeat_byte(sender), vec![id].into(), Hash::repeat_byte(id));
+    (transaction.max_fee_per_gas, transaction.max_priority_fee_per_gas) = (100, Some(priority_fee));
+    pool.insert(candidate, now)
+}
+
+#[test]
+fn new_transactions_overtake_a_backlog_with_their_lower_nonces() {
+    let (mut pool, start) = (create_pool(), Instant::default());
+    (1..=3).for_each(|sender| insert_from(&mut pool, sender, 0, 0, start).unwrap());
+    let now = start + 2 * TIMEOUT;
+    insert_from(&mut pool, 4, 0, 0, now).unwrap();
+    insert_from(&mut pool, 3, 1, 0, now).unwrap();
+    assert_eq!(take_nonces_at(&mut pool, now, Allowance { work: 0, is_reserved: false }), [0; 0]);
+    assert_eq!(take_nonces_at(&mut pool, now, Allowance { is_reserved: true, ..UNLIMITED }), [40, 30, 31]);
+    assert_eq!(take_nonces_at(&mut pool, now, Allowance { work: 1, is_reserved: false }), [10]);
+    assert_eq!(take_nonces_at(&mut pool, now, UNLIMITED), [20]);
+}
+
+#[test]
+fn priority_fee_passes_a_flood_but_does_not_pay_for_lower_nonces() {
+    let (mut pool, now) = (create_pool(), Instant::default());
+    for (sender, nonce, fee) in [(1, 0, 0), (2, 0, 0), (2, 1, 9), (3, 0, 1), (4, 0, 2)] {
+        insert_from(&mut pool, sender, nonce, fee, now).unwrap();
+    }
+    assert_eq!(take_nonces(&mut pool), [40, 30, 10, 20, 21]);
+}
+
+#[test]
+fn f27_refusals_open_no_gap_below_an_admitted_nonce() {
+    let (mut pool, now) = (create_pool(), Instant::default());
+    (1..=7).for_each(|sender| insert_from(&mut pool, sender, 0, 0, now).unwrap());
+    assert_eq!(insert_from(&mut pool, 8, 0, 0, now), Err(Overload::NewSender.into()));
+    assert_eq!(insert_from(&mut pool, 1, 1, 0, now), Ok(()));
+    assert_eq!(insert_from(&mut pool, 1, 2, 0, now), Err(Overload::PoolFull.into()));
+    let finalized =
+        Vec::from_iter((2..=7).map(|sender| pool.get_transaction(&Hash::repeat_byte(10 * sender)).unwrap().clone()));
+    pool.apply_finalized(finalized.iter().map(|transaction| &**transaction));
+    for (sender, nonce) in [(8, 0), (1, 2)] {
+        let expected = Overload::PredecessorRefused { nonce: nonce.into() };
+        assert_eq!(insert_from(&mut pool, sender, nonce + 1, 0, now), Err(expected.into()));
+        assert_eq!([nonce, nonce + 1].map(|nonce| insert_from(&mut pool, sender, nonce, 0, now)), [Ok(()), Ok(())]);
+    }
+}
+
+#[test]
+fn one_sender_leaves_half_of_the_pool_to_others() {
+    let mut pool = Mempool::new(PoolLimits { capacity_bytes: 4 << 20, ..create_pool().limits }, Arc::default());
+    let mut insert_large = |nonce| {
+        let mut candidate = create_candidate(nonce, 0, 0);
+        Arc::get_mut(&mut candidate.transaction).unwrap().raw = vec![0; 600_000].into();
+        pool.insert(candidate, Instant::default())
+    };
+    assert_eq!(
+        [0, 1, 2, 3].map(&mut insert_large),
+        [Ok(()), Ok(()), Ok(()), Err(Overload::SenderShareFull { limit: 1 << 20 }.into())]
+    );
+    assert_eq!(insert_from(&mut pool, 1, 0, 0, Instant::default()), Ok(()));
 }

@@ -11,10 +11,6 @@ use interlane_wire::storage::GetBatches;
 
 use crate::harness::*;
 
-async fn get_refusal(cluster: &Cluster) -> AdmissionError {
-    cluster.get_chain(OPERATOR, SOURCE).submit_transactions(vec![Default::default()]).await.remove(0).unwrap_err()
-}
-
 #[test]
 fn invalid_transactions_are_refused_with_their_cause() {
     run_cluster(async |mut cluster| {
@@ -68,14 +64,16 @@ fn transactions_pass_two_batchers_that_acknowledge_and_drop_them() {
 }
 
 #[test]
-fn f27_finality_stall_is_a_retryable_refusal() {
+fn f27_transactions_wait_in_the_pool_through_a_finality_stall() {
     run_cluster(async |mut cluster| {
-        cluster.request_fault(Fault::StallFinality { duration_ms: 2_000 });
+        cluster.request_fault(Fault::StallFinality { duration_ms: 3_000 });
         cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
         cluster.sleep_ms(1_500).await;
-        assert!(matches!(get_refusal(&cluster).await, AdmissionError::Overloaded(Overload::FinalityStall { .. })));
+        let request_count = crate::traffic::count_requests::<SubmitTransactions>(&cluster.networks[OPERATOR]);
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 50).await;
+        assert_eq!(request_count.load(std::sync::atomic::Ordering::Relaxed), 0);
         assert_eq!((cluster.get_balance(OPERATOR, SOURCE), cluster.get_pending_balance(OPERATOR)), (Some(0), 5));
-        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 5).await;
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 55).await;
     });
 }
 
@@ -96,16 +94,15 @@ fn nonce_of_a_block_that_is_not_final_is_a_retryable_refusal() {
 }
 
 #[test]
-fn f27_missing_verifiers_are_a_retryable_refusal() {
+fn f27_transactions_are_admitted_while_verifiers_are_missing() {
     run_cluster(async |mut cluster| {
         VERIFIERS[1..].iter().for_each(|host| cluster.simulation.kill_process(host));
         cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
         cluster.sleep_ms(3_400).await;
-        let refusal = get_refusal(&cluster).await;
-        assert!(matches!(refusal, AdmissionError::Overloaded(Overload::CommitmentLag { .. })), "{refusal}");
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
+        assert_eq!(cluster.get_balance(OPERATOR, SOURCE), Some(0));
         cluster.start_host(VERIFIERS[1]).await;
-        cluster.wait_for_balance(&[OPERATOR], SOURCE, 5).await;
-        assert!(!get_refusal(&cluster).await.is_retryable());
+        cluster.wait_for_balance(&[OPERATOR], SOURCE, 10).await;
     });
 }
 

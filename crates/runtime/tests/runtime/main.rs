@@ -265,5 +265,4 @@ async fn only_background_jobs_and_their_parallel_tasks_have_the_idle_policy() {
         let policies = runtime.run_bulk_job(priority, move || (read_policy(), rayon::join(read_policy, read_policy)));
         assert_eq!(policies.await, (expected, (expected, expected)), "{priority:?}");
     }
-    assert_eq!(runtime.compute_in_background(read_policy).await, libc::SCHED_IDLE);
 }
