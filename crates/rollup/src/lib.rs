@@ -18,6 +18,7 @@ mod admission;
 mod attestation;
 mod base;
 mod base_monitor;
+mod batcher_latency;
 mod batches;
 mod chain;
 mod config;

@@ -22,6 +22,8 @@ use tokio::sync::Notify;
 use tracing::debug;
 
 use crate::ChainHandle;
+use crate::batcher_latency::BatcherLatencies;
+use crate::context::NodeContext;
 use crate::node::Node;
 use crate::pool::compute_resubmit_timeout;
 use crate::window::SendWindow;
@@ -30,6 +32,8 @@ use crate::window::SendWindow;
 const SEND_INTERVAL: Duration = Duration::from_millis(4);
 /// Time between checks of the resubmission timers. Refused transactions are sent again at the next check.
 const TIMER_INTERVAL: Duration = Duration::from_millis(25);
+/// Time between the empty calls that measure the batchers of the chains with transactions.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A batcher that does not answer within this time plus one block time is replaced.
 const CALL_TIMEOUT: Duration = Duration::from_millis(250);
 /// The timeout doubles after every second failure in a row, at most this many times. Each change sends the whole pool
@@ -102,6 +106,9 @@ struct Submitter {
     /// Timers do not fire before this time, because a finality stall holds back what was sent before it.
     timers_resume_at: Instant,
     calls: FuturesUnordered<BoxFuture<'static, Answer>>,
+    probes: FuturesUnordered<BoxFuture<'static, (NodeId, Duration)>>,
+    probed_at: Instant,
+    latencies: BatcherLatencies,
 }
 
 pub(crate) async fn run_submission(node: Arc<Node>) {
@@ -112,12 +119,16 @@ pub(crate) async fn run_submission(node: Arc<Node>) {
         windows: BTreeMap::new(),
         timers_resume_at: Instant::default(),
         calls: FuturesUnordered::new(),
+        probes: FuturesUnordered::new(),
+        probed_at: Instant::default(),
+        latencies: BatcherLatencies::default(),
     };
     let mut timer = runtime.sleep(TIMER_INTERVAL);
     loop {
         tokio::select! {
             biased;
             Some(answer) = submitter.calls.next() => submitter.apply_answer(answer),
+            Some((batcher, latency)) = submitter.probes.next() => submitter.latencies.record_latency(batcher, latency),
             () = &mut timer => {
                 submitter.check_timers();
                 timer = runtime.sleep(TIMER_INTERVAL);
@@ -221,6 +232,7 @@ impl Submitter {
             return;
         }
         let disconnected = std::mem::take(&mut *self.node.submissions.disconnected_batchers.lock());
+        let mut probed_batchers = BTreeSet::new();
         for handle in self.node.list_chains() {
             if handle.pool().lock().is_idle() {
                 continue;
@@ -238,6 +250,16 @@ impl Submitter {
             if batcher_count < 2 {
                 continue;
             }
+            probed_batchers.extend(batchers.iter().copied());
+            let is_slow = |generation: usize| self.latencies.is_slow(batchers[generation % batcher_count], &batchers);
+            // The batchers before the current one have failed, and can be fast and still drop transactions.
+            let end = match now > route.changed_at + FALLBACK_DURATION {
+                true => route.generation + batcher_count,
+                false => (route.generation + 1).next_multiple_of(batcher_count),
+            };
+            let faster = (route.generation..end)
+                .find(|&generation| !is_slow(generation))
+                .filter(|&generation| generation > route.generation);
             if has_timed_out
                 || route.batcher.is_some_and(|key| disconnected.contains(&key))
                 || route.refused_since.is_some_and(|since| now > since + REFUSAL_TIMEOUT)
@@ -246,10 +268,27 @@ impl Submitter {
             } else if route.batcher.is_some_and(|key| key != batchers[route.generation % batcher_count]) {
                 // The registry has replaced the batcher's key, and the former holder drops what it had accepted.
                 route.change_batcher(&handle, route.generation + batcher_count, now);
-            } else if !route.generation.is_multiple_of(batcher_count) && now > route.changed_at + FALLBACK_DURATION {
+            } else if !route.generation.is_multiple_of(batcher_count)
+                && now > route.changed_at + FALLBACK_DURATION
+                && !is_slow(0)
+            {
                 route.change_batcher(&handle, route.generation.next_multiple_of(batcher_count), now);
+            } else if let Some(generation) = faster {
+                route.change_batcher(&handle, generation, now);
             }
         }
+        if now >= self.probed_at + PROBE_INTERVAL {
+            self.probed_at = now;
+            probed_batchers.into_iter().for_each(|batcher| self.start_probe(batcher, now));
+        }
+    }
+
+    /// A failed probe counts as a response after `CALL_TIMEOUT`.
+    fn start_probe(&self, batcher: NodeId, now: Instant) {
+        let NodeContext { network, runtime, .. } = &*self.node.context;
+        let (call, runtime) = (network.call(batcher, &SubmitTransactions(Vec::new()), CALL_TIMEOUT), runtime.clone());
+        self.probes
+            .push(call.map(move |result| (batcher, result.map_or(CALL_TIMEOUT, |_| runtime.now() - now))).boxed());
     }
 }
 

@@ -1,11 +1,16 @@
 //! Admission, overload and resubmission.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use interlane_execution::TransactionError;
 use interlane_network::Direction;
 use interlane_primitives::Fault;
 use interlane_rollup::{AdmissionError, NotReady, Overload};
+use interlane_runtime::simulation::LinkConfig;
 use interlane_wire::sequencer::{SubmitTransactions, SubscribeSequencer};
 use interlane_wire::storage::GetBatches;
 
@@ -71,7 +76,7 @@ fn f27_transactions_wait_in_the_pool_through_a_finality_stall() {
         cluster.sleep_ms(1_500).await;
         let request_count = crate::traffic::count_requests::<SubmitTransactions>(&cluster.networks[OPERATOR]);
         cluster.send_payments(OPERATOR, SOURCE, SOURCE, 50).await;
-        assert_eq!(request_count.load(std::sync::atomic::Ordering::Relaxed), 0);
+        assert_eq!(request_count.load(Ordering::Relaxed), 0);
         assert_eq!((cluster.get_balance(OPERATOR, SOURCE), cluster.get_pending_balance(OPERATOR)), (Some(0), 5));
         cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 55).await;
     });
@@ -181,9 +186,30 @@ fn f32_node_that_is_cut_off_as_it_catches_up_never_answers_from_that_time() {
             for _ in 0..20_000 {
                 let actual = cluster.get_balance(OPERATOR, SOURCE);
                 assert!(actual.is_none_or(|actual| actual == expected), "expected {expected}, actual {actual:?}");
-                cluster.simulation.sleep(std::time::Duration::from_micros(50)).await;
+                cluster.simulation.sleep(Duration::from_micros(50)).await;
             }
             cluster.assert_first_balance(OPERATOR, expected).await;
         }
+    });
+}
+
+#[test]
+fn transactions_leave_a_batcher_that_is_slow_but_never_times_out() {
+    run_cluster(async |mut cluster| {
+        let registry = &cluster.keys.genesis.registry;
+        let preferred = registry.iter_batchers(registry.find_chain(SOURCE).unwrap().1).next().unwrap();
+        let host = SEQUENCERS.into_iter().find(|host| cluster.get_node_id(host) == preferred).unwrap();
+        let link = LinkConfig { latency: Duration::from_millis(150), ..Default::default() };
+        cluster.simulation.set_link(OPERATOR, host, link);
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 50).await;
+        let is_used = Arc::new(AtomicBool::new(false));
+        let flag = is_used.clone();
+        cluster.networks[OPERATOR].intercept_requests(Direction::Outgoing, move |peer, request: SubmitTransactions| {
+            flag.fetch_or(peer == preferred && !request.0.is_empty(), Ordering::Relaxed);
+            Some(request)
+        });
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 50).await;
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 100).await;
+        assert!(!is_used.load(Ordering::Relaxed));
     });
 }
