@@ -109,3 +109,8 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has found corrupt data on its disk"
+      - alert: InterlaneSimdFault
+        expr: interlane_simd_faults_total > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The SIMD signature arithmetic of {{ $labels.instance }} is faulty; restart it with INTERLANE_DISABLE_SIMD=1"

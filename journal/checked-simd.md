@@ -52,8 +52,17 @@ is an argument about accidental faults, not a proof. It also relies on these:
 
 - The kernel keeps no state and is safe Rust, so it cannot read `t` or change the libraries' data.
 - The `t_j` are reused between checks. They never leave the process, and with a right kernel no result depends on them. Their use is not constant-time, but knowing them helps only together with a faulty kernel.
-- A panic in the kernel would stop the node rather than fall back. It accepts nothing.
+- A panic in the kernel is caught, and counts as a failed check. An endless loop in it would hang the node, and accept nothing.
 - Our own code around the libraries, about 100 lines in `hints.rs` and `blinded_check.rs`, is trusted, as the library check already was.
+
+## Review
+
+A model that had not written the code reviewed this argument independently, and found that it holds. Two changes followed from that review:
+
+| Finding | Change |
+|---|---|
+| A panic in the kernel aborted the process. Every verifier runs the same kernel, so one input could have stopped them all | Both kernel calls catch a panic and fall back. `panic_in_the_kernel_causes_only_a_fallback` plants one in each |
+| Nothing alerted on `interlane_simd_faults_total`, so a faulty kernel could have run unnoticed | The alert `InterlaneSimdFault` |
 
 ## The prototype's argument was wrong
 

@@ -14,6 +14,7 @@ use ark_secp256k1::{Fq, Fr};
 use secp256k1::{PublicKey, SecretKey};
 
 use crate::curve::{Affine, Projective};
+use crate::faults::run_kernel;
 use crate::hints::{Claim, Equation, parse_point};
 use crate::kernel::{Kernel, Term, WindowSums};
 
@@ -45,7 +46,8 @@ fn check_equation(kernel: &dyn Kernel, claims: &[Claim]) -> Option<bool> {
     });
     let terms: Vec<Term> =
         coordinates.zip(scalars).map(|(point, scalar)| Some((point?, scalar))).collect::<Option<_>>()?;
-    let (actual, expected) = (combine_windows(kernel.sum_windows(&terms))?, multiply_generator(expected_scalar)?);
+    let (actual, expected) =
+        (combine_windows(run_kernel(|| kernel.sum_windows(&terms))?)?, multiply_generator(expected_scalar)?);
     // `expected` is never the point at infinity, so neither is an accepted `actual`.
     Some(actual == expected)
 }

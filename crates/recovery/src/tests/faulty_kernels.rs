@@ -1,5 +1,7 @@
 //! A kernel with a planted bug causes only a fallback, even for hints that are made to exploit that bug.
 
+use std::sync::Mutex;
+
 use ark_ff::{Field, PrimeField};
 use ark_secp256k1::Fr;
 
@@ -66,6 +68,25 @@ fn bug_in_the_limb_arithmetic_causes_only_a_fallback() {
         );
         assert!(!verify_with_kernel(&EmulatedKernel, &claims), "{bug:?} has no effect on the check");
         check_fallback(&EmulatedKernel);
+    }
+}
+
+#[test]
+fn panic_in_the_kernel_causes_only_a_fallback() {
+    /// For each panic, whether a node's hook would let it unwind.
+    static UNWIND_DECISIONS: Mutex<Vec<bool>> = Mutex::new(Vec::new());
+    fn raise_panic() {
+        UNWIND_DECISIONS.lock().unwrap().push(is_kernel_running());
+        panic!("planted panic");
+    }
+    for kernel in [
+        AlteredKernel { alter_hints: |_| raise_panic(), ..UNALTERED },
+        AlteredKernel { alter_sums: |_| raise_panic(), ..UNALTERED },
+    ] {
+        check_fallback(&kernel);
+        let decisions = std::mem::take(&mut *UNWIND_DECISIONS.lock().unwrap());
+        assert!(!decisions.is_empty() && !decisions.contains(&false), "{decisions:?}");
+        assert!(!is_kernel_running());
     }
 }
 
