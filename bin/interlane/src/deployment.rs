@@ -9,7 +9,7 @@ use interlane_node::{
     import_allocations, keys, listen_for_termination, monitoring, supervise_nodes, topology::Topology,
 };
 
-const ALLOCATION_DIRECTORY: &str = "allocations";
+pub const ALLOCATION_DIRECTORY: &str = "allocations";
 
 #[derive(clap::Args)]
 pub struct KeygenArgs {

@@ -10,6 +10,7 @@ mod network_path;
 mod output;
 mod registry;
 mod relay;
+mod replica;
 mod wallet;
 
 use std::{path::PathBuf, process::ExitCode};
@@ -38,6 +39,8 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Run a read replica, which verifies and serves any rollups. Needs no key or registration
+    Replica(replica::Args),
     /// Serve the web explorer of a running network
     Explorer(explorer::Args),
     /// Replay the finalized log and check the promises
@@ -80,6 +83,7 @@ fn main() -> ExitCode {
         Command::Wallet(command) => run_async(wallet::run(command)),
         Command::Devnet(args) => run_async(devnet::run(args)),
         Command::Node { config } => interlane_node::run_node(&config).map_err(Into::into),
+        Command::Replica(args) => replica::run(args),
         Command::Explorer(args) => run_async(explorer::run(args)),
         Command::Audit(args) => run_async(audit::run(args)),
         Command::Relay(args) => run_async(relay::run(args)),

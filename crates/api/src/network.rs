@@ -94,6 +94,8 @@ pub enum Role {
     Operator,
     Verifier,
     Relayer,
+    /// A read replica, which is in no topology or registry.
+    Replica,
 }
 
 /// A devnet process.

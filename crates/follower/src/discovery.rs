@@ -132,7 +132,7 @@ impl Discovery {
     async fn query_other_nodes(&self) {
         let runtime = self.network.runtime();
         runtime.sleep(FALLBACK_DELAY).await;
-        if self.is_isolated() {
+        if self.is_isolated() && !self.network.has_upstream() {
             // Dropping this endpoint closes its connections, which the node has no other use for.
             let endpoint = Network::new(runtime, self.network.network_id(), self.network.key().clone());
             let addresses = self.network.get_addresses();

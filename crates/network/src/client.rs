@@ -123,7 +123,7 @@ impl Network {
     pub fn is_connected(&self, peer: NodeId) -> bool {
         let is_open =
             |connection: &Arc<Connection>| connection.has_session.load(Relaxed) && connection.failure.get().is_none();
-        self.0.connections.0.lock().get(&peer).is_some_and(is_open)
+        self.0.connections.0.lock().get(&self.get_route(peer)).is_some_and(is_open)
     }
 
     /// Closes the connection to `peer`, and fails its calls and subscriptions. The next request dials again.
@@ -141,6 +141,7 @@ impl Network {
     }
 
     fn get_connection(&self, peer: NodeId) -> Arc<Connection> {
+        let peer = self.get_route(peer);
         let mut connections = self.0.connections.0.lock();
         let (earliest_dial_time, close_signal) = match connections.get(&peer) {
             Some(connection) if connection.failure.get().is_none() => return connection.clone(),
@@ -198,6 +199,7 @@ impl Network {
         Subscription {
             error: self.send_request(&connection, kind, stream_id, request).err(),
             network: self.clone(),
+            peer,
             connection,
             kind,
             method: M::ID,
@@ -259,6 +261,8 @@ impl Network {
 /// The items that a peer publishes, in order and without gaps. Dropping it stops the peer's handler.
 pub struct Subscription<T> {
     network: Network,
+    /// The addressee, which differs from the peer of `connection` if the endpoint has an upstream.
+    peer: NodeId,
     connection: Arc<Connection>,
     /// A call is a stream whose first item is its only one.
     kind: Kind,
@@ -321,9 +325,9 @@ impl<T: Payload> Subscription<T> {
 }
 
 impl<T> Subscription<T> {
-    /// Returns the publisher's id.
+    /// Returns the id that the subscription was addressed to.
     pub fn peer(&self) -> NodeId {
-        self.connection.peer
+        self.peer
     }
 
     fn return_credit(&mut self, consumed_bytes: usize) {

@@ -16,6 +16,7 @@ mod hedging;
 mod interceptor;
 mod outbox;
 mod progress;
+mod routing;
 mod server;
 mod transport;
 
@@ -83,6 +84,8 @@ struct Inner {
     addresses: RwLock<BTreeMap<NodeId, String>>,
     /// The `change_count` of the newest registry that `addresses` reflect.
     change_count: Mutex<u64>,
+    /// See [`Network::set_upstream`].
+    upstream: RwLock<Option<NodeId>>,
     connections: client::Connections,
     chunk_counts: Arc<progress::ChunkCounts>,
     latencies: hedging::Latencies,
@@ -101,6 +104,7 @@ impl Network {
             identity: handshake::Identity { runtime: runtime.clone(), network_id, key },
             addresses: RwLock::default(),
             change_count: Mutex::default(),
+            upstream: RwLock::default(),
             connections: client::Connections::default(),
             chunk_counts: Arc::default(),
             latencies: hedging::Latencies::default(),

@@ -24,7 +24,7 @@ impl ChunkCounts {
 impl Network {
     /// Returns a count that rises with each 64 KiB of a large request or response of `M` that arrives from `peer`.
     pub fn get_chunk_count<M: Method>(&self, peer: NodeId) -> u64 {
-        *self.0.chunk_counts.0.lock().entry((peer, M::ID)).or_default()
+        *self.0.chunk_counts.0.lock().entry((self.get_route(peer), M::ID)).or_default()
     }
 
     /// Like [`Network::call`], but goes on waiting while a large response of `M` is arriving from `peer`.

@@ -52,6 +52,7 @@ pub struct Settings {
     /// Its `listen_address` is replaced by [`ListenConfig::rpc`].
     pub rpc: interlane_rpc::Config,
     pub relayer: interlane_relayer::Config,
+    pub replica: interlane_replica::Config,
 }
 
 /// Overrides of [`interlane_rollup::Config`], whose defaults depend on the genesis.
@@ -104,7 +105,7 @@ pub enum LogFormat {
 
 /// Returns whether nodes of `role` run chains, and so can serve JSON-RPC.
 pub fn has_chains(role: Role) -> bool {
-    matches!(role, Role::Base | Role::Operator | Role::Verifier)
+    matches!(role, Role::Base | Role::Operator | Role::Verifier | Role::Replica)
 }
 
 impl NodeConfig {
@@ -119,12 +120,16 @@ impl NodeConfig {
         ] {
             *field = files::resolve_path(path, field)?;
         }
+        config.settings.replica.has_listener = config.listen.peer.is_some();
         let Self { version, role, listen, key_file, data_directory, .. } = &config;
         require!(
             *version == CONFIG_VERSION,
             "unsupported configuration version: expected {CONFIG_VERSION}, actual {version}"
         );
-        require!(listen.peer.is_some() || *role == Role::Relayer, "a {role} node needs listen.peer");
+        require!(
+            listen.peer.is_some() || matches!(role, Role::Relayer | Role::Replica),
+            "a {role} node needs listen.peer"
+        );
         require!(listen.rpc.is_none() || has_chains(*role), "a {role} node serves no JSON-RPC; remove listen.rpc");
         require!(
             !key_file.starts_with(data_directory),

@@ -64,7 +64,9 @@ impl Identity {
         let has_chains = self.directory.contains_entry("history")?;
         let actual_role = match (is_validator, has_chains) {
             (true, _) if self.role != Role::Base => "base",
-            (false, true) if !matches!(self.role, Role::Operator | Role::Verifier) => "operator or verifier",
+            (false, true) if !matches!(self.role, Role::Operator | Role::Verifier | Role::Replica) => {
+                "operator or verifier"
+            }
             _ => return Ok(None),
         };
         Ok(describe("role", &self.fields[1], actual_role))

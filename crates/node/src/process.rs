@@ -41,7 +41,7 @@ pub fn run_node_with(
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report_panic(panic);
-        if !interlane_runtime::is_panic_caught() {
+        if !interlane_runtime::is_panic_caught() && !interlane_recovery::is_kernel_running() {
             std::process::abort();
         }
     }));
@@ -101,7 +101,7 @@ fn shut_down_sockets() {
 /// Starts the process's threads, which inherit the priority that their creator has at that time.
 fn start_threads(config: &NodeConfig) -> Result<&'static tokio::runtime::Runtime, NodeError> {
     let (io_threads, compute_threads) = count_threads(config);
-    let is_rollup_node = matches!(config.role, Role::Operator | Role::Verifier);
+    let is_rollup_node = matches!(config.role, Role::Operator | Role::Verifier | Role::Replica);
     let niceness = if is_rollup_node { i32::from(config.settings.process.execution_niceness) } else { 0 };
     // Starved I/O threads miss announced batches and their signer hints, which adds to the load.
     rustix::process::nice(niceness / 2).ok();
@@ -124,8 +124,8 @@ fn start_executor(name: &str, thread_count: usize) -> Result<&'static tokio::run
 fn count_threads(config: &NodeConfig) -> (usize, usize) {
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let (io_limit, compute_limit) = match config.role {
-        Role::Operator => (4, 16),
-        Role::Verifier => (2, 16),
+        // 15,000 payments a second from wallets take five cores of I/O, on a verifier too while the operator is down.
+        Role::Operator | Role::Verifier | Role::Replica => (12, 16),
         Role::Base | Role::Storage | Role::Sequencer => (2, 4),
         Role::Relayer => (1, 2),
     };
@@ -173,7 +173,7 @@ async fn start_node(
         // Clients' retries must not occupy the threads that a vote or an attestation needs. An operator has neither,
         // and sharing its threads saves two wake-ups for each request.
         let executor = match role {
-            Role::Operator => tokio::runtime::Handle::current(),
+            Role::Operator | Role::Replica => tokio::runtime::Handle::current(),
             _ => start_executor("rpc", RPC_THREADS)?.handle().clone(),
         };
         let server =

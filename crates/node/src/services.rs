@@ -31,6 +31,7 @@ pub struct Services {
     /// On a validator, it runs the ledger.
     pub rollup: Option<RollupHandle>,
     pub relayer: Option<interlane_relayer::Handle>,
+    is_verifier: bool,
     disk_health: DiskHealth,
 }
 
@@ -71,7 +72,11 @@ impl Services {
             network.node_id()
         );
 
-        let mut services = Self { disk_health: network.runtime().disk_health().clone(), ..Self::default() };
+        let mut services = Self {
+            is_verifier: role == Role::Verifier,
+            disk_health: network.runtime().disk_health().clone(),
+            ..Self::default()
+        };
         if role == Role::Base {
             let validator = interlane_base::start(&network, genesis.clone(), settings.base).await;
             services.validator = Some(validator.map_err(NodeError::for_component("the validator"))?);
@@ -101,16 +106,32 @@ impl Services {
             self.validator.as_ref().map(|handle| handle.get_readiness()),
             self.storage.as_ref().map(|handle| handle.get_readiness()),
             self.sequencer.as_ref().map(|handle| handle.get_readiness()),
-            self.rollup.as_ref().map(|handle| handle.check_ready().map_err(|reason| reason.to_string())),
+            self.rollup.as_ref().map(|handle| check_chains_ready(handle, self.is_verifier)),
             self.relayer.as_ref().map(|handle| handle.get_readiness()),
         ];
         results.into_iter().flatten().collect()
     }
 }
 
+/// A new verifier runs before the registry names it, and its readiness then says that the change can be submitted.
+fn check_chains_ready(rollup: &RollupHandle, is_verifier: bool) -> Result<(), String> {
+    rollup.check_ready().map_err(|reason| reason.to_string())?;
+    if !is_verifier && rollup.list_chains().is_empty() {
+        let node_id = rollup.network().node_id();
+        return Err(format!(
+            "the registry assigns no chain to key {node_id}; `interlane replica` needs no registration"
+        ));
+    }
+    Ok(())
+}
+
 fn start_chains(setup: &NodeSetup) -> Result<RollupHandle, NodeError> {
-    let NodeSetup { network, genesis, allocations, settings: Settings { retention_ms, rollup, .. }, .. } =
+    let NodeSetup { role, network, genesis, allocations, settings: Settings { retention_ms, rollup, replica, .. } } =
         setup.clone();
+    let replica = (role == Role::Replica).then_some(replica);
+    if let Some(upstream) = replica.as_ref().and_then(|replica| replica.upstreams.first()) {
+        interlane_replica::connect_upstream(&network, upstream);
+    }
     let base_client = BaseClient::new(&network, &genesis).map_err(NodeError::Genesis)?;
     let mut config =
         interlane_rollup::Config::new(genesis, Arc::new(move |chain| allocations(chain.genesis.allocation_hash)));
@@ -121,5 +142,11 @@ fn start_chains(setup: &NodeSetup) -> Result<RollupHandle, NodeError> {
         rollup.checkpoint_interval_ms.map_or(config.checkpoint_interval, Duration::from_millis);
     config.snapshot_interval = rollup.snapshot_interval_ms.map_or(config.snapshot_interval, Duration::from_millis);
     config.max_replay_duration = rollup.max_replay_ms.map_or(config.max_replay_duration, Duration::from_millis);
-    interlane_rollup::start(&network, base_client, config).map_err(NodeError::for_component("the node's chains"))
+    config.replicated_chains = replica.as_ref().map(|replica| replica.chains.clone());
+    let handle = interlane_rollup::start(&network, base_client, config)
+        .map_err(NodeError::for_component("the node's chains"))?;
+    if let Some(replica) = &replica {
+        interlane_replica::start(&handle, replica);
+    }
+    Ok(handle)
 }

@@ -28,6 +28,8 @@ const RECOVERED_FEED_LAG: Duration = Duration::from_millis(200);
 const LAG_DECAY_DIVISOR: u32 = 20;
 /// The validators are asked once a block arrives with this estimated lag. It is also the timeout of that measurement.
 const MAX_UNMEASURED_LAG: Duration = Duration::from_secs(1);
+/// An upstream replica can pass off old blocks as the head, and no validator is asked. Only the wall clock shows that.
+const MAX_UPSTREAM_BLOCK_AGE: Duration = Duration::from_secs(10);
 const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How far the node has followed the base layer.
@@ -77,14 +79,21 @@ impl BaseStatus {
 pub(crate) struct BaseMonitor {
     runtime: Runtime,
     block_time: Duration,
+    has_upstream: bool,
     status: RwLock<BaseStatus>,
     head_changed: Notify,
 }
 
 impl BaseMonitor {
-    pub fn new(runtime: Runtime, light_client: &LightClient) -> Self {
+    pub fn new(runtime: Runtime, light_client: &LightClient, has_upstream: bool) -> Self {
         let status = RwLock::new(BaseStatus::from_genesis(light_client));
-        Self { runtime, block_time: light_client.parameters().block_time(), status, head_changed: Notify::new() }
+        Self {
+            runtime,
+            block_time: light_client.parameters().block_time(),
+            has_upstream,
+            status,
+            head_changed: Notify::new(),
+        }
     }
 
     pub fn get_head(&self) -> Arc<BaseBlock> {
@@ -152,8 +161,12 @@ impl BaseMonitor {
     pub fn check_feed(&self) -> Result<(), NotReady> {
         let status = self.status.read();
         let lag = self.runtime.now().duration_since(status.head_produced_at);
+        let get_age =
+            || Duration::from_millis(self.runtime.get_unix_time_ms().saturating_sub(status.head.header.timestamp_ms));
         if !status.has_caught_up {
             Err(NotReady::Starting)
+        } else if self.has_upstream && get_age() > MAX_UPSTREAM_BLOCK_AGE + 4 * self.block_time {
+            Err(NotReady::BaseFeedStale { lag: get_age() })
         } else if status.is_stale || lag > MAX_FEED_LAG + 4 * self.block_time {
             Err(NotReady::BaseFeedStale { lag })
         } else {

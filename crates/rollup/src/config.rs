@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_execution::Allocation;
-use interlane_primitives::{ChainSpec, Genesis};
+use interlane_primitives::{ChainId, ChainSpec, Genesis};
 
 use crate::state_memory::DEFAULT_STATE_MEMORY_BYTES;
 
@@ -17,6 +17,8 @@ pub type AllocationLoader = Arc<dyn Fn(&ChainSpec) -> io::Result<Allocation> + S
 pub struct Config {
     pub genesis: Arc<Genesis>,
     pub load_allocation: AllocationLoader,
+    /// Makes the node a read replica of these rollups, or of all if the list is empty.
+    pub replicated_chains: Option<Vec<ChainId>>,
     /// How long blocks and resolved messages are kept. `None` keeps them forever.
     pub retention: Option<Duration>,
     /// Memory for one chain's admitted and unfinalized transactions.
@@ -43,6 +45,7 @@ impl Config {
         Self {
             genesis,
             load_allocation,
+            replicated_chains: None,
             retention: None,
             pool_capacity_bytes: buffered_seconds * 64 * 1024 * 1024,
             gap_timeout,

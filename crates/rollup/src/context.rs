@@ -6,14 +6,18 @@ use std::time::Duration;
 use interlane_follower::BaseClient;
 use interlane_merkle::MemoryBudget;
 use interlane_network::Network;
-use interlane_primitives::{ChainId, NodeId, Parameters, Registry};
+use interlane_primitives::{ChainId, ChainSpec, NodeId, Parameters, Registry};
 use interlane_runtime::Runtime;
+use interlane_wire::sequencer::SequencerUpdate;
 use rand::seq::SliceRandom;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, broadcast, watch};
 
 use crate::base_monitor::BaseMonitor;
 use crate::headers::FinalizedHeaders;
 use crate::{Config, StorageError};
+
+/// A replica that is further behind subscribes again, and fetches the batches that it has missed.
+const MAX_UNRELAYED_UPDATES: usize = 128;
 
 /// It holds no chain and no service, so it gives a service no access to another one.
 pub(crate) struct NodeContext {
@@ -27,6 +31,8 @@ pub(crate) struct NodeContext {
     pub state_budget: Arc<MemoryBudget>,
     /// How long a replaced finalized state is kept. Unset on a node that serves no clients.
     pub state_retention: OnceLock<Duration>,
+    /// What the sequencers announce, for the replicas that follow this node.
+    pub sequencer_updates: broadcast::Sender<(NodeId, Arc<SequencerUpdate>)>,
     registry: watch::Sender<Arc<Registry>>,
 }
 
@@ -37,11 +43,12 @@ impl NodeContext {
             runtime: runtime.clone(),
             network: network.clone(),
             parameters: config.genesis.parameters,
-            base: BaseMonitor::new(runtime.clone(), base_client.light_client()),
+            base: BaseMonitor::new(runtime.clone(), base_client.light_client(), network.has_upstream()),
             headers: Arc::new(FinalizedHeaders::new(base_client.clone())),
             base_client,
             state_budget: crate::state_memory::start_budget(runtime, config.state_memory_bytes)?,
             state_retention: OnceLock::new(),
+            sequencer_updates: broadcast::Sender::new(MAX_UNRELAYED_UPDATES),
             registry: watch::Sender::new(Arc::new(config.genesis.registry.clone())),
             config,
         })
@@ -61,10 +68,23 @@ impl NodeContext {
         self.registry.send_replace(registry);
     }
 
-    /// Returns the chains that the finalized registry assigns to this node.
+    /// Returns whether the node is a read replica.
+    pub fn is_replica(&self) -> bool {
+        self.config.replicated_chains.is_some()
+    }
+
+    /// Returns whether `registry`, or a replica's settings, assign the chain of `spec` to this node.
+    pub fn is_assigned(&self, registry: &Registry, spec: &ChainSpec) -> bool {
+        match &self.config.replicated_chains {
+            Some(chains) => spec.id != registry.chains[0].id && (chains.is_empty() || chains.contains(&spec.id)),
+            None => registry.is_chain_node(spec, self.network.node_id()),
+        }
+    }
+
+    /// Returns the chains of the finalized registry that are assigned to this node.
     pub fn list_hosted_ids(&self) -> Vec<ChainId> {
-        let (registry, node_id) = (self.get_registry(), self.network.node_id());
-        registry.chains.iter().filter(|spec| registry.is_chain_node(spec, node_id)).map(|spec| spec.id).collect()
+        let registry = self.get_registry();
+        registry.chains.iter().filter(|spec| self.is_assigned(&registry, spec)).map(|spec| spec.id).collect()
     }
 
     /// Returns the operators and verifiers of `chain` in random order.

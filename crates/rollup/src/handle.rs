@@ -1,6 +1,7 @@
 //! The interface of a running node, for RPC servers and monitoring.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use interlane_execution::{ChainBlock, ChainState, Transaction};
@@ -8,11 +9,12 @@ use interlane_follower::{BaseBlock, BaseClient};
 use interlane_history::ChainHistory;
 use interlane_network::Network;
 use interlane_primitives::{
-    Address, BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, Delivery, FinalityProof, Genesis, Hash, Height,
-    Inclusion, Registry,
+    Address, BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, ChainSpec, Delivery, FinalityProof, Genesis, Hash,
+    Height, Inclusion, NodeId, Registry,
 };
 use interlane_wire::Refusal;
-use tokio::sync::watch;
+use interlane_wire::sequencer::SequencerUpdate;
+use tokio::sync::{broadcast, watch};
 
 use crate::chain::ChainTracker;
 use crate::node::{ChainServices, Node};
@@ -69,6 +71,21 @@ impl RollupHandle {
     /// Returns the node's client of the base validators.
     pub fn base_client(&self) -> &BaseClient {
         &self.0.context.base_client
+    }
+
+    /// Returns whether the node hosts the chain of `spec`, or will once `registry` is finalized.
+    pub fn is_assigned(&self, registry: &Registry, spec: &ChainSpec) -> bool {
+        self.0.context.is_assigned(registry, spec)
+    }
+
+    /// Receives each later update of the sequencers, with its sender.
+    pub fn subscribe_sequencer_updates(&self) -> broadcast::Receiver<(NodeId, Arc<SequencerUpdate>)> {
+        self.0.context.sequencer_updates.subscribe()
+    }
+
+    /// Returns how often submitted transactions have not been ordered in time.
+    pub fn count_submission_timeouts(&self) -> u64 {
+        self.0.submissions.timeout_count.load(Ordering::Relaxed)
     }
 
     /// Returns the node's endpoint.

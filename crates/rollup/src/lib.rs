@@ -1,4 +1,5 @@
-//! The operator and verifier node. One process hosts every chain whose registry entry names its key.
+//! The operator and verifier node. One process hosts every chain whose registry entry names its key. A read
+//! replica hosts those of [`Config::replicated_chains`] instead.
 //!
 //! A transaction takes this path:
 //!
@@ -26,6 +27,7 @@ mod consumption;
 mod context;
 mod deliveries;
 mod error;
+mod forwarding;
 mod handle;
 mod headers;
 mod inputs;

@@ -132,11 +132,10 @@ impl Node {
         ChainServices { tracker, pool, admission, batches, proofs, snapshots, driver }
     }
 
-    /// Starts and stops chains, so that the node hosts those for which `registry` names its key.
+    /// Starts and stops chains, so that the node hosts those that are assigned to it under `registry`.
     pub fn apply_registry(&self, registry: &Arc<Registry>) {
-        let node_id = self.context.network.node_id();
         for (index, spec) in registry.iter_chains() {
-            let is_assigned = registry.is_chain_node(spec, node_id);
+            let is_assigned = self.context.is_assigned(registry, spec);
             let mut chains = self.chains.write();
             if is_assigned && !chains.contains_key(&spec.id) {
                 let services = self.create_services(spec.id, index);

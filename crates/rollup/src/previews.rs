@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use interlane_network::NetworkError;
 use interlane_primitives::{ChainId, NodeId};
+use interlane_wire::replica::SubscribeRelayedSequencer;
 use interlane_wire::sequencer::{SequencerUpdate, SubscribeSequencer};
 use tracing::debug;
 
@@ -44,9 +45,12 @@ pub(crate) async fn follow_sequencers(node: Arc<Node>) {
 }
 
 async fn follow_sequencer(node: Arc<Node>, sequencer: NodeId, chains: Vec<ChainId>) {
-    let request = SubscribeSequencer { chains };
+    let network = &node.context.network;
     loop {
-        let mut subscription = node.context.network.subscribe(sequencer, &request);
+        let mut subscription = match network.has_upstream() {
+            true => network.subscribe(sequencer, &SubscribeRelayedSequencer { sequencer, chains: chains.clone() }),
+            false => network.subscribe(sequencer, &SubscribeSequencer { chains: chains.clone() }),
+        };
         let error = loop {
             match subscription.next().await {
                 Ok(update) => apply_update(&node, sequencer, update),
@@ -62,6 +66,9 @@ async fn follow_sequencer(node: Arc<Node>, sequencer: NodeId, chains: Vec<ChainI
 }
 
 fn apply_update(node: &Arc<Node>, sequencer: NodeId, update: SequencerUpdate) {
+    if node.context.sequencer_updates.receiver_count() > 0 {
+        node.context.sequencer_updates.send((sequencer, Arc::new(update.clone()))).ok();
+    }
     match update {
         SequencerUpdate::Batches(batches) => {
             let find_chain =

@@ -29,6 +29,7 @@ const MAX_DELIVERIES_BYTES: usize = 16 * 1024 * 1024;
 const MAX_DELIVERY_JOBS: usize = 32;
 
 pub(crate) fn register_handlers(node: &Arc<Node>) {
+    crate::forwarding::register_handler(node);
     crate::remote_outcomes::register_handler(node);
     let server = node.clone();
     node.context
@@ -51,7 +52,7 @@ impl Node {
     }
 }
 
-fn check_count(name: &str, actual: usize, maximum: usize) -> Result<(), Refusal> {
+pub(crate) fn check_count(name: &str, actual: usize, maximum: usize) -> Result<(), Refusal> {
     if actual > maximum {
         return Err(Refusal::Invalid(format!("too many {name}: expected at most {maximum}, actual {actual}")));
     }

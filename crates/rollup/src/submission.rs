@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -24,6 +25,7 @@ use tracing::debug;
 use crate::ChainHandle;
 use crate::batcher_latency::BatcherLatencies;
 use crate::context::NodeContext;
+use crate::forwarding::list_submission_targets;
 use crate::node::Node;
 use crate::pool::compute_resubmit_timeout;
 use crate::window::SendWindow;
@@ -44,7 +46,7 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A chain returns to its preferred batcher after this time, which restores the planned placement of load.
 const FALLBACK_DURATION: Duration = Duration::from_secs(30);
 /// Transaction bytes in one call, and calls that are unanswered.
-const MAX_CALL_BYTES: usize = 8 * 1024 * 1024;
+pub(crate) const MAX_CALL_BYTES: usize = 8 * 1024 * 1024;
 const MAX_OUTSTANDING_CALLS: usize = 2048;
 
 /// The chains whose pool has transactions to send.
@@ -54,6 +56,8 @@ pub(crate) struct SubmissionQueue {
     pushed: Notify,
     /// Since the last check of the timers. They may have lost what they had accepted, although no call failed.
     disconnected_batchers: Mutex<BTreeSet<NodeId>>,
+    /// The checks of the timers at which a chain had a transaction that was not ordered in time.
+    pub timeout_count: AtomicU64,
 }
 
 impl SubmissionQueue {
@@ -180,7 +184,7 @@ impl Submitter {
                     .broadcast(self.node.context.base_client.validators(), &PostLedgerTransactions(transactions));
                 continue;
             }
-            let batchers = handle.tracker().list_batchers();
+            let batchers = list_submission_targets(&self.node, &handle);
             if let Some(index) = route.generation.checked_rem(batchers.len()) {
                 route.outstanding_count += 1;
                 route.batcher.get_or_insert(batchers[index]);
@@ -245,7 +249,8 @@ impl Submitter {
                 }
             }
             let has_timed_out = route.refused.is_empty() && now >= self.timers_resume_at && fire_timers(&handle, now);
-            let batchers = handle.tracker().list_batchers();
+            self.node.submissions.timeout_count.fetch_add(has_timed_out.into(), Ordering::Relaxed);
+            let batchers = list_submission_targets(&self.node, &handle);
             let batcher_count = batchers.len();
             if batcher_count < 2 {
                 continue;

@@ -109,6 +109,6 @@ pub struct QueueRange {
     pub end: u64,
 }
 
-/// Subscription, from registered nodes only: the chunks of a snapshot of the chain's newest stored state.
+/// Subscription: the chunks of a snapshot of the chain's newest stored state. Only replicas serve unregistered nodes.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SubscribeSnapshot(pub ChainId);

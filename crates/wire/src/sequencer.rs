@@ -25,7 +25,8 @@ crate::define_methods! {
 /// Results in one answer to [`SubmitDeliveries`]. A request of the maximum size has fewer deliveries.
 const MAX_DELIVERY_RESULTS: usize = 1 << 20;
 
-/// Call, from a chain's operators and verifiers only: admitted transactions, in order.
+/// Call, from a chain's operators and verifiers only: admitted transactions, in order. Rollup nodes answer it too,
+/// for read replicas.
 ///
 /// The answer lists the chains whose transactions were all refused.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -5,5 +5,6 @@ mod deployment;
 mod devnet;
 mod load;
 mod program;
+mod replicas;
 mod rules;
 mod upgrade;

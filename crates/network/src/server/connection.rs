@@ -132,7 +132,7 @@ impl Connection {
         let target = Target::Request(Direction::Incoming, method);
         let Some(payload) = self.network.0.interceptors.apply(target, self.peer, payload) else { return Ok(()) };
         let is_subscription = kind == Kind::Subscribe;
-        let Some(handler) = self.network.0.handlers.0.read().get(&(method, is_subscription)).cloned() else {
+        let Some(handler) = self.network.0.handlers.by_method.read().get(&(method, is_subscription)).cloned() else {
             responder.method = UNKNOWN_METHOD;
             return Err(Refusal::Unavailable(format!("method {method} has no {kind:?} handler")));
         };

@@ -32,9 +32,21 @@ const MAX_UNREAD_BYTES: usize = 2 * MAX_RESPONSE_BYTES;
 /// Decodes a request and starts to handle it. The future, if there is one, sends the responses.
 type Handler = Arc<dyn Fn(Responder, &[u8]) -> Result<Option<BoxFuture<'static, ()>>, Refusal> + Send + Sync>;
 
-/// The handlers by method id, each with whether it serves subscriptions.
 #[derive(Default)]
-pub(crate) struct Handlers(RwLock<BTreeMap<(u16, bool), Handler>>);
+pub(crate) struct Handlers {
+    /// By method id, and whether they serve subscriptions.
+    by_method: RwLock<BTreeMap<(u16, bool), Handler>>,
+    /// See [`Network::divert_calls`]. One that returns no future has declined the request.
+    diversions: RwLock<BTreeMap<(u16, bool), Handler>>,
+}
+
+fn create_handler<M: Method>(
+    start: impl Fn(Responder, M) -> Option<BoxFuture<'static, ()>> + Send + Sync + 'static,
+) -> Handler {
+    Arc::new(move |responder, payload| {
+        Ok(start(responder, codec::decode(payload).map_err(|error| Refusal::Invalid(error.to_string()))?))
+    })
+}
 
 /// The flow control of one subscription.
 #[derive(Default)]
@@ -78,6 +90,13 @@ impl Responder {
         }
     }
 
+    fn send_result(&self, result: Result<impl Payload, Refusal>) {
+        match result {
+            Ok(response) => self.send_response(codec::encode(&response).into()),
+            Err(refusal) => self.send_refusal(&refusal),
+        }
+    }
+
     fn send_refusal(&self, refusal: &Refusal) {
         self.send_frame(Kind::Refusal, codec::encode(refusal).into());
     }
@@ -111,15 +130,20 @@ impl Network {
         is_subscription: bool,
         start: impl Fn(Responder, M) -> Option<BoxFuture<'static, ()>> + Send + Sync + 'static,
     ) {
+        let handler = create_handler(start);
         let handler: Handler = Arc::new(move |responder, payload| {
-            Ok(start(responder, codec::decode(payload).map_err(|error| Refusal::Invalid(error.to_string()))?))
+            let diversion = responder.network.0.handlers.diversions.read().get(&(M::ID, is_subscription)).cloned();
+            match diversion.map_or(Ok(None), |diversion| diversion(responder.clone(), payload))? {
+                None => handler(responder, payload),
+                future => Ok(future),
+            }
         });
-        self.0.handlers.0.write().insert((M::ID, is_subscription), handler);
+        self.0.handlers.by_method.write().insert((M::ID, is_subscription), handler);
     }
 
     /// Returns whether calls or notifications of `M` have a handler.
     pub fn has_handler<M: Method>(&self) -> bool {
-        self.0.handlers.0.read().contains_key(&(M::ID, false))
+        self.0.handlers.by_method.read().contains_key(&(M::ID, false))
     }
 
     /// Answers calls of `M`, and takes its notifications too. `handler` gets the caller's authenticated id.
@@ -131,12 +155,19 @@ impl Network {
         F: Future<Output = Result<M::Response, Refusal>> + Send + 'static,
     {
         self.set_handler(false, move |responder, request| {
-            let future = handler(responder.peer, request).map(move |result| match result {
-                Ok(response) => responder.send_response(codec::encode(&response).into()),
-                Err(refusal) => responder.send_refusal(&refusal),
-            });
-            Some(future.boxed())
+            Some(handler(responder.peer, request).map(move |result| responder.send_result(result)).boxed())
         });
+    }
+
+    /// Answers the calls of `M` for which `handler` returns a future, in place of the handler of [`Self::serve_calls`].
+    pub fn divert_calls<M: Method, F>(&self, handler: impl Fn(M) -> Option<F> + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<M::Response, Refusal>> + Send + 'static,
+    {
+        let diversion = create_handler(move |responder, request| {
+            Some(handler(request)?.map(move |result| responder.send_result(result)).boxed())
+        });
+        self.0.handlers.diversions.write().insert((M::ID, false), diversion);
     }
 
     /// Takes notifications of `M`, and acknowledges its calls. `handler` runs on the connection's task, in request

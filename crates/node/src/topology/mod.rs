@@ -252,6 +252,7 @@ fn parse_role(node_name: &str) -> Result<Role, NodeError> {
     let is_plain = node_name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
     require!(is_plain, "node name {node_name:?} may contain only letters, digits, '-' and '_'");
     let prefix = node_name.split('-').next().unwrap_or_default();
+    require!(prefix != "replica", "node {node_name:?} belongs in no topology; start it with `interlane replica`");
     Role::deserialize(prefix.into_deserializer()).map_err(|error: serde::de::value::Error| {
         NodeError::Configuration(format!("node name {node_name:?} does not start with a role: {error}"))
     })

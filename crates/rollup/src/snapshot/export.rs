@@ -35,26 +35,27 @@ pub(super) struct Export {
     pub scans: Vec<(KeyRange, Entries)>,
 }
 
-/// A snapshot costs a scan of the chain's state, so only registered nodes get one.
+/// A snapshot costs a scan of the chain's state, so only registered nodes get one. A replica serves anyone, and
+/// counts all callers as one peer.
 pub(crate) async fn publish_snapshot(
     node: Arc<Node>,
     peer: NodeId,
     SubscribeSnapshot(chain): SubscribeSnapshot,
     publisher: Publisher<Bytes>,
 ) -> Result<(), Refusal> {
-    if !node.context.base.get_head().registry.addresses.contains_key(&peer) {
+    if !node.context.is_replica() && !node.context.base.get_head().registry.addresses.contains_key(&peer) {
         return Err(Refusal::Invalid(format!("node {peer} is not in the registry")));
     }
     let snapshots = node.require_chain(chain)?.services().snapshots.clone();
     let permits = snapshots
         .peer_permits
         .lock()
-        .entry(peer)
+        .entry(if node.context.is_replica() { node.context.network.node_id() } else { peer })
         .or_insert_with(|| Arc::new(Semaphore::new(MAX_EXPORTS_PER_PEER)))
         .clone();
     let Ok(_permit) = permits.try_acquire() else {
         return Err(Refusal::Unavailable(format!(
-            "node {peer} already receives {MAX_EXPORTS_PER_PEER} snapshots of chain {chain}"
+            "the limit of {MAX_EXPORTS_PER_PEER} open snapshots of chain {chain} is reached for node {peer}"
         )));
     };
     snapshots.send_snapshot(publisher).await.map_err(|error| Refusal::Unavailable(error.to_string()))

@@ -112,7 +112,11 @@ impl SnapshotService {
     /// chunk of a snapshot can take long, so its absence does not show in time that a peer hangs.
     async fn list_responsive_peers(&self, timeout: Duration) -> Vec<NodeId> {
         let (network, request) = (&self.node.network, GetDeliveries { header: None, ranges: Vec::new() });
-        let mut peers = self.node.shuffle_chain_nodes(self.chain.id());
+        // The chain's own nodes make no snapshots for replicas.
+        if self.node.is_replica() && !network.has_upstream() {
+            return Vec::new();
+        }
+        let mut peers = network.list_distinct_routes(&self.node.shuffle_chain_nodes(self.chain.id()));
         peers.retain(|&peer| peer != network.node_id());
         let responses = join_all(peers.iter().map(|&peer| network.call(peer, &request, timeout))).await;
         peers.into_iter().zip(responses).filter_map(|(peer, response)| response.is_ok().then_some(peer)).collect()

@@ -1,0 +1,78 @@
+//! Transactions of read replicas. A batcher takes transactions only from a chain's own nodes, so a replica submits its
+//! pool to those nodes instead, or to its upstream, and they admit it like any client's.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use interlane_primitives::limits::MAX_CHAINS;
+use interlane_primitives::{ChainId, ChainIndex, NodeId};
+use interlane_wire::Refusal;
+use interlane_wire::sequencer::{AdmittedTransaction, SubmitTransactions};
+use tokio::sync::Semaphore;
+
+use crate::node::Node;
+use crate::{AdmissionError, ChainHandle};
+
+/// Anyone can forward transactions, so all callers together have this many bytes in admission: one largest call.
+const MAX_UNCHECKED_BYTES: usize = crate::submission::MAX_CALL_BYTES;
+/// Counted for a shorter item, which has no room for a signature.
+const MIN_TRANSACTION_BYTES: usize = 64;
+
+/// Returns the nodes that take the chain's transactions from this one, in order of preference.
+pub(crate) fn list_submission_targets(node: &Node, handle: &ChainHandle) -> Vec<NodeId> {
+    if !node.context.is_replica() {
+        return handle.tracker().list_batchers();
+    }
+    let registry = node.context.get_registry();
+    let nodes = registry
+        .find_chain(handle.id())
+        .map_or(Vec::new(), |(_, spec)| [&spec.operators[..], &spec.verifiers].concat());
+    node.context.network.list_distinct_routes(&nodes)
+}
+
+pub(crate) fn register_handler(node: &Arc<Node>) {
+    let (server, permits) = (node.clone(), Arc::new(Semaphore::new(MAX_UNCHECKED_BYTES)));
+    node.context.network.serve_calls(move |_, request| admit_forwarded(server.clone(), permits.clone(), request));
+}
+
+/// Admits a replica's transactions. The answer lists the chains for which the replica should send them again.
+async fn admit_forwarded(
+    node: Arc<Node>,
+    permits: Arc<Semaphore>,
+    SubmitTransactions(parts): SubmitTransactions,
+) -> Result<Vec<(ChainId, Refusal)>, Refusal> {
+    crate::server::check_count("chains", parts.len(), MAX_CHAINS)?;
+    let transactions = parts.iter().flat_map(|(_, transactions)| transactions);
+    let byte_count: usize = transactions.map(|transaction| transaction.raw.len().max(MIN_TRANSACTION_BYTES)).sum();
+    let _permit = permits.try_acquire_many(u32::try_from(byte_count).unwrap_or(u32::MAX)).map_err(|_| {
+        Refusal::Unavailable(format!(
+            "more than {MAX_UNCHECKED_BYTES} bytes of forwarded transactions wait for admission"
+        ))
+    })?;
+    let admissions = parts.into_iter().map(async |(chain, transactions)| {
+        admit_chain_transactions(&node, chain, transactions).await.err().map(|refusal| (chain, refusal))
+    });
+    Ok(join_all(admissions).await.into_iter().flatten().collect())
+}
+
+async fn admit_chain_transactions(
+    node: &Arc<Node>,
+    chain: ChainId,
+    transactions: Vec<AdmittedTransaction>,
+) -> Result<(), Refusal> {
+    let handle = node.require_chain(chain)?;
+    if handle.index() == ChainIndex::LEDGER {
+        return Err(Refusal::Invalid("the base ledger has no replicas".into()));
+    }
+    // Any other error is one that the replica finds in its own state once it has caught up.
+    let is_temporary = |error: &AdmissionError| {
+        matches!(error, AdmissionError::NotReady(_) | AdmissionError::Overloaded(_) | AdmissionError::Interrupted)
+    };
+    let results =
+        handle.submit_transactions(transactions.into_iter().map(|transaction| transaction.raw).collect()).await;
+    results
+        .into_iter()
+        .filter_map(Result::err)
+        .find(is_temporary)
+        .map_or(Ok(()), |error| Err(Refusal::Unavailable(error.to_string())))
+}
