@@ -1,22 +1,26 @@
 //! The client's steps of a run, which are the same for a local and for a remote network.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use interlane_api::NetworkFile;
+use interlane_api::{InterlaneApiClient, NetworkFile};
 use interlane_follower::LightClient;
 use interlane_primitives::{ChainIndex, Hashable};
 
 use crate::clock::{RunClock, read_unix_time_ms};
 use crate::cluster::genesis::build_allocation;
-use crate::load::endpoints::ChainEndpoints;
+use crate::load::endpoints::{ChainEndpoints, connect_websocket};
 use crate::load::history::HistoryPlan;
+use crate::load::read_replicas::group_replica_urls;
 use crate::load::wallet::WalletProcesses;
 use crate::record::ClientRecord;
 use crate::signing::{SignedSchedule, Signer};
 use crate::wallets::Wallets;
 use crate::workload::{Protocol, Workload};
+
+const READINESS_TIMEOUT: Duration = Duration::from_secs(300);
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A workload bound to one network.
 pub struct Scenario<'a> {
@@ -35,8 +39,13 @@ impl<'a> Scenario<'a> {
         workload: &'a Workload,
         network: &'a NetworkFile,
         wallets: &'a Wallets,
+        replica_urls: &[String],
         translate_url: impl Fn(&str) -> String,
     ) -> Result<Self> {
+        ensure!(
+            replica_urls.is_empty() || workload.client.protocol == Protocol::Wallet,
+            "--replica needs --set client.protocol=wallet"
+        );
         let (expected, actual) = (usize::from(workload.rollups.count), network.rollups.len());
         let specs = &network.genesis.registry.chains;
         ensure!(
@@ -53,15 +62,25 @@ impl<'a> Scenario<'a> {
             let urls = Vec::from_iter(entry.rpc_urls.iter().map(|url| translate_url(url)));
             Arc::new(ChainEndpoints::new(ChainIndex(index), entry.chain_id, &urls))
         });
+        let rollups = Vec::from_iter(network.rollups.iter().map(|rollup| rollup.chain_id));
         Ok(Self {
             workload,
             signer: Signer { network, wallets },
             chains: chains.collect(),
             history: HistoryPlan::generate(workload)?,
             wallet_processes: (workload.client.protocol == Protocol::Wallet)
-                .then(WalletProcesses::start)
+                .then(|| WalletProcesses::start(group_replica_urls(replica_urls, &rollups)?))
                 .transpose()?,
         })
+    }
+
+    /// Waits until every replica that the wallets use is ready.
+    pub async fn wait_for_replicas(&self) -> Result<()> {
+        let Some(processes) = &self.wallet_processes else { return Ok(()) };
+        for url in processes.replica_urls.values().flatten() {
+            wait_for_endpoint(url).await?;
+        }
+        Ok(())
     }
 
     /// Returns how long before the warm-up [`Self::apply_load`] must be called.
@@ -90,5 +109,26 @@ impl<'a> Scenario<'a> {
         let mut record = crate::load::apply_load(self, schedule, clock).await?;
         record.merge(queries.await?);
         Ok(record)
+    }
+}
+
+/// Waits until the endpoint is ready, and checks that its chain has no block yet.
+pub async fn wait_for_endpoint(url: &str) -> Result<()> {
+    let start = Instant::now();
+    loop {
+        let reason = match async { connect_websocket(url).await?.get_node_status().await }.await {
+            Ok(status) if status.is_ready => {
+                let block_number = status.finalized_block;
+                ensure!(
+                    block_number == 0,
+                    "{url} is at block {block_number}; a run needs a new network, whose nonces and balances it knows"
+                );
+                return Ok(());
+            }
+            Ok(status) => status.not_ready_reason.unwrap_or_default(),
+            Err(error) => error.to_string(),
+        };
+        ensure!(start.elapsed() < READINESS_TIMEOUT, "{url} is not ready after {READINESS_TIMEOUT:?}: {reason}");
+        tokio::time::sleep(READINESS_POLL_INTERVAL).await;
     }
 }

@@ -7,17 +7,16 @@ use anyhow::{Context, Result, ensure};
 use futures::future::{OptionFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
-use interlane_api::{InterlaneApiClient, NetworkFile};
+use interlane_api::NetworkFile;
 use interlane_primitives::{ChainSpec, hash_value};
 use tokio::net::TcpListener;
 
 use super::coordination::{ClientHello, Connection, accept_clients};
-use super::{WorkloadArguments, prepare_report_path};
+use super::{ReplicaArguments, WorkloadArguments, prepare_report_path};
 use crate::clock::RunClock;
 use crate::faults::{BaseObserver, FaultReport};
-use crate::load::endpoints::connect_websocket;
 use crate::report::{Measurements, Report, summarize_latencies};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, wait_for_endpoint};
 use crate::schedule::Schedule;
 use crate::signing::SignedSchedule;
 use crate::verification;
@@ -26,14 +25,14 @@ use crate::workload::Workload;
 
 /// How far the clocks of two machines may differ.
 const MAX_CLOCK_ERROR_MS: u64 = 100;
-const READINESS_TIMEOUT: Duration = Duration::from_secs(300);
-const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The arguments of `load`.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     workload: WorkloadArguments,
+    #[command(flatten)]
+    replicas: ReplicaArguments,
     /// The network.json that `prepare` wrote for this workload. The network must not have carried any load.
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
@@ -73,7 +72,7 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
         || Schedule::generate(&workload, |chain| owners[usize::from(chain.0)] == client_index),
         || Wallets::derive(&workload),
     );
-    let scenario = Scenario::new(&workload, &network, &wallets, str::to_owned)?;
+    let scenario = Scenario::new(&workload, &network, &wallets, &arguments.replicas.urls, str::to_owned)?;
     let mut schedule = SignedSchedule::sign_local_operations(schedule?, &scenario.signer);
     eprintln!("signed {} operations", schedule.operations.len());
     let hello = ClientHello {
@@ -95,6 +94,7 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
 
     let chains = scenario.chains.iter().zip(&network.genesis.registry.chains);
     try_join_all(chains.map(|(chain, spec)| wait_for_chain(&chain.urls, spec))).await?;
+    scenario.wait_for_replicas().await?;
     scenario.history.preload(&scenario.chains, &scenario.signer).await?;
     let (mut clients, lead_time_ms) = accept_clients(listener, client_count, &hello).await?;
     let base = BaseObserver::start(&network.genesis, None).await?;
@@ -143,25 +143,4 @@ fn assign_chains(workload: &Workload, client_count: usize) -> Vec<usize> {
 async fn wait_for_chain(urls: &[String], spec: &ChainSpec) -> Result<()> {
     let endpoints: FuturesUnordered<_> = urls.iter().map(|url| wait_for_endpoint(url)).collect();
     endpoints.take(spec.operators.len() + spec.verifiers.len()).try_collect().await
-}
-
-/// Waits until the endpoint is ready, and checks that its chain has no block yet.
-async fn wait_for_endpoint(url: &str) -> Result<()> {
-    let start = Instant::now();
-    loop {
-        let reason = match async { connect_websocket(url).await?.get_node_status().await }.await {
-            Ok(status) if status.is_ready => {
-                let block_number = status.finalized_block;
-                ensure!(
-                    block_number == 0,
-                    "{url} is at block {block_number}; a run needs a new network, whose nonces and balances it knows"
-                );
-                return Ok(());
-            }
-            Ok(status) => status.not_ready_reason.unwrap_or_default(),
-            Err(error) => error.to_string(),
-        };
-        ensure!(start.elapsed() < READINESS_TIMEOUT, "{url} is not ready after {READINESS_TIMEOUT:?}: {reason}");
-        tokio::time::sleep(READINESS_POLL_INTERVAL).await;
-    }
 }

@@ -27,6 +27,14 @@ impl WorkloadArguments {
     }
 }
 
+/// The read replicas that take the wallets' requests.
+#[derive(clap::Args)]
+struct ReplicaArguments {
+    /// A replica of all rollups, http://HOST:PORT, or of one, http://HOST:PORT/CHAIN_ID. Several share the wallets.
+    #[arg(long = "replica", value_name = "URL", value_delimiter = ',')]
+    urls: Vec<String>,
+}
+
 /// Fails before the run, not after it, if the report cannot be written. An earlier run's report is emptied.
 fn prepare_report_path(path: &Path) -> Result<()> {
     let result = path.parent().map_or(Ok(()), std::fs::create_dir_all);

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use interlane_node::local::{LocalNetwork, LocalNode, LocalSpec, PortReservation};
 use interlane_node::{HostDirectory, files};
 
-use super::{WorkloadArguments, prepare_report_path};
+use super::{ReplicaArguments, WorkloadArguments, prepare_report_path};
 use crate::clock::RunClock;
 use crate::cluster::genesis::{allow_polling, derive_spec, write_allocations};
 use crate::cluster::{Cluster, telemetry};
@@ -27,6 +27,8 @@ use crate::workload::{FaultAction, Workload};
 pub struct Arguments {
     #[command(flatten)]
     workload: WorkloadArguments,
+    #[command(flatten)]
+    replicas: ReplicaArguments,
     /// Where the JSON report goes. The plot is written beside it.
     #[arg(long, value_name = "FILE")]
     report: PathBuf,
@@ -68,7 +70,9 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
     let wallets = Wallets::derive(&workload);
     let (network, _ports) = prepare_network(&arguments, &workload, &wallets, directory)?;
     let links = ClientLinks::start(&workload.faults, &network)?;
-    let mut scenario = Scenario::new(&workload, &network.network_file, &wallets, |url| links.translate_url(url))?;
+    let mut scenario = Scenario::new(&workload, &network.network_file, &wallets, &arguments.replicas.urls, |url| {
+        links.translate_url(url)
+    })?;
     if let Some(processes) = &mut scenario.wallet_processes {
         processes.cuts = links.subscribe_cuts();
     }
@@ -90,6 +94,7 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
             |node| if is_controlled(node) { controlled_program.clone() } else { node_program.clone() },
         )
         .await?;
+    scenario.wait_for_replicas().await?;
     scenario.history.preload(&scenario.chains, &scenario.signer).await?;
     let setup_s = setup_start.elapsed().as_secs_f64();
     eprintln!("ready after {setup_s:.1} s");

@@ -4,6 +4,7 @@ mod dispatcher;
 pub mod endpoints;
 pub mod history;
 mod polling;
+pub mod read_replicas;
 mod submitter;
 mod subscriber;
 #[cfg(test)]

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
-use interlane_api::NetworkFile;
+use interlane_api::{ChainEntry, NetworkFile};
 use interlane_primitives::Address;
 use parking_lot::Mutex;
 use tokio::io::BufReader;
@@ -31,6 +31,7 @@ use self::protocol::{Routing, Setup};
 pub use self::worker::run_worker;
 use super::Event;
 use super::endpoints::ChainEndpoints;
+use super::read_replicas::ReplicaUrls;
 use crate::clock::RunClock;
 use crate::faults::Cut;
 use crate::framing::Framed;
@@ -42,14 +43,17 @@ const TARGET_CONNECTION_COUNT: usize = 16_384;
 pub struct WalletProcesses {
     children: Vec<Child>,
     sockets: Mutex<Vec<UnixStream>>,
+    /// Wallets reach these rollups only through their replicas. Each process prefers another one.
+    pub replica_urls: ReplicaUrls,
     /// The partitions between the clients and the nodes.
     pub cuts: watch::Receiver<Vec<Cut>>,
 }
 
 impl WalletProcesses {
-    /// Starts one process for every four cores.
-    pub fn start() -> Result<Self> {
+    /// Starts one process for every four cores, and equally many for each replica of the rollup that has the most.
+    pub fn start(replica_urls: ReplicaUrls) -> Result<Self> {
         let process_count = (std::thread::available_parallelism().map_or(1, usize::from) / 4).clamp(2, 16);
+        let process_count = process_count.next_multiple_of(replica_urls.values().map(Vec::len).fold(1, usize::max));
         let (mut children, mut sockets) = (Vec::new(), Vec::new());
         for _ in 0..process_count {
             let (socket, child_socket) = UnixStream::pair()?;
@@ -58,7 +62,7 @@ impl WalletProcesses {
             children.push(command.spawn().context("cannot start a wallet process")?);
             sockets.push(socket);
         }
-        Ok(Self { children, sockets: sockets.into(), cuts: watch::Sender::default().subscribe() })
+        Ok(Self { children, sockets: sockets.into(), replica_urls, cuts: watch::Sender::default().subscribe() })
     }
 
     /// Returns the ids of the processes.
@@ -75,15 +79,19 @@ impl WalletProcesses {
         events: &mpsc::Sender<Event>,
         tasks: &mut JoinSet<()>,
     ) -> WalletSenders {
-        let setup = Setup {
+        let list_urls = |chain: &ChainEntry, process_index| match self.replica_urls.get(&chain.chain_id) {
+            Some(urls) => urls.iter().cycle().skip(process_index).take(urls.len()).cloned().collect(),
+            None => chain.rpc_urls.clone(),
+        };
+        let create_setup = |process_index| Setup {
             origin_unix_ms: clock.origin_unix_ms,
-            chains: network.iter_chains().map(|chain| (chain.chain_id, chain.rpc_urls.clone())).collect(),
+            chains: network.iter_chains().map(|chain| (chain.chain_id, list_urls(chain, process_index))).collect(),
             target_connection_count: TARGET_CONNECTION_COUNT.div_ceil(self.children.len()),
         };
         let mut queues = Vec::new();
         for (process_index, socket) in self.sockets.lock().drain(..).enumerate() {
             let (sender, mut batches) = unbounded::<Vec<Command>>();
-            let (setup, events, (reader, writer)) = (setup.clone(), events.clone(), socket.into_split());
+            let (setup, events, (reader, writer)) = (create_setup(process_index), events.clone(), socket.into_split());
             tasks.spawn(async move {
                 let (mut reports, mut commands) = (Framed(BufReader::new(reader)), Framed(writer));
                 let send_commands = async {
