@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use interlane_primitives::{ChainId, Height, Message, NetworkId, Registry, Return, ReturnReason};
 
+use crate::balances::BalanceCheck;
 use crate::error::ensure_promise;
 use crate::supply::SupplyChecker;
 use crate::{AuditedHeight, BlockEffects, ChannelEvent, MessageCounts, Violation};
@@ -55,6 +56,7 @@ impl PromiseChecker {
     pub fn check_height(&mut self, audited: &AuditedHeight) -> Result<(), Violation> {
         let header = &audited.base.header;
         self.height = header.height;
+        let mut balances = BalanceCheck::default();
         for effects in &audited.effects {
             let &BlockEffects { chain, timestamp_ms, anchor_height, .. } = effects;
             ensure_promise!(
@@ -71,12 +73,16 @@ impl PromiseChecker {
             );
             self.check_events(effects)?;
             self.supply.record_block(effects);
+            balances.record_block(effects);
         }
         let ledger = audited.base.registry.chains[0].id;
         if let Some(block) = audited.blocks.iter().rfind(|block| block.header.chain == ledger) {
-            self.supply.issue_assets(&audited.base.registry, block.header.asset_count);
+            for (asset, amount) in self.supply.issue_assets(&audited.base.registry, block.header.asset_count) {
+                balances.record_issuance(ledger, asset, amount);
+            }
         }
-        self.supply.check_equations(self.height)
+        self.supply.check_equations(self.height)?;
+        balances.check_releases(self.height, &audited.base.registry, &audited.releases)
     }
 
     /// Checks that every sent message has reached its final outcome. Only an idle network can be expected to pass.
@@ -202,7 +208,7 @@ impl ChannelCheck<'_> {
         self.channel.consumed_count += 1;
         self.channel.unpaid_returns.extend(reason.map(|reason| {
             let message_id = message.compute_id(network_id);
-            Return { message_id, nonce, reason, sender, asset, amount, callback_gas_limit, is_resendable }
+            Return { message_id, nonce, reason, sender, asset, amount, callback_gas_limit, is_resendable, terms: None }
         }));
         Ok(())
     }
@@ -210,7 +216,8 @@ impl ChannelCheck<'_> {
     fn queue_return(&mut self, entry: &Return) -> Result<(), Violation> {
         let (id, height, nonce) = (self.id, self.height, entry.nonce);
         ensure_promise!(
-            self.channel.unpaid_returns.get(self.channel.return_heights.len()) == Some(entry),
+            self.channel.unpaid_returns.get(self.channel.return_heights.len())
+                == Some(&Return { terms: None, ..*entry }),
             Deadline,
             height,
             "the return of message {nonce} {id} does not match a message that has just expired or reverted"
@@ -222,7 +229,7 @@ impl ChannelCheck<'_> {
     fn pay_return(&mut self, entry: &Return) -> Result<(), Violation> {
         let (id, height, nonce) = (self.id, self.height, entry.nonce);
         ensure_promise!(
-            self.channel.unpaid_returns.pop_front().as_ref() == Some(entry),
+            self.channel.unpaid_returns.pop_front() == Some(Return { terms: None, ..*entry }),
             OneOutcome,
             height,
             "message {nonce} {id} was paid back twice, out of order, or without a matching return"

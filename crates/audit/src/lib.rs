@@ -5,6 +5,7 @@
 //! defect that every node shares is still reported.
 
 mod auditor;
+mod balances;
 mod checker;
 mod effects;
 mod error;

@@ -9,7 +9,7 @@ use interlane_execution::{
 use interlane_follower::BaseBlock;
 use interlane_primitives::{
     Batch, BlockInput, Body, ChainId, ChainIndex, ChainSpec, Genesis, Hash, Header, Height, InputContent, NetworkId,
-    Parameters, Registry, SlotTip, codec,
+    Parameters, Registry, Release, SlotTip, codec,
 };
 use interlane_settlement::Settlement;
 use interlane_wire::base::ChainUpdate;
@@ -60,6 +60,8 @@ pub struct AuditedHeight {
     pub blocks: Vec<Arc<ChainBlock>>,
     /// One for each of `blocks`.
     pub effects: Vec<BlockEffects>,
+    /// The releases in the base block's reports, each with its producer.
+    pub releases: Vec<(ChainId, Release)>,
 }
 
 /// The state of every chain at its latest finalized commitment. After an error it must not be used further.
@@ -141,7 +143,13 @@ impl Replayer {
         for FinalizedBlock { base, body } in &page.blocks {
             self.check_slots(base.header.height, body)?;
             let log_bytes = codec::get_encoded_length(&(&base.header, body));
-            let mut audited = AuditedHeight { base: base.clone(), log_bytes, blocks: Vec::new(), effects: Vec::new() };
+            let releases = body
+                .commitments
+                .iter()
+                .flat_map(|report| report.releases().iter().map(|&release| (report.commitment.chain, release)))
+                .collect();
+            let mut audited =
+                AuditedHeight { base: base.clone(), log_bytes, releases, blocks: Vec::new(), effects: Vec::new() };
             for update in &base.chains {
                 let result = results[usize::from(update.chain.proof.index.0)].pop_front();
                 for (block, effects) in result.expect("every update has a result")? {

@@ -18,7 +18,7 @@ pub(crate) struct SupplyChecker {
 impl SupplyChecker {
     pub fn new(genesis_registry: &Registry) -> Self {
         let mut assets = BTreeMap::new();
-        for (asset, spec) in (0..).map(AssetIndex).zip(&genesis_registry.assets) {
+        for (asset, spec) in (0..=u16::MAX).map(AssetIndex).zip(&genesis_registry.assets) {
             let get_issued = |chain| genesis_registry.get_issued_amount(chain, asset).cast_signed();
             let issued = genesis_registry.iter_chains().map(|(chain, _)| get_issued(chain)).sum();
             let ledger_balances = get_issued(ChainIndex::LEDGER);
@@ -36,13 +36,17 @@ impl SupplyChecker {
         Self { ledger: genesis_registry.chains[0].id, issued_asset_count: assets.len() as u16, assets }
     }
 
-    pub fn issue_assets(&mut self, registry: &Registry, asset_count: u16) {
+    /// Returns the amount of each asset that the ledger has newly issued.
+    pub fn issue_assets(&mut self, registry: &Registry, asset_count: u16) -> Vec<(AssetIndex, Amount)> {
+        let mut issued = Vec::new();
         for index in self.issued_asset_count..asset_count {
             let (spec, supply) =
                 (&registry.assets[usize::from(index)], self.assets.entry(AssetIndex(index)).or_default());
             (supply.symbol, supply.issued) = (spec.symbol.clone(), spec.issued_amount.cast_signed());
+            issued.push((AssetIndex(index), spec.issued_amount));
         }
         self.issued_asset_count = self.issued_asset_count.max(asset_count);
+        issued
     }
 
     pub fn record_block(&mut self, effects: &BlockEffects) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use interlane_channel::{DeliveryError, ProvenDelivery, check_proof_window};
-use interlane_primitives::limits::{MAX_CHAINS, MAX_SLOT_BYTES};
+use interlane_primitives::limits::{MAX_CHAINS, MAX_REPORT_RELEASES, MAX_SLOT_BYTES, MAX_V1_ASSETS};
 use interlane_primitives::{
     ApprovedChange, Delivery, EpochVote, FaultRequest, Hashable, NodeId, Signed, Slot, SlotHeader, codec, hash_totals,
 };
@@ -67,8 +67,13 @@ impl Validator {
             if commitment.compute_hash() != hash {
                 return Err(refuse_invalid(format!("the report of chain {} does not match {hash}", commitment.chain)));
             }
-            if report.totals.len() > registry.assets.len() || hash_totals(&report.totals) != commitment.totals_hash {
+            // Only settlement can check releases, and with them the `flow_hash` of rules version 2.
+            let is_unbound = report.flows.is_none() && hash_totals(&report.totals) != commitment.flow_hash;
+            if report.totals.len() > registry.assets.len().min(MAX_V1_ASSETS) || is_unbound {
                 return Err(refuse_invalid(SettlementError::MalformedTotals(commitment.chain)));
+            }
+            if report.releases().len() > MAX_REPORT_RELEASES {
+                return Err(refuse_invalid(SettlementError::MalformedReleases(commitment.chain)));
             }
             accepted.push((index, hash, report));
         }

@@ -2,16 +2,20 @@
 
 use std::ops::Range;
 
-use interlane_merkle::{MAX_LEAF_COUNT, ProofError, prove_range};
+use interlane_merkle::{MAX_LEAF_COUNT, ProofError, prove_leaves, prove_range};
 use interlane_primitives::limits::{DELIVERY_ENTRY_GAS, MAX_DELIVERY_BYTES, MAX_DELIVERY_ENTRIES, MAX_DELIVERY_GAS};
 use interlane_primitives::{
-    BlockRef, ChainRecord, ChannelRecord, Delivery, Hash, Inclusion, QueueEntries, QueueId, QueueKind, Usage, codec,
+    BlockRef, ChainRecord, ChannelRecord, Delivery, Hash, Inclusion, QueueEntries, QueueId, QueueKind, ReleaseProof,
+    Usage, codec,
 };
 
 use crate::DeliveryError;
 
 /// Upper bound on the bytes of a delivery apart from its entries: the records with their paths, and the range proof.
 const MAX_PROOF_BYTES: u64 = 1280 + 2 * MAX_LEAF_COUNT.ilog2() as u64 * 32;
+
+/// Upper bound on the bytes of a release proof, apart from the nodes between its leaves.
+const MAX_RELEASE_PROOF_BYTES: u64 = 64 + 2 * MAX_LEAF_COUNT.ilog2() as u64 * 32;
 
 /// The concatenation of a chain's [`crate::QueueAppend`]s.
 pub trait OutboxStore {
@@ -25,7 +29,29 @@ pub trait OutboxStore {
     fn read_node(&self, queue: QueueId, position: u64) -> Result<Option<Hash>, Self::Error>;
 }
 
-/// Returns the longest delivery from `range.start` that is within `range`, the root of `channel` and the limits.
+/// Adds to `delivery` the proof of its releases, if it has any.
+///
+/// `opening` has the leaf count and summary hash of the producer's state under the delivery's chain record.
+pub fn prove_releases<S: OutboxStore>(
+    store: &S,
+    delivery: &mut Delivery,
+    opening: ReleaseProof,
+) -> Result<(), S::Error> {
+    let indexes = Vec::from_iter(delivery.entries.iter_release_indexes());
+    if indexes.is_empty() {
+        return Ok(());
+    }
+    let (log, mut read_result) = (QueueId::for_release_log(delivery.queue().producer), Ok(()));
+    let nodes = prove_leaves(opening.leaf_count, &indexes, |position| {
+        store.read_node(log, position).map_err(|error| read_result = Err(error)).ok()?
+    });
+    read_result?;
+    delivery.release_proof = Some(ReleaseProof { nodes: nodes.map_err(DeliveryError::ReleaseProof)?, ..opening });
+    Ok(())
+}
+
+/// Returns the longest delivery from `range.start` that is within `range`, the root of `channel` and the limits. It has
+/// room for, and before its consumption needs, the result of [`prove_releases`].
 ///
 /// `chain` is the producer's record under `header`, and `channel` the consumer's record under its outbox root.
 pub fn build_delivery<S: OutboxStore>(
@@ -63,6 +89,7 @@ pub fn build_delivery<S: OutboxStore>(
         start,
         entries,
         range_proof: range_proof.map_err(DeliveryError::RangeProof)?,
+        release_proof: None,
     })
 }
 
@@ -77,12 +104,21 @@ pub fn get_entry_gas(entries: &QueueEntries, offset: usize) -> u64 {
 /// Returns how many entries from `first_offset` fit in a delivery within `budget`, whatever the size of its proof.
 pub(crate) fn count_fitting_entries(entries: &QueueEntries, first_offset: usize, budget: Usage) -> usize {
     let mut total = Usage { bytes: MAX_PROOF_BYTES, gas: 0 };
+    let mut previous_release_index = None;
     let add_entry = |&offset: &usize| {
         let bytes = match entries {
             QueueEntries::Messages(messages) => codec::get_encoded_length(&messages[offset]),
             QueueEntries::Returns(returns) => codec::get_encoded_length(&returns[offset]),
         };
-        total = total.saturating_add(Usage { bytes: bytes as u64, gas: get_entry_gas(entries, offset) });
+        let proof_bytes =
+            entries.get_release_index(offset).map_or(0, |index| match previous_release_index.replace(index) {
+                None => MAX_RELEASE_PROOF_BYTES,
+                // The leaves between two releases are covered by at most two spans of each size.
+                Some(previous) => {
+                    2 * 32 * u64::from(u64::BITS - index.abs_diff(previous).saturating_sub(1).leading_zeros())
+                }
+            });
+        total = total.saturating_add(Usage { bytes: bytes as u64 + proof_bytes, gas: get_entry_gas(entries, offset) });
         total.fits_within(budget)
     };
     (first_offset..entries.len()).take_while(add_entry).count()

@@ -33,6 +33,10 @@ pub enum DeliveryError {
     ChannelProof(ProofError),
     #[error("chain proof: {0}")]
     ChainProof(ProofError),
+    #[error("release proof: {0}")]
+    ReleaseProof(ProofError),
+    #[error("the delivery does not prove that the producer released the value of its entries")]
+    MissingReleaseProof,
     #[error("entry {index} of {queue} names another source, destination or nonce")]
     MisplacedMessage { queue: QueueId, index: u64 },
     #[error("header at height {height} is not finalized: the anchor is at height {anchor_height}")]

@@ -14,6 +14,7 @@ mod construction;
 mod error;
 mod memory_store;
 mod pool;
+mod releases;
 mod updater;
 mod verification;
 
@@ -22,5 +23,6 @@ pub use construction::*;
 pub use error::*;
 pub use memory_store::*;
 pub use pool::*;
+pub use releases::append_releases;
 pub use updater::*;
 pub use verification::*;

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_merkle::count_nodes;
+use interlane_merkle::{count_nodes, locate_node};
 use interlane_primitives::limits::{MAX_CALLBACK_GAS, MAX_MESSAGE_GAS, MAX_PAYLOAD_BYTES};
 use interlane_primitives::{
-    ChainId, ChainIndex, Hash, Message, MessageId, QueueEntries, QueueId, QueueKind, Return, ReturnReason,
+    ChainId, ChainIndex, Delivery, Hash, Message, MessageId, QueueEntries, QueueId, QueueKind, Return, ReturnReason,
+    ReturnTerms,
 };
 
 use crate::{Channel, Channels, DeliveryError, SendError, VerifiedDelivery};
@@ -35,7 +36,7 @@ pub fn is_expired(message: &Message, timestamp_ms: u64) -> bool {
     message.deadline_ms != 0 && timestamp_ms >= message.deadline_ms
 }
 
-/// The entries that one block appended to one queue.
+/// The entries that one block appended to one queue. Under [`QueueId::for_release_log`] it has only nodes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct QueueAppend {
     pub queue: QueueId,
@@ -51,6 +52,14 @@ impl QueueAppend {
     pub fn get_first_position(&self) -> u64 {
         count_nodes(self.start)
     }
+
+    /// Returns the leaf count after the append.
+    pub fn get_end(&self) -> u64 {
+        if self.queue.is_release_log() {
+            return locate_node(self.get_first_position() + self.nodes.len() as u64).0;
+        }
+        self.start + self.entries.len() as u64
+    }
 }
 
 /// An entry whose counter has advanced, and what the chain must do for it.
@@ -62,6 +71,8 @@ pub enum Consumed<'a> {
     Expired { id: MessageId, message: &'a Message },
     /// Pay the sender, then run its callback.
     Returned(&'a Return),
+    /// Do nothing. Only a producer whose verifiers lie makes such an entry.
+    Void,
 }
 
 /// Accumulates one block's changes. Each touched channel is hashed once, in [`Self::finish`].
@@ -69,6 +80,9 @@ pub enum Consumed<'a> {
 pub struct ChannelsUpdater {
     parent: Channels,
     timestamp_ms: u64,
+    /// The length of the chain's release log, with the entries so far.
+    release_count: u64,
+    voids_old_entries: bool,
     touched: BTreeMap<ChainIndex, TouchedChannel>,
 }
 
@@ -84,7 +98,17 @@ struct TouchedChannel {
 impl ChannelsUpdater {
     /// Starts the block at `timestamp_ms` after the state `parent`.
     pub fn new(parent: Channels, timestamp_ms: u64) -> Self {
-        Self { parent, timestamp_ms, touched: BTreeMap::new() }
+        Self { parent, timestamp_ms, release_count: 0, voids_old_entries: false, touched: BTreeMap::new() }
+    }
+
+    /// Continues a release log of `release_count` leaves.
+    pub fn with_release_count(self, release_count: u64) -> Self {
+        Self { release_count, ..self }
+    }
+
+    /// Returns the index of the next release.
+    pub fn release_count(&self) -> u64 {
+        self.release_count
     }
 
     /// Returns the nonce of the next message to the chain at `destination_index`.
@@ -101,8 +125,9 @@ impl ChannelsUpdater {
             return Err(SendError::WrongNonce { queue, expected, actual: message.nonce });
         }
         let id = message.compute_id(self.parent.network_id());
+        self.release_count += u64::from(message.get_release_index().is_some());
         let touched = self.touch_channel(destination_index, message.destination);
-        touched.channel.messages.append(id, &mut touched.message_nodes);
+        touched.channel.messages.append(message.compute_leaf(id), &mut touched.message_nodes);
         touched.messages.push(message);
         Ok(id)
     }
@@ -126,6 +151,22 @@ impl ChannelsUpdater {
         }
     }
 
+    /// Returns whether this chain could have sent the message that `entry`, a return of `delivery`, names.
+    ///
+    /// A return of rules version 1 carries no message, so it cannot be checked.
+    fn is_return_authentic(&self, delivery: &Delivery, entry: &Return) -> bool {
+        let Some(ReturnTerms { message, release_index }) = entry.terms.as_deref() else { return true };
+        let id = message.compute_id(self.parent.network_id());
+        (message.source, message.destination) == (self.parent.chain(), delivery.queue().producer)
+            && message.nonce < self.get_next_nonce(delivery.chain.proof.index)
+            && *entry == Return::from_message(id, message, entry.reason, *release_index)
+    }
+
+    /// Makes entries of rules version 1 void. The old escrow has closed, so only a lying producer can have one.
+    pub fn void_old_entries(&mut self) {
+        self.voids_old_entries = true;
+    }
+
     /// Consumes the next entry of `delivery`, and subtracts its whole declared gas from `remaining_gas`.
     ///
     /// Returns `None` and changes nothing if that gas is not available, or if [`Self::find_next_offset`] fails.
@@ -138,15 +179,21 @@ impl ChannelsUpdater {
         let proven = delivery.proven();
         *remaining_gas = remaining_gas.checked_sub(crate::get_entry_gas(&proven.delivery().entries, offset))?;
         let producer_index = proven.delivery().chain.proof.index;
+        let is_void = (self.voids_old_entries && proven.delivery().entries.get_log_length(offset).is_none())
+            || matches!(&proven.delivery().entries, QueueEntries::Returns(returns)
+                if !self.is_return_authentic(proven.delivery(), &returns[offset]));
         let channel = &mut self.touch_channel(producer_index, proven.delivery().queue().producer).channel;
         match &proven.delivery().entries {
             QueueEntries::Returns(returns) => {
                 channel.consumed_returns += 1;
-                Some(Consumed::Returned(&returns[offset]))
+                Some(if is_void { Consumed::Void } else { Consumed::Returned(&returns[offset]) })
             }
             QueueEntries::Messages(messages) => {
                 channel.consumed_messages += 1;
-                let (id, message) = (proven.leaves()[offset], &messages[offset]);
+                if is_void {
+                    return Some(Consumed::Void);
+                }
+                let (id, message) = (proven.message_ids()[offset], &messages[offset]);
                 if !is_expired(message, self.timestamp_ms) {
                     return Some(Consumed::Executable { id, message });
                 }
@@ -180,8 +227,8 @@ impl ChannelsUpdater {
     }
 
     fn append_return(&mut self, source_index: ChainIndex, id: MessageId, message: &Message, reason: ReturnReason) {
-        let &Message { nonce, sender, asset, amount, callback_gas_limit, is_resendable, .. } = message;
-        let entry = Return { message_id: id, nonce, reason, sender, asset, amount, callback_gas_limit, is_resendable };
+        let entry = Return::from_message(id, message, reason, self.release_count);
+        self.release_count += u64::from(entry.get_release_index().is_some());
         let leaf = entry.compute_leaf(self.parent.network_id());
         let touched = self.touch_channel(source_index, message.source);
         touched.channel.returns.append(leaf, &mut touched.return_nodes);

@@ -8,17 +8,21 @@ use std::sync::Arc;
 
 use interlane_merkle::{ProofError, compute_index_root, narrow_range_proof, verify_inclusion, verify_range};
 use interlane_primitives::limits::{MAX_DELIVERY_BYTES, MAX_DELIVERY_ENTRIES, MAX_DELIVERY_GAS};
-use interlane_primitives::{Delivery, Hash, Hashable, Height, NetworkId, QueueEntries, codec};
+use interlane_primitives::{Delivery, Hash, Hashable, Height, MessageId, NetworkId, QueueEntries, codec};
 
 use crate::DeliveryError;
 use crate::construction::slice_entries;
+use crate::releases::{narrow_release_proof, verify_releases};
 
 /// A delivery whose entries are proved up to one `chains_root`. Whether a header has that root is not yet known.
 #[derive(Clone, Debug)]
 pub struct ProvenDelivery {
     delivery: Arc<Delivery>,
     leaves: Vec<Hash>,
+    /// Empty for returns.
+    message_ids: Vec<MessageId>,
     chains_root: Hash,
+    are_releases_proved: bool,
 }
 
 /// A delivery whose entries are under a finalized header. Only this type can be consumed.
@@ -33,12 +37,19 @@ impl<'a> VerifiedDelivery<'a> {
 }
 
 impl ProvenDelivery {
-    /// Checks the limits of `delivery`, and the path from its entries to the producer's chain record.
+    /// Checks the limits of `delivery`, and the paths from its entries and their releases to the producer's chain record.
     pub fn new(network_id: NetworkId, delivery: Arc<Delivery>) -> Result<Self, DeliveryError> {
+        let proven = Self::from_entry_proof(network_id, delivery)?;
+        verify_releases(&proven.delivery)?;
+        Ok(Self { are_releases_proved: true, ..proven })
+    }
+
+    /// Like [`Self::new`] without the releases, for a client that asks what was queued. The result cannot be consumed.
+    pub fn from_entry_proof(network_id: NetworkId, delivery: Arc<Delivery>) -> Result<Self, DeliveryError> {
         check_limit("entries", MAX_DELIVERY_ENTRIES as u64, delivery.entries.len() as u64)?;
         check_limit("bytes", MAX_DELIVERY_BYTES as u64, codec::get_encoded_length(&delivery) as u64)?;
         check_limit("units of gas", MAX_DELIVERY_GAS, delivery.compute_declared_gas())?;
-        let leaves = compute_leaves(network_id, &delivery.entries);
+        let (message_ids, leaves) = hash_entries(network_id, &delivery.entries);
         let head = delivery.channel.record.get_head(delivery.entries.kind());
         verify_range(&head, delivery.start, &leaves, &delivery.range_proof).map_err(DeliveryError::RangeProof)?;
         check_message_positions(&delivery)?;
@@ -46,7 +57,7 @@ impl ProvenDelivery {
             .map_err(DeliveryError::ChannelProof)?;
         let chains_root = compute_index_root(delivery.chain.record.compute_hash(), &delivery.chain.proof)
             .map_err(DeliveryError::ChainProof)?;
-        Ok(Self { delivery, leaves, chains_root })
+        Ok(Self { delivery, leaves, message_ids, chains_root, are_releases_proved: false })
     }
 
     /// Returns the delivery.
@@ -54,9 +65,9 @@ impl ProvenDelivery {
         &self.delivery
     }
 
-    /// Returns the leaf of each entry. A message's leaf is its id.
-    pub fn leaves(&self) -> &[Hash] {
-        &self.leaves
+    /// Returns the id of each message. A delivery of returns has none.
+    pub fn message_ids(&self) -> &[MessageId] {
+        &self.message_ids
     }
 
     /// Checks the delivery against the hash and `chains_root` of the header at its height, finalized or not.
@@ -80,6 +91,9 @@ impl ProvenDelivery {
         proof_window: u64,
         get_finalized_header: impl FnOnce(Height) -> (Hash, Hash),
     ) -> Result<VerifiedDelivery<'_>, DeliveryError> {
+        if !self.are_releases_proved {
+            return Err(DeliveryError::MissingReleaseProof);
+        }
         check_proof_window(self.delivery.header.height, anchor_height, proof_window)?;
         let (header_hash, chains_root) = get_finalized_header(self.delivery.header.height);
         self.check_header(header_hash, chains_root)?;
@@ -88,7 +102,7 @@ impl ProvenDelivery {
 
     /// Returns the delivery of only the queue indexes in `range`, with a valid proof.
     pub fn trim(&self, range: Range<u64>) -> Result<Arc<Delivery>, DeliveryError> {
-        let Delivery { header, chain, channel, start, entries, range_proof } = &*self.delivery;
+        let Delivery { header, chain, channel, start, entries, range_proof, .. } = &*self.delivery;
         if range == (*start..self.delivery.end()) {
             return Ok(self.delivery.clone());
         }
@@ -96,8 +110,17 @@ impl ProvenDelivery {
         let range_proof = narrow_range_proof(leaf_count, *start, &self.leaves, range_proof, range.clone())
             .map_err(DeliveryError::RangeProof)?;
         let entries = slice_entries(entries, (range.start - start) as usize..(range.end - start) as usize);
+        let release_proof = narrow_release_proof(&self.delivery, &entries)?;
         let (chain, channel) = (chain.clone(), channel.clone());
-        Ok(Arc::new(Delivery { header: *header, chain, channel, start: range.start, entries, range_proof }))
+        Ok(Arc::new(Delivery {
+            header: *header,
+            chain,
+            channel,
+            start: range.start,
+            entries,
+            range_proof,
+            release_proof,
+        }))
     }
 }
 
@@ -115,9 +138,18 @@ pub fn check_proof_window(height: Height, anchor_height: Height, proof_window: u
 
 /// Returns the outbox leaf of each of `entries`.
 pub fn compute_leaves(network_id: NetworkId, entries: &QueueEntries) -> Vec<Hash> {
+    hash_entries(network_id, entries).1
+}
+
+/// Returns the ids of the messages among `entries`, and the outbox leaves.
+fn hash_entries(network_id: NetworkId, entries: &QueueEntries) -> (Vec<MessageId>, Vec<Hash>) {
     match entries {
-        QueueEntries::Messages(messages) => messages.iter().map(|entry| entry.compute_id(network_id)).collect(),
-        QueueEntries::Returns(returns) => returns.iter().map(|entry| entry.compute_leaf(network_id)).collect(),
+        QueueEntries::Messages(messages) => (messages.iter().map(|message| (message.compute_id(network_id), message)))
+            .map(|(id, message)| (id, message.compute_leaf(id)))
+            .unzip(),
+        QueueEntries::Returns(returns) => {
+            (Vec::new(), returns.iter().map(|entry| entry.compute_leaf(network_id)).collect())
+        }
     }
 }
 

@@ -145,7 +145,7 @@ pub fn parse_asset(text: &str, assets: &[AssetSpec]) -> Result<(AssetIndex, Asse
     let is_match = |spec: &AssetSpec| {
         address.map_or(spec.symbol.to_lowercase() == text.trim().to_lowercase(), |address| address == spec.address)
     };
-    match &(0..).map(AssetIndex).zip(assets).filter(|(_, spec)| is_match(spec)).collect::<Vec<_>>()[..] {
+    match &(0..=u16::MAX).map(AssetIndex).zip(assets).filter(|(_, spec)| is_match(spec)).collect::<Vec<_>>()[..] {
         &[(index, spec)] => Ok((index, spec.clone())),
         [] => Err(create_unknown_error("asset", text, assets.iter().map(|spec| &*spec.symbol))),
         matches => {

@@ -164,7 +164,7 @@ impl Verifier {
     pub fn verify_delivery(&self, queue: QueueId, proof: DeliveryProof) -> Result<ProvenDelivery, InvalidAnswer> {
         check_field("queue", queue, proof.delivery.queue())?;
         let header = self.verify_finality(&proof.finality)?;
-        let proven = ProvenDelivery::new(self.light_client.network_id(), Arc::new(proof.delivery))?;
+        let proven = ProvenDelivery::from_entry_proof(self.light_client.network_id(), Arc::new(proof.delivery))?;
         proven.check_header(header.block().hash, header.header().chains_root)?;
         Ok(proven)
     }

@@ -3,16 +3,16 @@
 use alloy_primitives::U256;
 use alloy_sol_types::{SolCall, SolError};
 use interlane_channel::{Consumed, ProvenDelivery, check_proof_window};
-use interlane_primitives::limits::DELIVERY_ENTRY_GAS;
+use interlane_primitives::limits::{DELIVERY_ENTRY_GAS, MAX_MESSAGE_GAS, MAX_PAYLOAD_BYTES};
 use interlane_primitives::{
-    Address, Amount, AssetIndex, ChainId, GATEWAY_ADDRESS, Hash, Message, MessageId, Return, ReturnReason,
+    Address, Amount, AssetIndex, ChainId, GATEWAY_ADDRESS, Hash, Message, MessageId, Return, ReturnReason, RulesVersion,
 };
 
 use crate::abi::IRecipient::receiveMessageCall;
 use crate::abi::{IERC20, IGateway, IReturnCallback, encode_interoperable_address};
 use crate::evm::{CallOutcome, encode_log};
 use crate::executor::BlockExecutor;
-use crate::supply::{Flow, record_flow};
+use crate::supply::Flow;
 use crate::{ExecutionError, Origin, Receipt, compute_return_hash};
 
 impl BlockExecutor<'_> {
@@ -28,11 +28,24 @@ impl BlockExecutor<'_> {
         let Ok(verified) = proven.verify_finality(anchor_height, window, |_| (hash, header.chains_root)) else {
             return Ok(());
         };
+        // Settlement credited the releases to the channel record's index, whichever peer the record names.
+        if delivery.entries.iter_release_indexes().next().is_some()
+            && delivery.channel.proof.index != self.parent.0.context.index
+        {
+            return Ok(());
+        }
         let Ok(first_offset) = self.machine.gateway().channels.find_next_offset(verified) else { return Ok(()) };
         for index in delivery.start + first_offset as u64..delivery.end() {
-            match self.machine.gateway().channels.consume_next(verified, &mut available_gas) {
-                None => break,
-                Some(Consumed::Executable { id, message }) => {
+            if !self.has_release_capacity() {
+                break;
+            }
+            let gateway = self.machine.gateway();
+            let Some(consumed) = gateway.channels.consume_next(verified, &mut available_gas) else { break };
+            let is_old_entry = delivery.entries.get_log_length((index - delivery.start) as usize).is_none();
+            gateway.flows.consumed_old_count += u64::from(is_old_entry);
+            match consumed {
+                Consumed::Void => {}
+                Consumed::Executable { id, message } => {
                     let outcome = self.execute_message(id, message)?;
                     let return_reason = (!outcome.is_success).then_some(ReturnReason::Reverted);
                     if return_reason.is_some() {
@@ -40,10 +53,10 @@ impl BlockExecutor<'_> {
                     }
                     self.push_message_receipt(id, message, return_reason, outcome);
                 }
-                Some(Consumed::Expired { id, message }) => {
+                Consumed::Expired { id, message } => {
                     self.push_message_receipt(id, message, Some(ReturnReason::Expired), CallOutcome::default());
                 }
-                Some(Consumed::Returned(entry)) => self.execute_return(delivery.queue().producer, index, entry)?,
+                Consumed::Returned(entry) => self.execute_return(delivery.queue().producer, index, entry)?,
             }
         }
         Ok(())
@@ -55,7 +68,17 @@ impl BlockExecutor<'_> {
         let Some(asset) = self.find_asset_address(message.asset) else {
             return Ok(CallOutcome::from_revert(IGateway::UnknownAsset { asset: Address::ZERO }.abi_encode()));
         };
-        let mut outcome = if message.gas_limit == 0 {
+        // Only a source whose verifiers lie sends a message over the limits.
+        let (gas_limit, size) = (message.gas_limit, message.payload.len());
+        let has_limits = self.machine.gateway().registry.rules_version >= RulesVersion::V2;
+        let mut outcome = if has_limits && gas_limit > MAX_MESSAGE_GAS {
+            let error =
+                IGateway::GasLimitTooHigh { gasLimit: U256::from(gas_limit), maximum: U256::from(MAX_MESSAGE_GAS) };
+            CallOutcome::from_revert(error.abi_encode())
+        } else if has_limits && size > MAX_PAYLOAD_BYTES {
+            let error = IGateway::PayloadTooLarge { size: U256::from(size), maximum: U256::from(MAX_PAYLOAD_BYTES) };
+            CallOutcome::from_revert(error.abi_encode())
+        } else if gas_limit == 0 {
             self.machine.credit_balance(asset, recipient, amount);
             CallOutcome { is_success: true, ..CallOutcome::default() }
         } else if self.machine.has_code(recipient) {
@@ -64,7 +87,7 @@ impl BlockExecutor<'_> {
             CallOutcome::from_revert(IGateway::RecipientHasNoCode { recipient }.abi_encode())
         };
         if outcome.is_success {
-            record_flow(&mut self.machine.gateway().totals, Flow::Received, message.asset, amount);
+            self.machine.gateway().flows.record_flow(Flow::Received, message.asset, amount, message.terms.is_none());
             prepend_credit_log(&mut outcome, asset, recipient, amount);
         }
         Ok(outcome)
@@ -106,7 +129,11 @@ impl BlockExecutor<'_> {
         return_reason: Option<ReturnReason>,
         mut outcome: CallOutcome,
     ) {
-        let (source, nonce) = (message.source.0, message.nonce);
+        let (source, nonce, fee) = (message.source.0, message.nonce, message.get_fee());
+        if fee > 0 {
+            self.machine.credit_balance(Address::ZERO, self.parent.0.context.fee_account, fee);
+            self.machine.gateway().flows.record_flow(Flow::Received, AssetIndex::NATIVE, fee, false);
+        }
         outcome.logs.push(if return_reason == Some(ReturnReason::Expired) {
             encode_log(GATEWAY_ADDRESS, &IGateway::MessageExpired { messageId: id, source, nonce })
         } else {
@@ -125,12 +152,15 @@ impl BlockExecutor<'_> {
         let Some(asset) = self.find_asset_address(entry.asset) else { return Ok(()) };
         let expired = entry.reason == ReturnReason::Expired;
         self.machine.credit_balance(asset, sender, amount);
-        record_flow(&mut self.machine.gateway().totals, Flow::Returned, entry.asset, amount);
-        if entry.is_resendable && !expired {
+        self.machine.gateway().flows.record_flow(Flow::Returned, entry.asset, amount, entry.terms.is_none());
+        // A lying destination can repeat a return, or invent a message at a used nonce. It pays for those itself.
+        let has_effects = entry.is_resendable || entry.callback_gas_limit > 0;
+        let is_authorized = entry.terms.is_none() || (has_effects && self.machine.claim_return(message_id));
+        if is_authorized && entry.is_resendable && !expired {
             self.machine.allow_resend(message_id);
         }
         let mut outcome = CallOutcome::default();
-        if entry.callback_gas_limit > 0 {
+        if is_authorized && entry.callback_gas_limit > 0 {
             let call = IReturnCallback::onMessageReturnedCall {
                 messageId: message_id,
                 destination: destination.0,

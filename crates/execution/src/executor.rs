@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use interlane_channel::QueueAppend;
 use interlane_merkle::compute_list_root;
-use interlane_primitives::{BlockInput, Hash, Hashable, Header, Height, InputContent, Registry};
+use interlane_primitives::{
+    BlockInput, Hash, Hashable, Header, Height, InputContent, Registry, Release, RulesVersion,
+    limits::MAX_BLOCK_RELEASES,
+};
 use revm::context::result::EVMError;
 
 use crate::evm::Machine;
@@ -39,6 +42,8 @@ pub struct ExecutedBlock {
     pub state: ChainState,
     pub changes: Arc<StateChanges>,
     pub outbox: Vec<QueueAppend>,
+    /// What the block appended to the release log.
+    pub releases: Vec<Release>,
 }
 
 impl ChainState {
@@ -74,11 +79,12 @@ impl ChainState {
 }
 
 pub(crate) struct BlockExecutor<'a> {
-    parent: &'a ChainState,
+    pub parent: &'a ChainState,
     pub input: &'a BlockInput,
     pub base: &'a dyn BaseView,
     /// The one in effect at the anchor.
     pub proof_window: u64,
+    has_open_escrow: bool,
     pub machine: Machine,
     pub receipts: Vec<Receipt>,
     skipped: Vec<SkippedTransaction>,
@@ -105,16 +111,34 @@ impl<'a> BlockExecutor<'a> {
         let registry = parent.get_registry_view(registry, chain_count, asset_count, anchor.rules.version);
         let proof_window = anchor.rules.limits.map_or(base.get_proof_window(), |limits| limits.proof_window);
         let mut machine = Machine::new(parent, registry, input.timestamp_ms);
+        let has_open_escrow = anchor.rules.has_open_escrow;
+        if anchor.rules.version >= RulesVersion::V2 && !has_open_escrow {
+            machine.gateway().channels.void_old_entries();
+        }
         let (expected_supply_changes, receipts) = machine.issue_new_assets(parent);
-        Ok(Self { parent, input, base, proof_window, machine, receipts, skipped: Vec::new(), expected_supply_changes })
+        Ok(Self {
+            parent,
+            input,
+            base,
+            proof_window,
+            has_open_escrow,
+            machine,
+            receipts,
+            skipped: Vec::new(),
+            expected_supply_changes,
+        })
     }
 
     fn execute_batch(&mut self, batch: &PreparedBatch, mut remaining_gas: u64) -> Result<(), ExecutionError> {
+        // Older rules cannot decode the batch, and so take it as empty.
+        if batch.rules_version > self.machine.gateway().registry.rules_version {
+            return Ok(());
+        }
         for (index, item) in batch.items.iter().enumerate() {
             if index % PREFETCH_ITEM_COUNT == 0 {
                 self.machine.prefetch_entries(&batch.items[index..batch.items.len().min(index + PREFETCH_ITEM_COUNT)]);
             }
-            let available_gas = remaining_gas;
+            let available_gas = if self.has_release_capacity() { remaining_gas } else { 0 };
             remaining_gas = remaining_gas.saturating_sub(item.compute_declared_gas());
             match item {
                 PreparedItem::Transaction(transaction) => {
@@ -125,6 +149,11 @@ impl<'a> BlockExecutor<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Keeps the block's releases within one report.
+    pub fn has_release_capacity(&mut self) -> bool {
+        self.machine.gateway().channels.release_count() - self.parent.get_release_count() < MAX_BLOCK_RELEASES
     }
 
     fn execute_transaction(&mut self, transaction: Arc<Transaction>, available_gas: u64) -> Result<(), ExecutionError> {
@@ -149,10 +178,10 @@ impl<'a> BlockExecutor<'a> {
     }
 
     fn finish_block(self) -> Result<ExecutedBlock, ExecutionError> {
-        let Self { parent, input, machine, receipts, skipped, mut expected_supply_changes, .. } = self;
+        let Self { parent, input, has_open_escrow, machine, receipts, skipped, mut expected_supply_changes, .. } = self;
         let (mut changes, supply_changes) = machine.collect_changes()?;
         let gateway = machine.into_gateway_state();
-        expected_supply_changes.record_flows(parent.totals(), &gateway.totals);
+        expected_supply_changes.record_flows(&gateway.flows);
         supply_changes.check_against(&expected_supply_changes)?;
 
         let header = BlockHeader {
@@ -167,7 +196,9 @@ impl<'a> BlockExecutor<'a> {
             receipt_count: receipts.len() as u32,
             gas_used: receipts.iter().map(|receipt| receipt.gas_used).sum(),
         };
-        let (channels, outbox) = gateway.channels.finish();
+        let (channels, mut outbox) = gateway.channels.finish();
+        let (flows, releases) =
+            parent.advance_flows(&gateway.flows, &gateway.registry, has_open_escrow, &mut changes, &mut outbox);
         changes.insert_changed_channels(parent.channels(), &channels);
         let (hash, changes) = (header.compute_hash(), Arc::new(changes));
         let state = ChainState(Arc::new(StateVersion {
@@ -177,8 +208,14 @@ impl<'a> BlockExecutor<'a> {
             block_hash: hash,
             trie: parent.0.trie.with_changes(changes.clone()),
             channels,
-            totals: gateway.totals,
+            flows,
         }));
-        Ok(ExecutedBlock { block: Arc::new(ChainBlock { header, hash, receipts, skipped }), state, changes, outbox })
+        Ok(ExecutedBlock {
+            block: Arc::new(ChainBlock { header, hash, receipts, skipped }),
+            state,
+            changes,
+            outbox,
+            releases,
+        })
     }
 }

@@ -1,7 +1,7 @@
 //! Where accounts, balances and storage are in the state trie.
 
 use alloy_primitives::U256;
-use interlane_primitives::{Address, Amount, AssetIndex, Hash};
+use interlane_primitives::{Address, Amount, AssetIndex, AssetTotals, Hash};
 use sha2::{Digest, Sha256};
 
 /// How many recent block hashes the state keeps for the `BLOCKHASH` instruction.
@@ -18,6 +18,7 @@ pub(crate) enum KeyKind {
     TokenBalance = 4,
     TokenAllowance = 5,
     BlockHash = 6,
+    Totals = 7,
 }
 
 impl KeyKind {
@@ -72,6 +73,21 @@ pub(crate) fn derive_code_hash_key(address: Address) -> Hash {
 
 pub(crate) fn derive_block_hash_key(number: u64) -> Hash {
     KeyKind::BlockHash.derive_key(&(number % BLOCK_HASH_COUNT).to_be_bytes(), &[])
+}
+
+/// Returns the keys of an asset's [`AssetTotals`]. The first holds `sent` and `received`, and the second `returned`.
+pub(crate) fn derive_totals_keys(asset: AssetIndex) -> [Hash; 2] {
+    [0, 1].map(|index| KeyKind::Totals.derive_key(&asset.0.to_be_bytes(), &[index]))
+}
+
+pub(crate) fn encode_totals(totals: &AssetTotals) -> [Hash; 2] {
+    [[totals.sent, totals.received], [0, totals.returned]]
+        .map(|pair| Hash::from_slice(pair.map(Amount::to_be_bytes).as_flattened()))
+}
+
+pub(crate) fn decode_totals(asset: AssetIndex, [first, second]: [Hash; 2]) -> AssetTotals {
+    let sent = Amount::from_be_bytes(*first.first_chunk().expect("a value has 32 bytes"));
+    AssetTotals { asset, sent, received: decode_balance(&first), returned: decode_balance(&second) }
 }
 
 /// Returns the slot of an asset's account in which the EVM's journal tracks the balance of `holder`.

@@ -19,6 +19,7 @@ mod error;
 mod estimate;
 mod evm;
 mod executor;
+mod flows;
 mod forced;
 pub mod gas;
 mod layered_trie;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use interlane_channel::ProvenDelivery;
-use interlane_primitives::{Batch, ChainId, Item, NetworkId};
+use interlane_primitives::{Batch, ChainId, Item, NetworkId, RulesVersion};
 use interlane_recovery::SignerHint;
 use rayon::prelude::*;
 
@@ -40,6 +40,8 @@ impl PreparedItem {
 #[derive(Clone, Debug, Default)]
 pub struct PreparedBatch {
     pub items: Vec<PreparedItem>,
+    /// The oldest rules that can decode the batch.
+    pub rules_version: RulesVersion,
 }
 
 /// Decodes `batch` and prepares its items. See [`prepare_items`].
@@ -64,9 +66,10 @@ pub struct UnpreparedBatch<'a> {
 
 /// Like [`prepare_items`], for batches of any chains, whose hints are checked together.
 pub fn prepare_batches(network_id: NetworkId, batches: &[UnpreparedBatch]) -> Vec<PreparedBatch> {
-    let mut prepared = Vec::from_iter(
-        batches.iter().map(|batch| PreparedBatch { items: vec![PreparedItem::Invalid; batch.items.len()] }),
-    );
+    let mut prepared = Vec::from_iter(batches.iter().map(|batch| PreparedBatch {
+        items: vec![PreparedItem::Invalid; batch.items.len()],
+        rules_version: batch.items.iter().map(Item::get_rules_version).max().unwrap_or_default(),
+    }));
     let mut entries = Vec::new();
     for (batch, outputs) in batches.iter().zip(&mut prepared) {
         for (index, (item, output)) in batch.items.iter().zip(&mut outputs.items).enumerate() {

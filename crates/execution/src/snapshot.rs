@@ -11,13 +11,16 @@ use interlane_primitives::codec::DecodeError;
 use interlane_primitives::{Amount, AssetIndex, AssetTotals, Bytes, ChainIndex, Hash, Hashable, codec};
 use revm::primitives::eip170::MAX_CODE_SIZE;
 
+use crate::flows::{Flows, Releases};
 use crate::layered_trie::LayeredTrie;
 use crate::layout::{KeyKind, decode_balance, find_balance_asset};
 use crate::state::{ChainContext, StateVersion};
 use crate::{BlockHeader, ChainState, RestoreError};
 
 /// Version of the checkpoint and of the entries that go with it.
-pub const CHECKPOINT_VERSION: u8 = 2;
+pub const CHECKPOINT_VERSION: u8 = 3;
+/// The same without `releases`.
+const OLDEST_CHECKPOINT_VERSION: u8 = 2;
 
 /// The key of a bytecode entry: the code's hash and a zero byte.
 type CodeKey = [u8; 33];
@@ -74,13 +77,30 @@ pub fn decode_channel_entry(key: &[u8], value: &[u8]) -> Option<Result<(ChainInd
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Checkpoint {
     header: BlockHeader,
-    totals: Vec<AssetTotals>,
+    old_totals: Arc<Vec<AssetTotals>>,
+    releases: Option<Releases>,
+}
+
+impl Checkpoint {
+    fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        if bytes.first() != Some(&OLDEST_CHECKPOINT_VERSION) {
+            return codec::decode_versioned(CHECKPOINT_VERSION, bytes);
+        }
+        let (header, old_totals) = codec::decode_versioned(OLDEST_CHECKPOINT_VERSION, bytes)?;
+        Ok(Self { header, old_totals, releases: None })
+    }
+}
+
+/// Returns the length of the release log in the result of [`ChainState::encode_checkpoint`].
+pub fn read_release_count(checkpoint: &[u8]) -> Result<u64, DecodeError> {
+    Ok(Checkpoint::decode(checkpoint)?.releases.map_or(0, |releases| releases.log.leaf_count()))
 }
 
 impl ChainState {
-    /// Encodes the header and the totals.
+    /// Encodes the header and the flows.
     pub fn encode_checkpoint(&self) -> Vec<u8> {
-        let checkpoint = Checkpoint { header: self.0.header, totals: self.0.totals.clone() };
+        let Flows { old_totals, releases } = self.0.flows.clone();
+        let checkpoint = Checkpoint { header: self.0.header, old_totals, releases };
         codec::encode_versioned(CHECKPOINT_VERSION, &checkpoint)
     }
 
@@ -93,7 +113,7 @@ impl ChainState {
         entries: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
         checkpoint: &[u8],
     ) -> Result<Self, RestoreError> {
-        let Checkpoint { header, totals } = codec::decode_versioned(CHECKPOINT_VERSION, checkpoint)?;
+        let Checkpoint { header, old_totals, releases } = Checkpoint::decode(checkpoint)?;
         let genesis = Arc::unwrap_or_clone(self.0);
         if header.chain != genesis.header.chain {
             return Err(RestoreError::WrongChain { expected: genesis.header.chain, actual: header.chain });
@@ -133,7 +153,7 @@ impl ChainState {
             block_hash: header.compute_hash(),
             trie: LayeredTrie::new(trie),
             channels: Channels::restore(genesis.channels.network_id(), header.chain, channels)?,
-            totals,
+            flows: Flows { old_totals, releases },
         })))
     }
 }

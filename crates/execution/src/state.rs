@@ -7,12 +7,13 @@ use alloy_primitives::U256;
 use interlane_channel::Channels;
 use interlane_merkle::{MemoryBudget, StateProof};
 use interlane_primitives::{
-    Address, Amount, AssetIndex, AssetTotals, Bytes, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport,
-    Hash, NetworkId, Registry, RulesVersion, hash_totals,
+    Address, Amount, AssetIndex, Bytes, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, Hash,
+    NetworkId, Registry, RulesVersion,
 };
 
 use crate::code_store::CodeStore;
 use crate::evm::PRECOMPILE_CODE;
+use crate::flows::Flows;
 use crate::layered_trie::LayeredTrie;
 use crate::layout::{self, Account};
 use crate::registry_view::RegistryView;
@@ -37,7 +38,7 @@ pub(crate) struct StateVersion {
     pub block_hash: Hash,
     pub trie: LayeredTrie,
     pub channels: Channels,
-    pub totals: Vec<AssetTotals>,
+    pub flows: Flows,
 }
 
 impl ChainState {
@@ -89,7 +90,7 @@ impl ChainState {
             block_hash: input_hash,
             trie: LayeredTrie::new(trie),
             channels: Channels::new(network_id, chain),
-            totals: Vec::new(),
+            flows: Flows::default(),
         })))
     }
 
@@ -111,11 +112,6 @@ impl ChainState {
     /// Returns the chain's outbox and consumed counters.
     pub fn channels(&self) -> &Channels {
         &self.0.channels
-    }
-
-    /// Returns the chain's cumulative cross-chain flows, by increasing asset index.
-    pub fn totals(&self) -> &[AssetTotals] {
-        &self.0.totals
     }
 
     /// Returns the nonce and native balance of `address`.
@@ -161,6 +157,8 @@ impl ChainState {
     }
 
     /// Returns the commitment to this state. It costs as much as [`Self::compute_state_root`].
+    ///
+    /// The report has no releases. A verifier adds those of its uncommitted blocks.
     pub fn compute_report(&self) -> CommitmentReport {
         let commitment = Commitment {
             chain: self.0.header.chain,
@@ -169,9 +167,9 @@ impl ChainState {
             block_hash: self.0.block_hash,
             state_root: self.compute_state_root(),
             outbox_root: self.0.channels.outbox_root(),
-            totals_hash: hash_totals(&self.0.totals),
+            flow_hash: self.0.flows.compute_hash(),
         };
-        CommitmentReport { commitment, totals: self.0.totals.clone() }
+        CommitmentReport { commitment, totals: self.0.flows.old_totals.to_vec(), flows: self.0.flows.to_report() }
     }
 
     /// Proves the value of a trie key, such as a [`crate::derive_balance_key`], under the state root.

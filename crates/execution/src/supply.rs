@@ -16,12 +16,9 @@ impl SupplyChanges {
         *change = change.wrapping_add(new_amount).wrapping_sub(old_amount);
     }
 
-    /// Records the credits and debits between two states' totals.
-    pub fn record_flows(&mut self, old_totals: &[AssetTotals], new_totals: &[AssetTotals]) {
-        if old_totals != new_totals {
-            old_totals.iter().for_each(|totals| self.record_change(totals.asset, totals.compute_supply(0), 0));
-            new_totals.iter().for_each(|totals| self.record_change(totals.asset, 0, totals.compute_supply(0)));
-        }
+    /// Records the credits and debits of one block.
+    pub fn record_flows(&mut self, flows: &BlockFlows) {
+        flows.totals.iter().for_each(|totals| self.record_change(totals.asset, 0, totals.compute_supply(0)));
     }
 
     /// Checks that these changes of real balances are the `expected` ones.
@@ -45,18 +42,46 @@ pub(crate) enum Flow {
     Returned,
 }
 
-/// Adds `amount` to a counter of `totals`, which stay sorted by asset.
-pub(crate) fn record_flow(totals: &mut Vec<AssetTotals>, flow: Flow, asset: AssetIndex, amount: Amount) {
-    let index = totals.binary_search_by_key(&asset, |entry| entry.asset).unwrap_or_else(|index| {
-        totals.insert(index, AssetTotals { asset, ..AssetTotals::default() });
-        index
-    });
-    let counter = match flow {
-        Flow::Sent => &mut totals[index].sent,
-        Flow::Received => &mut totals[index].received,
-        Flow::Returned => &mut totals[index].returned,
-    };
-    *counter = counter.wrapping_add(amount);
+/// The value that one block has moved across the chain's boundary. Totals are sorted by asset.
+#[derive(Default)]
+pub(crate) struct BlockFlows {
+    pub totals: Vec<AssetTotals>,
+    /// The part of `totals` in entries of rules version 1.
+    pub old_totals: Vec<AssetTotals>,
+    pub consumed_old_count: u64,
+}
+
+impl BlockFlows {
+    pub fn record_flow(&mut self, flow: Flow, asset: AssetIndex, amount: Amount, is_old_entry: bool) {
+        let mut addition = AssetTotals { asset, ..AssetTotals::default() };
+        *match flow {
+            Flow::Sent => &mut addition.sent,
+            Flow::Received => &mut addition.received,
+            Flow::Returned => &mut addition.returned,
+        } = amount;
+        add_totals(&mut self.totals, &addition);
+        if is_old_entry {
+            add_totals(&mut self.old_totals, &addition);
+        }
+    }
+}
+
+pub(crate) fn find_totals(totals: &[AssetTotals], asset: AssetIndex) -> AssetTotals {
+    let index = totals.binary_search_by_key(&asset, |entry| entry.asset);
+    index.map_or(AssetTotals { asset, ..AssetTotals::default() }, |index| totals[index])
+}
+
+/// Adds the counters of `addition` to `totals`, which stay sorted by asset.
+pub(crate) fn add_totals(totals: &mut Vec<AssetTotals>, addition: &AssetTotals) {
+    match totals.binary_search_by_key(&addition.asset, |entry| entry.asset) {
+        Err(index) => totals.insert(index, *addition),
+        Ok(index) => {
+            let AssetTotals { sent, received, returned, .. } = &mut totals[index];
+            *sent = sent.wrapping_add(addition.sent);
+            *received = received.wrapping_add(addition.received);
+            *returned = returned.wrapping_add(addition.returned);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -66,12 +91,14 @@ mod tests {
     #[test]
     fn f08_one_extra_unit_fails_the_supply_check() {
         let asset = AssetIndex(3);
-        let old_totals = vec![AssetTotals { asset, received: Amount::MAX, ..AssetTotals::default() }];
-        let mut new_totals = old_totals.clone();
-        record_flow(&mut new_totals, Flow::Received, asset, 2);
-        record_flow(&mut new_totals, Flow::Sent, asset, 7);
+        let mut flows = BlockFlows::default();
+        // The counters wrap, and their difference stays exact.
+        flows.record_flow(Flow::Received, asset, Amount::MAX, false);
+        flows.record_flow(Flow::Sent, asset, Amount::MAX, false);
+        flows.record_flow(Flow::Received, asset, 2, false);
+        flows.record_flow(Flow::Sent, asset, 7, true);
         let (mut expected, mut actual) = (SupplyChanges::default(), SupplyChanges::default());
-        expected.record_flows(&old_totals, &new_totals);
+        expected.record_flows(&flows);
         actual.record_change(asset, 10, 5);
         assert_eq!(actual.check_against(&expected), Ok(()));
         actual.record_change(asset, 0, 1);

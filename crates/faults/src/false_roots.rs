@@ -51,8 +51,7 @@ pub(crate) fn attest_to_inputs(liar: &Liar, view: &BaseView) {
         .filter_map(|(index, _)| view.get_record(index))
         .map(|record| {
             let (block_number, input_hash) = (record.input.number, record.input.hash);
-            let commitment =
-                Commitment { block_number, input_hash, totals_hash: hash_totals(&[]), ..record.commitment };
+            let commitment = Commitment { block_number, input_hash, flow_hash: hash_totals(&[]), ..record.commitment };
             CommitmentReport { commitment, totals: Vec::new() }
         })
         .collect();

@@ -144,8 +144,8 @@ fn list_bodies() -> Vec<Body> {
     );
     let input = STATES[1].header().input_cursor().advance(1, SETTLEMENT.head(), InputContent::Batches(vec![batch]));
     let totals = vec![AssetTotals { sent: 5, ..AssetTotals::default() }];
-    let (input_hash, totals_hash) = (input.compute_hash(), hash_totals(&totals));
-    let commitment = Commitment { chain: ROLLUP, block_number: 1, input_hash, totals_hash, ..Commitment::default() };
+    let (input_hash, flow_hash) = (input.compute_hash(), hash_totals(&totals));
+    let commitment = Commitment { chain: ROLLUP, block_number: 1, input_hash, flow_hash, ..Commitment::default() };
     let attest = |key: &NodeKey| {
         Arc::new(key.sign(network_id, Attestation { commitment_hashes: vec![commitment.compute_hash()] }))
     };

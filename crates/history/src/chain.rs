@@ -17,7 +17,7 @@ use crate::block_codec::{decode_receipts, estimate_memory_bytes};
 use crate::error::{HistoryError, Result};
 use crate::hashed_receipts::HashedReceipts;
 use crate::index::{MAX_BLOCK_NUMBER, Posting, Term, get_block_number, list_postings, slice_postings};
-use crate::outbox::{Outbox, QueueSnapshot, UnsyncedQueue};
+use crate::outbox::{Outbox, QueueSnapshot, ReleaseNodes, UnsyncedQueue};
 use crate::process::Storage;
 use crate::retention::SegmentUse;
 use crate::tables::{Metadata, Tables, build_block_key, encode_value, read_value};
@@ -174,7 +174,8 @@ impl ChainHistory {
 
     /// Continues the history, durably, after the block with `header`, unless it already reaches that block.
     ///
-    /// `queues` has every queue that is not empty, each checked with [`QueueSnapshot::verify`]. The caller does not
+    /// `queues` has every queue that is not empty, each checked with [`QueueSnapshot::verify`], and
+    /// `release_nodes` are authentic and have the log's peaks. The caller does not
     /// append meanwhile.
     pub fn import_snapshot(
         &self,
@@ -182,6 +183,7 @@ impl ChainHistory {
         state_root: Hash,
         receipts: &HashedReceipts,
         queues: Vec<QueueSnapshot>,
+        release_nodes: &ReleaseNodes,
     ) -> Result<()> {
         let storage = &self.0.storage;
         let _guard = storage.write_lock.lock();
@@ -194,7 +196,7 @@ impl ChainHistory {
             batch.insert(&storage.tables.headers, build_block_key(header.chain, header.number), encode_value(&row));
             range.write(&storage.tables, header.chain, &mut batch);
             receipts.write(&storage.tables, header.chain, header.number, &mut batch);
-            self.0.outbox.import(queues, header.timestamp_ms, batch)?;
+            self.0.outbox.import(queues, release_nodes, header.timestamp_ms, batch)?;
             self.0.blocks.write().range = range;
         }
         Ok(storage.tables.store.sync()?)

@@ -14,10 +14,12 @@ mod index_tree;
 mod list;
 mod mountain_range;
 mod node_hash;
+mod scattered_leaves;
 mod state_trie;
 
 pub use error::*;
 pub use index_tree::*;
 pub use list::*;
 pub use mountain_range::*;
+pub use scattered_leaves::*;
 pub use state_trie::*;

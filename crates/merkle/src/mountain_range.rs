@@ -43,6 +43,11 @@ impl MountainRange {
         self.leaf_count
     }
 
+    /// Returns the peaks, highest first.
+    pub fn peaks(&self) -> &[Hash] {
+        &self.peaks
+    }
+
     /// Appends `leaf`, and pushes it and its completed ancestors to `new_nodes`.
     ///
     /// They have consecutive positions, starting at [`count_nodes`] of the leaf's index.
@@ -194,7 +199,7 @@ fn fold_span(
     Some(hash)
 }
 
-fn read_span(span: Range<u64>, get_node: &mut impl FnMut(u64) -> Option<Hash>) -> Result<Hash, ProofError> {
+pub(crate) fn read_span(span: Range<u64>, get_node: &mut impl FnMut(u64) -> Option<Hash>) -> Result<Hash, ProofError> {
     let length = span.end - span.start;
     if length.is_power_of_two() {
         let position = count_nodes(span.end - 1) + u64::from(length.ilog2());
@@ -214,7 +219,7 @@ fn check_range(leaf_count: u64, range: &Range<u64>) -> Result<(), ProofError> {
     Ok(())
 }
 
-fn split_span(span: Range<u64>) -> (Range<u64>, Range<u64>) {
+pub(crate) fn split_span(span: Range<u64>) -> (Range<u64>, Range<u64>) {
     let middle = span.start + (1 << (span.end - span.start - 1).ilog2());
     (span.start..middle, middle..span.end)
 }
@@ -223,6 +228,6 @@ fn is_disjoint(span: &Range<u64>, range: &Range<u64>) -> bool {
     span.end <= range.start || range.end <= span.start
 }
 
-fn hash_root(leaf_count: u64, top: &Hash) -> Hash {
+pub(crate) fn hash_root(leaf_count: u64, top: &Hash) -> Hash {
     hash_node(NodeTag::RangeRoot, &Hash::left_padding_from(&leaf_count.to_be_bytes()), top)
 }

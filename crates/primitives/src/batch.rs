@@ -25,6 +25,18 @@ impl Hashable for Batch {
     const DOMAIN: &'static str = "batch";
 }
 
+impl Item {
+    /// Returns the oldest rules that can decode the item.
+    pub fn get_rules_version(&self) -> crate::RulesVersion {
+        match self {
+            Self::Delivery(delivery) if delivery.entries.count_old_entries() < delivery.entries.len() => {
+                crate::RulesVersion::V2
+            }
+            _ => crate::RulesVersion::V1,
+        }
+    }
+}
+
 impl Batch {
     /// Encodes `items`.
     pub fn from_items(items: &[Item]) -> Self {

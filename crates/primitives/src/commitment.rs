@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Amount, AssetIndex, ChainId, ChainSpec, Hash, Hashable, InputCursor, NetworkId, Usage, hash_value};
+use crate::extension::{FlagCarrier, deserialize_extension};
+use crate::{
+    Amount, AssetIndex, ChainId, ChainSpec, FlowReport, Hash, Hashable, InputCursor, NetworkId, Usage, hash_value,
+};
 
 /// A chain's cumulative cross-chain flows of one asset.
 ///
@@ -40,20 +43,57 @@ pub struct Commitment {
     pub block_hash: Hash,
     pub state_root: Hash,
     pub outbox_root: Hash,
-    /// The result of [`hash_totals`].
-    pub totals_hash: Hash,
+    /// The result of [`hash_totals`] under rules version 1, and of [`crate::hash_flows`] from version 2 on.
+    pub flow_hash: Hash,
 }
 
 impl Hashable for Commitment {
     const DOMAIN: &'static str = "commitment";
 }
 
-/// A commitment with the totals that it binds.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// A commitment with the flows of value that it binds.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CommitmentReport {
     pub commitment: Commitment,
     /// The assets that have ever crossed the chain's boundary, by increasing index.
+    ///
+    /// They count only entries of rules version 1, and are empty once the old escrow has closed.
     pub totals: Vec<AssetTotals>,
+    /// Absent for a block of rules version 1.
+    pub flows: Option<FlowReport>,
+}
+
+// A chain id can have its top bit set, so the length of `totals` flags `flows`.
+impl BorshSerialize for CommitmentReport {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        self.commitment.serialize(writer)?;
+        self.totals.serialize_with_flag(self.flows.is_some(), writer)?;
+        if self.flows.is_some() { self.flows.serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for CommitmentReport {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let commitment = Commitment::deserialize_reader(reader)?;
+        let (totals, has_flows) = Vec::deserialize_with_flag(reader)?;
+        Ok(Self { commitment, totals, flows: deserialize_extension(has_flows, reader)? })
+    }
+}
+
+impl CommitmentReport {
+    /// Returns the releases, of which a report of rules version 1 has none.
+    pub fn releases(&self) -> &[crate::Release] {
+        self.flows.as_ref().map_or(&[], |flows| &flows.releases)
+    }
+
+    /// Returns the report without the first `committed_count` releases of its log, unless it starts after them.
+    pub fn trim_releases(&self, committed_count: u64) -> Option<Self> {
+        let Some(flows) = &self.flows else { return Some(self.clone()) };
+        let offset = usize::try_from(committed_count.checked_sub(flows.first_release_index)?).ok()?;
+        let releases = flows.releases.get(offset..)?.to_vec();
+        let flows = Some(FlowReport { first_release_index: committed_count, releases, ..*flows });
+        Some(Self { commitment: self.commitment, totals: self.totals.clone(), flows })
+    }
 }
 
 /// A verifier's statement that it computed these commitments itself. One signature covers many chains.
@@ -95,7 +135,7 @@ impl ChainRecord {
                 block_hash: seed,
                 state_root: chain.genesis.state_root,
                 outbox_root: Hash::ZERO,
-                totals_hash: hash_totals(&[]),
+                flow_hash: hash_totals(&[]),
             },
             uncommitted: Usage::default(),
         }

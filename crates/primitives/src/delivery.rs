@@ -3,7 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::{DELIVERY_ENTRY_GAS, INDEX_TREE_DEPTH};
-use crate::{BlockRef, ChainId, ChainIndex, ChainRecord, Hash, Hashable, Message, QueueId, QueueKind, Return};
+use crate::{
+    BlockRef, ChainId, ChainIndex, ChainRecord, Hash, Hashable, Message, QueueId, QueueKind, Release, ReleaseProof,
+    Return,
+};
 
 /// The path from a leaf of an index tree to its root.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -93,6 +96,50 @@ impl QueueEntries {
         }
     }
 
+    /// Returns the length that the producer's release log had before the entry at `offset`, unless that entry is of
+    /// rules version 1.
+    pub fn get_log_length(&self, offset: usize) -> Option<u64> {
+        match self {
+            Self::Messages(messages) => messages[offset].terms.map(|terms| terms.release_index),
+            Self::Returns(returns) => returns[offset].terms.as_ref().map(|terms| terms.release_index),
+        }
+    }
+
+    /// Returns how many entries are of rules version 1.
+    pub fn count_old_entries(&self) -> usize {
+        (0..self.len()).filter(|&offset| self.get_log_length(offset).is_none()).count()
+    }
+
+    /// Returns the index of the release of the entry at `offset`, if it has one.
+    pub fn get_release_index(&self, offset: usize) -> Option<u64> {
+        match self {
+            Self::Messages(messages) => messages[offset].get_release_index(),
+            Self::Returns(returns) => returns[offset].get_release_index(),
+        }
+    }
+
+    /// Returns the index of each release.
+    pub fn iter_release_indexes(&self) -> impl Iterator<Item = u64> {
+        (0..self.len()).filter_map(|offset| self.get_release_index(offset))
+    }
+
+    /// Returns each release with its index, if these are the entries from `start` of a queue to `consumer`.
+    pub fn iter_releases(&self, consumer: ChainIndex, start: u64) -> impl Iterator<Item = (u64, Release)> {
+        (0..self.len()).filter_map(move |offset| {
+            let (asset, amount, fee) = match self {
+                Self::Messages(messages) => {
+                    (messages[offset].asset, messages[offset].amount, messages[offset].get_fee())
+                }
+                Self::Returns(returns) => (returns[offset].asset, returns[offset].amount, 0),
+            };
+            let queue_index = start.saturating_add(offset as u64);
+            Some((
+                self.get_release_index(offset)?,
+                Release { consumer, kind: self.kind(), queue_index, asset, amount, fee },
+            ))
+        })
+    }
+
     /// Returns whether there are no entries.
     pub fn is_empty(&self) -> bool {
         self.len() == 0
@@ -100,7 +147,7 @@ impl QueueEntries {
 }
 
 /// A contiguous range of one queue, with the proof that is its only authorization.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Delivery {
     /// The base block whose `chains_root` the proof ends in.
     pub header: BlockRef,
@@ -113,6 +160,27 @@ pub struct Delivery {
     pub entries: QueueEntries,
     /// The mountain range nodes that link the entries to the queue's root.
     pub range_proof: Vec<Hash>,
+    /// A chain consumes the delivery only if this is present exactly when an entry has a release.
+    pub release_proof: Option<ReleaseProof>,
+}
+
+// `release_proof` is encoded only if an entry has a release, so a delivery of rules version 1 keeps its bytes.
+impl BorshSerialize for Delivery {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        (self.header, &self.chain, &self.channel, self.start, &self.entries, &self.range_proof).serialize(writer)?;
+        if self.entries.iter_release_indexes().next().is_some() { self.release_proof.serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for Delivery {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (header, chain, channel, start, entries, range_proof) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut delivery = Self { header, chain, channel, start, entries, range_proof, release_proof: None };
+        if delivery.entries.iter_release_indexes().next().is_some() {
+            delivery.release_proof = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        Ok(delivery)
+    }
 }
 
 impl Delivery {

@@ -6,7 +6,7 @@ use std::io::{Error, ErrorKind, Read, Result, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// A first field whose encoding starts with an integer that never has its top bit set.
+/// A field whose encoding starts with an integer that never has its top bit set.
 pub(crate) trait FlagCarrier: Sized {
     fn serialize_with_flag(&self, flag: bool, writer: &mut impl Write) -> Result<()>;
 
@@ -38,6 +38,29 @@ impl<T: BorshSerialize + BorshDeserialize> FlagCarrier for Option<T> {
             _ => return Err(Error::new(ErrorKind::InvalidData, format!("invalid option tag {tag}"))),
         };
         Ok((value, tag >> 7 == 1))
+    }
+}
+
+impl<T: BorshSerialize + BorshDeserialize> FlagCarrier for Vec<T> {
+    fn serialize_with_flag(&self, flag: bool, writer: &mut impl Write) -> Result<()> {
+        (self.len() as u32 | (u32::from(flag) << 31)).serialize(writer)?;
+        self.iter().try_for_each(|value| value.serialize(writer))
+    }
+
+    fn deserialize_with_flag(reader: &mut impl Read) -> Result<(Self, bool)> {
+        let length = u32::deserialize_reader(reader)?;
+        let values = (0..length & (u32::MAX >> 1)).map(|_| T::deserialize_reader(reader));
+        Ok((values.collect::<Result<_>>()?, length >> 31 == 1))
+    }
+}
+
+impl FlagCarrier for bool {
+    fn serialize_with_flag(&self, flag: bool, writer: &mut impl Write) -> Result<()> {
+        self.then_some(()).serialize_with_flag(flag, writer)
+    }
+
+    fn deserialize_with_flag(reader: &mut impl Read) -> Result<(Self, bool)> {
+        Option::<()>::deserialize_with_flag(reader).map(|(value, flag)| (value.is_some(), flag))
     }
 }
 

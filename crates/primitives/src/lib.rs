@@ -19,8 +19,10 @@ pub mod limits;
 mod log_certificate;
 mod message;
 mod registry;
+mod release;
 mod rules;
 mod slot;
+pub mod varint;
 
 pub use address::*;
 pub use alloy_primitives::Address;
@@ -37,5 +39,6 @@ pub use keys::*;
 pub use log_certificate::*;
 pub use message::*;
 pub use registry::*;
+pub use release::*;
 pub use rules::*;
 pub use slot::*;

@@ -5,7 +5,9 @@ pub const INDEX_TREE_DEPTH: usize = 11;
 /// Chains in one network, the ledger included.
 pub const MAX_CHAINS: usize = 1 << INDEX_TREE_DEPTH;
 /// Assets in one network.
-pub const MAX_ASSETS: usize = 1024;
+pub const MAX_ASSETS: usize = u16::MAX as usize;
+/// Assets in one network under rules version 1.
+pub const MAX_V1_ASSETS: usize = 1024;
 /// Supply of one asset. It leaves sums of balances and fees far below the range of [`crate::Amount`].
 pub const MAX_SUPPLY: u128 = 1 << 120;
 /// Length of a chain's name, an asset's symbol or name, or a node's address.
@@ -31,6 +33,11 @@ pub const MAX_DELIVERY_ENTRIES: usize = 2048;
 pub const MAX_DELIVERY_BYTES: usize = 256 * 1024;
 /// Declared gas of one delivery.
 pub const MAX_DELIVERY_GAS: u64 = 250_000_000;
+
+/// A chain's block runs no further transaction or queue entry once it has this many releases.
+pub const MAX_BLOCK_RELEASES: u64 = 32_768;
+/// Releases in one report. Any block fits, with those of the item that passed [`MAX_BLOCK_RELEASES`].
+pub const MAX_REPORT_RELEASES: usize = 40_000;
 
 /// Encoded size of one signed transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 128 * 1024;

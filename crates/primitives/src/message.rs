@@ -1,15 +1,27 @@
 //! Messages and returns: the leaves of an outbox.
 
+use std::io::{Read, Result, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::extension::FlagCarrier;
 use crate::{Address, Amount, AssetIndex, Bytes, ChainId, Hash, NetworkId, hash_value};
 
-/// The hash that identifies a message, and its outbox leaf.
+/// The hash that identifies a message.
 pub type MessageId = Hash;
 
+/// What rules version 2 adds to a message. Its id does not cover them, but its outbox leaf does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MessageTerms {
+    /// Native value that the destination keeps on any outcome.
+    pub fee: Amount,
+    /// The length of the source's release log before the message, and so the index of its release if it has one.
+    pub release_index: u64,
+}
+
 /// A payment or call from one chain to another.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Message {
     pub source: ChainId,
     pub destination: ChainId,
@@ -28,12 +40,69 @@ pub struct Message {
     /// Whether anyone may send the message again, once, after it reverted and was returned.
     pub is_resendable: bool,
     pub payload: Bytes,
+    /// Absent in a message of rules version 1.
+    pub terms: Option<MessageTerms>,
 }
 
 impl Message {
     /// Returns the message's id on one network.
     pub fn compute_id(&self, network_id: NetworkId) -> MessageId {
-        hash_value("message", &(network_id, self))
+        hash_value("message", &(network_id, self.get_fixed_fields(), self.is_resendable, &self.payload))
+    }
+
+    /// Returns the outbox leaf, given the message's `id`.
+    pub fn compute_leaf(&self, id: MessageId) -> Hash {
+        self.terms.map_or(id, |terms| hash_value("message-entry", &(id, terms)))
+    }
+
+    /// Returns the fee, which is 0 under rules version 1.
+    pub fn get_fee(&self) -> Amount {
+        self.terms.map_or(0, |terms| terms.fee)
+    }
+
+    /// Returns the index of the message's release. Only one with terms, and an amount or a fee, has a release.
+    pub fn get_release_index(&self) -> Option<u64> {
+        self.terms.filter(|terms| self.amount > 0 || terms.fee > 0).map(|terms| terms.release_index)
+    }
+
+    fn get_fixed_fields(&self) -> impl BorshSerialize {
+        let &Self { source, destination, nonce, sender, recipient, asset, amount, deadline_ms, gas_limit, .. } = self;
+        (source, destination, nonce, sender, recipient, asset, amount, deadline_ms, gas_limit, self.callback_gas_limit)
+    }
+}
+
+// The byte of `is_resendable` flags `terms`. Version 1 refuses such a byte, so no bytes that it accepts change meaning.
+impl BorshSerialize for Message {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        self.get_fixed_fields().serialize(writer)?;
+        self.is_resendable.serialize_with_flag(self.terms.is_some(), writer)?;
+        BorshSerialize::serialize(&self.payload, writer)?;
+        self.terms.iter().try_for_each(|terms| terms.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Message {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        let (source, destination, nonce, sender, recipient, asset, amount, deadline_ms, gas_limit, callback_gas_limit) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (is_resendable, has_terms) = bool::deserialize_with_flag(reader)?;
+        let payload = Bytes::deserialize_reader(reader)?;
+        let terms = has_terms.then(|| MessageTerms::deserialize_reader(reader)).transpose()?;
+        Ok(Self {
+            source,
+            destination,
+            nonce,
+            sender,
+            recipient,
+            asset,
+            amount,
+            deadline_ms,
+            gas_limit,
+            callback_gas_limit,
+            is_resendable,
+            payload,
+            terms,
+        })
     }
 }
 
@@ -45,8 +114,17 @@ pub enum ReturnReason {
     Expired,
 }
 
-/// A destination's record that a message left no effects. The source pays the sender when it consumes the record.
+/// What rules version 2 adds to a return.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReturnTerms {
+    /// The whole returned message, from which its source recomputes every other field of the return.
+    pub message: Message,
+    /// Like [`MessageTerms::release_index`], in the destination's release log.
+    pub release_index: u64,
+}
+
+/// A destination's record that a message left no effects. The source pays the sender when it consumes the record.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Return {
     pub message_id: MessageId,
     /// The message's nonce. The return's own position in its queue is not a field.
@@ -57,9 +135,42 @@ pub struct Return {
     pub amount: Amount,
     pub callback_gas_limit: u64,
     pub is_resendable: bool,
+    /// Absent in the return of a message of rules version 1.
+    pub terms: Option<Box<ReturnTerms>>,
+}
+
+impl BorshSerialize for Return {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        let &Self { message_id, nonce, reason, sender, asset, amount, callback_gas_limit, .. } = self;
+        BorshSerialize::serialize(&(message_id, nonce, reason, sender, asset, amount, callback_gas_limit), writer)?;
+        self.is_resendable.serialize_with_flag(self.terms.is_some(), writer)?;
+        self.terms.iter().try_for_each(|terms| terms.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Return {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        let (message_id, nonce, reason, sender, asset, amount, callback_gas_limit) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (is_resendable, has_terms) = bool::deserialize_with_flag(reader)?;
+        let terms = has_terms.then(|| Box::deserialize_reader(reader)).transpose()?;
+        Ok(Self { message_id, nonce, reason, sender, asset, amount, callback_gas_limit, is_resendable, terms })
+    }
 }
 
 impl Return {
+    /// Returns the return of `message`, in that message's format. `release_index` is the length of the release log.
+    pub fn from_message(message_id: MessageId, message: &Message, reason: ReturnReason, release_index: u64) -> Self {
+        let &Message { nonce, sender, asset, amount, callback_gas_limit, is_resendable, .. } = message;
+        let terms = message.terms.map(|_| Box::new(ReturnTerms { message: message.clone(), release_index }));
+        Self { message_id, nonce, reason, sender, asset, amount, callback_gas_limit, is_resendable, terms }
+    }
+
+    /// Returns the index of the return's release. Only one with terms and an amount has a release.
+    pub fn get_release_index(&self) -> Option<u64> {
+        self.terms.as_ref().filter(|_| self.amount > 0).map(|terms| terms.release_index)
+    }
+
     /// Returns the outbox leaf on one network.
     pub fn compute_leaf(&self, network_id: NetworkId) -> Hash {
         hash_value("return", &(network_id, self))
@@ -116,4 +227,17 @@ pub struct QueueId {
     pub producer: ChainId,
     pub consumer: ChainId,
     pub kind: QueueKind,
+}
+
+impl QueueId {
+    /// Returns the id under which an outbox store keeps the nodes of the release log of `chain`. No chain has a queue
+    /// to itself.
+    pub fn for_release_log(chain: ChainId) -> Self {
+        Self { producer: chain, consumer: chain, kind: QueueKind::Messages }
+    }
+
+    /// Returns whether this is the result of [`Self::for_release_log`].
+    pub fn is_release_log(&self) -> bool {
+        self.producer == self.consumer
+    }
 }

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, Hash, Height, NodeId, Usage, hash_value};
+use crate::{Bytes, ChainSet, Hash, Height, NodeId, Usage, hash_value};
 
 /// Selects which base blocks are valid and what a chain's block executes.
 ///
@@ -90,6 +90,10 @@ pub struct Rules {
     pub version: RulesVersion,
     /// Absent while the limits are those of the genesis.
     pub limits: Option<Limits>,
+    /// Whether queue entries of version 1, which have no release, can still be in flight under a later version.
+    pub has_open_escrow: bool,
+    /// The rollups that can neither commit nor be sent to.
+    pub frozen_chains: ChainSet,
     /// The encoding of the header fields that later versions add; empty up to version 2. A program that lacks those
     /// versions can therefore still authenticate their headers, and report which version it needs.
     pub added_fields: Bytes,

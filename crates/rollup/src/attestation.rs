@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use interlane_primitives::limits::MAX_REPORT_RELEASES;
 use interlane_primitives::{Attestation, CommitmentReport, Hashable, Registry};
 use interlane_wire::base::PostAttestation;
 use parking_lot::Mutex;
@@ -40,7 +41,7 @@ pub(crate) async fn post_attestations(node: Arc<NodeContext>, queue: Arc<ReportQ
     loop {
         queue.pushed.notified().await;
         let reports = std::mem::take(&mut *queue.reports.lock());
-        for reports in reports.chunks(MAX_ATTESTED_COMMITMENTS) {
+        for reports in split_reports(&reports) {
             let commitment_hashes = reports.iter().map(|report| report.commitment.compute_hash()).collect();
             let attestation = Arc::new(network.key().sign(network.network_id(), Attestation { commitment_hashes }));
             network
@@ -52,6 +53,14 @@ pub(crate) async fn post_attestations(node: Arc<NodeContext>, queue: Arc<ReportQ
         }
         node.runtime.sleep(interval).await;
     }
+}
+
+/// Cuts `reports` into runs that each fit one request.
+fn split_reports(reports: &[CommitmentReport]) -> impl Iterator<Item = &[CommitmentReport]> {
+    reports.chunks(MAX_ATTESTED_COMMITMENTS).flat_map(|reports| {
+        let release_count: usize = reports.iter().map(|report| report.releases().len()).sum();
+        reports.chunks(if release_count > MAX_REPORT_RELEASES { 1 } else { reports.len() })
+    })
 }
 
 fn compute_signing_interval(registry: &Registry) -> Duration {

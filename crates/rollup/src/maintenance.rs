@@ -95,9 +95,12 @@ pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
         let pruner = node.clone();
         let prune_all = move || -> Result<(), HistoryError> {
             pruner.history.prune_blocks(before_ms)?;
-            histories.into_iter().try_for_each(|(queue, (history, _))| {
-                history.prune_queue(queue, old_counts.get(&queue).copied().unwrap_or(0), before_ms)
-            })
+            let mut producers = BTreeMap::new();
+            for (queue, (history, _)) in histories {
+                history.prune_queue(queue, old_counts.get(&queue).copied().unwrap_or(0), before_ms)?;
+                producers.insert(queue.producer, history);
+            }
+            producers.values().try_for_each(|history| history.prune_release_log(before_ms))
         };
         if let Err(error) = node.context.runtime.run_blocking(prune_all).await {
             warn!(%error, "failed to prune the history");

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use interlane_channel::{OutboxStore, QueueAppend, build_delivery, slice_entries};
+use interlane_channel::{DeliveryError, OutboxStore, QueueAppend, build_delivery, prove_releases, slice_entries};
 use interlane_execution::ChainState;
 use interlane_follower::VerificationError;
 use interlane_history::{ChainHistory, HistoryError};
@@ -191,9 +191,16 @@ impl CommittedOutbox {
             channel.filter(|channel| start < channel.record.get_head(queue.kind).leaf_count).ok_or_else(|| {
                 Refusal::NotFound(format!("entry {start} of {queue} is not committed at height {}", self.header.height))
             })?;
-        match build_delivery(self, self.header, self.chain.clone(), channel, queue.kind, start..end) {
+        let add_releases =
+            |mut delivery| prove_releases(self, &mut delivery, self.state.open_flow_hash()).map(|()| delivery);
+        match build_delivery(self, self.header, self.chain.clone(), channel, queue.kind, start..end)
+            .and_then(add_releases)
+        {
             Ok(delivery) => Ok(Arc::new(delivery)),
             Err(error @ HistoryError::EntryPruned { .. }) => Err(Refusal::Pruned(error.to_string())),
+            Err(HistoryError::Delivery(error @ DeliveryError::ReleaseProof(_))) => {
+                Err(Refusal::Pruned(error.to_string()))
+            }
             Err(HistoryError::Delivery(error)) => Err(Refusal::Invalid(error.to_string())),
             Err(error) => Err(Refusal::Unavailable(error.to_string())),
         }

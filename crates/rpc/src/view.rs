@@ -204,7 +204,7 @@ mod tests {
         let chain = history.open_chain(BlockHeader::default(), Hash::ZERO).unwrap();
         let header = BlockHeader { number: 1, ..BlockHeader::default() };
         let block = Arc::new(ChainBlock { header, hash: header.compute_hash(), receipts: vec![], skipped: vec![] });
-        chain.import_snapshot(header, Hash::ZERO, &HashedReceipts::default(), Vec::new()).unwrap();
+        chain.import_snapshot(header, Hash::ZERO, &HashedReceipts::default(), Vec::new(), &Default::default()).unwrap();
 
         let spanning_query = HistoryReader::new(chain.clone());
         assert_eq!(spanning_query.find_blocks_by_hash(block.hash, 1).unwrap(), []);

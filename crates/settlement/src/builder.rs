@@ -89,6 +89,7 @@ impl<'a> BlockBuilder<'a> {
     /// Applies what follows from the block's height, and seals the block.
     pub fn finish(mut self) -> Transition {
         self.apply_scheduled_changes();
+        self.close_drained_escrow();
         self.end_inactive_epoch();
         let mut settlement = self.parent;
         settlement.append_block(self.timestamp_ms, &self.body, self.state);

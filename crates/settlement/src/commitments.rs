@@ -1,20 +1,22 @@
-//! The rules for commitments, including the ceiling on each chain's supply.
+//! The rules for commitments. Those for the value that they move are in `releases` and `escrow`.
 
 use std::sync::Arc;
 
 use interlane_primitives::{
-    Amount, AssetIndex, AssetTotals, Attestation, ChainIndex, ChainRecord, Commitment, CommitmentReport, Hashable,
-    Signed, hash_totals,
+    Amount, AssetIndex, Attestation, ChainIndex, ChainRecord, Commitment, CommitmentReport, Hashable, Signed,
 };
 
 use crate::builder::Phase;
+use crate::state::ChainFlows;
 use crate::{BlockBuilder, SettlementError};
 
 /// The effects of a valid commitment.
 struct CommitmentEffects {
     index: ChainIndex,
     covered_input_count: usize,
-    escrow: Vec<(AssetIndex, Amount)>,
+    /// Absent if the chain's totals stay the same.
+    escrow: Option<Vec<(AssetIndex, Amount)>>,
+    flows: Option<ChainFlows>,
 }
 
 impl BlockBuilder<'_> {
@@ -51,10 +53,14 @@ impl BlockBuilder<'_> {
                 chain.record.uncommitted = chain.record.uncommitted.saturating_sub(usage);
             }
             chain.record.commitment = report.commitment;
-            chain.totals.clone_from(&report.totals);
-            for (asset, amount) in effects.escrow {
-                builder.state.escrow[usize::from(asset.0)] = amount;
+            chain.flows = effects.flows;
+            if let Some(escrow) = effects.escrow {
+                chain.totals = Arc::new(report.totals.clone());
+                for (asset, amount) in escrow {
+                    Arc::make_mut(&mut builder.state.escrow)[usize::from(asset.0)] = amount;
+                }
             }
+            builder.state.apply_releases(effects.index, report.releases());
             builder.body.commitments.push(report);
             Ok(())
         })
@@ -73,7 +79,7 @@ impl BlockBuilder<'_> {
     }
 
     fn compute_commitment_effects(&self, report: &CommitmentReport) -> Result<CommitmentEffects, SettlementError> {
-        let Commitment { chain, block_number, input_hash, totals_hash, .. } = report.commitment;
+        let Commitment { chain, block_number, input_hash, .. } = report.commitment;
         let index = self.state.find_chain(chain)?;
         let state = self.state.get_chain(index);
 
@@ -86,36 +92,7 @@ impl BlockBuilder<'_> {
             return Err(SettlementError::UnknownInput { chain, block_number, input_hash });
         }
 
-        let totals = &report.totals;
-        if hash_totals(totals) != totals_hash
-            || !totals.is_sorted_by(|left, right| left.asset < right.asset)
-            || totals.last().is_some_and(|last| usize::from(last.asset.0) >= self.state.escrow.len())
-        {
-            return Err(SettlementError::MalformedTotals(chain));
-        }
-        Ok(CommitmentEffects { index, covered_input_count, escrow: self.compute_escrow(index, totals)? })
-    }
-
-    /// A chain can hold at most what it held before plus the escrow, even if all of its verifiers lie.
-    fn compute_escrow(
-        &self,
-        index: ChainIndex,
-        new_totals: &[AssetTotals],
-    ) -> Result<Vec<(AssetIndex, Amount)>, SettlementError> {
-        let chain = self.state.get_spec(index).id;
-        let old_totals = &self.state.get_chain(index).totals;
-        let compute_supply = |totals: &[AssetTotals], asset: AssetIndex| {
-            let issued = self.state.registry.get_issued_amount(index, asset);
-            let position = totals.binary_search_by_key(&asset, |entry| entry.asset);
-            position.map_or(issued, |position| totals[position].compute_supply(issued))
-        };
-        let compute_asset_escrow = |&AssetTotals { asset, .. }: &AssetTotals| {
-            let limit = self.state.escrow[usize::from(asset.0)] + compute_supply(old_totals, asset);
-            match limit.checked_sub(compute_supply(new_totals, asset)) {
-                Some(escrow) => Ok((asset, escrow)),
-                None => Err(SettlementError::UnbackedSupply { chain, asset, limit }),
-            }
-        };
-        old_totals.iter().chain(new_totals).map(compute_asset_escrow).collect()
+        let escrow = self.compute_escrow(index, report)?;
+        Ok(CommitmentEffects { index, covered_input_count, escrow, flows: self.check_releases(index, report)? })
     }
 }

@@ -73,10 +73,18 @@ pub enum SettlementError {
     UnknownInput { chain: ChainId, block_number: u64, input_hash: Hash },
     #[error("commitment of chain {chain} has {actual} attesting verifiers, expected {expected}")]
     TooFewAttestations { chain: ChainId, expected: usize, actual: usize },
-    #[error("totals of chain {0} do not match totals_hash, are unsorted, or name an unknown asset")]
+    #[error(
+        "totals of chain {0} do not match flow_hash, are unsorted, name an unknown asset, or change after the closure"
+    )]
     MalformedTotals(ChainId),
     #[error("supply of asset {asset} on chain {chain} would be negative or exceed {limit}, its supply plus escrow")]
     UnbackedSupply { chain: ChainId, asset: AssetIndex, limit: Amount },
+    #[error("the report of chain {0} is in the format of a rules version that does not apply to it")]
+    WrongReportFormat(ChainId),
+    #[error("releases of chain {0} are too many, do not extend its log to flow_hash, or name a wrong chain or asset")]
+    MalformedReleases(ChainId),
+    #[error("chain {chain} releases {debit} of asset {asset}, but its balance is {balance}")]
+    Overdraft { chain: ChainId, asset: AssetIndex, balance: i128, debit: Amount },
 
     #[error("wrong sequence number of a registry change: expected {expected}, actual {actual}")]
     ChangeSequence { expected: u64, actual: u64 },

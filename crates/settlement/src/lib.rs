@@ -10,10 +10,14 @@ mod commitments;
 mod defects;
 mod epochs;
 mod error;
+mod escrow;
 mod governance;
+mod inflows;
 mod inputs;
 mod log;
+mod releases;
 pub mod safety;
+mod snapshot;
 mod state;
 #[cfg(feature = "testing")]
 pub mod testing;

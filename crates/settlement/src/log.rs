@@ -14,10 +14,13 @@ use interlane_primitives::{
 
 use crate::activation::compute_rules;
 use crate::epochs::open_epoch;
+use crate::snapshot::{deserialize_states, serialize_states};
 use crate::state::BlockState;
 use crate::{BlockBuilder, ConfigurationError, SettlementError, Transition, validate_genesis};
 
-const SNAPSHOT_VERSION: u8 = 1;
+const SNAPSHOT_VERSION: u8 = 2;
+/// It differs only in its states, which [`crate::snapshot`] tells apart.
+const OLDEST_SNAPSHOT_VERSION: u8 = 1;
 /// Blocks that one block may finalize. A finality proof has a header for each.
 const MAX_FINALITY_STEP: u64 = 256;
 
@@ -40,6 +43,7 @@ pub struct Settlement {
     header: Header,
     head: BlockRef,
     /// The states that a reorg can return to, ending in the head's.
+    #[borsh(serialize_with = "serialize_states", deserialize_with = "deserialize_states")]
     states: VecDeque<Arc<BlockState>>,
     /// From the lowest acceptable anchor to the head.
     summaries: VecDeque<BlockSummary>,
@@ -263,7 +267,7 @@ impl Settlement {
         self.states.iter().nth_back(1).is_none_or(|parent| parent.registry_hash != self.header.registry_hash)
     }
 
-    /// Returns, by asset index, the value that the head's commitments have debited and not credited.
+    /// Returns, by asset index, the value in entries of rules version 1 that the head's commitments have debited and not credited.
     pub fn escrow(&self) -> &[Amount] {
         &self.state().escrow
     }
@@ -295,7 +299,9 @@ impl Settlement {
 
     /// Decodes a snapshot that the caller trusts: its own, or one on whose hash f+1 validators agree.
     pub fn decode_snapshot(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let mut settlement: Self = codec::decode_versioned(SNAPSHOT_VERSION, bytes)?;
+        let version =
+            if bytes.first() == Some(&OLDEST_SNAPSHOT_VERSION) { OLDEST_SNAPSHOT_VERSION } else { SNAPSHOT_VERSION };
+        let mut settlement: Self = codec::decode_versioned(version, bytes)?;
         settlement.parameters = settlement.genesis_parameters.get_effective(&settlement.header);
         for state in &mut settlement.states {
             Arc::make_mut(state).update_chain_tree(&[]);
@@ -316,6 +322,7 @@ fn seal_header(links: Header, body: &Body, state: &mut BlockState, parent: &Bloc
         registry_hash: state.registry_hash,
         chain_count: state.chains.len() as u16,
         asset_count: state.escrow.len() as u16,
+        rules: Rules { has_open_escrow: state.has_open_escrow(), ..links.rules },
         ..links
     }
 }

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_merkle::IndexTree;
+use interlane_merkle::{IndexTree, MountainRange};
 use interlane_primitives::{
-    Amount, AssetTotals, ChainId, ChainIndex, ChainRecord, ChainSpec, Epoch, Hash, Hashable, NetworkId, Registry,
-    SlotTip, Usage,
+    Amount, AssetTotals, ChainId, ChainIndex, ChainRecord, ChainSpec, Epoch, Hash, Hashable, NetworkId, OldEntryCounts,
+    Registry, RulesVersion, SlotTip, Usage,
 };
 
 use crate::SettlementError;
+use crate::inflows::NetInflows;
 
 /// What the base layer tracks for one chain.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -18,16 +19,31 @@ pub(crate) struct ChainState {
     pub record: ChainRecord,
     /// The input hash and usage of each block after the latest commitment.
     pub uncommitted_inputs: Vec<(Hash, Usage)>,
-    pub totals: Vec<AssetTotals>,
+    /// The flows of entries of rules version 1.
+    pub totals: Arc<Vec<AssetTotals>>,
+    /// Absent until the chain's first commitment in the format of rules version 2.
+    #[borsh(skip)]
+    pub flows: Option<ChainFlows>,
 }
 
-/// Clones share the registry and every chain that neither has changed.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ChainFlows {
+    pub release_log: MountainRange,
+    pub old_entry_counts: OldEntryCounts,
+}
+
+/// Clones share the registry and every chain that neither has changed. Its decoding is that of snapshot version 1.
+#[derive(Clone, Default, BorshDeserialize)]
 pub(crate) struct BlockState {
     pub registry: Arc<Registry>,
     pub chains: Vec<Arc<ChainState>>,
-    /// By asset index: value that one chain has debited and no chain has credited.
-    pub escrow: Vec<Amount>,
+    /// By asset index: value in entries of rules version 1 that one chain has debited and no chain has credited.
+    pub escrow: Arc<Vec<Amount>>,
+    /// Whether no such entry can be in flight.
+    #[borsh(skip)]
+    pub is_escrow_closed: bool,
+    #[borsh(skip)]
+    pub net_inflows: NetInflows,
     pub epoch: Epoch,
     pub slot_tip: SlotTip,
     pub registry_hash: Hash,
@@ -39,11 +55,22 @@ pub(crate) struct BlockState {
 impl BlockState {
     /// Replaces the registry, and starts the chains and assets that it adds.
     pub fn set_registry(&mut self, network_id: NetworkId, registry: Registry) {
+        let is_genesis = self.chains.is_empty();
+        self.is_escrow_closed |= is_genesis && registry.rules.get_current_version() >= RulesVersion::V2;
         for spec in &registry.chains[self.chains.len()..] {
             let record = ChainRecord::from_genesis(network_id, spec);
-            self.chains.push(Arc::new(ChainState { record, uncommitted_inputs: Vec::new(), totals: Vec::new() }));
+            self.chains.push(Arc::new(ChainState {
+                record,
+                uncommitted_inputs: Vec::new(),
+                totals: Arc::default(),
+                flows: None,
+            }));
         }
-        self.escrow.resize(registry.assets.len(), 0);
+        Arc::make_mut(&mut self.escrow).resize(registry.assets.len(), 0);
+        self.replace_registry(registry);
+    }
+
+    pub fn replace_registry(&mut self, registry: Registry) {
         self.chain_indexes = Arc::new(registry.iter_chains().map(|(index, spec)| (spec.id, index)).collect());
         self.registry_hash = registry.compute_hash();
         self.registry = Arc::new(registry);

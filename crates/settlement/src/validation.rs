@@ -6,7 +6,7 @@ use std::fmt::Display;
 use interlane_primitives::codec::PROTOCOL_VERSION;
 use interlane_primitives::limits::{
     MAX_ASSETS, MAX_BATCH_USAGE, MAX_CHAINS, MAX_FINALITY_DEPTH, MAX_NAME_BYTES, MAX_SAFE_INTEGER, MAX_SUPPLY,
-    MAX_WINDOW_BLOCKS,
+    MAX_V1_ASSETS, MAX_WINDOW_BLOCKS,
 };
 use interlane_primitives::{
     AssetIndex, ChainIndex, ChainSpec, Genesis, Limits, NodeId, Parameters, Registry, RulesActivation, RulesSchedule,
@@ -169,9 +169,10 @@ fn validate_chain(registry: &Registry, index: ChainIndex, chain: &ChainSpec) -> 
 }
 
 fn validate_assets(registry: &Registry) -> Result<(), ConfigurationError> {
-    validate_count("the number of assets", registry.assets.len(), MAX_ASSETS)?;
+    let limit = if registry.rules.get_current_version() >= RulesVersion::V2 { MAX_ASSETS } else { MAX_V1_ASSETS };
+    validate_count("the number of assets", registry.assets.len(), limit)?;
     validate_unique("asset addresses", registry.assets.iter().map(|asset| asset.address))?;
-    for (index, asset) in (0..).map(AssetIndex).zip(&registry.assets) {
+    for (index, asset) in (0..=u16::MAX).map(AssetIndex).zip(&registry.assets) {
         let (symbol, address) = (&asset.symbol, asset.address);
         validate_count(&format!("the length of the symbol of asset {index}"), symbol.len(), MAX_NAME_BYTES)?;
         require!(asset.name.len() <= MAX_NAME_BYTES, "the name of asset {symbol} exceeds {MAX_NAME_BYTES} bytes");

@@ -65,7 +65,7 @@ pub async fn show_balances(args: BalanceArgs) -> Result<()> {
             let added =
                 registry.chains.iter().filter(|chain| selected.is_none() && network.find_chain(chain.id).is_none());
             failures.extend(added.map(|chain| (chain.id, ClientError::NoEndpoints(chain.id))));
-            (0..).map(AssetIndex).zip(registry.assets).collect()
+            (0..=u16::MAX).map(AssetIndex).zip(registry.assets).collect()
         }
     };
     let keys = &Vec::from_iter(assets.iter().map(|(index, asset)| (*index, asset.address)));

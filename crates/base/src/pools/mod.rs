@@ -59,6 +59,7 @@ impl Pools {
         let mut builder = settlement.begin_block(timestamp_ms, None, verifier)?;
         self.slots.lock().fill_block(&mut builder);
         self.forced.lock().fill_block(&mut builder, parent);
+        builder.force_idle_chains();
         self.attestations.lock().fill_block(&mut builder, settlement.registry(), now, verifier);
         self.control.lock().fill_block(&mut builder, settlement.registry(), now);
         // A full block has no room for the signal, which then waits for this validator's next proposal.

@@ -149,9 +149,9 @@ impl Cluster {
     /// Returns a result for all of the first rollup's input.
     pub fn create_report(&self, outbox_root: Hash) -> CommitmentReport {
         let ChainRecord { input, commitment, .. } = self.get_record();
-        let (block_number, input_hash, totals_hash) = (input.number, input.hash, hash_totals(&[]));
+        let (block_number, input_hash, flow_hash) = (input.number, input.hash, hash_totals(&[]));
         CommitmentReport {
-            commitment: Commitment { block_number, input_hash, outbox_root, totals_hash, ..commitment },
+            commitment: Commitment { block_number, input_hash, outbox_root, flow_hash, ..commitment },
             totals: Vec::new(),
         }
     }

@@ -34,7 +34,7 @@ pub fn run_gateway_call(call: &mut PrecompileCall) -> Result<Vec<u8>, Failure> {
         IGatewayCalls::resend(arguments) => resend_message(call, arguments)?.to_vec(),
         IGatewayCalls::supportsAttribute(query) => IAttributesCalls::valid_selector(query.selector.0).abi_encode(),
         IGatewayCalls::isResendable(query) => {
-            read_slot(call.journal, GATEWAY_ADDRESS, query.messageId.into()).abi_encode()
+            has_message_state(call.journal, query.messageId, MessageState::Resendable).abi_encode()
         }
         IGatewayCalls::getCurrentMessage(_) => {
             let message = call.gateway.current_message.as_ref().ok_or(IGateway::NoCurrentMessage)?;
@@ -47,9 +47,21 @@ pub fn run_gateway_call(call: &mut PrecompileCall) -> Result<Vec<u8>, Failure> {
     })
 }
 
-/// Sets whether message `id` may be resent, and returns whether it could be before.
-pub fn replace_resend_flag(journal: &mut StateJournal, id: MessageId, is_resendable: bool) -> bool {
-    !replace_slot(journal, GATEWAY_ADDRESS, id.into(), U256::from(is_resendable)).is_zero()
+/// The value in the gateway's storage slot at the id of a message of this chain.
+#[derive(Clone, Copy)]
+pub enum MessageState {
+    None = 0,
+    Resendable = 1,
+    /// It was sent with a callback or a resend flag, and no return has used them.
+    AwaitsReturn = 2,
+}
+
+pub fn has_message_state(journal: &mut StateJournal, id: MessageId, state: MessageState) -> bool {
+    read_slot(journal, GATEWAY_ADDRESS, id.into()) == U256::from(state as u8)
+}
+
+pub fn replace_message_state(journal: &mut StateJournal, id: MessageId, state: MessageState) {
+    replace_slot(journal, GATEWAY_ADDRESS, id.into(), U256::from(state as u8));
 }
 
 fn send_asset(call: &mut PrecompileCall, arguments: IGateway::sendWithCallbackCall) -> Result<MessageId, Failure> {
@@ -134,9 +146,10 @@ fn resend_message(call: &mut PrecompileCall, arguments: IGateway::resendCall) ->
         ..Message::default()
     };
     let original_id = original.compute_id(call.gateway.network_id);
-    if !replace_resend_flag(call.journal, original_id, false) {
+    if !has_message_state(call.journal, original_id, MessageState::Resendable) {
         return Err(IGateway::NotResendable { messageId: original_id }.into());
     }
+    replace_message_state(call.journal, original_id, MessageState::None);
     let id = send_message(call, Message { gas_limit: arguments.newGasLimit, ..original }, Address::ZERO, U256::ZERO)?;
     call.emit_event(GATEWAY_ADDRESS, &IGateway::MessageResent { messageId: original_id, newMessageId: id });
     Ok(id)

@@ -6,14 +6,16 @@ use alloy_primitives::{Log, U256};
 use alloy_sol_types::SolEvent;
 use interlane_channel::ChannelsUpdater;
 use interlane_primitives::{
-    Address, AssetIndex, AssetTotals, ChainId, ChainIndex, GATEWAY_ADDRESS, Message, MessageId, NetworkId, RulesVersion,
+    Address, AssetIndex, ChainId, ChainIndex, GATEWAY_ADDRESS, Message, MessageId, MessageTerms, NetworkId,
+    RulesVersion,
 };
 use revm::context::JournalTr;
 
+use super::gateway::{MessageState, replace_message_state};
 use super::{StateJournal, encode_log};
 use crate::abi::IGateway;
 use crate::registry_view::RegistryView;
-use crate::supply::{Flow, record_flow};
+use crate::supply::{BlockFlows, Flow, find_totals};
 use crate::{ChainState, IdentifiedMessage};
 
 /// The gateway's transient slot that counts the pending sends. A revert restores it, which identifies reverted sends.
@@ -29,10 +31,12 @@ pub struct GatewayState {
     /// before the network does.
     pub refusal_rules: RulesVersion,
     pub channels: ChannelsUpdater,
-    pub totals: Vec<AssetTotals>,
-    /// The message whose recipient is running. Its amount is credited, but not yet in `totals`.
+    /// What the block has added to the totals of `parent`.
+    pub flows: BlockFlows,
+    parent: ChainState,
+    /// The message whose recipient is running. Its amount is credited, but not yet in `flows`.
     pub current_message: Option<IGateway::getCurrentMessageReturn>,
-    /// They reach `channels` and `totals`, which cannot be rolled back, only when the transaction ends.
+    /// They reach `channels` and `flows`, which cannot be rolled back, only when the transaction ends.
     pending_sends: Vec<(ChainIndex, Message)>,
 }
 
@@ -45,8 +49,10 @@ impl GatewayState {
             timestamp_ms,
             refusal_rules: registry.rules_version,
             registry,
-            channels: ChannelsUpdater::new(parent.channels().clone(), timestamp_ms),
-            totals: parent.totals().to_vec(),
+            channels: ChannelsUpdater::new(parent.channels().clone(), timestamp_ms)
+                .with_release_count(parent.get_release_count()),
+            flows: BlockFlows::default(),
+            parent: parent.clone(),
             current_message: None,
             pending_sends: Vec::new(),
         }
@@ -65,6 +71,10 @@ impl GatewayState {
         let id = message.compute_id(self.network_id);
         let event = IGateway::MessageQueued { messageId: id, destination: message.destination.0, nonce: message.nonce };
         journal.log(encode_log(GATEWAY_ADDRESS, &event));
+        if self.registry.rules_version >= RulesVersion::V2 && (message.is_resendable || message.callback_gas_limit > 0)
+        {
+            replace_message_state(journal, id, MessageState::AwaitsReturn);
+        }
         self.pending_sends.push((destination, message));
         journal.tstore(GATEWAY_ADDRESS, SEND_COUNT_SLOT, U256::from(self.pending_sends.len()));
         id
@@ -78,8 +88,10 @@ impl GatewayState {
         let is_send =
             |log: &&Log| log.address == GATEWAY_ADDRESS && log.topics()[0] == IGateway::MessageQueued::SIGNATURE_HASH;
         self.pending_sends.truncate(logs.iter().filter(is_send).count());
-        let commit_send = |(destination, message): (ChainIndex, Message)| {
-            record_flow(&mut self.totals, Flow::Sent, message.asset, message.amount);
+        let commit_send = |(destination, mut message): (ChainIndex, Message)| {
+            let terms = MessageTerms { fee: 0, release_index: self.channels.release_count() };
+            message.terms = (self.registry.rules_version >= RulesVersion::V2).then_some(terms);
+            self.flows.record_flow(Flow::Sent, message.asset, message.amount, message.terms.is_none());
             let id = self.channels.send(destination, message.clone()).expect("the gateway validated the message");
             IdentifiedMessage { id, message }
         };
@@ -90,11 +102,8 @@ impl GatewayState {
     pub fn compute_token_supply(&mut self, journal: &mut StateJournal, asset: AssetIndex, token: Address) -> U256 {
         self.drop_reverted_sends(journal);
         let issued = self.registry.issued_amounts[usize::from(asset.0)];
-        let settled = self
-            .totals
-            .iter()
-            .find(|totals| totals.asset == asset)
-            .map_or(issued, |totals| totals.compute_supply(issued));
+        let settled =
+            find_totals(&self.flows.totals, asset).compute_supply(self.parent.get_totals(asset).compute_supply(issued));
         let incoming =
             self.current_message.iter().filter(|message| message.asset == token).map(|message| message.amount);
         let outgoing = self.pending_sends.iter().filter(|(_, message)| message.asset == asset);

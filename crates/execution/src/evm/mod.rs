@@ -23,6 +23,7 @@ use revm::interpreter::interpreter::EthInterpreter;
 
 pub use self::database::PRECOMPILE_CODE;
 use self::database::StateDatabase;
+use self::gateway::MessageState;
 use self::gateway_state::GatewayState;
 use self::handler::ChainHandler;
 use self::precompile::Precompiles;
@@ -121,7 +122,9 @@ impl Machine {
         let (mut issued, mut receipts) = (SupplyChanges::default(), Vec::new());
         if parent.is_ledger() {
             let registry = self.gateway().registry.clone();
-            for (asset, spec) in (0..).map(AssetIndex).zip(&registry.assets).skip(parent.header().asset_count.into()) {
+            for (asset, spec) in
+                (0..=u16::MAX).map(AssetIndex).zip(&registry.assets).skip(parent.header().asset_count.into())
+            {
                 self.credit_balance(spec.address, spec.issuer, spec.issued_amount);
                 issued.record_change(asset, 0, spec.issued_amount);
                 if registry.rules_version >= RulesVersion::V2 && spec.issued_amount > 0 {
@@ -211,8 +214,19 @@ impl Machine {
     }
 
     pub fn allow_resend(&mut self, id: MessageId) {
-        gateway::replace_resend_flag(&mut self.0.ctx.journaled_state, id, true);
+        gateway::replace_message_state(&mut self.0.ctx.journaled_state, id, MessageState::Resendable);
         self.0.ctx.journaled_state.commit_tx();
+    }
+
+    /// Returns whether message `id` was sent with a callback or a resend flag that no return has used, and uses it.
+    pub fn claim_return(&mut self, id: MessageId) -> bool {
+        let journal = &mut self.0.ctx.journaled_state;
+        let is_awaited = gateway::has_message_state(journal, id, MessageState::AwaitsReturn);
+        if is_awaited {
+            gateway::replace_message_state(journal, id, MessageState::None);
+        }
+        journal.commit_tx();
+        is_awaited
     }
 
     /// Returns the trie entries that the block changed, and the net change of its balances.

@@ -3,6 +3,7 @@
 //! Entries are stored in rows of at most one aligned group of 32. Nodes inside a group are recomputed from its
 //! entries, so nodes take about 4 bytes of disk for each leaf instead of 64. See `journal/outbox-storage.md`.
 
+mod releases;
 mod rows;
 mod snapshot;
 
@@ -16,6 +17,7 @@ use interlane_primitives::{ChainId, Hash, NetworkId, QueueEntries, QueueId, Queu
 use interlane_runtime::WriteBatch;
 use parking_lot::RwLock;
 
+pub use self::releases::ReleaseNodes;
 pub(crate) use self::rows::UnsyncedQueue;
 use self::rows::{EntryCollector, EntryRow, GROUP_SIZE, QueueRecord, append_leaves, is_node_stored};
 pub use self::snapshot::QueueSnapshot;
@@ -76,7 +78,7 @@ impl Outbox {
                 let (expected, actual) = (queue.indexes.end, append.start);
                 return Err(HistoryError::EntryGap { queue: append.queue, expected, actual });
             }
-            queue.indexes.end += append.entries.len() as u64;
+            queue.indexes.end = append.get_end();
             queue.recent.push(Arc::new(append.clone()));
         }
         Ok(())
@@ -150,6 +152,9 @@ impl OutboxStore for ChainHistory {
         let (cached, indexes) = outbox.queues.read().get(&queue).map_or((None, 0..0), read_memory);
         if cached.is_some() || position >= count_nodes(indexes.end) {
             return Ok(cached);
+        }
+        if queue.is_release_log() {
+            return outbox.read_release_node(queue, position);
         }
         let (last_leaf, level) = locate_node(position);
         if is_node_stored(last_leaf, level, indexes.start) {

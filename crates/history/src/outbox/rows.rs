@@ -9,6 +9,7 @@ use interlane_merkle::{MountainRange, count_nodes};
 use interlane_primitives::{Hash, NetworkId, QueueEntries, QueueId, QueueKind, codec};
 use interlane_runtime::WriteBatch;
 
+use super::releases::write_nodes;
 use crate::error::Result;
 use crate::tables::{Metadata, Tables, build_queue_key, compress_value, encode_value, read_value};
 
@@ -113,6 +114,14 @@ pub(crate) struct UnsyncedQueue {
 impl UnsyncedQueue {
     pub fn write_rows(&self, tables: &Tables, timestamp_ms: u64, batch: &mut WriteBatch) {
         let QueueRecord { queue, ref indexes } = self.record;
+        if queue.is_release_log() {
+            let nodes = self
+                .appends
+                .iter()
+                .flat_map(|append| (append.get_first_position()..).zip(append.nodes.iter().copied()));
+            write_nodes(tables, queue, nodes, timestamp_ms, batch);
+            return self.record.write(tables, batch);
+        }
         let mut start = self.appends.first().map_or(indexes.end, |append| append.start);
         while start < indexes.end {
             let mut collector =

@@ -10,7 +10,7 @@ use interlane_primitives::{Hash, NetworkId, QueueEntries, QueueHead, QueueId, Qu
 use interlane_runtime::WriteBatch;
 
 use super::rows::{QueueRecord, append_leaves};
-use super::{Outbox, Queue, UnsyncedQueue};
+use super::{Outbox, Queue, ReleaseNodes, UnsyncedQueue};
 use crate::ChainHistory;
 use crate::error::{HistoryError, Result};
 use crate::tables::{build_queue_key, encode_value};
@@ -33,6 +33,14 @@ impl QueueSnapshot {
             return Ok(());
         }
         Err(HistoryError::InvalidSnapshot { queue: self.queue })
+    }
+
+    /// Returns the index from which the authentic `nodes` prove the release of every entry.
+    pub fn find_provable_start(&self, nodes: &ReleaseNodes) -> u64 {
+        let lacks_proof = |offset| {
+            self.entries.get_release_index(offset).is_some_and(|index| !nodes.contains_key(&count_nodes(index)))
+        };
+        self.start + (0..self.entries.len()).rposition(lacks_proof).map_or(0, |offset| offset as u64 + 1)
     }
 
     fn compute_nodes(&self, network_id: NetworkId) -> Result<(QueueHead, Vec<Hash>)> {
@@ -71,8 +79,16 @@ impl ChainHistory {
 
 impl Outbox {
     /// Extends the fully synced queues to the end of `snapshots`, and commits `batch` atomically with that.
-    pub fn import(&self, snapshots: Vec<QueueSnapshot>, timestamp_ms: u64, mut batch: WriteBatch) -> Result<()> {
-        let mut imported = Vec::new();
+    pub fn import(
+        &self,
+        snapshots: Vec<QueueSnapshot>,
+        release_nodes: &ReleaseNodes,
+        timestamp_ms: u64,
+        mut batch: WriteBatch,
+    ) -> Result<()> {
+        let log = snapshots.first().map(|snapshot| QueueId::for_release_log(snapshot.queue.producer));
+        let mut imported =
+            Vec::from_iter(log.and_then(|log| self.import_release_nodes(log, release_nodes, timestamp_ms, &mut batch)));
         for snapshot in snapshots {
             let (queue, known) = (snapshot.queue, self.get_indexes(snapshot.queue));
             let (start, end) = (snapshot.start.max(known.end), snapshot.start + snapshot.entries.len() as u64);

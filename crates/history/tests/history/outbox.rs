@@ -79,7 +79,15 @@ fn imported_snapshot_continues_an_empty_stale_or_overlapping_history() {
             full_history.sync().unwrap();
             let snapshot = full_chain.export_queue(QUEUE, 75..150).unwrap();
             snapshot.verify(NETWORK_ID, &source.get_head()).unwrap();
-            chain.import_snapshot(source.get_header(), Hash::ZERO, &Default::default(), vec![snapshot]).unwrap();
+            chain
+                .import_snapshot(
+                    source.get_header(),
+                    Hash::ZERO,
+                    &Default::default(),
+                    vec![snapshot],
+                    &Default::default(),
+                )
+                .unwrap();
 
             for _ in 0..2 {
                 simulation.cut_power("joining");
@@ -124,7 +132,8 @@ fn pruning_and_snapshots_keep_the_last_consumed_return() {
         let (history, chain) = open_history(&simulation.start_process("node"));
         let (message_id, nonce, sender, asset, amount, callback_gas_limit, is_resendable) = Default::default();
         let (queue, reason) = (QueueId { kind: QueueKind::Returns, ..QUEUE }, ReturnReason::Expired);
-        let entry = Return { message_id, nonce, reason, sender, asset, amount, callback_gas_limit, is_resendable };
+        let entry =
+            Return { message_id, nonce, reason, sender, asset, amount, callback_gas_limit, is_resendable, terms: None };
         let (mut source, mut range, mut nodes) = (TestChain::new(), MountainRange::default(), Vec::new());
         (0..64).for_each(|_| range.append(entry.compute_leaf(NETWORK_ID), &mut nodes));
         source.add_block(0, 0);

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_runtime::JobClass;
+use interlane_primitives::limits::MAX_REPORT_RELEASES;
 
 use super::{ChainDriver, PendingBlock, Progress};
 use crate::context::record_stage;
@@ -47,6 +48,27 @@ fn find_uncommitted_block(progress: &Progress) -> Option<Arc<PendingBlock>> {
     progress.get_pending_block(number).filter(|_| number > progress.get_committed_number()).cloned()
 }
 
+/// Returns the longest run of blocks, from the first uncommitted one up to `last`, whose releases fit one report.
+///
+/// It starts at the commitment in the base layer's head. A reorg lowers that, and so lengthens the next report.
+fn list_reported_blocks(progress: &Progress, last: &Arc<PendingBlock>) -> Vec<Arc<PendingBlock>> {
+    if !progress.get_pending_block(last.number()).is_some_and(|block| Arc::ptr_eq(block, last)) {
+        return Vec::new();
+    }
+    // A committed block is attested too, so that validators notice a result that contradicts it.
+    let first_number = (progress.get_committed_number().max(progress.get_finalized_number()) + 1).min(last.number());
+    let mut release_count = 0;
+    let fits_report = |block: &&Arc<PendingBlock>| {
+        release_count += block.executed.releases.len();
+        release_count <= MAX_REPORT_RELEASES
+    };
+    (first_number..=last.number())
+        .map_while(|number| progress.get_pending_block(number))
+        .take_while(fits_report)
+        .cloned()
+        .collect()
+}
+
 impl ChainDriver {
     /// Hashes and attests to new blocks, and repeats an attestation that was lost or dropped by a reorg.
     pub(super) async fn report_commitments(&self) -> Infallible {
@@ -68,12 +90,25 @@ impl ChainDriver {
             let Some(last) = blocks.last().cloned() else { continue };
             self.hash_blocks(blocks).await;
             if self.chain.is_verifier() {
-                self.reports.push_report(last.compute_report().clone());
+                self.attest_to_block(&last).await;
                 if is_new {
                     record_stage("attestation", self.node.runtime.now() - last.executed_at);
                 }
             }
         }
+    }
+
+    /// Queues the report of `last` or, if that has too many releases, of the newest earlier block whose report fits.
+    async fn attest_to_block(&self, last: &Arc<PendingBlock>) {
+        let blocks = list_reported_blocks(&self.chain.read_progress(), last);
+        let Some(newest) = blocks.last() else { return };
+        self.hash_blocks(vec![newest.clone()]).await;
+        let mut report = newest.compute_report().clone();
+        if let Some(flows) = &mut report.flows {
+            flows.releases.extend(blocks.iter().flat_map(|block| &block.executed.releases));
+            flows.first_release_index -= flows.releases.len() as u64;
+        }
+        self.reports.push_report(report);
     }
 
     /// Sets the report of each of `blocks`. They share a job, so that a chain that is behind queues for a thread once.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use interlane_execution::read_release_count;
 use interlane_network::{NetworkError, Publisher};
 use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Height, Inclusion, NodeId};
 use interlane_runtime::Entries;
@@ -121,8 +122,11 @@ impl SnapshotService {
                 history.export_queue(queue, consumed.get_count(queue).min(head.leaf_count)..head.leaf_count)
             });
             let StoredHead { block_number, resume_height, .. } = head;
-            let (receipts, queues) = (history.get_hashed_receipts(block_number)?, queues.collect::<Result<_, _>>()?);
-            let snapshot = Snapshot { finality, record, head, inline_entries: Vec::new(), receipts, queues };
+            let (receipts, queues) =
+                (history.get_hashed_receipts(block_number)?, queues.collect::<Result<Vec<_>, _>>()?);
+            let release_nodes = history.export_release_nodes(read_release_count(&head.checkpoint)?, &queues)?;
+            let snapshot =
+                Snapshot { finality, record, head, inline_entries: Vec::new(), receipts, queues, release_nodes };
             Ok(Export {
                 block_number,
                 base_height: resume_height.saturating_sub(1),

@@ -12,14 +12,14 @@ use interlane_wire::compression::{compress_field, decompress_field};
 use super::entries::{MIN_GROUP_BYTES, SnapshotEntries};
 use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, Snapshot, SnapshotError};
 
-const SNAPSHOT_VERSION: u8 = 4;
-/// The same format without groups.
+const SNAPSHOT_VERSION: u8 = 5;
+/// Version 4 has no release nodes, and version 3 no groups either.
 const OLDEST_SNAPSHOT_VERSION: u8 = 3;
 
 impl Snapshot {
     /// Returns the bytes that precede the groups.
     pub(super) fn encode_prefix(&self) -> Vec<u8> {
-        codec::encode_versioned(SNAPSHOT_VERSION, self)
+        codec::encode_versioned(SNAPSHOT_VERSION, &(self, &self.release_nodes))
     }
 
     /// Decodes untrusted `bytes`, and returns all state entries separately.
@@ -31,6 +31,9 @@ impl Snapshot {
         }
         let convert_error = |source| DecodeError::Malformed { type_name, source };
         let mut snapshot = Self::deserialize(&mut remaining).map_err(convert_error)?;
+        if actual == Some(SNAPSHOT_VERSION) {
+            snapshot.release_nodes = BorshDeserialize::deserialize(&mut remaining).map_err(convert_error)?;
+        }
         let inline_groups = encode_groups(std::mem::take(&mut snapshot.inline_entries).into_iter());
         let mut entries = SnapshotEntries::default();
         for mut groups in inline_groups.into_iter().chain([bytes.slice_ref(remaining)]) {

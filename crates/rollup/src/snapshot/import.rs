@@ -182,7 +182,7 @@ impl SnapshotService {
     /// Restores the state of `snapshot`, and checks it and the queues against the snapshot's verified record.
     fn verify_snapshot(
         &self,
-        snapshot: Snapshot,
+        mut snapshot: Snapshot,
         entries: SnapshotEntries,
         genesis: Option<ChainState>,
     ) -> Result<VerifiedSnapshot, SnapshotError> {
@@ -201,14 +201,17 @@ impl SnapshotService {
         for (queue, (_, head)) in snapshot.queues.iter().zip(&heads) {
             queue.verify(self.node.network.network_id(), head)?;
         }
+        let release_log = block.state.release_log().cloned().unwrap_or_default();
+        snapshot.release_nodes = interlane_merkle::select_authentic_nodes(&release_log, &snapshot.release_nodes);
         Ok(VerifiedSnapshot { snapshot, entries, block })
     }
 
-    /// Returns how many entries `snapshot` omits although their consumption is not proved. A consumer that has failed
+    /// Returns how many entries `snapshot` omits, or cannot deliver, although their consumption is not proved. A consumer that has failed
     /// to respond since `started_at` is not asked again.
     async fn count_unproved_entries(&self, snapshot: &Snapshot, started_at: Instant) -> u64 {
-        let count_unproved =
-            |queue: &interlane_history::QueueSnapshot| queue.start.saturating_sub(self.consumed.get_count(queue.queue));
+        let count_unproved = |queue: &interlane_history::QueueSnapshot| {
+            queue.find_provable_start(&snapshot.release_nodes).saturating_sub(self.consumed.get_count(queue.queue))
+        };
         // The consumer's node that answers can be slightly behind the one that the snapshot's maker asked.
         for delay in [Duration::ZERO, RETRY_DELAY, MAX_CHAIN_LAG] {
             let unproved = snapshot.queues.iter().filter(|queue| count_unproved(queue) > 0);
@@ -231,7 +234,13 @@ impl SnapshotService {
         let service = self.clone();
         let write_snapshot = move || {
             let header = *block.state.header();
-            history.import_snapshot(header, block.state.compute_state_root(), &snapshot.receipts, snapshot.queues)?;
+            history.import_snapshot(
+                header,
+                block.state.compute_state_root(),
+                &snapshot.receipts,
+                snapshot.queues,
+                &snapshot.release_nodes,
+            )?;
             service.store.replace_state(service.chain.index(), &block, entries.iter())?;
             service.chain.reset_state(block);
             info!(chain = %service.chain.id(), number = header.number, "loaded a snapshot");

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_history::{HashedReceipts, QueueSnapshot};
+use interlane_history::{HashedReceipts, QueueSnapshot, ReleaseNodes};
 use interlane_primitives::codec::DecodeError;
 use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Inclusion, NodeId};
 use interlane_wire::Refusal;
@@ -75,6 +75,9 @@ struct Snapshot {
     receipts: HashedReceipts,
     /// One for each queue that is not empty, in the order of the channel records.
     queues: Vec<QueueSnapshot>,
+    /// They prove the releases of `queues`. They follow the other fields, from version 5 on.
+    #[borsh(skip)]
+    release_nodes: ReleaseNodes,
 }
 
 /// Why a snapshot could not be made, fetched or accepted.

@@ -73,11 +73,11 @@ impl InterlaneApiServer for Chain {
             // The ledger issues an added asset in its first block whose anchor counts it.
             let is_issued = spec.issued_amount == 0 || index < view.state.header().asset_count;
             let issued = if is_issued { registry.get_issued_amount(view.handle.index(), asset) } else { 0 };
-            let totals = view.state.totals().iter().find(|totals| totals.asset == asset).copied().unwrap_or_default();
+            let totals = view.state.get_totals(asset);
             let AssetTotals { sent, received, returned, .. } = totals;
             AssetSupply { asset, issued, sent, received, returned, supply: totals.compute_supply(issued) }
         };
-        Ok((0..).zip(&registry.assets).map(describe_asset).collect())
+        Ok((0..=u16::MAX).zip(&registry.assets).map(describe_asset).collect())
     }
 
     async fn get_message_status(&self, id: MessageId) -> RpcResult<Option<MessageStatus>> {

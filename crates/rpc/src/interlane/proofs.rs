@@ -6,10 +6,9 @@ use std::time::Duration;
 use interlane_api::{
     BalancesProof, ChainProof, ChannelProof, DeliveryProof, ErrorCode, OutcomeProof, RegistryProof, TransactionProof,
 };
-use interlane_channel::{OutboxStore, build_delivery};
+use interlane_channel::{DeliveryError, OutboxStore, build_delivery, prove_releases};
 use interlane_execution::{BlockHeader, ChainState, ReceiptProof, derive_balance_key};
 use interlane_history::{ChainHistory, HistoryError};
-use interlane_primitives::limits::MAX_ASSETS;
 use interlane_primitives::{
     Address, AssetIndex, ChainId, ChainIndex, Hash, Hashable, Height, QueueEntries, QueueId, QueueKind, codec,
 };
@@ -32,6 +31,9 @@ pub(super) struct Prover<'a> {
     state: ChainState,
     proof: ChainProof,
 }
+
+/// Assets in one request for balance proofs.
+const MAX_PROVED_ASSETS: usize = 1024;
 
 impl Chain {
     /// Returns the newest finalized state with the proof of its commitment.
@@ -83,13 +85,18 @@ impl Prover<'_> {
     }
 
     pub(super) fn prove_range(self, consumer: ChainId, kind: QueueKind, range: Range<u64>) -> Result<DeliveryProof> {
-        let history = &self.view.history;
+        let (history, opening) = (&self.view.history, self.state.open_flow_hash());
         let Some(ChannelProof { chain: ChainProof { finality, chain }, channel }) = self.prove_channel(consumer)?
         else {
             let message = format!("chain {} has no finalized {kind} for chain {consumer}", history.chain_id());
             return Err(RpcError::new(ErrorCode::NotFound, message));
         };
-        let delivery = build_delivery(&**history, finality.headers[0].compute_ref(), chain, channel, kind, range)?;
+        let mut delivery = build_delivery(&**history, finality.headers[0].compute_ref(), chain, channel, kind, range)?;
+        match prove_releases(&**history, &mut delivery, opening) {
+            // A snapshot omits the nodes of consumed entries, and a client needs no release to see that they were queued.
+            Ok(()) | Err(interlane_history::HistoryError::Delivery(DeliveryError::ReleaseProof(_))) => {}
+            Err(error) => return Err(error.into()),
+        }
         Ok(DeliveryProof { finality, delivery })
     }
 
@@ -106,8 +113,8 @@ impl Prover<'_> {
     }
 
     pub(super) fn prove_balances(self, wallet: Address, assets: &[Address]) -> Result<BalancesProof> {
-        if assets.len() > MAX_ASSETS {
-            let message = format!("the request has {} assets, maximum {MAX_ASSETS}", assets.len());
+        if assets.len() > MAX_PROVED_ASSETS {
+            let message = format!("the request has {} assets, maximum {MAX_PROVED_ASSETS}", assets.len());
             return Err(RpcError::new(ErrorCode::InvalidParameters, message));
         }
         let registry = self.view.node.get_registry();

@@ -121,7 +121,7 @@ impl Harness {
             chain,
             block_number: input.number,
             input_hash: input.hash,
-            totals_hash: hash_totals(&totals),
+            flow_hash: hash_totals(&totals),
             ..Commitment::default()
         };
         CommitmentReport { commitment, totals }
