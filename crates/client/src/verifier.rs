@@ -178,7 +178,7 @@ impl Verifier {
     ) -> Result<Message, InvalidAnswer> {
         let queue = QueueId { producer: source, kind: QueueKind::Messages, ..proof.delivery.queue() };
         let proven = self.verify_delivery(queue, proof)?;
-        check_field("message id", id, proven.leaves()[0])?;
+        check_field("message id", id, proven.message_ids()[0])?;
         let QueueEntries::Messages(messages) = &proven.delivery().entries else {
             unreachable!("the queue was checked")
         };

@@ -132,7 +132,10 @@ fn main() {
         for block_size in [1, 10, 150, 500] {
             let mut times: Vec<_> = (0..TRANSACTION_COUNT / block_size)
                 .map(|_| {
-                    Arc::new(PreparedBatch { items: (0..block_size).map(|_| generator.create_item(weights)).collect() })
+                    Arc::new(PreparedBatch {
+                        items: (0..block_size).map(|_| generator.create_item(weights)).collect(),
+                        ..PreparedBatch::default()
+                    })
                 })
                 .map(|batch| run_block(&base, &mut state, &batch))
                 .collect();

@@ -44,6 +44,18 @@ pub struct PreparedBatch {
     pub rules_version: RulesVersion,
 }
 
+impl PreparedBatch {
+    /// Joins the consecutive parts of one batch.
+    pub fn from_parts(parts: impl IntoIterator<Item = Self>) -> Self {
+        let mut batch = Self::default();
+        for part in parts {
+            batch.items.extend(part.items);
+            batch.rules_version = batch.rules_version.max(part.rules_version);
+        }
+        batch
+    }
+}
+
 /// Decodes `batch` and prepares its items. See [`prepare_items`].
 pub fn prepare_batch(network_id: NetworkId, chain: ChainId, batch: &Batch) -> PreparedBatch {
     prepare_items(network_id, chain, &batch.decode_items().unwrap_or_default())

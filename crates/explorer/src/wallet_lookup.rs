@@ -166,7 +166,7 @@ impl Explorer {
         };
         let proven = self.client.query_nodes(source, request).await.ok()??;
         let QueueEntries::Messages(messages) = &proven.delivery().entries else { return None };
-        let incoming = messages.iter().zip(proven.leaves()).filter(|(message, _)| message.recipient == recipient);
+        let incoming = messages.iter().zip(proven.message_ids()).filter(|(message, _)| message.recipient == recipient);
         Some((incoming.map(|(_, &id)| (source, id)).collect(), messages.len() as u64 >= backlog))
     }
 }

@@ -6,7 +6,7 @@ use interlane_follower::BaseView;
 use interlane_merkle::{IndexTree, MountainRange};
 use interlane_network::{Direction, Network};
 use interlane_primitives::{
-    Attestation, ChainId, ChainIndex, ChannelRecord, Commitment, CommitmentReport, Hashable, Message, hash_totals,
+    Attestation, ChainId, ChainIndex, ChannelRecord, Commitment, CommitmentReport, Hashable, Message,
 };
 use interlane_wire::base::PostAttestation;
 use interlane_wire::rollup::{GetDeliveries, SubscribeChannels};
@@ -51,8 +51,12 @@ pub(crate) fn attest_to_inputs(liar: &Liar, view: &BaseView) {
         .filter_map(|(index, _)| view.get_record(index))
         .map(|record| {
             let (block_number, input_hash) = (record.input.number, record.input.hash);
-            let commitment = Commitment { block_number, input_hash, flow_hash: hash_totals(&[]), ..record.commitment };
-            CommitmentReport { commitment, totals: Vec::new() }
+            let commitment = Commitment { block_number, input_hash, ..record.commitment };
+            CommitmentReport::without_flows(
+                commitment,
+                view.head().header.rules.version,
+                &MountainRange::default().compute_head(),
+            )
         })
         .collect();
     if !reports.is_empty() {

@@ -156,16 +156,7 @@ fn redirect_delivery(original: &Delivery, chain: ChainId) -> Delivery {
 
 /// Returns an invented expiry of `message`, under the genuine path of `proof`, a delivery in the other direction.
 fn claim_refund(network_id: NetworkId, message: &Message, proof: &Delivery) -> Delivery {
-    let refund = Return {
-        message_id: message.compute_id(network_id),
-        nonce: message.nonce,
-        reason: ReturnReason::Expired,
-        sender: message.sender,
-        asset: message.asset,
-        amount: message.amount,
-        callback_gas_limit: 0,
-        is_resendable: false,
-    };
+    let refund = Return::from_message(message.compute_id(network_id), message, ReturnReason::Expired, 0);
     Delivery {
         start: proof.channel.record.returns.leaf_count,
         entries: QueueEntries::Returns(vec![refund]),

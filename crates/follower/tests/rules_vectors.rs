@@ -4,8 +4,8 @@
 
 use interlane_follower::{LightClient, VerificationError};
 use interlane_primitives::{
-    CertificateVerifier, FinalityProof, Hashable, Header, Limits, PendingActivation, Registry, Rules, RulesActivation,
-    RulesSchedule, RulesVersion, UnsupportedRules, codec,
+    CertificateVerifier, ChainIndex, FinalityProof, Hashable, Header, Limits, PendingActivation, Registry, Rules,
+    RulesActivation, RulesSchedule, RulesVersion, UnsupportedRules, codec,
 };
 use interlane_settlement::testing::TestNetwork;
 use serde_json::{Value, json};
@@ -30,7 +30,13 @@ fn a_light_client_follows_known_rules_and_names_an_unknown_version() {
     let limits = Some(Limits { proof_window: 1_000, ..network.genesis.parameters.to_limits() });
     let future_version = RulesVersion(RulesVersion::NEWEST.0 + 1);
     let old = Rules::default();
-    let raised = Rules { limits, ..Rules::new(RulesVersion::V2) };
+    let raised = Rules {
+        limits,
+        has_open_escrow: true,
+        frozen_chains: [ChainIndex(9)].into_iter().collect(),
+        drain_times_ms: vec![(ChainIndex(3), 70_000)],
+        ..Rules::new(RulesVersion::V2)
+    };
     let future = Rules { added_fields: vec![1, 2, 3].into(), ..Rules::new(future_version) };
 
     let activation = RulesActivation { version: RulesVersion::V2, height: 5, limits };

@@ -143,8 +143,13 @@ fn list_bodies() -> Vec<Body> {
         entries,
     );
     let input = STATES[1].header().input_cursor().advance(1, SETTLEMENT.head(), InputContent::Batches(vec![batch]));
-    let totals = vec![AssetTotals { sent: 5, ..AssetTotals::default() }];
-    let (input_hash, flow_hash) = (input.compute_hash(), hash_totals(&totals));
+    let (consumer, asset) = (ChainIndex::LEDGER, AssetIndex::NATIVE);
+    let release = Release { consumer, kind: QueueKind::Messages, queue_index: 0, asset, amount: 5, fee: 1 };
+    let (flows, mut log) =
+        (FlowReport { releases: vec![release], ..FlowReport::default() }, interlane_merkle::MountainRange::default());
+    log.append(release.compute_hash(), &mut Vec::new());
+    let (input_hash, flow_hash) =
+        (input.compute_hash(), hash_flows(&log.compute_head(), flows.summary.compute_hash(&[])));
     let commitment = Commitment { chain: ROLLUP, block_number: 1, input_hash, flow_hash, ..Commitment::default() };
     let attest = |key: &NodeKey| {
         Arc::new(key.sign(network_id, Attestation { commitment_hashes: vec![commitment.compute_hash()] }))
@@ -161,7 +166,7 @@ fn list_bodies() -> Vec<Body> {
         Body {
             slots: vec![Arc::new(slot)],
             attestations: NETWORK.verifiers.iter().map(attest).collect(),
-            commitments: vec![CommitmentReport { commitment, totals }],
+            commitments: vec![CommitmentReport { commitment, totals: Vec::new(), flows: Some(flows) }],
             ..Body::default()
         },
         Body {

@@ -81,6 +81,24 @@ impl BorshDeserialize for CommitmentReport {
 }
 
 impl CommitmentReport {
+    /// Returns the report, in the format of `version`, of a chain whose boundary no value has crossed.
+    pub fn without_flows(commitment: Commitment, version: crate::RulesVersion, empty_log: &crate::QueueHead) -> Self {
+        let flows = (version >= crate::RulesVersion::V2).then(FlowReport::default);
+        let flow_hash = flows
+            .as_ref()
+            .map_or(hash_totals(&[]), |flows| crate::hash_flows(empty_log, flows.summary.compute_hash(&[])));
+        Self { commitment: Commitment { flow_hash, ..commitment }, totals: Vec::new(), flows }
+    }
+
+    /// Gives a report without releases the last `releases` of its log.
+    pub fn with_releases(mut self, releases: Vec<crate::Release>) -> Self {
+        if let Some(flows) = &mut self.flows {
+            flows.first_release_index -= releases.len() as u64;
+            flows.releases = releases;
+        }
+        self
+    }
+
     /// Returns the releases, of which a report of rules version 1 has none.
     pub fn releases(&self) -> &[crate::Release] {
         self.flows.as_ref().map_or(&[], |flows| &flows.releases)

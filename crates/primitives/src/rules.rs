@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, ChainSet, Hash, Height, NodeId, Usage, hash_value};
+use crate::{Bytes, ChainIndex, ChainSet, Hash, Height, NodeId, Usage, hash_value};
 
 /// Selects which base blocks are valid and what a chain's block executes.
 ///
@@ -94,6 +94,8 @@ pub struct Rules {
     pub has_open_escrow: bool,
     /// The rollups that can neither commit nor be sent to.
     pub frozen_chains: ChainSet,
+    /// Each committed [`crate::FlowSummary::drain_time_ms`] that is after the header's timestamp, by increasing chain.
+    pub drain_times_ms: Vec<(ChainIndex, u64)>,
     /// The encoding of the header fields that later versions add; empty up to version 2. A program that lacks those
     /// versions can therefore still authenticate their headers, and report which version it needs.
     pub added_fields: Bytes,

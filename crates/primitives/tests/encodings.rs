@@ -22,21 +22,31 @@ fn generate_message() -> impl Strategy<Value = Message> {
             callback_gas_limit: numbers[5],
             is_resendable,
             payload: payload.into(),
+            terms: None,
         },
     )
 }
 
 fn generate_item() -> impl Strategy<Value = Item> {
-    let delivery = (any::<u64>(), vec(generate_message(), 0..4), vec(any::<[u8; 32]>(), 0..4)).prop_map(
-        |(start, messages, nodes)| Delivery {
-            header: BlockRef::default(),
-            chain: Inclusion { record: ChainRecord::default(), proof: IndexProof::default() },
-            channel: Inclusion { record: ChannelRecord::default(), proof: IndexProof::default() },
-            start,
-            entries: QueueEntries::Messages(messages),
-            range_proof: nodes.into_iter().map(Hash::new).collect(),
-        },
-    );
+    let message = (generate_message(), any::<Option<(u128, u64)>>()).prop_map(|(message, terms)| Message {
+        terms: terms.map(|(fee, release_index)| MessageTerms { fee, release_index }),
+        ..message
+    });
+    let delivery =
+        (any::<u64>(), vec(message, 0..4), vec(any::<[u8; 32]>(), 0..4)).prop_map(|(start, messages, nodes)| {
+            Delivery {
+                header: BlockRef::default(),
+                chain: Inclusion { record: ChainRecord::default(), proof: IndexProof::default() },
+                channel: Inclusion { record: ChannelRecord::default(), proof: IndexProof::default() },
+                start,
+                release_proof: messages
+                    .iter()
+                    .find_map(Message::get_release_index)
+                    .map(|leaf_count| ReleaseProof { leaf_count, ..ReleaseProof::default() }),
+                entries: QueueEntries::Messages(messages),
+                range_proof: nodes.into_iter().map(Hash::new).collect(),
+            }
+        });
     prop_oneof![
         any::<Vec<u8>>().prop_map(|bytes| Item::Transaction(bytes.into())),
         delivery.prop_map(|delivery| Item::Delivery(Arc::new(delivery))),

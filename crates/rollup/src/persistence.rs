@@ -37,7 +37,7 @@ pub(crate) struct StoredHead {
     pub commit_height: Height,
     pub resume_height: Height,
     /// The result of [`ChainState::encode_checkpoint`].
-    checkpoint: Vec<u8>,
+    pub checkpoint: Vec<u8>,
 }
 
 impl StoredHead {

@@ -149,7 +149,7 @@ async fn prepare_large_batch(runtime: Runtime, network_id: NetworkId, preparatio
             prepare_batches(network_id, &[shared.get_range(range)])
         }));
     }
-    let items = join_all(jobs).await.into_iter().flatten().flat_map(|batch| batch.items).collect();
+    let batch = PreparedBatch::from_parts(join_all(jobs).await.into_iter().flatten());
     let preparation = Arc::into_inner(preparation).expect("a job drops its clone before it returns");
-    preparation.output.send(Arc::new(PreparedBatch { items })).ok();
+    preparation.output.send(Arc::new(batch)).ok();
 }

@@ -226,6 +226,7 @@ mod tests {
             amount: 0,
             callback_gas_limit: 0,
             is_resendable: false,
+            terms: None,
         });
         let (origin, sent_messages) = match is_return {
             true => (Origin::Return { destination: 2.into(), index: 0, entry }, Vec::new()),

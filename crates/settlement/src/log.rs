@@ -322,7 +322,11 @@ fn seal_header(links: Header, body: &Body, state: &mut BlockState, parent: &Bloc
         registry_hash: state.registry_hash,
         chain_count: state.chains.len() as u16,
         asset_count: state.escrow.len() as u16,
-        rules: Rules { has_open_escrow: state.has_open_escrow(), ..links.rules },
+        rules: Rules {
+            has_open_escrow: state.has_open_escrow(),
+            drain_times_ms: state.list_drain_times(links.timestamp_ms),
+            ..links.rules
+        },
         ..links
     }
 }

@@ -18,6 +18,14 @@ impl BlockState {
             + self.net_inflows.get(derive_inflow_key(index, asset))
     }
 
+    /// Returns the committed drain times that are after `timestamp_ms`.
+    pub(crate) fn list_drain_times(&self, timestamp_ms: u64) -> Vec<(ChainIndex, u64)> {
+        let times = (0..)
+            .zip(&self.chains)
+            .filter_map(|(index, chain)| Some((ChainIndex(index), chain.flows.as_ref()?.drain_time_ms)));
+        times.filter(|&(_, drain_time_ms)| drain_time_ms > timestamp_ms).collect()
+    }
+
     /// Debits `producer`, and at once credits each consumer.
     pub(crate) fn apply_releases(&mut self, producer: ChainIndex, releases: &[Release]) {
         for release in releases {
@@ -79,7 +87,11 @@ impl BlockBuilder<'_> {
         {
             return Err(SettlementError::MalformedReleases(chain));
         }
-        Ok(Some(ChainFlows { release_log, old_entry_counts: flows.summary.old_entry_counts.unwrap_or_default() }))
+        Ok(Some(ChainFlows {
+            release_log,
+            old_entry_counts: flows.summary.old_entry_counts.unwrap_or_default(),
+            drain_time_ms: flows.summary.drain_time_ms,
+        }))
     }
 
     /// Checks that no balance of the chain at `index` is negative after `totals`, and then `releases`.

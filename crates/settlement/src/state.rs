@@ -30,6 +30,7 @@ pub(crate) struct ChainState {
 pub(crate) struct ChainFlows {
     pub release_log: MountainRange,
     pub old_entry_counts: OldEntryCounts,
+    pub drain_time_ms: u64,
 }
 
 /// Clones share the registry and every chain that neither has changed. Its decoding is that of snapshot version 1.

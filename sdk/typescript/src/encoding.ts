@@ -25,30 +25,42 @@ const queueHead = struct({ leafCount: u64, root: hash });
 const EXTENSION_FLAG = 0x80;
 
 /**
- * Adds the optional trailing field `rules` to a layout that starts with a 64-bit integer. The integer's top bit flags
- * the field, so values without it keep their encoding.
+ * Adds the optional trailing field `name` to a layout. The top bit of the byte at `flagOffset` flags the field, so
+ * values without it keep their encoding.
  */
-export function defineWithRules<T extends object, R>(
+function defineExtended<T extends object, K extends string, E>(
   fields: P.CoderType<T>,
-  rules: P.CoderType<R>,
-): P.CoderType<T & { rules?: R }> {
+  flagOffset: number,
+  name: K,
+  extension: P.CoderType<E>,
+): P.CoderType<T & { [key in K]?: E }> {
   return P.wrap({
     encodeStream(writer, value) {
-      const encoding = fields.encode(value);
-      if (value.rules !== undefined) encoding[7] |= EXTENSION_FLAG;
+      const [encoding, added] = [fields.encode(value), value[name] as E | undefined];
+      if (added !== undefined) encoding[flagOffset] |= EXTENSION_FLAG;
       writer.bytes(encoding);
-      if (value.rules !== undefined) rules.encodeStream(writer, value.rules);
+      if (added !== undefined) extension.encodeStream(writer, added);
     },
     decodeStream(reader) {
-      const encoding = Uint8Array.from(reader.bytes(reader.leftBytes, true));
-      const hasRules = (encoding[7] & EXTENSION_FLAG) !== 0;
-      encoding[7] &= ~EXTENSION_FLAG;
-      const value = fields.decode(encoding, { allowUnreadBytes: true });
+      // The flag is cleared in place and restored: a copy for each entry would make a delivery's cost quadratic.
+      const encoding = reader.bytes(reader.leftBytes, true);
+      const flag = encoding[flagOffset] & EXTENSION_FLAG;
+      let value: T;
+      try {
+        encoding[flagOffset] ^= flag;
+        value = fields.decode(encoding, { allowUnreadBytes: true });
+      } finally {
+        encoding[flagOffset] ^= flag;
+      }
       reader.bytes(fields.encode(value).length);
-      return hasRules ? { ...value, rules: rules.decodeStream(reader) } : value;
+      return flag ? { ...value, [name]: extension.decodeStream(reader) } : value;
     },
   });
 }
+
+/** Adds `rules` to a layout that starts with a 64-bit integer. */
+export const defineWithRules = <T extends object, R>(fields: P.CoderType<T>, rules: P.CoderType<R>) =>
+  defineExtended(fields, 7, "rules", rules);
 
 export const defineLimits = <T>(integer: P.CoderType<T>) =>
   struct({
@@ -77,7 +89,14 @@ const headerFields = struct({
   chainCount: u16,
   assetCount: u16,
 });
-const headerRules = struct({ version: u16, limits: P.optional(P.bool, defineLimits(u64)), addedFields: bytes });
+const headerRules = struct({
+  version: u16,
+  limits: P.optional(P.bool, defineLimits(u64)),
+  hasOpenEscrow: P.bool,
+  frozenChains: bytes,
+  drainTimes: defineList(struct({ chain: u16, timeMs: u64 })),
+  addedFields: bytes,
+});
 export const headerCoder = defineWithRules(headerFields, headerRules);
 export const finalityProofCoder = struct({ headers: defineList(headerCoder), certificate: bytes });
 export const certificateCoder = struct({
@@ -95,7 +114,7 @@ export const chainRecordCoder = struct({
     blockHash: hash,
     stateRoot: hash,
     outboxRoot: hash,
-    totalsHash: hash,
+    flowHash: hash,
   }),
   uncommitted: struct({ bytes: u64, gas: u64 }),
 });
@@ -109,7 +128,7 @@ export const channelRecordCoder = struct({
 const chainInclusion = struct({ record: chainRecordCoder, proof: indexProof });
 const channelInclusion = struct({ record: channelRecordCoder, proof: indexProof });
 
-export const messageCoder = struct({
+const messageFields = struct({
   source: u64,
   destination: u64,
   nonce: u64,
@@ -123,7 +142,10 @@ export const messageCoder = struct({
   isResendable: P.bool,
   payload: bytes,
 });
-const returnCoder = struct({
+const messageTerms = struct({ fee: u128, releaseIndex: u64 });
+// In a message and in a return, the byte of `isResendable` flags the terms that rules version 2 adds.
+const messageCoder = defineExtended(messageFields, 106, "terms", messageTerms);
+const returnFields = struct({
   messageId: hash,
   nonce: u64,
   reason: P.map(P.U8, { reverted: 0, expired: 1 }) as P.CoderType<"reverted" | "expired">,
@@ -133,13 +155,30 @@ const returnCoder = struct({
   callbackGasLimit: u64,
   isResendable: P.bool,
 });
-export const deliveryCoder = struct({
+const returnCoder = defineExtended(returnFields, 87, "terms", struct({ message: messageCoder, releaseIndex: u64 }));
+const deliveryFields = struct({
   header: blockRef,
   chain: chainInclusion,
   channel: channelInclusion,
   start: u64,
   entries: P.mappedTag(P.U8, { messages: [0, defineList(messageCoder)], returns: [1, defineList(returnCoder)] }),
   rangeProof: defineList(hash),
+});
+const releaseProof = P.optional(P.bool, struct({ leafCount: u64, summaryHash: hash, nodes: defineList(hash) }));
+type Delivery = P.UnwrapCoder<typeof deliveryFields> & { releaseProof?: P.UnwrapCoder<typeof releaseProof> };
+
+const hasRelease = ({ entries }: Delivery) =>
+  entries.data.some(({ amount, terms }) => terms && (amount > 0n || ("fee" in terms && terms.fee > 0n)));
+
+export const deliveryCoder = P.wrap<Delivery>({
+  encodeStream(writer, delivery) {
+    deliveryFields.encodeStream(writer, delivery);
+    if (hasRelease(delivery)) releaseProof.encodeStream(writer, delivery.releaseProof);
+  },
+  decodeStream(reader) {
+    const delivery = deliveryFields.decodeStream(reader);
+    return hasRelease(delivery) ? { ...delivery, releaseProof: releaseProof.decodeStream(reader) } : delivery;
+  },
 });
 
 export const blockHeaderCoder = struct({
@@ -203,7 +242,12 @@ export function hashInDomain(domain: string, ...parts: Uint8Array[]): Hash {
 }
 
 export function computeMessageId(networkId: Hash, message: Message): Hash {
-  return hashInDomain("message", hexToBytes(networkId), messageCoder.encode(message));
+  return hashInDomain("message", hexToBytes(networkId), messageFields.encode(message));
+}
+
+export function computeMessageLeaf(networkId: Hash, message: Message): Hash {
+  const id = computeMessageId(networkId, message);
+  return message.terms ? hashInDomain("message-entry", hexToBytes(id), messageTerms.encode(message.terms)) : id;
 }
 
 export function computeReturnLeaf(networkId: Hash, entry: Return): Hash {

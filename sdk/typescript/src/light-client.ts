@@ -214,7 +214,7 @@ export class LightClient {
     checkEqual("header height", record.baseBlock.height, delivery.header.height);
     const leaves =
       entries.TAG === "messages"
-        ? entries.data.map((message) => encoding.computeMessageId(this.networkId, message))
+        ? entries.data.map((message) => encoding.computeMessageLeaf(this.networkId, message))
         : entries.data.map((entry) => encoding.computeReturnLeaf(this.networkId, entry));
     verifyRange(record[entries.TAG], start, leaves, rangeProof);
     return delivery;

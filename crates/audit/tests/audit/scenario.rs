@@ -1,5 +1,6 @@
 //! Produces a real log, with the production settlement and execution code and no services.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alloy_primitives::U256;
@@ -28,6 +29,7 @@ pub struct Scenario {
     pub log: LogPage,
     allocation: Allocation,
     settlement: Settlement,
+    uncommitted_releases: BTreeMap<ChainId, Vec<Release>>,
     headers: Vec<Header>,
     outbox: MemoryOutboxStore,
 }
@@ -67,7 +69,17 @@ impl Scenario {
         let states = [LEDGER, ROLLUP_A, ROLLUP_B].map(create_state).to_vec();
         let settlement = Settlement::from_genesis(&network.genesis).unwrap();
         let (headers, log, outbox) = (vec![settlement.header().clone()], Default::default(), Default::default());
-        Self { network, wallet, states, log, allocation, settlement, headers, outbox }
+        Self {
+            uncommitted_releases: BTreeMap::new(),
+            network,
+            wallet,
+            states,
+            log,
+            allocation,
+            settlement,
+            headers,
+            outbox,
+        }
     }
 
     pub fn create_replayer(&self) -> Replayer {
@@ -105,7 +117,10 @@ impl Scenario {
         self.append_block(None);
         let chain = self.settlement.prove_record(get_chain_index(producer)).unwrap();
         let channel = self.get_state(producer).channels().prove_record(get_chain_index(consumer)).unwrap();
-        let delivery = build_delivery(&self.outbox, self.settlement.head(), chain, channel, kind, 0..u64::MAX).unwrap();
+        let mut delivery =
+            build_delivery(&self.outbox, self.settlement.head(), chain, channel, kind, 0..u64::MAX).unwrap();
+        interlane_channel::prove_releases(&self.outbox, &mut delivery, self.get_state(producer).open_flow_hash())
+            .unwrap();
         while self.settlement.header().finalized.height < delivery.header.height {
             self.append_block(None);
         }
@@ -146,6 +161,7 @@ impl Scenario {
         }
         for report in self.states.iter().map(ChainState::compute_report) {
             let commitment = report.commitment;
+            let report = report.with_releases(self.uncommitted_releases.remove(&commitment.chain).unwrap_or_default());
             if builder.get_record(get_chain_index(commitment.chain)).unwrap().commitment != commitment {
                 for key in self.network.validators.iter().chain(&self.network.verifiers) {
                     let attestation = Attestation { commitment_hashes: vec![commitment.compute_hash()] };
@@ -165,6 +181,7 @@ impl Scenario {
             for input in &inputs {
                 let executed = self.states[usize::from(index.0)].execute_block(input, &prepared, self).unwrap();
                 self.states[usize::from(index.0)] = executed.state;
+                self.uncommitted_releases.entry(executed.block.header.chain).or_default().extend(executed.releases);
                 self.outbox.extend(executed.outbox);
             }
             chains.push(ChainUpdate { chain: self.settlement.prove_record(index).unwrap(), inputs });

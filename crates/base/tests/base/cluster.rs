@@ -9,7 +9,7 @@ use interlane_follower::{BaseClient, BaseEvent, BaseFeed, BaseView};
 use interlane_network::{Network, NetworkError};
 use interlane_primitives::{
     Attestation, BatchInfo, Block, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, Fault, FaultRequest,
-    Hash, Hashable, Header, InputContent, NodeKey, Slot, Usage, hash_totals,
+    Hash, Hashable, Header, InputContent, NodeKey, RulesVersion, Slot, Usage,
 };
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
@@ -149,11 +149,12 @@ impl Cluster {
     /// Returns a result for all of the first rollup's input.
     pub fn create_report(&self, outbox_root: Hash) -> CommitmentReport {
         let ChainRecord { input, commitment, .. } = self.get_record();
-        let (block_number, input_hash, flow_hash) = (input.number, input.hash, hash_totals(&[]));
-        CommitmentReport {
-            commitment: Commitment { block_number, input_hash, outbox_root, flow_hash, ..commitment },
-            totals: Vec::new(),
-        }
+        let commitment = Commitment { block_number: input.number, input_hash: input.hash, outbox_root, ..commitment };
+        CommitmentReport::without_flows(
+            commitment,
+            RulesVersion::NEWEST,
+            &interlane_merkle::MountainRange::default().compute_head(),
+        )
     }
 
     pub fn attest_report(&self, key: &NodeKey, report: &CommitmentReport) -> PostAttestation {

@@ -133,6 +133,7 @@ impl TestNetwork {
                     Consumed::Executable { message, .. } => Outcome::Executed(message.nonce),
                     Consumed::Expired { message, .. } => Outcome::Expired(message.nonce),
                     Consumed::Returned(entry) => Outcome::Returned(entry.nonce, entry.reason),
+                    Consumed::Void => panic!("an entry of an honest producer is void"),
                 });
             }
             Ok(outcomes)

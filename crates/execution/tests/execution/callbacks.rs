@@ -65,6 +65,6 @@ fn f10_refund_of_a_second_hop_goes_to_that_hops_sender() {
         let wallet_balance = network.get_balance(B, asset, holders[1]);
         network.relay_returns(C, B);
         assert_eq!(holders.map(|holder| network.get_balance(B, asset, holder)), [1_070, wallet_balance + 9, 0, 0]);
-        assert_eq!(network.states[&B].totals(), [AssetTotals { asset, sent: 79, received: 70, returned: 79 }]);
+        assert_eq!(network.states[&B].get_totals(asset), AssetTotals { asset, sent: 79, received: 70, returned: 79 });
     }
 }

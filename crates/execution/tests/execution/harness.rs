@@ -5,7 +5,7 @@ pub use std::sync::Arc;
 
 pub use alloy_primitives::U256;
 pub use alloy_sol_types::{SolCall, SolError, SolEvent, SolValue};
-use interlane_channel::{MemoryOutboxStore, build_delivery};
+use interlane_channel::{MemoryOutboxStore, build_delivery, prove_releases};
 pub use interlane_contracts::Artifact;
 pub use interlane_contracts::ScriptRunner::{self, Action, Step};
 pub use interlane_execution::abi::*;
@@ -48,6 +48,8 @@ pub struct Network {
     pub blocks: Vec<RecordedBlock>,
     /// All are finalized.
     pub headers: BTreeMap<Height, Arc<Header>>,
+    /// Whether a chain has committed entries that its state lacks, so that no sum of states is the supply.
+    pub has_corrupt_chain: bool,
     outbox: MemoryOutboxStore,
     escrow: BTreeMap<MessageId, (AssetIndex, Amount)>,
 }
@@ -97,8 +99,19 @@ impl Network {
             .into();
         let (blocks, headers, outbox, escrow) = Default::default();
         let timestamp_ms = 1_800_000_000_000;
-        let mut network =
-            Self { registry, allocation, wallet, other_wallet, timestamp_ms, states, blocks, headers, outbox, escrow };
+        let mut network = Self {
+            registry,
+            allocation,
+            wallet,
+            other_wallet,
+            timestamp_ms,
+            states,
+            blocks,
+            headers,
+            has_corrupt_chain: false,
+            outbox,
+            escrow,
+        };
         network.finalize_header();
         network
     }
@@ -140,9 +153,10 @@ impl Network {
         let proof = self.finalize_header().prove(self.get_index(producer));
         let chain = Inclusion { record: self.get_record(producer), proof };
         let channel = self.states[&producer].channels().prove_record(self.get_index(consumer)).unwrap();
-        Item::Delivery(Arc::new(
-            build_delivery(&self.outbox, self.get_anchor(), chain, channel, kind, start..u64::MAX).unwrap(),
-        ))
+        let mut delivery =
+            build_delivery(&self.outbox, self.get_anchor(), chain, channel, kind, start..u64::MAX).unwrap();
+        prove_releases(&self.outbox, &mut delivery, self.states[&producer].open_flow_hash()).unwrap();
+        Item::Delivery(Arc::new(delivery))
     }
 
     /// Delivers the whole queue, so every call also replays its consumed prefix.
@@ -179,7 +193,9 @@ impl Network {
         self.outbox.extend(executed.outbox.clone());
         let block = ChainBlock::clone(&executed.block);
         self.blocks.push(RecordedBlock { input, batch, executed });
-        self.check_supply(&block);
+        if !self.has_corrupt_chain {
+            self.check_supply(&block);
+        }
         Ok(block)
     }
 

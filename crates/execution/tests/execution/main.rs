@@ -4,6 +4,7 @@ mod callbacks;
 mod calls;
 mod code_memory;
 mod contracts;
+mod corrupt_peer;
 mod deliveries;
 mod harness;
 mod ledger;

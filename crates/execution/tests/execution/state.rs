@@ -188,7 +188,8 @@ fn f28_idle_channels_are_not_written_again() {
     for destination in [B, C, LEDGER] {
         network.send_message(A, create_payment(destination, TOKEN, 1));
         let executed = &network.blocks.last().unwrap().executed;
-        sizes.push((executed.changes.iter_entries().count(), executed.state.encode_checkpoint().len()));
+        let peak_bytes = executed.state.get_release_count().count_ones() as usize * size_of::<Hash>();
+        sizes.push((executed.changes.iter_entries().count(), executed.state.encode_checkpoint().len() - peak_bytes));
     }
     assert_eq!(sizes, [sizes[0]; 3]);
 }

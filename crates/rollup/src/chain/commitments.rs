@@ -11,8 +11,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_runtime::JobClass;
 use interlane_primitives::limits::MAX_REPORT_RELEASES;
+use interlane_runtime::JobClass;
 
 use super::{ChainDriver, PendingBlock, Progress};
 use crate::context::record_stage;
@@ -103,12 +103,8 @@ impl ChainDriver {
         let blocks = list_reported_blocks(&self.chain.read_progress(), last);
         let Some(newest) = blocks.last() else { return };
         self.hash_blocks(vec![newest.clone()]).await;
-        let mut report = newest.compute_report().clone();
-        if let Some(flows) = &mut report.flows {
-            flows.releases.extend(blocks.iter().flat_map(|block| &block.executed.releases));
-            flows.first_release_index -= flows.releases.len() as u64;
-        }
-        self.reports.push_report(report);
+        let releases = blocks.iter().flat_map(|block| &block.executed.releases).copied().collect();
+        self.reports.push_report(newest.compute_report().clone().with_releases(releases));
     }
 
     /// Sets the report of each of `blocks`. They share a job, so that a chain that is behind queues for a thread once.

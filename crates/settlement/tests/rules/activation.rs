@@ -5,7 +5,7 @@ use crate::harness::*;
 
 const PROOF_WINDOW: u64 = 12;
 
-fn create_old_harness() -> Harness {
+pub fn create_old_harness() -> Harness {
     Harness::with_genesis(|genesis| {
         genesis.registry.rules = RulesSchedule::default();
         (genesis.parameters.proof_window, genesis.parameters.max_anchor_lag) = (PROOF_WINDOW, 8);

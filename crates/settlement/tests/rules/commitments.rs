@@ -24,7 +24,7 @@ fn f05_only_distinct_verifiers_of_the_chain_count() {
 
 #[test]
 fn a_commitment_must_name_an_input_of_its_chain_and_bind_its_totals() {
-    let mut harness = Harness::new();
+    let mut harness = Harness::with_genesis(|genesis| genesis.registry.rules = RulesSchedule::default());
     harness.append(|_, builder| builder.add_forced(create_forced(ROLLUP_A)));
     let get_refusal = |alter: fn(&mut CommitmentReport)| {
         let mut report = harness.create_report(ROLLUP_A, 5, 0);
@@ -39,7 +39,7 @@ fn a_commitment_must_name_an_input_of_its_chain_and_bind_its_totals() {
 
 #[test]
 fn lying_verifiers_cannot_make_a_supply_or_the_escrow_negative() {
-    let mut harness = Harness::new();
+    let mut harness = Harness::with_genesis(|genesis| genesis.registry.rules = RulesSchedule::default());
     let overdraft = harness.commit_totals(ROLLUP_A, TestNetwork::CHAIN_SUPPLY + 1, 0);
     assert!(matches!(overdraft, Err(Error::UnbackedSupply { .. })));
     harness.commit_totals(ROLLUP_A, 300, 0).unwrap();

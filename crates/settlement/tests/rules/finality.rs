@@ -19,7 +19,10 @@ fn f20_a_reorg_rewinds_all_state_but_never_finality() {
         assert_eq!(header.parent_hash, fork_point.head().hash);
         assert_eq!((header.log_parent_hash, header.finalized), (dropped.compute_hash(), dropped.finalized));
         assert_eq!((header.chains_root, header.slot_tip), (fork_point.header().chains_root, SlotTip::default()));
-        assert_eq!(harness.settlement.escrow(), [0]);
+        assert_eq!(
+            harness.settlement.get_balance(ChainIndex(1), AssetIndex::NATIVE),
+            interlane_settlement::testing::TestNetwork::CHAIN_SUPPLY
+        );
 
         harness.append_empty(4);
         assert_eq!(harness.settlement.header().finalized, header.compute_ref());

@@ -10,6 +10,8 @@ pub const ROLLUP_B: ChainId = ChainId(42_002);
 pub struct Harness {
     pub network: TestNetwork,
     pub settlement: Settlement,
+    /// That of the reports that the harness creates.
+    pub drain_time_ms: u64,
 }
 
 pub fn create_batch(chain: ChainId, tag: u8) -> BatchInfo {
@@ -18,6 +20,10 @@ pub fn create_batch(chain: ChainId, tag: u8) -> BatchInfo {
 
 pub fn create_forced(chain: ChainId) -> ForcedBatch {
     ForcedBatch { chain, gas: 21_000, items: vec![Item::Transaction(Bytes::from_static(b"transaction"))] }
+}
+
+pub fn create_release(consumer: ChainIndex, amount: Amount) -> Release {
+    Release { consumer, kind: QueueKind::Messages, queue_index: 0, asset: AssetIndex::NATIVE, amount, fee: 0 }
 }
 
 impl Harness {
@@ -29,7 +35,7 @@ impl Harness {
         let mut network = TestNetwork::new(2);
         network.genesis.parameters.verifier_change_delay = 10;
         alter(&mut network.genesis);
-        Self { settlement: Settlement::from_genesis(&network.genesis).unwrap(), network }
+        Self { settlement: Settlement::from_genesis(&network.genesis).unwrap(), network, drain_time_ms: 0 }
     }
 
     pub fn sign_change(&self, operations: Vec<RegistryOperation>, signers: &[NodeKey]) -> ApprovedChange {
@@ -114,17 +120,39 @@ impl Harness {
         *self.settlement.get_record(self.settlement.find_chain(chain).unwrap()).unwrap()
     }
 
+    /// Returns the chain's first report in the format of the current rules, in which it sends `sent` to the ledger.
     pub fn create_report(&self, chain: ChainId, sent: Amount, received: Amount) -> CommitmentReport {
-        let input = self.get_record(chain).input;
+        if self.settlement.header().rules.version >= RulesVersion::V2 {
+            return self.create_release_report(
+                chain,
+                (sent > 0).then(|| create_release(ChainIndex::LEDGER, sent)).as_slice(),
+                None,
+            );
+        }
         let totals = vec![AssetTotals { sent, received, ..AssetTotals::default() }];
-        let commitment = Commitment {
-            chain,
-            block_number: input.number,
-            input_hash: input.hash,
-            flow_hash: hash_totals(&totals),
-            ..Commitment::default()
-        };
-        CommitmentReport { commitment, totals }
+        CommitmentReport { commitment: self.create_commitment(chain, hash_totals(&totals)), totals, flows: None }
+    }
+
+    /// Returns a report with the chain's whole release log.
+    pub fn create_release_report(
+        &self,
+        chain: ChainId,
+        releases: &[Release],
+        old_entries: Option<(OldEntryCounts, AssetTotals)>,
+    ) -> CommitmentReport {
+        let mut log = interlane_merkle::MountainRange::default();
+        releases.iter().for_each(|release| log.append(release.compute_hash(), &mut Vec::new()));
+        let (old_entry_counts, totals) = old_entries.unzip();
+        let (summary, totals) =
+            (FlowSummary { old_entry_counts, drain_time_ms: self.drain_time_ms }, Vec::from_iter(totals));
+        let commitment = self.create_commitment(chain, hash_flows(&log.compute_head(), summary.compute_hash(&totals)));
+        let flows = Some(FlowReport { summary, first_release_index: 0, releases: releases.to_vec() });
+        CommitmentReport { commitment, totals, flows }
+    }
+
+    fn create_commitment(&self, chain: ChainId, flow_hash: Hash) -> Commitment {
+        let input = self.get_record(chain).input;
+        Commitment { chain, block_number: input.number, input_hash: input.hash, flow_hash, ..Commitment::default() }
     }
 
     pub fn add_attested<'a>(

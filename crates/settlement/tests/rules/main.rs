@@ -5,5 +5,6 @@ mod commitments;
 mod finality;
 mod harness;
 mod registry;
+mod releases;
 mod safety;
 mod slots;
