@@ -25,6 +25,7 @@ interface IGateway {
     );
 
     error UnknownChain(uint64 chainId);
+    error ChainFrozen(uint64 chainId);
     error UnknownAsset(address asset);
     error SendToOwnChain(uint64 chainId);
     error PayloadWithoutGas();

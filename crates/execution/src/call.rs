@@ -119,8 +119,9 @@ impl ChainState {
             CallBlock::Own => registry.rules.get_version_at(header.anchor.height),
             CallBlock::Next => registry.rules.get_current_version(),
         };
-        let registry = self.get_registry_view(registry, registry.chains.len(), registry.assets.len(), rules_version);
-        let mut machine = Machine::new(self, registry, request.timestamp_ms.max(header.timestamp_ms));
+        let view = self.get_registry_view(registry, registry.chains.len(), registry.assets.len(), rules_version);
+        let mut machine = Machine::new(self, view, request.timestamp_ms.max(header.timestamp_ms));
+        machine.gateway().frozen_chains = registry.get_frozen_chains();
         machine.enable_simulation(request.max_fee_per_gas > 0);
         match request.block {
             CallBlock::Own => machine.use_parent_block(header),

@@ -111,6 +111,7 @@ impl<'a> BlockExecutor<'a> {
         let registry = parent.get_registry_view(registry, chain_count, asset_count, anchor.rules.version);
         let proof_window = anchor.rules.limits.map_or(base.get_proof_window(), |limits| limits.proof_window);
         let mut machine = Machine::new(parent, registry, input.timestamp_ms);
+        machine.gateway().frozen_chains = anchor.rules.frozen_chains.clone();
         let has_open_escrow = anchor.rules.has_open_escrow;
         if anchor.rules.version >= RulesVersion::V2 && !has_open_escrow {
             machine.gateway().channels.void_old_entries();

@@ -4,8 +4,8 @@
 
 use interlane_follower::{LightClient, VerificationError};
 use interlane_primitives::{
-    CertificateVerifier, ChainIndex, FinalityProof, Hashable, Header, Limits, PendingActivation, Registry, Rules,
-    RulesActivation, RulesSchedule, RulesVersion, UnsupportedRules, codec,
+    CertificateVerifier, ChainId, ChainIndex, FinalityProof, Freeze, Hashable, Header, Limits, PendingActivation,
+    Registry, Rules, RulesActivation, RulesSchedule, RulesVersion, UnsupportedRules, codec,
 };
 use interlane_settlement::testing::TestNetwork;
 use serde_json::{Value, json};
@@ -45,7 +45,11 @@ fn a_light_client_follows_known_rules_and_names_an_unknown_version() {
         activation: RulesActivation { version: future_version, height: 20, limits: None },
         supporters: network.genesis.validators[..2].into(),
     });
-    let rules = RulesSchedule { activations: vec![activation], pending };
+    let rules = RulesSchedule {
+        activations: vec![activation],
+        pending,
+        freezes: vec![Freeze { chain: ChainId(42_001), height: 3 }],
+    };
     let registry = Registry { change_count: 2, rules, ..network.genesis.registry.clone() };
 
     let mut cases = Vec::new();

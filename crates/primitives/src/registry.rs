@@ -8,8 +8,8 @@ use serde_with::{DisplayFromStr, serde_as};
 
 use crate::extension::{implement_extended_borsh, is_default};
 use crate::{
-    Address, Amount, AssetIndex, ChainId, ChainIndex, Hash, Hashable, Height, NodeId, NodeSignature, RulesActivation,
-    RulesSchedule,
+    Address, Amount, AssetIndex, ChainId, ChainIndex, ChainSet, Hash, Hashable, Height, NodeId, NodeSignature,
+    RulesActivation, RulesSchedule,
 };
 
 /// A chain's state at block 0.
@@ -120,11 +120,16 @@ impl Registry {
 
     /// Returns whether `node` runs the chain `spec`. A scheduled verifier does, so that it can attest from its first block.
     pub fn is_chain_node(&self, spec: &ChainSpec, node: NodeId) -> bool {
+        spec.operators.contains(&node) || self.is_future_verifier(spec, node)
+    }
+
+    /// Returns whether `node` is a current or a scheduled verifier of the chain `spec`.
+    pub fn is_future_verifier(&self, spec: &ChainSpec, node: NodeId) -> bool {
         let is_scheduled = |(_, operation): &(_, _)| match operation {
             RegistryOperation::SetVerifiers { chain, verifiers, .. } => *chain == spec.id && verifiers.contains(&node),
             _ => false,
         };
-        spec.operators.contains(&node) || spec.verifiers.contains(&node) || self.scheduled.iter().any(is_scheduled)
+        spec.verifiers.contains(&node) || self.scheduled.iter().any(is_scheduled)
     }
 
     /// Returns the chains that exist, and then those that are scheduled.
@@ -133,6 +138,11 @@ impl Registry {
             RegistryOperation::AddChain(spec) => Some(spec),
             _ => None,
         }))
+    }
+
+    /// Returns the indexes of the frozen rollups.
+    pub fn get_frozen_chains(&self) -> ChainSet {
+        self.rules.freezes.iter().filter_map(|freeze| Some(self.find_chain(freeze.chain)?.0)).collect()
     }
 
     /// Returns the base validators, which verify the ledger.
@@ -192,6 +202,15 @@ pub enum RegistryOperation {
     /// Replaces the pending activation, if any. It takes effect at its height, but no sooner than `proof_window` blocks
     /// after a quorum of validators has signalled support.
     ActivateRules(RulesActivation),
+    /// Removes a current or scheduled verifier at once. The threshold stays, and at least that many keys must remain.
+    RevokeVerifier {
+        chain: ChainId,
+        node: NodeId,
+    },
+    /// Stops a rollup's input and commitments, and sends to it. `SetVerifiers` then applies to it at once, and also needs
+    /// the signatures of f+1 validators.
+    FreezeChain(ChainId),
+    ResumeChain(ChainId),
 }
 
 /// Operations that the governors approve together.
@@ -207,7 +226,7 @@ impl Hashable for RegistryChange {
     const DOMAIN: &'static str = "registry-change";
 }
 
-/// A change with its governors' signatures.
+/// A change with the signatures of its governors and, if it needs them, of validators.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct ApprovedChange {

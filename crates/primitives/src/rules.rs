@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, ChainIndex, ChainSet, Hash, Height, NodeId, Usage, hash_value};
+use crate::{Bytes, ChainId, ChainIndex, ChainSet, Hash, Height, NodeId, Usage, hash_value};
 
 /// Selects which base blocks are valid and what a chain's block executes.
 ///
@@ -137,6 +137,15 @@ impl PendingActivation {
     }
 }
 
+/// A rollup that governors have stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Freeze {
+    pub chain: ChainId,
+    /// The base block that holds the change.
+    pub height: Height,
+}
+
 /// The part of the registry that records the rules. It is empty on a network that has only known version 1.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
@@ -144,13 +153,21 @@ pub struct RulesSchedule {
     /// The activations that have taken effect, oldest first. They are only ever appended.
     pub activations: Vec<RulesActivation>,
     pub pending: Option<PendingActivation>,
+    /// The rollups that are frozen now. A chain's block reads them from its anchor's header instead.
+    #[serde(default)]
+    pub freezes: Vec<Freeze>,
 }
 
 impl RulesSchedule {
     /// Returns the schedule of a network that follows `version` from its genesis.
     pub fn from_genesis_version(version: RulesVersion) -> Self {
         let activation = RulesActivation { version, height: 0, limits: None };
-        Self { activations: Vec::from_iter((version > RulesVersion::V1).then_some(activation)), pending: None }
+        Self { activations: Vec::from_iter((version > RulesVersion::V1).then_some(activation)), ..Self::default() }
+    }
+
+    /// Returns the freeze of `chain`, if it is frozen.
+    pub fn find_freeze(&self, chain: ChainId) -> Option<&Freeze> {
+        self.freezes.iter().find(|freeze| freeze.chain == chain)
     }
 
     /// Returns the version of the block whose registry holds this schedule.

@@ -80,6 +80,8 @@ pub enum AdmissionError {
     Invalid(#[from] TransactionError),
     #[error("the forced item is for chain {0}, which is not a rollup")]
     UnknownRollup(ChainId),
+    #[error("rollup {0} is frozen, and takes no transactions until governors resume it")]
+    Frozen(ChainId),
     #[error("nonce too low: expected at least {expected}, actual {actual}")]
     NonceTooLow { expected: u64, actual: u64 },
     /// The block that has used the nonce can still be rolled back.

@@ -7,6 +7,7 @@ use interlane_primitives::{
 };
 
 use crate::builder::Phase;
+use crate::emergency::check_not_frozen;
 use crate::state::ChainFlows;
 use crate::{BlockBuilder, SettlementError};
 
@@ -82,6 +83,7 @@ impl BlockBuilder<'_> {
         let Commitment { chain, block_number, input_hash, .. } = report.commitment;
         let index = self.state.find_chain(chain)?;
         let state = self.state.get_chain(index);
+        check_not_frozen(&self.state.registry, chain, self.height())?;
 
         let committed = state.record.commitment.block_number;
         if block_number <= committed {

@@ -1,7 +1,7 @@
 //! Why the base layer refuses a block or an operation.
 
 use interlane_primitives::{
-    Amount, AssetIndex, BlockRef, ChainId, Hash, Height, NodeId, SignatureError, UnsupportedRules, Usage,
+    Amount, AssetIndex, BlockRef, ChainId, Hash, Height, NodeId, RulesVersion, SignatureError, UnsupportedRules, Usage,
 };
 
 use crate::ConfigurationError;
@@ -90,6 +90,18 @@ pub enum SettlementError {
     ChangeSequence { expected: u64, actual: u64 },
     #[error("node {0} is not a sequencer")]
     UnknownSequencer(NodeId),
+    #[error("node {node} is not a verifier of rollup {chain}")]
+    UnknownVerifier { chain: ChainId, node: NodeId },
+    #[error("rollup {chain} would have fewer verifiers than its threshold of {threshold}; freeze it instead")]
+    RevocationBelowThreshold { chain: ChainId, threshold: u16 },
+    #[error("rollup {0} is frozen")]
+    Frozen(ChainId),
+    #[error("rollup {0} is not frozen")]
+    NotFrozen(ChainId),
+    #[error("new verifiers of a frozen rollup also need the signatures of f+1 validators: {0}")]
+    ValidatorApproval(SignatureError),
+    #[error("the operation needs rules version {0}, which the network has not activated")]
+    InactiveRules(RulesVersion),
     #[error("the network has no governors, so a change can only activate rules")]
     NoGovernors,
     #[error("no activation is pending, or validator {0} has already signalled support for it")]

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use interlane_primitives::{
     ApprovedChange, ChainId, ChainSpec, Genesis, Hashable, Header, Height, NodeId, Parameters, Registry,
-    RegistryChange, RegistryOperation, RulesVersion,
+    RegistryChange, RegistryOperation, RulesVersion, SignatureVerifier, get_fault_tolerance,
 };
 
 use crate::activation::schedule_activation;
 use crate::builder::Phase;
 use crate::defects::list_defects;
+use crate::emergency::{freeze_chain, resume_chain, revoke_verifier};
 use crate::safety::{is_test_network, list_risks};
 use crate::validation::validate_registry;
 use crate::{BlockBuilder, ConfigurationError, SettlementError};
@@ -18,11 +19,9 @@ impl BlockBuilder<'_> {
     /// Applies all operations of `approved`, or none. Those that users must be able to withdraw from are only scheduled.
     pub fn add_change(&mut self, approved: ApprovedChange) -> Result<(), SettlementError> {
         self.add_operation(Phase::Changes, approved, |builder, approved| {
-            let (ApprovedChange { change, signatures }, parent) = (&approved, &builder.parent);
-            let current = &builder.state.registry;
+            let (change, parent, current) = (&approved.change, &builder.parent, &builder.state.registry);
             check_sequence(current, change)?;
-            let (approvers, threshold) = current.get_approvers();
-            builder.verifier.verify_quorum(change.compute_hash(), signatures, approvers, threshold)?;
+            verify_approval(builder.verifier, current, &approved)?;
 
             let registry = apply_change(current, change, parent.genesis_parameters(), builder.height())?;
             if builder.rules_version() >= RulesVersion::V2 {
@@ -62,6 +61,45 @@ pub fn preview_change(
     Ok(changed)
 }
 
+/// Checks the signatures of a change of `registry`.
+pub fn verify_approval(
+    verifier: &dyn SignatureVerifier,
+    registry: &Registry,
+    ApprovedChange { change, signatures }: &ApprovedChange,
+) -> Result<(), SettlementError> {
+    let (hash, (approvers, threshold), validators) =
+        (change.compute_hash(), registry.get_approvers(), registry.validators());
+    if !replaces_frozen_verifiers(registry, change) {
+        return Ok(verifier.verify_quorum(hash, signatures, approvers, threshold)?);
+    }
+    let select_signatures = |is_selected: &dyn Fn(&NodeId) -> bool| {
+        Vec::from_iter(signatures.iter().copied().filter(|signature| is_selected(&signature.signer)))
+    };
+    let by_governors = select_signatures(&|signer| approvers.contains(signer) || !validators.contains(signer));
+    verifier.verify_quorum(hash, &by_governors, approvers, threshold)?;
+    let by_validators = select_signatures(&|signer| validators.contains(signer));
+    (verifier.verify_quorum(hash, &by_validators, validators, get_fault_tolerance(validators.len()) + 1))
+        .map_err(SettlementError::ValidatorApproval)
+}
+
+/// Returns whether `change` sets the verifiers of a rollup that is frozen at that point of the change.
+fn replaces_frozen_verifiers(registry: &Registry, change: &RegistryChange) -> bool {
+    change.operations.iter().enumerate().any(|(index, operation)| {
+        matches!(operation, RegistryOperation::SetVerifiers { chain, .. }
+            if is_frozen_after(registry, &change.operations[..index], *chain))
+    })
+}
+
+/// Returns whether `chain` is frozen once `operations` are applied to `registry`.
+pub fn is_frozen_after(registry: &Registry, operations: &[RegistryOperation], chain: ChainId) -> bool {
+    let latest = operations.iter().rev().find_map(|operation| match *operation {
+        RegistryOperation::FreezeChain(id) if id == chain => Some(true),
+        RegistryOperation::ResumeChain(id) if id == chain => Some(false),
+        _ => None,
+    });
+    latest.unwrap_or(registry.rules.find_freeze(chain).is_some())
+}
+
 fn check_sequence(registry: &Registry, change: &RegistryChange) -> Result<(), SettlementError> {
     let (expected, actual) = (registry.change_count, change.sequence);
     if actual == expected { Ok(()) } else { Err(SettlementError::ChangeSequence { expected, actual }) }
@@ -86,6 +124,15 @@ fn apply_change(
         match operation {
             RegistryOperation::ActivateRules(activation) => {
                 schedule_activation(&mut registry.rules, &limits, change.sequence, activation)?;
+            }
+            RegistryOperation::RevokeVerifier { .. } | RegistryOperation::FreezeChain(_)
+                if current.rules.get_current_version() < RulesVersion::V2 =>
+            {
+                return Err(SettlementError::InactiveRules(RulesVersion::V2));
+            }
+            RegistryOperation::FreezeChain(chain) => freeze_chain(&mut registry, chain, height)?,
+            RegistryOperation::SetVerifiers { chain, .. } if registry.rules.find_freeze(chain).is_some() => {
+                apply_operation(&mut registry, operation)?;
             }
             RegistryOperation::SetVerifiers { .. } => registry.scheduled.push((effective_height, operation)),
             // An added rollup brings verifiers, who can forge messages to every other chain.
@@ -153,12 +200,16 @@ fn apply_operation(registry: &mut Registry, operation: RegistryOperation) -> Res
             let sequencer = registry.sequencers.iter_mut().find(|sequencer| **sequencer == old);
             *sequencer.ok_or(SettlementError::UnknownSequencer(old))? = new;
         }
-        RegistryOperation::ActivateRules(_) => unreachable!("an activation is kept in the rules schedule"),
+        RegistryOperation::RevokeVerifier { chain, node } => revoke_verifier(registry, chain, node)?,
+        RegistryOperation::ResumeChain(chain) => resume_chain(registry, chain)?,
+        RegistryOperation::ActivateRules(_) | RegistryOperation::FreezeChain(_) => {
+            unreachable!("apply_change handles the operations that depend on their change")
+        }
     }
     Ok(())
 }
 
 /// The ledger is not found: its nodes are the validators, which the genesis fixes.
-fn find_rollup(registry: &mut Registry, chain: ChainId) -> Result<&mut ChainSpec, SettlementError> {
+pub(crate) fn find_rollup(registry: &mut Registry, chain: ChainId) -> Result<&mut ChainSpec, SettlementError> {
     registry.chains.iter_mut().skip(1).find(|spec| spec.id == chain).ok_or(SettlementError::UnknownChain(chain))
 }

@@ -9,6 +9,7 @@ use interlane_primitives::{
 };
 
 use crate::builder::Phase;
+use crate::emergency::check_not_frozen;
 use crate::{BlockBuilder, SettlementError};
 
 const FORCED_LIMIT: Usage = Usage { bytes: MAX_FORCED_BYTES as u64, gas: MAX_FORCED_GAS };
@@ -43,6 +44,7 @@ impl BlockBuilder<'_> {
             if batch.items.is_empty() || builder.body.forced.iter().any(|earlier| earlier.chain == batch.chain) {
                 return Err(SettlementError::RedundantForcedBatch(batch.chain));
             }
+            check_not_frozen(&builder.state.registry, batch.chain, builder.height())?;
             let usage = batch.compute_usage();
             check_batch_limit(batch.chain, usage, FORCED_LIMIT)?;
             builder.check_capacity(index, usage.to_charge(), builder.get_forced_cap())?;
@@ -56,7 +58,9 @@ impl BlockBuilder<'_> {
 
     /// Returns the largest batch that [`Self::add_forced`] accepts for the registered chain at `index`.
     pub fn get_forced_capacity(&self, index: ChainIndex) -> Usage {
-        if self.check_capacity(index, Usage::default().to_charge(), self.get_forced_cap()).is_err() {
+        if self.state.registry.rules.find_freeze(self.state.get_spec(index).id).is_some()
+            || self.check_capacity(index, Usage::default().to_charge(), self.get_forced_cap()).is_err()
+        {
             return Usage::default();
         }
         let free = self.get_forced_cap().saturating_sub(self.state.get_chain(index).record.uncommitted);
@@ -127,6 +131,8 @@ impl BlockBuilder<'_> {
             if index == ChainIndex::LEDGER {
                 return Err(SettlementError::LedgerBatch(chain));
             }
+            // A slot that was signed before the freeze stays valid, because it holds other rollups' batches too.
+            check_not_frozen(&self.state.registry, chain, anchor_height)?;
             let expected = self.state.get_spec(index).storage_group;
             if manifest.storage_group != expected {
                 return Err(SettlementError::WrongStorageGroup { chain, expected, actual: manifest.storage_group });

@@ -325,6 +325,7 @@ fn seal_header(links: Header, body: &Body, state: &mut BlockState, parent: &Bloc
         rules: Rules {
             has_open_escrow: state.has_open_escrow(),
             drain_times_ms: state.list_drain_times(links.timestamp_ms),
+            frozen_chains: state.registry.get_frozen_chains(),
             ..links.rules
         },
         ..links

@@ -13,6 +13,7 @@ export const gatewayAbi = parseAbi([
   "event MessageRefunded(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce)",
   "event ValueReturned(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce)",
   "error UnknownChain(uint64 chainId)",
+  "error ChainFrozen(uint64 chainId)",
   "error UnknownAsset(address asset)",
   "error SendToOwnChain(uint64 chainId)",
   "error PayloadWithoutGas()",

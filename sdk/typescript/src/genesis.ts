@@ -64,6 +64,7 @@ const activation = struct({ version: u16, height: integer, limits: P.optional(P.
 const rulesSchedule = struct({
   activations: defineList(activation),
   pending: P.optional(P.bool, struct({ sequence: integer, activation, supporters: nodeIds })),
+  freezes: defineList(struct({ chain: integer, height: integer })),
 });
 export const registryCoder = defineWithRules(registryFields, rulesSchedule);
 export const registryProofCoder = struct({ finality: finalityProofCoder, registry: registryCoder });

@@ -16,8 +16,10 @@ use interlane_client::text::escape_json;
 use interlane_follower::{FinalizedState, VerificationError};
 use interlane_network::NetworkError;
 use interlane_node::{files, keys};
-use interlane_primitives::{ApprovedChange, Block, Genesis, Hash, Hashable, Height, RegistryChange, SignatureVerifier};
-use interlane_settlement::preview_change;
+use interlane_primitives::{
+    ApprovedChange, Block, Genesis, Hash, Hashable, Height, RegistryChange, RegistryOperation, get_fault_tolerance,
+};
+use interlane_settlement::{preview_change, verify_approval};
 use interlane_wire::base::{ChainFilter, GetBlocks, PostChange};
 
 use crate::output::print_text;
@@ -46,7 +48,7 @@ enum Action {
     Draft(Box<operation::Operation>),
     /// Print the change and add a signature. Needs no connection
     Sign {
-        /// A governor's key or, if the network has no governors, a validator's
+        /// A governor's key. A validator's if the network has no governors, or for a frozen rollup's new verifiers
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
     },
@@ -90,12 +92,23 @@ fn sign_change(genesis: &Genesis, path: &Path, key_path: &Path) -> anyhow::Resul
     let (mut approved, key): (ApprovedChange, _) = (files::read_json(path)?, keys::read_key(key_path)?);
     let (approvers, threshold) = genesis.registry.get_approvers();
     let role = if genesis.registry.governors.is_empty() { "validator" } else { "governor" };
-    ensure!(approvers.contains(&key.id()), "{} is not a {role} of this network", key.id());
+    let sets_verifiers = |operation| matches!(operation, &RegistryOperation::SetVerifiers { .. });
+    let is_cosigner =
+        genesis.registry.validators().contains(&key.id()) && approved.change.operations.iter().any(sets_verifiers);
+    ensure!(is_cosigner || approvers.contains(&key.id()), "{} is not a {role} of this network", key.id());
     approved.signatures.retain(|signature| signature.signer != key.id());
     approved.signatures.push(key.sign_hash(genesis.compute_network_id(), approved.change.compute_hash()));
     files::write_json(path, &approved)?;
     print_text(&escape_json(&serde_json::to_string_pretty(&approved.change)?))?;
-    println!("Signed: {} of {threshold} required signatures.", approved.signatures.len());
+    let approver_count = approved.signatures.iter().filter(|signature| approvers.contains(&signature.signer)).count();
+    println!("Signed: {approver_count} of {threshold} required signatures.");
+    if approved.signatures.len() > approver_count {
+        let expected = get_fault_tolerance(genesis.validators.len()) + 1;
+        println!(
+            "Validators: {} of the {expected} that a frozen rollup needs.",
+            approved.signatures.len() - approver_count
+        );
+    }
     Ok(())
 }
 
@@ -108,8 +121,7 @@ async fn submit_change(network_file: &NetworkFile, approved: ApprovedChange) -> 
         sequence == expected,
         "the change has sequence {sequence}, expected {expected}: it, or another change, was already applied"
     );
-    let (hash, (approvers, threshold)) = (approved.change.compute_hash(), registry.get_approvers());
-    genesis.compute_network_id().verify_quorum(hash, &approved.signatures, approvers, threshold)?;
+    verify_approval(&genesis.compute_network_id(), &registry, &approved)?;
     preview_change(genesis, state.header.header(), &registry, &approved.change)?;
 
     let request = PostChange(approved);

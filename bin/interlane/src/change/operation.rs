@@ -9,6 +9,7 @@ use interlane_primitives::{
     Address, AssetIndex, AssetSpec, ChainId, ChainSpec, NodeId, Parameters, Registry, RegistryOperation,
     is_reserved_address,
 };
+use interlane_settlement::is_frozen_after;
 
 use super::activation::ActivationArgs;
 
@@ -100,7 +101,7 @@ pub enum Operation {
         #[arg(long, value_name = "KEY[@HOST:PORT]", num_args = 1.., required = true)]
         operators: Vec<NodeArgument>,
     },
-    /// Replace a rollup's verifiers, after the delay that lets users withdraw
+    /// Replace a rollup's verifiers, after the delay that lets users withdraw. If it is frozen: at once, and f+1 validators must sign too
     SetVerifiers {
         /// The rollup's name or chain id
         #[arg(long)]
@@ -110,6 +111,24 @@ pub enum Operation {
     },
     /// Replace one verifier's key on all of its rollups, after the delay that lets users withdraw
     ReplaceVerifier(Replacement),
+    /// Remove a stolen verifier key at once from every rollup that is not frozen. Thresholds stay the same
+    RevokeVerifier {
+        /// The verifier's public key
+        #[arg(value_name = "KEY")]
+        key: NodeArgument,
+    },
+    /// Add one verifier to rollups, after the delay that lets users withdraw. Thresholds stay the same
+    AddVerifier {
+        /// The new verifier
+        #[arg(value_name = "KEY[@HOST:PORT]")]
+        key: NodeArgument,
+        #[command(flatten)]
+        rollups: RollupList,
+    },
+    /// Stop rollups at once. Messages to them wait, and new sends to them revert
+    Freeze(RollupList),
+    /// Let frozen rollups continue from their last commitment
+    Resume(RollupList),
     /// Replace a sequencer's key
     ReplaceSequencer(Replacement),
     /// Adopt a rules version, and optionally raise limits. It replaces a pending activation
@@ -129,6 +148,19 @@ pub struct VerifierSet {
 impl VerifierSet {
     fn get_threshold(&self) -> u16 {
         self.threshold.unwrap_or(self.verifiers.len() as u16 / 2 + 1)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct RollupList {
+    /// Each rollup's name or chain id
+    #[arg(long = "rollup", value_name = "ROLLUP", num_args = 1.., required = true)]
+    rollups: Vec<String>,
+}
+
+impl RollupList {
+    fn resolve_ids(&self, registry: &Registry) -> anyhow::Result<Vec<ChainId>> {
+        self.rollups.iter().map(|name| find_rollup(registry, name)).collect()
     }
 }
 
@@ -161,14 +193,22 @@ fn find_rollup(registry: &Registry, name: &str) -> anyhow::Result<ChainId> {
 
 /// Returns the verifiers and the threshold that `chain` has once every scheduled and `drafted` operation is in effect.
 fn get_future_verifiers(registry: &Registry, drafted: &[RegistryOperation], chain: &ChainSpec) -> (Vec<NodeId>, u16) {
-    let operations = registry.scheduled.iter().map(|(_, operation)| operation).chain(drafted);
-    let latest = operations.rev().find_map(|operation| match operation {
-        RegistryOperation::SetVerifiers { chain: id, verifiers, threshold } if *id == chain.id => {
-            Some((verifiers.clone(), *threshold))
+    let mut current = (chain.verifiers.clone(), chain.threshold);
+    let mut future = current.clone();
+    for operation in registry.scheduled.iter().map(|(_, operation)| operation).chain(drafted) {
+        match operation {
+            RegistryOperation::SetVerifiers { chain: id, verifiers, threshold } if *id == chain.id => {
+                future = (verifiers.clone(), *threshold);
+            }
+            RegistryOperation::RevokeVerifier { chain: id, node } if *id == chain.id => {
+                current.0.retain(|verifier| verifier != node);
+                future.0.retain(|verifier| verifier != node);
+            }
+            RegistryOperation::FreezeChain(id) if *id == chain.id => future = current.clone(),
+            _ => {}
         }
-        _ => None,
-    });
-    latest.unwrap_or_else(|| (chain.verifiers.clone(), chain.threshold))
+    }
+    future
 }
 
 impl Operation {
@@ -250,6 +290,31 @@ impl Operation {
                     }
                 }
                 ensure!(operations.len() > operation_count, "{} verifies no rollup", old.id);
+            }
+            Self::RevokeVerifier { key } => {
+                let mut chain_ids = Vec::new();
+                for chain in registry.iter_future_chains().skip(1) {
+                    if registry.is_future_verifier(chain, key.id) && !is_frozen_after(registry, operations, chain.id) {
+                        operations.push(RegistryOperation::RevokeVerifier { chain: chain.id, node: key.id });
+                        chain_ids.push(chain.id.to_string());
+                    }
+                }
+                ensure!(!chain_ids.is_empty(), "{} verifies no rollup that is not frozen", key.id);
+                println!("Rollups that lose a verifier: {}", chain_ids.join(" "));
+            }
+            Self::AddVerifier { key, rollups } => {
+                let (ids, node) = (rollups.resolve_ids(registry)?, register_nodes(operations, &[key])[0]);
+                for chain in registry.iter_future_chains().filter(|chain| ids.contains(&chain.id)) {
+                    let (mut verifiers, threshold) = get_future_verifiers(registry, operations, chain);
+                    verifiers.push(node);
+                    operations.push(RegistryOperation::SetVerifiers { chain: chain.id, verifiers, threshold });
+                }
+            }
+            Self::Freeze(rollups) => {
+                operations.extend(rollups.resolve_ids(registry)?.into_iter().map(RegistryOperation::FreezeChain));
+            }
+            Self::Resume(rollups) => {
+                operations.extend(rollups.resolve_ids(registry)?.into_iter().map(RegistryOperation::ResumeChain));
             }
             Self::ReplaceSequencer(Replacement { old, new }) => {
                 let new = register_nodes(operations, &[new])[0];

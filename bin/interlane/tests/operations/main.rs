@@ -3,6 +3,7 @@
 mod damage;
 mod deployment;
 mod devnet;
+mod freezing;
 mod load;
 mod program;
 mod replicas;

@@ -96,6 +96,9 @@ impl AttestationPool {
             let Some((&record, spec)) = builder.get_record(index).zip(registry.chains.get(usize::from(index.0))) else {
                 continue;
             };
+            if registry.rules.find_freeze(spec.id).is_some() {
+                continue;
+            }
             let (mut committed_number, initial_release_count) =
                 (record.commitment.block_number, builder.get_release_count(index));
             // A report starts at the commitment that its verifier last saw, so after a reorg several must be chained.

@@ -165,6 +165,9 @@ fn send_message(
     let registry = &call.gateway.registry;
     let destination =
         registry.find_chain(message.destination).ok_or(IGateway::UnknownChain { chainId: message.destination.0 })?;
+    if call.gateway.frozen_chains.contains(destination) {
+        return Err(IGateway::ChainFrozen { chainId: message.destination.0 }.into());
+    }
     message.asset = registry.find_asset(asset).ok_or(IGateway::UnknownAsset { asset })?;
     validate_message(&message, call.gateway.timestamp_ms).map_err(convert_send_error)?;
     if destination == ChainIndex::LEDGER && message.gas_limit > 0 {

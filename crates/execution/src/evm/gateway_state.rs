@@ -6,7 +6,7 @@ use alloy_primitives::{Log, U256};
 use alloy_sol_types::SolEvent;
 use interlane_channel::ChannelsUpdater;
 use interlane_primitives::{
-    Address, AssetIndex, ChainId, ChainIndex, GATEWAY_ADDRESS, Message, MessageId, MessageTerms, NetworkId,
+    Address, AssetIndex, ChainId, ChainIndex, ChainSet, GATEWAY_ADDRESS, Message, MessageId, MessageTerms, NetworkId,
     RulesVersion,
 };
 use revm::context::JournalTr;
@@ -30,6 +30,8 @@ pub struct GatewayState {
     /// The rules by which harmful input is refused. A simulation takes the newest, so that a wallet refuses such input
     /// before the network does.
     pub refusal_rules: RulesVersion,
+    /// The rollups that take no sends.
+    pub frozen_chains: ChainSet,
     pub channels: ChannelsUpdater,
     /// What the block has added to the totals of `parent`.
     pub flows: BlockFlows,
@@ -49,6 +51,7 @@ impl GatewayState {
             timestamp_ms,
             refusal_rules: registry.rules_version,
             registry,
+            frozen_chains: ChainSet::default(),
             channels: ChannelsUpdater::new(parent.channels().clone(), timestamp_ms)
                 .with_release_count(parent.get_release_count()),
             flows: BlockFlows::default(),

@@ -142,5 +142,13 @@ fn recover_chunk(admission: &Admission, items: &[(&Request, &Bytes)]) -> Vec<Res
         Candidate { transaction, account, is_nonce_finalized, finalized_number, forced_chain, allows_gap }
     };
     let results = transactions.into_iter().zip(items);
-    results.map(|(result, (request, _))| Ok(create_candidate(result?, request.allows_gaps))).collect()
+    let registry = admission.node.get_registry();
+    let check_freeze = |candidate: Candidate| {
+        let chain = candidate.forced_chain.unwrap_or(admission.chain.id());
+        // A used nonce keeps its own answer, because the transaction may be the one that used it.
+        let is_refused =
+            registry.rules.find_freeze(chain).is_some() && candidate.transaction.nonce >= candidate.account.nonce;
+        if is_refused { Err(AdmissionError::Frozen(chain)) } else { Ok(candidate) }
+    };
+    results.map(|(result, (request, _))| check_freeze(create_candidate(result?, request.allows_gaps))).collect()
 }

@@ -19,6 +19,16 @@ impl OrderBook {
         self.parameters.is_finality_stalled(self.head())
     }
 
+    /// A resumption counts only once it is finalized, because a reorg would invalidate the slots that relied on it.
+    fn is_frozen(&self, chain: ChainId) -> bool {
+        self.view
+            .registry()
+            .rules
+            .find_freeze(chain)
+            .or(self.view.finalized().registry.rules.find_freeze(chain))
+            .is_some()
+    }
+
     /// Returns the unordered batches that the base layer would accept in the next slots.
     pub fn select_batches(&self) -> Selection {
         let mut selection = Selection::new();
@@ -31,7 +41,7 @@ impl OrderBook {
             *usage = usage.saturating_add(batch.usage.to_charge());
         }
         for (chain, batches) in self.certificates.unordered().iter().filter(|(_, batches)| !batches.is_empty()) {
-            let Some(&index) = self.chain_indexes.get(chain) else { continue };
+            let Some(&index) = self.chain_indexes.get(chain).filter(|_| !self.is_frozen(*chain)) else { continue };
             let mut usage = self.get_uncommitted(index).saturating_add(pending.get(chain).copied().unwrap_or_default());
             let mut batches = Vec::from_iter(batches);
             batches.sort_by_key(|(key, pooled)| pooled.get_start_time(key.1));
@@ -81,13 +91,16 @@ impl OrderBook {
         let uncommitted = self.chain_indexes.get(&chain).map(|&index| self.get_uncommitted(index)).unwrap_or_default();
         let unordered = self.sum_unordered(chain, false);
         !self.is_finality_stalled()
+            && !self.is_frozen(chain)
             && (unordered.fits_within(MAX_BATCH_USAGE)
                 || uncommitted.saturating_add(unordered).fits_within(self.get_cap_quarters(3)))
     }
 
     /// Returns whether another batch of deliveries for `chain` may be cut. Until then the pool shares among channels.
     pub fn has_delivery_capacity(&self, chain: ChainId) -> bool {
-        !self.is_finality_stalled() && self.sum_unordered(chain, true).fits_within(self.get_cap_quarters(2))
+        !self.is_finality_stalled()
+            && !self.is_frozen(chain)
+            && self.sum_unordered(chain, true).fits_within(self.get_cap_quarters(2))
     }
 
     /// Other sequencers' batches do not count, because they cannot take this one's share of the cap.

@@ -2,6 +2,7 @@
 
 mod activation;
 mod commitments;
+mod emergency;
 mod finality;
 mod harness;
 mod registry;

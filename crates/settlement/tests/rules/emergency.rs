@@ -1,0 +1,108 @@
+use interlane_primitives::RegistryOperation::{FreezeChain, ResumeChain, RevokeVerifier, SetVerifiers};
+use interlane_primitives::*;
+use interlane_settlement::SettlementError as Error;
+
+use crate::harness::*;
+
+fn create_harness(version: RulesVersion) -> Harness {
+    Harness::with_genesis(|genesis| genesis.registry.rules = RulesSchedule::from_genesis_version(version))
+}
+
+fn get_verifiers(harness: &Harness) -> Vec<NodeId> {
+    harness.settlement.registry().chains[1].verifiers.clone()
+}
+
+/// Returns a report of the newest block of [`ROLLUP_A`] that moves no value.
+fn create_empty_report(harness: &Harness) -> CommitmentReport {
+    harness.create_release_report(ROLLUP_A, &[], None)
+}
+
+#[test]
+fn a_revoked_key_counts_neither_now_nor_in_a_scheduled_set() {
+    let mut harness = create_harness(RulesVersion::V2);
+    let (chain, verifiers) = (ROLLUP_A, get_verifiers(&harness));
+    harness.apply_change(vec![SetVerifiers { chain, verifiers: verifiers.clone(), threshold: 2 }]).unwrap();
+    harness.append(|_, builder| builder.add_forced(create_forced(chain)));
+    harness.apply_change(vec![RevokeVerifier { chain, node: verifiers[0] }]).unwrap();
+
+    let report = create_empty_report(&harness);
+    let error = harness.get_refusal(|builder| builder.add_commitment(report.clone()));
+    assert!(matches!(error, Error::TooFewAttestations { expected: 2, .. }), "{error}");
+    let result = harness.append_with_fault(None, |harness, builder| {
+        harness.add_attested(builder, report.clone(), &harness.network.verifiers[..2])
+    });
+    assert!(matches!(result, Err(Error::TooFewAttestations { expected: 2, actual: 1, .. })));
+    harness.append(|harness, builder| harness.add_attested(builder, report, &harness.network.verifiers[1..]));
+
+    harness.append_empty(10);
+    assert!(harness.settlement.registry().scheduled.is_empty());
+    assert_eq!(get_verifiers(&harness), verifiers[1..]);
+    let validator = harness.network.validators[0].id();
+    let ledger = harness.settlement.registry().chains[0].id;
+    let mut revoke_key = |chain, node| harness.apply_change(vec![RevokeVerifier { chain, node }]).err().unwrap();
+    assert!(matches!(revoke_key(chain, verifiers[1]), Error::RevocationBelowThreshold { threshold: 2, .. }));
+    assert!(matches!(revoke_key(chain, verifiers[0]), Error::UnknownVerifier { .. }));
+    assert!(matches!(revoke_key(ledger, validator), Error::UnknownVerifier { .. }));
+}
+
+#[test]
+fn a_frozen_rollup_takes_no_input_or_commitment_until_it_resumes() {
+    let mut harness = create_harness(RulesVersion::V2);
+    let sign_slot = |harness: &Harness| harness.sign_slot(vec![create_batch(ROLLUP_A, 1), create_batch(ROLLUP_B, 2)]);
+    let slot_in_flight = sign_slot(&harness);
+    harness.apply_change(vec![FreezeChain(ROLLUP_A)]).unwrap();
+    assert_eq!(Vec::from_iter(harness.settlement.header().rules.frozen_chains.iter()), [ChainIndex(1)]);
+    harness.append(|_, builder| builder.add_slot(slot_in_flight));
+
+    let report = create_empty_report(&harness);
+    let add_commitment = |harness: &mut Harness| {
+        harness.append_with_fault(None, |harness, builder| {
+            harness.add_attested(builder, report.clone(), &harness.network.verifiers)
+        })
+    };
+    assert!(matches!(add_commitment(&mut harness), Err(Error::Frozen(ROLLUP_A))));
+    let error = harness.get_refusal(|builder| {
+        assert_eq!(builder.get_forced_capacity(ChainIndex(1)), Usage::default());
+        builder.add_forced(create_forced(ROLLUP_A))
+    });
+    assert!(matches!(error, Error::Frozen(ROLLUP_A)));
+    harness.append_empty(harness.settlement.parameters().finality_depth);
+    assert!(matches!(harness.get_refusal(|builder| builder.add_slot(sign_slot(&harness))), Error::Frozen(ROLLUP_A)));
+    harness.append(|harness, builder| builder.add_slot(harness.sign_slot(vec![create_batch(ROLLUP_B, 3)])));
+
+    harness.apply_change(vec![ResumeChain(ROLLUP_A)]).unwrap();
+    assert_eq!(harness.settlement.header().rules.frozen_chains, ChainSet::default());
+    add_commitment(&mut harness).unwrap();
+    harness.append(|harness, builder| builder.add_slot(sign_slot(harness)));
+}
+
+#[test]
+fn governors_alone_cannot_replace_the_verifiers_of_users_who_cannot_withdraw() {
+    let mut harness = create_harness(RulesVersion::V2);
+    let (original, replacement) = (get_verifiers(&harness), vec![harness.network.operator.id()]);
+    let set_verifiers = SetVerifiers { chain: ROLLUP_A, verifiers: replacement.clone(), threshold: 1 };
+    let all_at_once = vec![FreezeChain(ROLLUP_A), set_verifiers.clone(), ResumeChain(ROLLUP_A)];
+    assert!(matches!(harness.apply_change(all_at_once), Err(Error::ValidatorApproval(_))));
+    harness.apply_change(vec![set_verifiers.clone(), FreezeChain(ROLLUP_A)]).unwrap();
+    harness.append_empty(12);
+    assert_eq!(get_verifiers(&harness), original);
+
+    for (governor_count, validator_count, is_accepted) in [(3, 1, false), (1, 4, false), (2, 2, true)] {
+        let network = &harness.network;
+        let signers = [&network.governors[..governor_count], &network.validators[..validator_count]].concat();
+        let approved = harness.sign_change(vec![set_verifiers.clone()], &signers);
+        assert_eq!(harness.append_with_fault(None, |_, builder| builder.add_change(approved)).is_ok(), is_accepted);
+    }
+    assert_eq!(get_verifiers(&harness), replacement);
+}
+
+#[test]
+fn only_a_running_rollup_is_frozen_and_only_under_version_2() {
+    let mut harness = create_harness(RulesVersion::V2);
+    let ledger = harness.settlement.registry().chains[0].id;
+    assert!(matches!(harness.apply_change(vec![FreezeChain(ledger)]), Err(Error::UnknownChain(_))));
+    assert!(matches!(harness.apply_change(vec![ResumeChain(ROLLUP_A)]), Err(Error::NotFrozen(ROLLUP_A))));
+    assert!(matches!(harness.apply_change(vec![FreezeChain(ROLLUP_A); 2]), Err(Error::Frozen(ROLLUP_A))));
+    let result = create_harness(RulesVersion::V1).apply_change(vec![FreezeChain(ROLLUP_A)]);
+    assert!(matches!(result, Err(Error::InactiveRules(RulesVersion::V2))));
+}
