@@ -10,6 +10,8 @@ mod queue;
 use std::sync::Arc;
 use std::time::Duration;
 
+use alloy_consensus::Transaction as _;
+use interlane_execution::UnrecoveredTransaction;
 use interlane_primitives::{Bytes, Hash};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -18,14 +20,18 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use self::queue::{Request, RequestQueue};
 use crate::chain::ChainTracker;
 use crate::context::NodeContext;
+use crate::mempool::DropCause;
 use crate::pool::ChainPool;
-use crate::{AdmissionError, NotReady};
+use crate::{AdmissionError, NotReady, Overload};
 
 /// The limit of [`Admission::wait_for_execution`], which a nonce gap or a change of leader reaches.
 const EXECUTION_TIMEOUT: Duration = Duration::from_millis(250);
 /// Further calls of [`Admission::wait_for_execution`] return at once. A WebSocket runs 256 calls at a time, so waiting
 /// never limits a client's rate.
 const MAX_EXECUTION_WAITERS: usize = 96;
+/// How long the predecessor of a provisional transaction has to arrive, through another job or another node.
+const PROVISIONAL_TIMEOUT: Duration = Duration::from_millis(250);
+const PROVISIONAL_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 type AdmissionResult = Result<Hash, AdmissionError>;
 
@@ -55,9 +61,44 @@ impl Admission {
             Ok(receiver) => receiver.await.map_err(|_| AdmissionError::Interrupted),
             Err(error) => Err(error),
         };
-        let results = result.unwrap_or_else(|error| vec![Err(error); transaction_count]);
+        let mut results = result.unwrap_or_else(|error| vec![Err(error); transaction_count]);
+        self.resolve_provisional(&mut results).await;
         record_refusals(&results);
         results
+    }
+
+    /// Waits for the gaps of the provisional transactions among `results`, and refuses those whose gap stays open.
+    async fn resolve_provisional(&self, results: &mut [AdmissionResult]) {
+        let mut gaps = {
+            let mempool = self.pool.lock();
+            let hashes = results.iter().enumerate().filter_map(|(index, result)| Some((index, *result.as_ref().ok()?)));
+            Vec::from_iter(hashes.filter_map(|(index, hash)| Some((index, hash, mempool.find_provisional_gap(&hash)?))))
+        };
+        let deadline = self.node.runtime.now() + PROVISIONAL_TIMEOUT;
+        while !gaps.is_empty() {
+            self.node.runtime.sleep(PROVISIONAL_POLL_INTERVAL).await;
+            self.pool.update(|mempool| {
+                // A concurrent request with the same transaction may have withdrawn it.
+                gaps.retain(|(_, hash, _)| {
+                    mempool
+                        .find_dropped(self.chain.id(), hash)
+                        .is_some_and(|dropped| dropped.cause == DropCause::Evicted)
+                        || mempool.find_provisional_gap(hash).is_some()
+                });
+                if self.node.runtime.now() >= deadline {
+                    for (index, hash, nonce) in gaps.drain(..) {
+                        mempool.withdraw_provisional(&hash);
+                        results[index] = Err(Overload::PredecessorRefused { nonce }.into());
+                    }
+                }
+            });
+        }
+    }
+
+    fn record_refused_nonces(&self, transactions: Vec<Bytes>) {
+        let decoded = transactions.into_iter().flat_map(|raw| UnrecoveredTransaction::decode(raw, self.chain.id()));
+        let nonces = Vec::from_iter(decoded.map(|transaction| transaction.envelope().nonce()));
+        self.pool.update(|mempool| mempool.record_unattributed_refusals(&nonces, self.node.runtime.now()));
     }
 
     /// See [`crate::ChainHandle::wait_for_execution`].
@@ -94,7 +135,13 @@ impl Admission {
         let (finalized_state, state) = self.chain.get_admission_states()?;
         let ((reply, receiver), received_at) = (oneshot::channel(), self.node.runtime.now());
         let readiness = self.chain.check_ready();
-        self.queue.lock().push_request(Request {
+        let mut queue = self.queue.lock();
+        if let Err(overload) = queue.check_capacity() {
+            drop(queue);
+            self.record_refused_nonces(transactions);
+            return Err(overload.into());
+        }
+        queue.push_request(Request {
             state,
             finalized_state,
             readiness,
@@ -102,7 +149,7 @@ impl Admission {
             allows_gaps,
             received_at,
             reply,
-        })?;
+        });
         self.pushed.notify_one();
         Ok(receiver)
     }

@@ -35,13 +35,16 @@ pub(super) struct RequestQueue {
 }
 
 impl RequestQueue {
-    pub fn push_request(&mut self, request: Request) -> Result<(), Overload> {
+    pub fn check_capacity(&self) -> Result<(), Overload> {
         if self.transaction_count >= MAX_QUEUED_TRANSACTIONS {
             return Err(Overload::AdmissionQueueFull { limit: MAX_QUEUED_TRANSACTIONS });
         }
+        Ok(())
+    }
+
+    pub fn push_request(&mut self, request: Request) {
         self.transaction_count += request.transactions.len();
         self.requests.push_back(request);
-        Ok(())
     }
 
     /// Returns the requests of the next job. While one is running, small requests wait to be merged.

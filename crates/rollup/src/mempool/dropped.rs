@@ -1,8 +1,9 @@
 //! Remembers the transactions that left a pool without executing, so that their status can say so.
 
-use alloy_primitives::map::HashMap;
 use interlane_execution::Transaction;
 use interlane_primitives::{Address, ChainId, Hash};
+
+use super::generations::Generations;
 
 /// The records of one generation. Each count fills a hash table exactly, of 58 MiB and of 7 MiB.
 const GENERATION_LENGTH: usize = 7 << 17;
@@ -13,7 +14,7 @@ const REPLACED_GENERATION_LENGTH: usize = 7 << 14;
 pub enum DropCause {
     /// Its nonce gap stayed open for too long.
     Expired,
-    /// The gapped transactions were at their limit, and its sender had the most.
+    /// The gapped transactions were at their limit, and its sender had the most. Or it was provisional and withdrawn.
     Evicted,
     /// It was gapped, and another transaction with its nonce arrived.
     Replaced,
@@ -43,36 +44,11 @@ fn derive_key(chain: ChainId, hash: &Hash) -> Key {
     [read_word(0), read_word(8) ^ chain.0]
 }
 
-/// Holds at least the newest `length` records, and at most twice as many.
-struct Generations {
-    length: usize,
-    newer: HashMap<Key, DroppedTransaction>,
-    older: HashMap<Key, DroppedTransaction>,
-}
-
-impl Generations {
-    fn new(length: usize) -> Self {
-        Self { length, newer: HashMap::default(), older: HashMap::default() }
-    }
-
-    fn insert_record(&mut self, key: Key, record: DroppedTransaction) {
-        if self.newer.len() >= self.length {
-            std::mem::swap(&mut self.newer, &mut self.older);
-            self.newer.clear();
-        }
-        self.newer.insert(key, record);
-    }
-
-    fn find_record(&self, key: &Key) -> Option<DroppedTransaction> {
-        self.newer.get(key).or_else(|| self.older.get(key)).copied()
-    }
-}
-
 /// The newest drops of all chains of the process.
 pub(crate) struct DropLog {
     /// A sender can replace its own transaction for free, which must not displace the other records.
-    replaced: Generations,
-    others: Generations,
+    replaced: Generations<Key, DroppedTransaction>,
+    others: Generations<Key, DroppedTransaction>,
 }
 
 impl Default for DropLog {

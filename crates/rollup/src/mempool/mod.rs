@@ -4,7 +4,9 @@
 //! *sent* once it has been taken for the batcher. Each sender has one timer. If a transaction that was sent before the
 //! timer started is still not executed when it fires, the sender's transactions are released again.
 
+mod capacity;
 mod dropped;
+mod generations;
 mod refusals;
 mod schedule;
 mod shares;
@@ -17,7 +19,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use alloy_primitives::U256;
-use alloy_primitives::map::{AddressHashMap, B256HashMap};
+use alloy_primitives::map::{AddressHashMap, B256HashMap, B256HashSet};
 use interlane_execution::gas::BASE_FEE;
 use interlane_execution::{Account, Transaction};
 use interlane_primitives::{Address, ChainId, Hash, Usage};
@@ -37,18 +39,12 @@ use crate::window::{Allowance, compute_work};
 const MAX_NONCE_GAP: u64 = 65_536;
 /// Estimated memory of one transaction beside its bytes.
 const TRANSACTION_OVERHEAD_BYTES: usize = 512;
-/// A chain's gapped transactions may always fill its capacity divided by this, whatever other chains hold.
-const RESERVED_GAP_DIVISOR: usize = 512;
-/// On the ledger, the senders that force items into one chain may fill its capacity divided by this.
-const FORCED_CHAIN_DIVISOR: usize = 16;
 /// The resubmission timeout doubles at most this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 /// Further timers wait for the next check. Each reads the state twice, on a task that all chains share.
 const MAX_FIRED_TIMERS: usize = 512;
 /// Further releases wait for the next send. Those that another node has sent yield nothing, but hold the pool's lock.
 const MAX_TAKEN_RELEASES: usize = 8192;
-/// One sender may hold a quarter of a pool that is half full, and at least this much.
-const MIN_SENDER_SHARE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy)]
 pub(crate) struct PoolLimits {
@@ -156,6 +152,8 @@ pub(crate) struct Mempool {
     /// Transactions that a batcher refused, with the time of that call.
     returned: VecDeque<(Instant, AdmittedTransaction)>,
     refused: RefusedNonces,
+    /// The transactions that were provisional at their insertion; see [`refusals`].
+    provisional: B256HashSet,
     used_bytes: usize,
     gapped_bytes: usize,
     shares: Shares,
@@ -182,6 +180,7 @@ impl Mempool {
             schedule,
             returned,
             refused,
+            provisional: B256HashSet::default(),
             used_bytes: 0,
             gapped_bytes: 0,
             shares,
@@ -246,6 +245,9 @@ impl Mempool {
             queue.gapped_bytes += footprint;
             self.set_gapped_bytes(self.gapped_bytes + footprint);
         }
+        if nonce > next_nonce.max(state.nonce) && self.refused.has_unattributed(next_nonce.max(state.nonce), now) {
+            self.provisional.insert(hash);
+        }
         // `nonce` is below `next_nonce` if a rollback has reopened a gap.
         let first_nonce = next_nonce.clamp(state.nonce, nonce);
         self.by_hash.insert(hash, transaction);
@@ -290,71 +292,16 @@ impl Mempool {
             return Err(AdmissionError::NonceTooHigh { expected: next_nonce + MAX_NONCE_GAP, actual: nonce });
         }
         let footprint = get_footprint(transaction);
-        if let Some(missing) = self.refused.find_missing(&sender, next_nonce).filter(|&missing| missing < nonce) {
+        if let Some(missing) = self.refused.find_missing(&sender, next_nonce).filter(|&missing| missing < nonce)
+            && !self.senders.get(&sender).is_some_and(|queue| queue.transactions.contains_key(&missing))
+        {
             return Err(Overload::PredecessorRefused { nonce: missing }.into());
         }
         let result = self.check_capacity(transaction, footprint, next_nonce);
         let result = result.and_then(|()| self.check_forced_capacity(candidate, footprint));
-        result.inspect_err(|_| self.refused.record_refusal(sender, nonce, next_nonce))?;
-        if nonce > next_nonce {
-            self.free_gap_capacity(sender, footprint)?;
-        }
-        Ok(())
-    }
-
-    /// As the pool fills, it refuses a sender that holds much of it, then new senders, and only then all others.
-    fn check_capacity(&self, transaction: &Transaction, footprint: usize, next_nonce: u64) -> Result<(), Overload> {
-        let (capacity, used_bytes) = (self.limits.capacity_bytes, self.used_bytes + footprint);
-        let limit = MIN_SENDER_SHARE_BYTES.max(capacity / 4);
-        let pays_more = || get_priority_fee(transaction) > self.schedule.get_lowest_fee().unwrap_or(0);
-        match self.senders.get(&transaction.sender) {
-            _ if used_bytes > capacity => Err(Overload::PoolFull),
-            // Admitted transactions wait for this one.
-            Some(queue) if queue.gapped_bytes > 0 && transaction.nonce <= next_nonce => Ok(()),
-            Some(queue) if used_bytes > capacity / 2 && queue.byte_count > limit => {
-                Err(Overload::SenderShareFull { limit })
-            }
-            None if self.used_bytes > capacity - capacity / 4 && !pays_more() => Err(Overload::NewSender),
-            _ => Ok(()),
-        }
-    }
-
-    /// Keeps the calls that wait for a stopped rollup, and their senders' other transactions, from filling the ledger's pool.
-    fn check_forced_capacity(&self, candidate: &Candidate, footprint: usize) -> Result<(), Overload> {
-        let Candidate { ref transaction, account, forced_chain, .. } = *candidate;
-        if forced_chain.is_none() && transaction.nonce == account.nonce {
-            return Ok(());
-        }
-        let queue = self.senders.get(&transaction.sender);
-        let (chain, added_bytes) = match (queue.and_then(|queue| queue.share.forced), forced_chain) {
-            (Some((chain, _)), _) => (chain, footprint),
-            (None, Some(chain)) => (chain, footprint + queue.map_or(0, |queue| queue.byte_count)),
-            (None, None) => return Ok(()),
-        };
-        let ((chain_bytes, total_bytes), capacity) = (self.shares.get_forced_bytes(chain), self.limits.capacity_bytes);
-        if chain_bytes + added_bytes > capacity / FORCED_CHAIN_DIVISOR || total_bytes + added_bytes > capacity / 2 {
-            return Err(Overload::ForcedQueueFull { chain });
-        }
-        Ok(())
-    }
-
-    /// Makes room for a gapped transaction of `sender`, by evicting the highest nonces of senders that have more.
-    fn free_gap_capacity(&mut self, sender: Address, footprint: usize) -> Result<(), Overload> {
-        let own_bytes = self.senders.get(&sender).map_or(0, |queue| queue.gapped_bytes) + footprint;
-        while !self.has_gap_capacity(footprint) {
-            let largest = self.shares.find_largest_gapped().filter(|&(byte_count, _)| byte_count > own_bytes);
-            let (_, victim) = largest.ok_or(Overload::GapQueueFull)?;
-            let (&nonce, _) = self.senders[&victim].transactions.last_key_value().ok_or(Overload::GapQueueFull)?;
-            self.remove_transaction(victim, nonce, |_| Some(DropCause::Evicted));
-        }
-        Ok(())
-    }
-
-    /// Gapped transactions can stay for minutes. The number of the others follows the chain's throughput.
-    fn has_gap_capacity(&self, footprint: usize) -> bool {
-        let (capacity, own_bytes) = (self.limits.capacity_bytes, self.gapped_bytes + footprint);
-        let total_bytes = self.shared.gapped_bytes.load(Ordering::Relaxed) + footprint;
-        own_bytes <= capacity / RESERVED_GAP_DIVISOR || (own_bytes <= capacity / 2 && total_bytes <= capacity)
+        let result =
+            result.and_then(|()| if nonce > next_nonce { self.free_gap_capacity(sender, footprint) } else { Ok(()) });
+        Ok(result.inspect_err(|_| self.refused.record_refusal(sender, nonce, next_nonce))?)
     }
 
     fn set_gapped_bytes(&mut self, byte_count: usize) {
@@ -402,6 +349,7 @@ impl Mempool {
         let queue = self.senders.get_mut(&sender)?;
         let transaction = queue.transactions.remove(&nonce)?;
         self.by_hash.remove(&transaction.hash);
+        self.provisional.remove(&transaction.hash);
         let footprint = get_footprint(&transaction);
         self.used_bytes -= footprint;
         if let Some(cause) = find_cause(transaction.hash) {

@@ -1,30 +1,72 @@
-//! The nonces that a full pool has refused. Admitting their successors would leave those waiting for a retry that the
+//! The nonces that were refused for overload. Admitting their successors would leave those waiting for a retry that the
 //! client may never make.
+//!
+//! The admission queue refuses before the sender is known, so only the nonce is recorded. A transaction that waits for
+//! such a nonce may also just have overtaken its predecessor. It is *provisional*: it enters the pool, and is withdrawn
+//! before the response unless its gap closes.
 
-use alloy_primitives::map::AddressHashMap;
-use interlane_primitives::Address;
+use interlane_execution::Transaction;
+use interlane_primitives::{Address, Hash};
+use interlane_runtime::Instant;
 
-/// Senders in one generation, which takes about 16 MiB.
-const GENERATION_CAPACITY: usize = 400_000;
+use super::generations::Generations;
+use super::{DropCause, Mempool};
 
-/// The lowest refused nonce of each sender, in two generations of which the older is forgotten first.
-#[derive(Default)]
+/// The records of one generation. Each count fills a hash table exactly, of 17 MiB and of 3 MiB.
+const SENDER_GENERATION_LENGTH: usize = 7 << 16;
+const NONCE_GENERATION_LENGTH: usize = 7 << 14;
+
 pub(super) struct RefusedNonces {
-    current: AddressHashMap<u64>,
-    previous: AddressHashMap<u64>,
+    /// The lowest refused nonce of each sender.
+    by_sender: Generations<Address, u64>,
+    /// Until when each nonce of an unknown sender counts as refused.
+    unattributed: Generations<u64, Instant>,
+}
+
+impl Default for RefusedNonces {
+    fn default() -> Self {
+        Self {
+            by_sender: Generations::new(SENDER_GENERATION_LENGTH),
+            unattributed: Generations::new(NONCE_GENERATION_LENGTH),
+        }
+    }
 }
 
 impl RefusedNonces {
     /// Returns the refused nonce of `sender`, unless it is below `next_nonce` and so has been sent again.
     pub fn find_missing(&self, sender: &Address, next_nonce: u64) -> Option<u64> {
-        self.current.get(sender).or_else(|| self.previous.get(sender)).copied().filter(|&nonce| nonce >= next_nonce)
+        self.by_sender.find_record(sender).filter(|&nonce| nonce >= next_nonce)
     }
 
     pub fn record_refusal(&mut self, sender: Address, nonce: u64, next_nonce: u64) {
         let lowest = self.find_missing(&sender, next_nonce).map_or(nonce, |missing| missing.min(nonce));
-        if self.current.len() >= GENERATION_CAPACITY {
-            self.previous = std::mem::take(&mut self.current);
+        self.by_sender.insert_record(sender, lowest);
+    }
+
+    pub fn has_unattributed(&self, nonce: u64, now: Instant) -> bool {
+        self.unattributed.find_record(&nonce).is_some_and(|expiry| now < expiry)
+    }
+}
+
+impl Mempool {
+    /// Records that transactions with `nonces` were refused before the recovery of their senders.
+    pub fn record_unattributed_refusals(&mut self, nonces: &[u64], now: Instant) {
+        for &nonce in nonces {
+            self.refused.unattributed.insert_record(nonce, now + self.limits.gap_timeout);
         }
-        self.current.insert(sender, lowest);
+    }
+
+    /// Returns the nonce that the transaction with `hash` waits for, if it is provisional.
+    pub fn find_provisional_gap(&self, hash: &Hash) -> Option<u64> {
+        let transaction = self.by_hash.get(self.provisional.get(hash)?)?;
+        self.get_next_nonce(&transaction.sender).filter(|&next_nonce| next_nonce < transaction.nonce)
+    }
+
+    /// Removes the transaction with `hash` if it is provisional.
+    pub fn withdraw_provisional(&mut self, hash: &Hash) {
+        if self.find_provisional_gap(hash).is_some() {
+            let Transaction { sender, nonce, .. } = *self.by_hash[hash];
+            self.remove_transaction(sender, nonce, |_| Some(DropCause::Evicted));
+        }
     }
 }

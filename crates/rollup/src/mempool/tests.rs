@@ -3,6 +3,7 @@
 use interlane_execution::{UnsignedTransaction, Wallet};
 use interlane_primitives::Amount;
 
+use super::capacity::FORCED_CHAIN_DIVISOR;
 use super::*;
 
 const SENDER: Address = Address::repeat_byte(7);

@@ -213,3 +213,25 @@ fn transactions_leave_a_batcher_that_is_slow_but_never_times_out() {
         assert!(!is_used.load(Ordering::Relaxed));
     });
 }
+
+#[test]
+fn f27_successor_of_a_nonce_that_the_queue_refused_is_refused_until_the_gap_closes() {
+    run_cluster(async |mut cluster| {
+        let [first, second] = [(); 2].map(|()| cluster.sign_payment(SOURCE, SOURCE));
+        let chain = cluster.get_chain(OPERATOR, SOURCE);
+        let requests = std::iter::repeat_n(vec![Default::default(); 256], 128).chain([vec![first.clone()]]);
+        let mut flood = FuturesUnordered::from_iter(requests.map(|request| chain.submit_transactions(request)));
+        assert_eq!(flood.next().await.unwrap(), [Err(Overload::AdmissionQueueFull { limit: 32_768 }.into())]);
+        flood.count().await;
+        let expected = Overload::PredecessorRefused { nonce: 0 };
+        assert_eq!(chain.submit_transactions(vec![second.clone()]).await, [Err(expected.into())]);
+        assert!(chain.get_pool_transaction(&alloy_primitives::keccak256(&second)).is_none());
+        let submit_first = async {
+            cluster.sleep_ms(100).await;
+            chain.submit_transactions(vec![first]).await
+        };
+        let results = futures::join!(chain.submit_transactions(vec![second]), submit_first);
+        assert!(results.0[0].is_ok() && results.1[0].is_ok(), "{results:?}");
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 2).await;
+    });
+}

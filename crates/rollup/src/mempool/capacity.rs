@@ -1,0 +1,78 @@
+//! Which transactions a pool refuses or evicts as it fills.
+
+use std::sync::atomic::Ordering;
+
+use interlane_execution::Transaction;
+use interlane_primitives::Address;
+
+use super::{Candidate, DropCause, Mempool, get_priority_fee};
+use crate::error::Overload;
+
+/// A chain's gapped transactions may always fill its capacity divided by this, whatever other chains hold.
+const RESERVED_GAP_DIVISOR: usize = 512;
+/// On the ledger, the senders that force items into one chain may fill its capacity divided by this.
+pub(super) const FORCED_CHAIN_DIVISOR: usize = 16;
+/// One sender may hold a quarter of a pool that is half full, and at least this much.
+const MIN_SENDER_SHARE_BYTES: usize = 1 << 20;
+
+impl Mempool {
+    /// As the pool fills, it refuses a sender that holds much of it, then new senders, and only then all others.
+    pub(super) fn check_capacity(
+        &self,
+        transaction: &Transaction,
+        footprint: usize,
+        next_nonce: u64,
+    ) -> Result<(), Overload> {
+        let (capacity, used_bytes) = (self.limits.capacity_bytes, self.used_bytes + footprint);
+        let limit = MIN_SENDER_SHARE_BYTES.max(capacity / 4);
+        let pays_more = || get_priority_fee(transaction) > self.schedule.get_lowest_fee().unwrap_or(0);
+        match self.senders.get(&transaction.sender) {
+            _ if used_bytes > capacity => Err(Overload::PoolFull),
+            // Admitted transactions wait for this one.
+            Some(queue) if queue.gapped_bytes > 0 && transaction.nonce <= next_nonce => Ok(()),
+            Some(queue) if used_bytes > capacity / 2 && queue.byte_count > limit => {
+                Err(Overload::SenderShareFull { limit })
+            }
+            None if self.used_bytes > capacity - capacity / 4 && !pays_more() => Err(Overload::NewSender),
+            _ => Ok(()),
+        }
+    }
+
+    /// Keeps the calls that wait for a stopped rollup, and their senders' other transactions, from filling the ledger's pool.
+    pub(super) fn check_forced_capacity(&self, candidate: &Candidate, footprint: usize) -> Result<(), Overload> {
+        let Candidate { ref transaction, account, forced_chain, .. } = *candidate;
+        if forced_chain.is_none() && transaction.nonce == account.nonce {
+            return Ok(());
+        }
+        let queue = self.senders.get(&transaction.sender);
+        let (chain, added_bytes) = match (queue.and_then(|queue| queue.share.forced), forced_chain) {
+            (Some((chain, _)), _) => (chain, footprint),
+            (None, Some(chain)) => (chain, footprint + queue.map_or(0, |queue| queue.byte_count)),
+            (None, None) => return Ok(()),
+        };
+        let ((chain_bytes, total_bytes), capacity) = (self.shares.get_forced_bytes(chain), self.limits.capacity_bytes);
+        if chain_bytes + added_bytes > capacity / FORCED_CHAIN_DIVISOR || total_bytes + added_bytes > capacity / 2 {
+            return Err(Overload::ForcedQueueFull { chain });
+        }
+        Ok(())
+    }
+
+    /// Makes room for a gapped transaction of `sender`, by evicting the highest nonces of senders that have more.
+    pub(super) fn free_gap_capacity(&mut self, sender: Address, footprint: usize) -> Result<(), Overload> {
+        let own_bytes = self.senders.get(&sender).map_or(0, |queue| queue.gapped_bytes) + footprint;
+        while !self.has_gap_capacity(footprint) {
+            let largest = self.shares.find_largest_gapped().filter(|&(byte_count, _)| byte_count > own_bytes);
+            let (_, victim) = largest.ok_or(Overload::GapQueueFull)?;
+            let (&nonce, _) = self.senders[&victim].transactions.last_key_value().ok_or(Overload::GapQueueFull)?;
+            self.remove_transaction(victim, nonce, |_| Some(DropCause::Evicted));
+        }
+        Ok(())
+    }
+
+    /// Gapped transactions can stay for minutes. The number of the others follows the chain's throughput.
+    fn has_gap_capacity(&self, footprint: usize) -> bool {
+        let (capacity, own_bytes) = (self.limits.capacity_bytes, self.gapped_bytes + footprint);
+        let total_bytes = self.shared.gapped_bytes.load(Ordering::Relaxed) + footprint;
+        own_bytes <= capacity / RESERVED_GAP_DIVISOR || (own_bytes <= capacity / 2 && total_bytes <= capacity)
+    }
+}
