@@ -8,20 +8,11 @@ import { createWalletClient, http, numberToHex, parseEventLogs, publicActions, z
 import WebSocket from "ws";
 import { gatewayAbi } from "../../src/index.js";
 import type { DevnetFile } from "./devnet.js";
+import { PAIR, PAIRING_ADDRESS } from "./pairing.js";
 import { createRequest, postFrom } from "./rpc.js";
 import { createWallet } from "./wallet.js";
 
 const PAYMENT_COUNT = Number(process.argv[3] ?? 30);
-const PAIRING_ADDRESS = "0x0000000000000000000000000000000000000008";
-/** The generators of both groups of BN254 (EIP-197). */
-const PAIR = [
-  1n,
-  2n,
-  11559732032986387107991004021392285783925812861821192530917403151452391805634n,
-  10857046999023057135944570762232829481370756359578518086990519993285655852781n,
-  4082367875863433681332203403145435568316851327593401208105741076214120093531n,
-  8495653923123431417604973247489272438418190587263600148770280649306958101930n,
-].map((value) => numberToHex(value, { size: 32 }).slice(2));
 
 const network: DevnetFile = JSON.parse(readFileSync(process.argv[2], "utf8"));
 const [source, destination] = network.rollups;
