@@ -33,9 +33,7 @@ impl Mempool {
             Some(queue) if used_bytes > capacity / 2 && queue.byte_count > limit => {
                 Err(Overload::SenderShareFull { limit })
             }
-            None if (self.schedule.has_deferred() || self.used_bytes > capacity - capacity / 4) && !pays_more() => {
-                Err(Overload::NewSender)
-            }
+            None if self.used_bytes > capacity - capacity / 4 && !pays_more() => Err(Overload::NewSender),
             _ => Ok(()),
         }
     }

@@ -32,10 +32,6 @@ impl Schedule {
         self.0.entry(priority_fee).or_default().new.push_back(release);
     }
 
-    pub fn has_deferred(&self) -> bool {
-        self.0.values().next().is_some_and(|level| !level.deferred.is_empty())
-    }
-
     pub fn get_lowest_fee(&self) -> Option<u128> {
         self.0.keys().next().copied()
     }
