@@ -9,8 +9,9 @@ use std::time::Duration;
 use interlane_primitives::get_fault_tolerance;
 use interlane_runtime::Instant;
 
-/// A proposal that follows its predecessor by this much more than the block time is late, if the log has lost a block.
-const MIN_DELAY: Duration = Duration::from_millis(40);
+/// A proposal that follows its predecessor by this much more than the block time is late. While the log loses no block,
+/// a round trip to a quorum is allowed on top, for distance.
+const MIN_DELAY: Duration = Duration::from_millis(25);
 /// Distance alone does not explain this delay, so it always counts.
 const MAX_DELAY: Duration = Duration::from_millis(140);
 /// A leader is slow if this many of its last four proposals were late.
@@ -42,6 +43,8 @@ pub(crate) struct SlowLeaders {
     leaders: Vec<Leader>,
     /// The newest view whose turn has been timed, and when it was last seen to advance.
     last_turn: (u64, Instant),
+    /// The time from this node's last proposal to its notarization.
+    round_trip: Duration,
     entered_view: u64,
     skipped_view: Option<u64>,
     notarized_view: u64,
@@ -56,6 +59,7 @@ impl SlowLeaders {
             own_index,
             leaders,
             last_turn,
+            round_trip: MAX_DELAY,
             entered_view: 0,
             skipped_view: None,
             notarized_view: 0,
@@ -97,6 +101,9 @@ impl SlowLeaders {
                 let index = self.get_leader_index(view);
                 self.leaders[index].late_turns |= 1;
             }
+            if has_proposal && self.get_leader_index(view) == self.own_index {
+                self.round_trip = now - self.last_turn.1;
+            }
             self.last_turn.1 = now;
         }
         self.certified_view = view.max(self.certified_view);
@@ -110,7 +117,9 @@ impl SlowLeaders {
         // A validator that has never voted is still starting.
         if view == previous_view + 1 && self.skipped_view != Some(view) && leader.last_vote_view > 0 {
             let has_lost_block = round_time > self.block_time * round_length + self.block_time / 2;
-            let is_late = now - previous_at > self.block_time + if has_lost_block { MIN_DELAY } else { MAX_DELAY };
+            let allowed_delay =
+                MAX_DELAY.min(MIN_DELAY + if has_lost_block { Duration::ZERO } else { self.round_trip });
+            let is_late = now - previous_at > self.block_time + allowed_delay;
             leader.late_turns = (leader.late_turns << 1 | u8::from(is_late)) & RECENT_TURNS_MASK;
             leader.is_on_probation &= leader.late_turns != 0;
         }
@@ -185,6 +194,19 @@ mod tests {
         let skipped = list_skipped_views(|view| if view % 4 == 1 { 100 } else { 0 }, |_| true);
         assert!(skipped.iter().all(|view| view % 4 == 1));
         assert!((990..1000).contains(&skipped.len()), "{} views were skipped", skipped.len());
+    }
+
+    #[test]
+    fn leader_that_delays_a_block_without_losing_one_is_skipped() {
+        let (mut judge, mut now) = (SlowLeaders::new(4, 0, BLOCK_TIME), Instant::default());
+        let first_skipped = (1..100).find(|&view| {
+            let is_skipped = judge.enter_view(view, now);
+            now = now.max(Instant::default() + BLOCK_TIME * (view as u32 + u32::from(view % 4 == 1)));
+            (0..4).for_each(|index| judge.record_vote(index, view, true, now));
+            judge.record_certificate(view, true, now);
+            is_skipped
+        });
+        assert_eq!(first_skipped, Some(13));
     }
 
     #[test]

@@ -5,8 +5,9 @@
 
 use interlane_primitives::{Height, Parameters};
 
-/// The delay that is worth a takeover, and the gain that a trial must show.
-const MIN_GAIN_MS: u64 = 75;
+/// The delay of a late delivery, and the gain that a trial must show.
+const MIN_DELAY_MS: u64 = 75;
+const MIN_GAIN_MS: u64 = 30;
 /// Late deliveries in a row that start a trial.
 const LATE_DELIVERY_COUNT: u64 = 6;
 /// Finality waits from the start of a trial until its deliveries count, and until it is judged.
@@ -14,6 +15,8 @@ const SETTLING_WAITS: u64 = 2;
 const TRIAL_WAITS: u64 = 5;
 /// Finality waits until the next trial. After a successful one, the takeover lasts that long.
 const REST_WAITS: u64 = 480;
+/// The same after a timely delivery, which shows that the cause of the last trial has passed.
+const TIMELY_REST_WAITS: u64 = 20;
 
 /// The number of deliveries and the sum of their delays.
 #[derive(Clone, Copy, Default)]
@@ -48,9 +51,12 @@ impl Lateness {
         let (delay_ms, wait_blocks) =
             (delay_blocks.saturating_sub(1) * parameters.block_time_ms, parameters.finality_depth + 1);
         let Some((start_height, delays)) = &mut self.trial else {
-            let is_late = delay_ms >= MIN_GAIN_MS && head_height >= self.rest_end_height;
+            let is_late = delay_ms >= MIN_DELAY_MS && head_height >= self.rest_end_height;
             self.before_trial = if is_late { self.before_trial.add_delay(delay_ms) } else { Delays::default() };
             self.trial = (self.before_trial.count >= LATE_DELIVERY_COUNT).then_some((head_height, Delays::default()));
+            if delay_ms == 0 {
+                self.rest_end_height = self.rest_end_height.min(head_height + TIMELY_REST_WAITS * wait_blocks);
+            }
             return self.trial.map(|_| head_height + (TRIAL_WAITS + SETTLING_WAITS) * wait_blocks);
         };
         if head_height >= *start_height + SETTLING_WAITS * wait_blocks {

@@ -17,24 +17,36 @@ use crate::watchdog::post_vote;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_DISADVANTAGE: Duration = Duration::from_millis(50);
-/// Slow samples among the last 16 that lead to a vote. A leader that stalls periodically is timely in between.
-const SLOW_SAMPLE_COUNT: u32 = 5;
+const MAX_DISADVANTAGE: Duration = Duration::from_millis(35);
+/// Slow probes among the last 16 samples that lead to a vote. A leader that stalls periodically is timely in between.
+const SLOW_PROBE_COUNT: u32 = 5;
+/// How long the next leader is spared if its slots are late too. It doubles with each change that has not helped.
+const MIN_BACKOFF: Duration = Duration::from_secs(10);
+const MAX_BACKOFF: Duration = Duration::from_secs(3600);
 
 pub(crate) async fn vote_on_slow_leader(sequencer: Arc<Sequencer>) {
+    let (runtime, node_id, mut base) = (sequencer.runtime(), sequencer.network.node_id(), sequencer.base.clone());
     // One bit for each sample, the newest lowest.
-    let (mut base, mut epoch_id, mut slow_samples) = (sequencer.base.clone(), None, 0u16);
+    let (mut late_slots, mut slow_probes) = (0u16, 0u16);
+    let (mut epoch_id, mut backoff, mut resume_at) = (None, MIN_BACKOFF, runtime.now());
     loop {
-        let head = sequencer.base.get_view().head().header.clone();
-        let may_vote = sequencer.base.get_view().registry().leaders().contains(&sequencer.network.node_id());
-        slow_samples = if epoch_id.replace(head.epoch.id) == Some(head.epoch.id) { slow_samples << 1 } else { 0 };
-        if !may_vote || head.epoch.leader == sequencer.network.node_id() || !has_late_slot(&head) {
+        let view = sequencer.base.get_view();
+        let head = &view.head().header;
+        (late_slots, slow_probes) = (late_slots << 1 | u16::from(has_late_slot(head)), slow_probes << 1);
+        if epoch_id.replace(head.epoch.id).is_some_and(|previous| previous != head.epoch.id) {
+            (slow_probes, resume_at, backoff) = (0, runtime.now() + backoff, MAX_BACKOFF.min(backoff * 2));
+        }
+        if late_slots == 0 {
+            (resume_at, backoff) = (runtime.now(), MIN_BACKOFF);
+        }
+        let may_vote = view.registry().leaders().contains(&node_id) && head.epoch.leader != node_id;
+        if !may_vote || late_slots == 0 || runtime.now() < resume_at {
             base.wait_for_change().await;
             continue;
         }
-        let interval = sequencer.runtime().sleep(PROBE_INTERVAL);
-        slow_samples |= u16::from(is_slower_than_validators(&sequencer, head.epoch.leader).await);
-        if slow_samples.count_ones() >= SLOW_SAMPLE_COUNT {
+        let interval = runtime.sleep(PROBE_INTERVAL);
+        slow_probes |= u16::from(is_slower_than_validators(&sequencer, head.epoch.leader).await);
+        if slow_probes.count_ones() >= SLOW_PROBE_COUNT {
             let order_book = sequencer.order_book.lock();
             if order_book.head().epoch.id == head.epoch.id {
                 post_vote(&sequencer, &order_book, "slowness");

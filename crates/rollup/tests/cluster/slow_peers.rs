@@ -30,17 +30,17 @@ fn apply_fault(cluster: &Cluster, host: &'static str, fault: Fault) {
             }
         })),
         Fault::SlowJobs(delay_ms) => simulation.set_job_delay(host, Duration::from_millis(delay_ms)),
-        Fault::SlowLink(delay_ms) => {
-            let link = LinkConfig { latency: Duration::from_millis(delay_ms), ..LinkConfig::default() };
-            for peer in [&VALIDATORS[..], &SEQUENCERS, &ROLLUP_HOSTS, &RELAYERS]
-                .concat()
-                .into_iter()
-                .filter(|&peer| peer != host)
-            {
-                simulation.set_link(host, peer, link);
-                simulation.set_link(peer, host, link);
-            }
+        Fault::SlowLink(latency_ms) => {
+            delay_links(cluster, host, &[&VALIDATORS[..], &SEQUENCERS, &ROLLUP_HOSTS, &RELAYERS].concat(), latency_ms)
         }
+    }
+}
+
+fn delay_links(cluster: &Cluster, host: &str, peers: &[&str], latency_ms: u64) {
+    let link = LinkConfig { latency: Duration::from_millis(latency_ms), ..LinkConfig::default() };
+    for peer in peers.iter().filter(|&&peer| peer != host) {
+        cluster.simulation.set_link(host, peer, link);
+        cluster.simulation.set_link(peer, host, link);
     }
 }
 
@@ -98,4 +98,21 @@ fn slow_verifier_costs_no_more_than_a_dead_one() {
 #[test]
 fn slow_relayer_costs_no_more_than_a_dead_one() {
     assert_slow_costs_no_more_than_dead(RELAYERS[1]);
+}
+
+#[test]
+fn distance_between_sequencers_does_not_keep_changing_the_leader() {
+    run_configured_cluster(
+        |_| {},
+        async |cluster| {
+            for host in SEQUENCERS {
+                for (peers, latency_ms) in [(&VALIDATORS[..], 30), (&SEQUENCERS[..], 60)] {
+                    delay_links(&cluster, host, peers, latency_ms);
+                }
+            }
+            cluster.sleep_ms(25_000).await;
+            let epoch_number = cluster.get_base_head().epoch.number;
+            assert!((1..=2).contains(&epoch_number), "the epoch number is {epoch_number}");
+        },
+    );
 }
