@@ -61,7 +61,12 @@ fn verify_case(verifier: &Verifier, case: &Case, proof: &Value) -> Result<Value,
 
 #[test]
 fn accepts_and_refuses_the_shared_vectors() {
-    let vectors: Vectors = serde_json::from_str(include_str!("proof-vectors.json")).unwrap();
+    check_vectors(include_str!("proof-vectors.json"));
+    check_vectors(include_str!("proof-vectors-v1.json"));
+}
+
+fn check_vectors(text: &str) {
+    let vectors: Vectors = serde_json::from_str(text).unwrap();
     assert_eq!(vectors.genesis.compute_network_id(), vectors.network_id);
     for case in &vectors.cases {
         let result = verify_case(&Verifier::new(&vectors.genesis).unwrap(), case, &vectors.proofs[&case.proof]);

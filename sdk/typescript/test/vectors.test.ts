@@ -8,22 +8,6 @@ import type { Hex } from "viem";
 import { computeMessageId, gatewayAbi, LightClient, VerificationError, type Message } from "../src/index.js";
 import { readArtifact, repositoryRoot } from "./support/devnet.js";
 
-const { genesis, networkId, cases, proofs } = JSON.parse(
-  readFileSync(join(repositoryRoot, "crates/client/tests/proof-vectors.json"), "utf8"),
-);
-const client = new LightClient(genesis);
-const verifiers: Record<string, (proof: Hex, query: any) => unknown> = {
-  balance: (proof, { chain, asset, holder }) => String(client.verifyBalance(proof, chain, asset, holder).balance),
-  message: (proof, { chain, peer }) =>
-    computeMessageId(networkId, client.verifyDelivery(proof, chain, peer).entries.data[0] as Message),
-  outcome: (proof, { chain, peer, nonce }) =>
-    client.verifyOutcome(proof, { source: peer, destination: chain, nonce }).status,
-  registry: (proof) => client.verifyRegistry(proof).assets.length,
-  transaction: (proof, { chain, hash }) => client.verifyTransaction(proof, chain, hash).isSuccess,
-};
-
-test("network id", () => assert.equal(client.networkId, networkId));
-
 test("the gateway's ABI is a subset of the Solidity interface", () => {
   const describeMember = (member: object) =>
     JSON.stringify(member, ["type", "name", "inputs", "outputs", "stateMutability"]);
@@ -34,8 +18,26 @@ test("the gateway's ABI is a subset of the Solidity interface", () => {
   );
 });
 
-for (const { name, kind, proof, expected, ...query } of cases) {
-  const verifyProof = () => verifiers[kind](proofs[proof], query);
-  if (expected === null) test(`refuses: ${name}`, () => assert.throws(verifyProof, VerificationError));
-  else test(`accepts: ${name}`, () => assert.equal(verifyProof(), expected));
+for (const fileName of ["proof-vectors.json", "proof-vectors-v1.json"]) {
+  const { genesis, networkId, cases, proofs } = JSON.parse(
+    readFileSync(join(repositoryRoot, "crates/client/tests", fileName), "utf8"),
+  );
+  const client = new LightClient(genesis);
+  const verifiers: Record<string, (proof: Hex, query: any) => unknown> = {
+    balance: (proof, { chain, asset, holder }) => String(client.verifyBalance(proof, chain, asset, holder).balance),
+    message: (proof, { chain, peer }) =>
+      computeMessageId(networkId, client.verifyDelivery(proof, chain, peer).entries.data[0] as Message),
+    outcome: (proof, { chain, peer, nonce }) =>
+      client.verifyOutcome(proof, { source: peer, destination: chain, nonce }).status,
+    registry: (proof) => client.verifyRegistry(proof).assets.length,
+    transaction: (proof, { chain, hash }) => client.verifyTransaction(proof, chain, hash).isSuccess,
+  };
+
+  test(`${fileName}: network id`, () => assert.equal(client.networkId, networkId));
+
+  for (const { name, kind, proof, expected, ...query } of cases) {
+    const verifyProof = () => verifiers[kind](proofs[proof], query);
+    if (expected === null) test(`${fileName} refuses: ${name}`, () => assert.throws(verifyProof, VerificationError));
+    else test(`${fileName} accepts: ${name}`, () => assert.equal(verifyProof(), expected));
+  }
 }

@@ -7,7 +7,7 @@ mod scenario;
 
 use interlane_audit::*;
 use interlane_execution::{Account, derive_account_key};
-use interlane_primitives::{Address, AssetIndex, ChainId, Hash, QueueKind, ReturnReason};
+use interlane_primitives::{Address, AssetIndex, ChainId, ChainIndex, Hash, QueueKind, Release, ReturnReason};
 
 use crate::scenario::*;
 
@@ -136,6 +136,26 @@ fn reports_p5_violations() {
     assert_defect_reported(Promise::Supply, "rollups hold", ROLLUP_B, mint_one_unit);
     assert_defect_reported(Promise::Supply, "ledger holds", LEDGER, mint_one_unit);
     assert_defect_reported(Promise::Supply, "rollups hold", ROLLUP_A, |effects| effects.balance_changes.clear());
+}
+
+#[test]
+fn reports_a_balance_that_is_not_the_supply_plus_the_open_entries() {
+    let scenario = run_scenario();
+    type Releases = Vec<(ChainId, Release)>;
+    let alterations: [fn(&mut Releases); 4] = [
+        |releases| releases.clear(),
+        |releases| releases.extend_from_within(..),
+        |releases| releases[0].1.consumer = ChainIndex::LEDGER,
+        |releases| releases[0].1.fee = 1,
+    ];
+    for alter_releases in alterations {
+        let mut heights = scenario.create_replayer().replay_page(&scenario.log).unwrap();
+        alter_releases(&mut heights.last_mut().unwrap().releases);
+        let mut checker = PromiseChecker::new(scenario.network.id(), &scenario.network.genesis.registry);
+        let violation = heights.iter().try_for_each(|audited| checker.check_height(audited)).unwrap_err();
+        assert_eq!((violation.promise, violation.height), (Promise::Supply, heights.len() as u64));
+        assert!(violation.detail.contains("differ from its balance"), "{violation}");
+    }
 }
 
 #[test]

@@ -1,12 +1,12 @@
-//! A network of release 0.4.0 adopts the newest rules while payments flow on every channel.
+//! A network of release 0.4.0 adopts the newest rules, and closes its old escrow, while payments flow on every channel.
 
 use std::path::Path;
 
-use interlane_api::Role;
+use interlane_api::{Encoded, RegistryProof, Role};
 use interlane_client::Client;
 use interlane_primitives::{Registry, RulesVersion};
 
-use super::{ARCHIVE_DIRECTORY, RECIPIENT, Release, check_answers, transfer_from_zero_address};
+use super::{ARCHIVE_DIRECTORY, RECIPIENT, Release, call_method, check_answers, transfer_from_zero_address};
 use crate::{load::Load, program::wait_until};
 
 const RAISED_LIMITS: &str = "--max-anchor-lag 100 --proof-window 700 --leader-timeout 30 --certificate-lifetime 1500 \
@@ -63,6 +63,14 @@ async fn a_released_network_activates_the_newest_rules_under_load() {
     .await;
     assert_eq!(registry.rules.get_current_version(), RulesVersion::NEWEST);
     assert_eq!(registry.rules.get_target_limits().unwrap().certificate_lifetime, 1500);
+    load.wait_for_progress().await;
+    wait_until(async || {
+        let answer = call_method(&network.base.rpc_urls[0], "interlane_getRegistryProof", &[]).await;
+        let Encoded(RegistryProof { finality, .. }) = serde_json::from_value(answer).unwrap();
+        let rules = finality.headers[0].rules.clone();
+        if rules.version >= RulesVersion::V2 && !rules.has_open_escrow { Ok(()) } else { Err(rules) }
+    })
+    .await;
     load.wait_for_progress().await;
     assert!(!transfer_from_zero_address(&network.rollups[0]).await);
     assert!(!release.add_rollup(8).await);
