@@ -39,6 +39,9 @@ consumer in the block that commits the entry. The rules were model-checked on th
 A channel record names its peer by id, and a release its consumer by index. A corrupt producer could therefore store a record
 for chain A at chain B's index, and have A credit what settlement gave to B. Execution compares the index with its own.
 
+Separating the leaf from the id broke the index of messages whose blocks are pruned, which took one for the other. Both are
+plain hashes, so only a test with real processes noticed.
+
 ## What is not checked
 
 The fee and the drain time are carried, bound and settled, but no gateway sets them. Two corrupt rollups together are not

@@ -141,6 +141,11 @@ pub fn compute_leaves(network_id: NetworkId, entries: &QueueEntries) -> Vec<Hash
     hash_entries(network_id, entries).1
 }
 
+/// Returns the id of each message among `entries`. From rules version 2 on, it is not the message's leaf.
+pub fn compute_message_ids(network_id: NetworkId, entries: &QueueEntries) -> Vec<MessageId> {
+    hash_entries(network_id, entries).0
+}
+
 /// Returns the ids of the messages among `entries`, and the outbox leaves.
 fn hash_entries(network_id: NetworkId, entries: &QueueEntries) -> (Vec<MessageId>, Vec<Hash>) {
     match entries {

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use interlane_channel::{OutboxStore, compute_leaves};
+use interlane_channel::{OutboxStore, compute_message_ids};
 use interlane_primitives::{ChainId, MessageId, QueueId, QueueKind};
 
 use crate::error::Result;
@@ -33,7 +33,7 @@ impl QueueIndex {
         while added_count < capacity {
             let nonce = self.first_nonce + self.fingerprints.len() as u64;
             let entries = view.history.read_entries(queue, nonce..nonce + MAX_READ_ENTRIES, MAX_READ_BYTES)?;
-            let ids = compute_leaves(view.state.channels().network_id(), &entries);
+            let ids = compute_message_ids(view.state.channels().network_id(), &entries);
             let Some(&first_id) = ids.first() else { break };
             if view.find_local_status(first_id)?.is_some_and(|status| status.queued.is_some()) {
                 break;
