@@ -1,6 +1,8 @@
-//! The order in which a pool's senders are served: by priority fee, then new before deferred, then by age.
+//! The order in which a pool's senders are served: by priority fee, then new before deferred, then by cohort and age.
 //!
-//! After a burst, first come first served would make every new transaction wait for the whole backlog.
+//! After a burst, first come first served would make every new transaction wait for the whole backlog. During one,
+//! a share for each sender would favour whoever has the most wallets. So new transactions take turns by *cohort*, the
+//! order of magnitude of their nonce: the wallets of a flood are alike, and fill only their own cohorts.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -19,8 +21,26 @@ pub(super) struct Release {
 /// The releases with one priority fee, oldest first.
 #[derive(Default)]
 struct FeeLevel {
-    new: VecDeque<Release>,
+    /// By cohort. No queue is empty.
+    new: BTreeMap<u32, VecDeque<Release>>,
+    /// The first cohort from this one on has the next turn.
+    cursor: u32,
     deferred: VecDeque<Release>,
+}
+
+impl FeeLevel {
+    fn find_next_cohort(&self) -> Option<u32> {
+        self.new.range(self.cursor..).chain(&self.new).next().map(|(&cohort, _)| cohort)
+    }
+
+    fn pop_new(&mut self, cohort: u32) -> Option<Release> {
+        let queue = self.new.get_mut(&cohort)?;
+        let release = queue.pop_front();
+        if queue.is_empty() {
+            self.new.remove(&cohort);
+        }
+        release
+    }
 }
 
 /// No level is empty.
@@ -29,7 +49,8 @@ pub(super) struct Schedule(BTreeMap<u128, FeeLevel>);
 
 impl Schedule {
     pub fn push_release(&mut self, priority_fee: u128, release: Release) {
-        self.0.entry(priority_fee).or_default().new.push_back(release);
+        let cohort = release.end_nonce.max(1).ilog2();
+        self.0.entry(priority_fee).or_default().new.entry(cohort).or_default().push_back(release);
     }
 
     pub fn get_lowest_fee(&self) -> Option<u128> {
@@ -39,23 +60,33 @@ impl Schedule {
     /// Returns the time of the oldest release with the highest fee.
     pub fn get_oldest_time(&self) -> Option<Instant> {
         let level = self.0.values().next_back()?;
-        level.deferred.front().or(level.new.front()).map(|release| release.time)
+        level.new.values().chain([&level.deferred]).filter_map(|queue| Some(queue.front()?.time)).min()
     }
 
     /// Defers the releases that have waited for `max_wait`, and returns the next one with whether it is deferred.
     pub fn find_next(&mut self, max_wait: Duration, now: Instant) -> Option<(Release, bool)> {
         let level = self.0.values_mut().next_back()?;
-        while let Some(release) = level.new.pop_front_if(|release| now - release.time > max_wait) {
+        while let Some(cohort) = level.find_next_cohort() {
+            let release = level.new[&cohort][0];
+            if now - release.time <= max_wait {
+                return Some((release, false));
+            }
+            level.pop_new(cohort);
             level.deferred.push_back(release);
         }
-        level.new.front().map(|&release| (release, false)).or(level.deferred.front().map(|&release| (release, true)))
+        level.deferred.front().map(|&release| (release, true))
     }
 
     /// Removes the result of [`Self::find_next`].
     pub fn remove_next(&mut self) {
         let Some(mut entry) = self.0.last_entry() else { return };
         let level = entry.get_mut();
-        level.new.pop_front().or_else(|| level.deferred.pop_front());
+        if let Some(cohort) = level.find_next_cohort() {
+            level.pop_new(cohort);
+            level.cursor = cohort + 1;
+        } else {
+            level.deferred.pop_front();
+        }
         if level.new.is_empty() && level.deferred.is_empty() {
             entry.remove();
         }

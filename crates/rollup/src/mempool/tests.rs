@@ -357,3 +357,14 @@ fn one_sender_leaves_half_of_the_pool_to_others() {
     );
     assert_eq!(insert_from(&mut pool, 1, 0, 0, Instant::default()), Ok(()));
 }
+
+#[test]
+fn flood_of_new_wallets_alternates_with_a_sender_of_another_cohort() {
+    let (mut pool, now) = (create_pool(), Instant::default());
+    insert_from(&mut pool, 9, 0, 0, now).unwrap();
+    take_nonces(&mut pool);
+    for (sender, nonce) in [(1, 0), (2, 0), (3, 0), (9, 1), (9, 2)] {
+        insert_from(&mut pool, sender, nonce, 0, now).unwrap();
+    }
+    assert_eq!(take_nonces(&mut pool), [10, 91, 20, 92, 30]);
+}
