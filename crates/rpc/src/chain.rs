@@ -251,11 +251,29 @@ impl Chain {
         &self,
         job: impl Fn(&View) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let result = job(&View { allows_blocking: false, ..self.get_view()? });
-        match result {
-            Err(error) if error.requires_blocking() => self.query(job).await,
-            result => result,
+        match self.run_without_blocking(&job) {
+            Some(result) => result,
+            None => self.query(job).await,
         }
+    }
+
+    /// Like [`Self::query_in_memory`], for a call that holds a permit to wait. If `max_queued_queries` could refuse
+    /// it, all waiting calls would retry at once.
+    pub async fn query_while_waiting<T: Send + 'static>(
+        &self,
+        job: impl Fn(&View) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if let Some(result) = self.run_without_blocking(&job) {
+            return result;
+        }
+        let chain = self.clone();
+        Box::pin(self.run_job(JobClass::Query, move || job(&chain.get_view()?))).await
+    }
+
+    /// Returns `None` if `job` needs the disk.
+    fn run_without_blocking<T>(&self, job: &impl Fn(&View) -> Result<T>) -> Option<Result<T>> {
+        let result = self.get_view().and_then(|view| job(&View { allows_blocking: false, ..view }));
+        (!result.as_ref().is_err_and(RpcError::requires_blocking)).then_some(result)
     }
 
     /// Runs `job` once a thread of `class` is free. The caller bounds the number of waiting jobs.

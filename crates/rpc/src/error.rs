@@ -78,7 +78,8 @@ impl From<HistoryError> for RpcError {
             HistoryError::Delivery(_) => ErrorCode::NotFound,
             _ => {
                 tracing::error!(%error, "a query could not read history");
-                ErrorCode::Internal
+                // The cause names the node's files.
+                return Self::new(ErrorCode::NotReady, "this node cannot read its stored history; ask another node");
             }
         };
         Self::new(code, error)

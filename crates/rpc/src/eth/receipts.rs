@@ -43,7 +43,7 @@ impl Chain {
             .map(|wait| if finality_wait < wait { wait } else { Duration::ZERO });
         let Some(_permit) = (!short_wait.max(long_wait).is_zero()).then(|| self.reserve_waiting_call().ok()).flatten()
         else {
-            return self.find_formatted_receipt(hash).await;
+            return self.query_in_memory(move |view| find_formatted_receipt(view, hash)).await;
         };
         caller.release_call_permit();
         match self.wait_for_receipt(hash, caller.received_at + short_wait).await {
@@ -59,7 +59,8 @@ impl Chain {
         let waiter = self.receipt_waiters().register(hash);
         let search_until_deadline = async {
             loop {
-                sleep_until(match (self.find_formatted_receipt(hash).await, Instant::now()) {
+                let result = self.query_while_waiting(move |view| find_formatted_receipt(view, hash)).await;
+                sleep_until(match (result, Instant::now()) {
                     (Ok(None), now) if now < deadline => deadline,
                     (Err(_), now) if now < deadline => deadline.min(now + RETRY_DELAY),
                     (result, _) => return result,
@@ -74,13 +75,9 @@ impl Chain {
             result = search_until_deadline => result,
         }
     }
+}
 
-    async fn find_formatted_receipt(&self, hash: Hash) -> Result<Option<TransactionReceipt>> {
-        let find_receipt = move |view: &View| {
-            let receipt = view.confirm_lookup(hash, view.find_receipt(hash)?)?;
-            Ok(receipt
-                .and_then(|(block, index)| Some(format_receipt(&block, iter_receipt_positions(&block).nth(index)?))))
-        };
-        self.query_in_memory(find_receipt).await
-    }
+fn find_formatted_receipt(view: &View, hash: Hash) -> Result<Option<TransactionReceipt>> {
+    let receipt = view.confirm_lookup(hash, view.find_receipt(hash)?)?;
+    Ok(receipt.and_then(|(block, index)| Some(format_receipt(&block, iter_receipt_positions(&block).nth(index)?))))
 }

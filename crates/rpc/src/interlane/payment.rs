@@ -44,7 +44,8 @@ impl Chain {
         let (transaction, ids) = self.wait_for_sending(hash, deadline).await?;
         let mut messages = Vec::new();
         for &id in ids.iter().flatten() {
-            messages.push(self.wait_for_last_step(id, deadline).await?);
+            // Boxed, so that a call that waits for its transaction takes less memory.
+            messages.push(Box::pin(self.wait_for_last_step(id, deadline)).await?);
         }
         let has_receipt = ids.is_some() && transaction.as_ref().is_none_or(|status| status.reason.is_none());
         let proofs = match options.include_proofs && has_receipt {
@@ -58,7 +59,7 @@ impl Chain {
     async fn wait_for_sending(&self, hash: Hash, deadline: Instant) -> Result<Sending> {
         loop {
             let receipt = self.receipt_waiters().register(hash);
-            let result = self.query_in_memory(move |view| find_sending(view, hash)).await;
+            let result = self.query_while_waiting(move |view| find_sending(view, hash)).await;
             match find_next_lookup(&result, deadline).filter(|_| !matches!(result, Ok((_, Some(_))))) {
                 Some(next_lookup) => drop(timeout_at(next_lookup, receipt.wait()).await),
                 None => return result,
@@ -71,7 +72,7 @@ impl Chain {
         let describe_absence =
             move || RpcError::new(ErrorCode::PrunedHistory, format!("pruned history unavailable: message {id}"));
         let find_sent = move |view: &View| view.find_local_status(id)?.ok_or_else(describe_absence);
-        let MessageStatus { destination, nonce, .. } = self.query_in_memory(find_sent).await?;
+        let MessageStatus { destination, nonce, .. } = self.query_while_waiting(find_sent).await?;
         let hosted = self.node().find_chain(destination);
         let remote = hosted.is_none().then(|| self.watch_remote_channel(destination));
         loop {
@@ -80,7 +81,7 @@ impl Chain {
             let decided = remote.as_ref().map(|channel| channel.waiters.register(nonce));
             // Read before the local status, so that this covers every return that these outcomes lack.
             let outcomes = remote.as_ref().and_then(|channel| channel.get_outcomes());
-            let result = self.query_in_memory(move |view| view.find_status(id)?.ok_or_else(describe_absence)).await;
+            let result = self.query_while_waiting(move |view| view.find_status(id)?.ok_or_else(describe_absence)).await;
             let result =
                 result.map(|status| outcomes.iter().fold(status, |status, outcomes| outcomes.apply_to(status)));
             let is_terminal = result.as_ref().is_ok_and(|message| message.status.is_terminal());

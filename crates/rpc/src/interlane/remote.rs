@@ -113,15 +113,17 @@ impl Chain {
     /// Returns the proof of a node of `destination` unchecked, because the client that has asked for it checks it.
     pub(super) async fn fetch_outcome_proof(&self, destination: ChainId, nonce: u64) -> Result<OutcomeProof> {
         let (rollup, request) = (&self.node().rollup, GetOutcomeProof { destination, source: self.id(), nonce });
+        let fetch_proof = |peer| async move {
+            let bytes = rollup.network().call(peer, &request, PROOF_TIMEOUT).await.map_err(drop)?;
+            codec::decode(&bytes).map_err(drop)
+        };
         for _ in 0..PROOF_ROUND_COUNT {
-            let mut peers = rollup.shuffle_chain_nodes(destination);
-            peers.sort_by_key(|&peer| !rollup.network().is_connected(peer));
-            for peer in peers {
-                if let Ok(Ok(proof)) =
-                    rollup.network().call(peer, &request, PROOF_TIMEOUT).await.map(|bytes| codec::decode(&bytes))
-                {
-                    return Ok(proof);
-                }
+            let peers = rollup.shuffle_chain_nodes(destination);
+            let should_give_up = |errors: &[&()], unfinished_count| errors.len() > unfinished_count;
+            let result =
+                rollup.network().hedge_requests::<GetOutcomeProof, _, _, _>(peers, fetch_proof, should_give_up);
+            if let Ok(proof) = result.await {
+                return Ok(proof);
             }
             sleep(PROOF_RETRY_DELAY).await;
         }
