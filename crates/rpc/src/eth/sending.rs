@@ -143,8 +143,13 @@ impl Chain {
 
     async fn admit_without_gap(&self, handle: &ChainHandle, transaction: Bytes, deadline: Instant) -> Result<()> {
         let mut result = handle.submit_next_transaction(transaction.clone()).await;
-        if let Err(AdmissionError::NonceGap { sender, actual, .. }) = result {
-            self.wait_for_nonce(handle, sender, actual, deadline).await;
+        let mut known_nonce = None;
+        // A lower nonce may have been waiting for admission all along. The repeated submission queues behind it.
+        while let Err(AdmissionError::NonceGap { sender, expected, actual }) = result
+            && known_nonce < Some(expected)
+            && Instant::now() < deadline
+        {
+            known_nonce = Some(expected.max(self.wait_for_nonce(handle, sender, actual, deadline).await));
             result = handle.submit_next_transaction(transaction.clone()).await;
         }
         let hash = self.review_results(handle, &[transaction], vec![result]).await.remove(0)?;
@@ -154,8 +159,8 @@ impl Chain {
         Ok(())
     }
 
-    /// Waits until `nonce` is the next one of `sender`, for as long as that advances.
-    async fn wait_for_nonce(&self, handle: &ChainHandle, sender: Address, nonce: u64, deadline: Instant) {
+    /// Waits until `nonce` is the next one of `sender`, for as long as that advances. Returns the last one seen before.
+    async fn wait_for_nonce(&self, handle: &ChainHandle, sender: Address, nonce: u64, deadline: Instant) -> u64 {
         let waiter = self.nonce_waiters().register((sender, nonce));
         let (mut known_nonce, mut advanced_at) = (0, Instant::now());
         while let Ok(next_nonce) = handle.get_pending_nonce(sender)
@@ -166,9 +171,10 @@ impl Chain {
             }
             let remaining = deadline.min(advanced_at + NONCE_GAP_TIMEOUT).saturating_duration_since(Instant::now());
             if remaining.is_zero() || timeout(remaining.min(NONCE_POLL_INTERVAL), waiter.wait()).await.is_ok() {
-                return;
+                break;
             }
         }
+        known_nonce
     }
 }
 

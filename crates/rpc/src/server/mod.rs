@@ -89,6 +89,7 @@ pub async fn start(runtime: Runtime, rollup: RollupHandle, config: Config) -> io
     let (acceptor, listener) = (server.clone(), listener.into_std()?);
     let executors = threads::start_connection_threads(&server.router.node.config)?;
     listener.set_nonblocking(false)?;
+    grow_descriptor_table(&listener, compute_connection_limit(&server.router.node.config));
     // As a task, it would wait behind every request, and the backlog would overflow.
     std::thread::Builder::new()
         .name("accept".into())
@@ -102,6 +103,13 @@ fn compute_connection_limit(config: &Config) -> usize {
     let descriptor_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
     let available = descriptor_limit.saturating_sub(RESERVED_DESCRIPTORS).max(descriptor_limit / 2) as usize;
     (config.max_connections.get() as usize).min(available / (RESERVE_DIVISOR + 1) * RESERVE_DIVISOR)
+}
+
+/// Linux doubles a process's descriptor table on demand, and each time blocks `accept` for an RCU grace period.
+fn grow_descriptor_table(listener: &TcpListener, connection_limit: usize) {
+    let descriptor_count = connection_limit + connection_limit / RESERVE_DIVISOR;
+    // Only the latency of the first burst depends on it.
+    rustix::io::fcntl_dupfd_cloexec(listener, descriptor_count as i32).ok();
 }
 
 /// Adds `stream` to the current thread's poller.
