@@ -37,8 +37,27 @@ queued queries and waiting calls could each be filled from one address.
 Query threads were one queue in order of arrival. Each address now queues behind its own jobs, so another address waits for two of
 them instead of 1,024. A connection over the limit gets an error that names it, instead of a reset.
 
-Not covered: clients behind one proxy share a quota, queries are counted and not weighed, and the admission queue is shared by all
-senders.
+## Limits by cost
+
+One address with 50 pairing calls outstanding sends only 10 requests a second, yet made another wallet's payment take 20 s on 0.4.0.
+
+| Option | Verdict |
+|---|---|
+| A weight for each method, or the gas limit | Wrong for a call that ends early, and for a lookup that happens to decode a block |
+| A cap on each address's thread time | Refuses work on an idle node, and would throttle every unlisted proxy |
+| **Measure each job, and move an address that exceeds 5% of a thread to separate threads** | Built. A heavy address keeps the threads that it had on 0.4.0, and competes only with other heavy ones |
+
+A cached block takes no thread, but a full one has 600 kB, so each 32 KiB of an answer counts as a query. Both costs are known only
+afterwards. governor cannot overdraw a bucket, so a small token bucket for each client replaced it and its global lock.
+
+A trusted proxy's connection counts for the client of its current request. Closing idle connections at the limit would race with a
+wallet's send, which viem does not retry, so answers near the limit carry `Connection: close` instead.
+
+viem cannot read the body of a failed WebSocket handshake, and ignores an error whose id is null. So a refused WebSocket is accepted
+for a second, and the id of an oversized message is read from its first bytes.
+
+Not covered: an address's first expensive query runs on the ordinary threads, 17 addresses can still take every connection, and the
+admission queue is shared by all senders.
 
 ## Answers by size
 
