@@ -36,5 +36,12 @@ overflowed. A lost SYN costs a second, the wallets retry and fail over, and the 
 | Four shared I/O threads, at 21,000 payments/s | The backlog grows from the start |
 | Eight shared I/O threads | Collapses, with 29% of the machine idle. `epoll_ctl` spins on the poller's mutex |
 | An accept thread, and eight threads with their own pollers | Collapses likewise |
+| Also the descriptor table grown at the start, because each doubling blocks `accept` | Collapses within the first 2 s, on two machines |
+| **Twelve shared I/O threads**, at full length | A cross-rollup p99 of 594 ms, with 13.5 cores for the operators |
 
-So the shared poller was a wrong guess, at least as the only cause.
+So the shared poller and the descriptor table were wrong guesses, at least as the only causes. The commit "Serve RPC connections on threads
+with their own pollers" has that design, which was not tried with twelve threads. The profiles were taken after each collapse, and do not show
+what starts it. They are flat: half of the time is the kernel's, a third of that for wake-ups, and no function of ours exceeds 2%.
+
+In batch mode the operators take 4.5 cores, so a wallet's payment costs 300 µs more. Not tried: answering a send without the three
+thread switches of admission.

@@ -13,12 +13,11 @@ mod proxy;
 mod refusal;
 mod router;
 mod session;
-mod threads;
 mod websocket;
 
 use std::convert::Infallible;
 use std::io;
-use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,8 +30,8 @@ use interlane_rollup::RollupHandle;
 use interlane_runtime::{Listener, Runtime};
 use jsonrpsee::core::server::ConnectionId;
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tower::{Layer, service_fn};
 use tower_http::cors::CorsLayer;
@@ -86,14 +85,7 @@ pub async fn start(runtime: Runtime, rollup: RollupHandle, config: Config) -> io
         router: Router::new(Node::new(runtime.clone(), rollup, config)),
     });
     crate::interlane::serve_outcome_proofs(&server.router.node);
-    let (acceptor, listener) = (server.clone(), listener.into_std()?);
-    let executors = threads::start_connection_threads(&server.router.node.config)?;
-    listener.set_nonblocking(false)?;
-    grow_descriptor_table(&listener, compute_connection_limit(&server.router.node.config));
-    // As a task, it would wait behind every request, and the backlog would overflow.
-    std::thread::Builder::new()
-        .name("accept".into())
-        .spawn(move || acceptor.accept_connections(&listener, &executors))?;
+    runtime.spawn(server.clone().accept_connections(listener));
     runtime.spawn(server.expire_entries());
     Ok(handle)
 }
@@ -103,21 +95,6 @@ fn compute_connection_limit(config: &Config) -> usize {
     let descriptor_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
     let available = descriptor_limit.saturating_sub(RESERVED_DESCRIPTORS).max(descriptor_limit / 2) as usize;
     (config.max_connections.get() as usize).min(available / (RESERVE_DIVISOR + 1) * RESERVE_DIVISOR)
-}
-
-/// Linux doubles a process's descriptor table on demand, and each time blocks `accept` for an RCU grace period.
-fn grow_descriptor_table(listener: &TcpListener, connection_limit: usize) {
-    let descriptor_count = connection_limit + connection_limit / RESERVE_DIVISOR;
-    // Only the latency of the first burst depends on it.
-    rustix::io::fcntl_dupfd_cloexec(listener, descriptor_count as i32).ok();
-}
-
-/// Adds `stream` to the current thread's poller.
-fn register_stream(stream: TcpStream) -> io::Result<tokio::net::TcpStream> {
-    // Only latency depends on it.
-    stream.set_nodelay(true).ok();
-    stream.set_nonblocking(true)?;
-    tokio::net::TcpStream::from_std(stream)
 }
 
 /// Makes `response` the last one of its connection, unless it starts a WebSocket.
@@ -151,49 +128,36 @@ struct Server {
 }
 
 impl Server {
-    fn accept_connections(self: Arc<Self>, listener: &TcpListener, executors: &[Handle]) {
-        for (index, executor) in executors.iter().cycle().enumerate() {
-            match listener.accept() {
-                Ok((stream, address)) => self.clone().start_connection(executor, stream, address.ip(), index.into()),
+    async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
+        let runtime = &self.router.node.runtime;
+        for index in 0usize.. {
+            match listener.accept().await {
+                Ok((stream, address)) => {
+                    runtime.spawn(self.clone().serve_connection(stream, address.ip(), index.into()));
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an RPC connection");
-                    std::thread::sleep(ACCEPT_RETRY_DELAY);
+                    runtime.sleep(ACCEPT_RETRY_DELAY).await;
                 }
             }
         }
     }
 
-    /// Counts `stream` before it is queued for `executor`, so that the limits bound that queue too.
-    fn start_connection(
-        self: Arc<Self>,
-        executor: &Handle,
-        stream: TcpStream,
-        address: IpAddr,
-        connection_id: ConnectionId,
-    ) {
-        let client = self.clients.get_client(address, &self.router.node.config);
-        let proxy = self.proxies.contains(address).then_some(address);
+    async fn serve_connection(self: Arc<Self>, stream: TcpStream, address: IpAddr, connection_id: ConnectionId) {
+        let config = &self.router.node.config;
+        let (client, proxy) =
+            (self.clients.get_client(address, config), self.proxies.contains(address).then_some(address));
         // A proxy's connection counts for nobody until its first request names a client.
         let usage = if proxy.is_some() { Arc::default() } else { client.usage.clone() };
-        match self.connections.acquire_permit(&usage) {
-            Ok(permit) => {
-                let peer =
-                    Peer { connection_id, client, memory: ConnectionMemory::new(self.memory_budget.clone(), usage) };
-                executor.spawn(self.serve_connection(stream, peer, proxy, permit));
-            }
-            Err(error) => {
-                metrics::counter!("interlane_rpc_refused_connections_total").increment(1);
-                if let Ok(permit) = self.refused_connections.clone().try_acquire_owned() {
-                    executor.spawn(self.refuse_connection(stream, error, permit.into()));
-                }
-            }
-        }
-    }
-
-    async fn serve_connection(self: Arc<Self>, stream: TcpStream, peer: Peer, proxy: Option<IpAddr>, permit: Permit) {
-        let (config, permit) = (&self.router.node.config, Arc::new(Mutex::new(permit)));
-        let Ok(stream) = register_stream(stream) else { return };
-        let connection = TokioIo::new(Connection::new(stream, config, peer.memory.clone(), permit.clone()));
+        let permit = match self.connections.acquire_permit(&usage) {
+            Ok(permit) => Arc::new(Mutex::new(permit)),
+            Err(error) => return Box::pin(self.refuse_connection(stream, &error)).await,
+        };
+        // Only latency depends on it.
+        stream.set_nodelay(true).ok();
+        let memory = ConnectionMemory::new(self.memory_budget.clone(), usage);
+        let connection = TokioIo::new(Connection::new(stream, config, memory.clone(), permit.clone()));
+        let peer = Peer { connection_id, client, memory };
         let service = service_fn(|request| Box::pin(self.answer_request(peer.clone(), proxy, &permit, request)));
         let served = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -229,8 +193,9 @@ impl Server {
     }
 
     /// Answers the first request of `stream` with `error`.
-    async fn refuse_connection(self: Arc<Self>, stream: TcpStream, error: RpcError, permit: Arc<OwnedSemaphorePermit>) {
-        let Ok(stream) = register_stream(stream) else { return };
+    async fn refuse_connection(&self, stream: TcpStream, error: &RpcError) {
+        metrics::counter!("interlane_rpc_refused_connections_total").increment(1);
+        let Ok(permit) = self.refused_connections.clone().try_acquire_owned().map(Arc::new) else { return };
         let service = service_fn(|request| {
             let response = refuse_request(request, StatusCode::SERVICE_UNAVAILABLE, error.0.clone(), permit.clone());
             async { Ok::<_, Infallible>(request_close(response.await)) }
