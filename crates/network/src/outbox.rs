@@ -72,6 +72,22 @@ impl Outbox {
         self.state.lock().queues.iter().find(|queue| queue.method == method).map_or(0, |queue| queue.queued_bytes)
     }
 
+    /// Discards the frames of `stream_id`, apart from the first of a queue, which may be partly written.
+    pub fn discard_stream(&self, stream_id: u64) {
+        let State { queues, reservation, .. } = &mut *self.state.lock();
+        for MethodQueue { frames, queued_bytes, .. } in queues {
+            let mut is_first = true;
+            frames.retain(|frame| {
+                let is_kept = std::mem::take(&mut is_first) || frame.stream_id != stream_id;
+                if !is_kept {
+                    *queued_bytes -= frame.get_cost();
+                    reservation.shrink(frame.get_cost());
+                }
+                is_kept
+            });
+        }
+    }
+
     /// Discards the queued frames and every later one, and ends the connection.
     pub fn close(&self) {
         *self.state.lock() = State { is_closed: true, ..State::default() };

@@ -121,7 +121,11 @@ impl Connection {
                     window.credit_signal.notify_one();
                 }
             }
-            Kind::Unsubscribe => drop(self.subscriptions.remove(&frame.stream_id)),
+            Kind::Unsubscribe => {
+                if self.subscriptions.remove(&frame.stream_id).is_some() {
+                    self.allowance.outbox.discard_stream(frame.stream_id);
+                }
+            }
             kind => return Err(create_protocol_error(format!("unexpected {kind:?} frame from a dialer"))),
         }
         Ok(())
