@@ -1,7 +1,7 @@
 //! Drives an audit of a running network: one page is fetched while the previous one is replayed.
 
 use interlane_network::Network;
-use interlane_primitives::{Genesis, Height};
+use interlane_primitives::{ChainId, Genesis, Height};
 
 use crate::source::LogSource;
 use crate::{AllocationLoader, AuditError, AuditedHeight, Replayer};
@@ -23,6 +23,11 @@ impl Auditor {
         let (source, genesis) = (LogSource::new(network, genesis)?, genesis.clone());
         let replayer = network.runtime().compute(move || Replayer::new(&genesis, load_allocation)).await?;
         Ok(Self { network: network.clone(), source, replayer })
+    }
+
+    /// Audits only the other chains and their channels with each other, because the verifiers of `chain` have lied.
+    pub fn exclude_chain(&mut self, chain: ChainId) {
+        self.replayer.checker.excluded_chains.insert(chain);
     }
 
     /// Returns the audited state, and through it the report.

@@ -3,7 +3,7 @@
 //! This deliberately shares no logic with the `channel` crate and looks at no proof: it remembers each sent message
 //! until its outcome, and compares. Its memory grows with open messages, not with history.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use interlane_primitives::{ChainId, Height, Message, NetworkId, Registry, Return, ReturnReason};
 
@@ -19,6 +19,7 @@ pub struct PromiseChecker {
     channels: BTreeMap<ChannelId, ChannelModel>,
     counts: MessageCounts,
     pub(crate) supply: SupplyChecker,
+    pub(crate) excluded_chains: BTreeSet<ChainId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, derive_more::Display)]
@@ -42,8 +43,8 @@ struct ChannelModel {
 impl PromiseChecker {
     /// Starts at height 0 of the network with `genesis_registry`.
     pub fn new(network_id: NetworkId, genesis_registry: &Registry) -> Self {
-        let (channels, counts) = Default::default();
-        Self { network_id, height: 0, channels, counts, supply: SupplyChecker::new(genesis_registry) }
+        let (channels, counts, excluded_chains) = Default::default();
+        Self { network_id, height: 0, channels, counts, excluded_chains, supply: SupplyChecker::new(genesis_registry) }
     }
 
     /// Returns the messages so far by their status.
@@ -101,8 +102,11 @@ impl PromiseChecker {
 
     fn check_events(&mut self, effects: &BlockEffects) -> Result<(), Violation> {
         let (chain, height) = (effects.chain, self.height);
-        for event in &effects.events {
-            let id = get_channel_id(chain, event);
+        let is_audited =
+            |id: &ChannelId| ![id.source, id.destination].iter().any(|end| self.excluded_chains.contains(end));
+        let events =
+            effects.events.iter().map(|event| (get_channel_id(chain, event), event)).filter(|(id, _)| is_audited(id));
+        for (id, event) in events.clone() {
             let mut check = ChannelCheck { id, height, effects, channel: self.channels.entry(id).or_default() };
             match event {
                 ChannelEvent::MessageQueued(message) => {
@@ -123,7 +127,7 @@ impl PromiseChecker {
                 }
             }
         }
-        for id in effects.events.iter().map(|event| get_channel_id(chain, event)) {
+        for (id, _) in events {
             let channel = &self.channels[&id];
             ensure_promise!(
                 channel.unpaid_returns.len() == channel.return_heights.len(),

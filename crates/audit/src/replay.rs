@@ -70,7 +70,7 @@ pub struct Replayer {
     load_allocation: AllocationLoader,
     /// By chain index.
     chains: Vec<ChainReplay>,
-    checker: PromiseChecker,
+    pub(crate) checker: PromiseChecker,
     slot_tip: SlotTip,
     transaction_count: u64,
 }
@@ -132,7 +132,11 @@ impl Replayer {
             .map(|(chain, index)| {
                 let batches = page.prepare_batches(self.base.network_id, chain.state.header().chain, index);
                 let replay_update = |FinalizedBlock { base, .. }: &FinalizedBlock| {
-                    Some(chain.apply_update(base.header.height, base.find_chain(index)?, &batches, &self.base))
+                    let update = base.find_chain(index)?;
+                    if self.checker.excluded_chains.contains(&chain.state.header().chain) {
+                        return Some(Ok(Vec::new()));
+                    }
+                    Some(chain.apply_update(base.header.height, update, &batches, &self.base))
                 };
                 page.blocks.iter().filter_map(replay_update).collect()
             })
@@ -146,6 +150,7 @@ impl Replayer {
             let releases = body
                 .commitments
                 .iter()
+                .filter(|report| !self.checker.excluded_chains.contains(&report.commitment.chain))
                 .flat_map(|report| report.releases().iter().map(|&release| (report.commitment.chain, release)))
                 .collect();
             let mut audited =

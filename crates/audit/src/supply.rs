@@ -57,20 +57,24 @@ impl SupplyChecker {
             *balances = balances.saturating_add(*change);
         }
         for event in &effects.events {
-            let (asset, escrow_change) = match event {
-                ChannelEvent::MessageQueued(message) => (message.asset, message.amount),
-                ChannelEvent::MessageConsumed { message, return_reason: None } => {
-                    (message.asset, message.amount.wrapping_neg())
+            let (asset, amount_change, fee_change) = match event {
+                ChannelEvent::MessageQueued(message) => (message.asset, message.amount, message.get_fee()),
+                ChannelEvent::MessageConsumed { message, return_reason } => {
+                    let amount = if return_reason.is_none() { message.amount } else { 0 };
+                    (message.asset, amount.wrapping_neg(), message.get_fee().wrapping_neg())
                 }
-                ChannelEvent::ReturnPaid { entry, .. } => (entry.asset, entry.amount.wrapping_neg()),
-                _ => continue,
+                ChannelEvent::ReturnPaid { entry, .. } => (entry.asset, entry.amount.wrapping_neg(), 0),
+                ChannelEvent::ReturnQueued { .. } => continue,
             };
-            let supply = self.assets.entry(asset).or_default();
-            supply.escrow = supply.escrow.wrapping_add_unsigned(escrow_change);
-            if is_ledger && matches!(event, ChannelEvent::MessageConsumed { .. }) {
-                supply.withdrawals = supply.withdrawals.wrapping_sub_unsigned(escrow_change);
-            } else if is_ledger {
-                supply.deposits = supply.deposits.wrapping_add_unsigned(escrow_change);
+            let changes = [(asset, amount_change), (AssetIndex::NATIVE, fee_change)];
+            for (asset, escrow_change) in changes.into_iter().filter(|&(_, change)| change != 0) {
+                let supply = self.assets.entry(asset).or_default();
+                supply.escrow = supply.escrow.wrapping_add_unsigned(escrow_change);
+                if is_ledger && matches!(event, ChannelEvent::MessageConsumed { .. }) {
+                    supply.withdrawals = supply.withdrawals.wrapping_sub_unsigned(escrow_change);
+                } else if is_ledger {
+                    supply.deposits = supply.deposits.wrapping_add_unsigned(escrow_change);
+                }
             }
         }
     }
