@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 
 use interlane_follower::{BaseClient, BaseView, ViewWatch};
 use interlane_network::Network;
-use interlane_primitives::{ChainId, Genesis};
+use interlane_primitives::{ChainId, Delivery, Genesis};
 use interlane_settlement::ConfigurationError;
 use interlane_wire::base::ChainFilter;
 use parking_lot::Mutex;
@@ -91,6 +91,13 @@ impl Liar {
     /// Returns how often each effect has occurred.
     pub fn get_effects(&self) -> BTreeMap<&'static str, u64> {
         self.effects.lock().clone()
+    }
+
+    /// Submits `delivery` without checking it, in the same way as the node's own false deliveries.
+    pub fn send_delivery(self: &Arc<Self>, delivery: Delivery) {
+        if let Some(view) = self.get_view() {
+            injection::send_forgeries(self, &view, vec![injection::Forgery::new(delivery)]);
+        }
     }
 
     fn is_active(&self, lie: Lie) -> bool {

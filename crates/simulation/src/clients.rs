@@ -177,7 +177,7 @@ impl Clients {
         self.sign_with_wallet(0, LEDGER, GATEWAY_ADDRESS, 0, input);
     }
 
-    fn sign_transaction(&mut self, chain: ChainId, to: Address, value: Amount, input: Vec<u8>) {
+    pub fn sign_transaction(&mut self, chain: ChainId, to: Address, value: Amount, input: Vec<u8>) {
         let wallet_index = self.rng.random_range(0..WALLET_COUNT);
         self.sign_with_wallet(wallet_index, chain, to, value, input);
     }

@@ -20,6 +20,7 @@ use interlane_runtime::{ExitRequest, Runtime};
 use interlane_settlement::testing::TestNetwork;
 use interlane_wire::Method;
 
+use crate::scenario::Scenario;
 use crate::schedule::Schedule;
 
 /// The name of a simulated host.
@@ -68,11 +69,14 @@ pub struct Cluster {
 
 impl Cluster {
     /// Creates the genesis, with `allocation` on every chain, and starts nothing.
-    pub fn new(simulation: Simulation, schedule: &Schedule, allocation: Allocation) -> anyhow::Result<Self> {
+    pub fn new(simulation: Simulation, schedule: &Schedule, mut allocation: Allocation) -> anyhow::Result<Self> {
         let TestNetwork { mut genesis, validators, sequencers, verifiers, operator, governors, fault_key } =
             TestNetwork::new(ROLLUPS.len() as u64);
         (genesis.timestamp_ms, genesis.parameters) = (START_TIME_MS, schedule.parameters);
         genesis.registry.rules = RulesSchedule::from_genesis_version(schedule.genesis_rules);
+        if schedule.scenario == Some(Scenario::CorruptCommittee) {
+            crate::committee::extend_genesis(&mut genesis.registry, &mut allocation);
+        }
         for chain in &mut genesis.registry.chains {
             chain.genesis = allocation.compute_genesis()?;
         }
@@ -141,8 +145,12 @@ impl Cluster {
         self.network.get_or_init(|| Network::from_genesis(self.simulation.runtime(), &self.genesis, None))
     }
 
+    pub fn get_node_key(&self, host: Host) -> &NodeKey {
+        self.identities[host].1.as_ref().expect("only relayers have no key")
+    }
+
     pub fn get_node_id(&self, host: Host) -> NodeId {
-        self.identities[host].1.as_ref().expect("only relayers have no key").id()
+        self.get_node_key(host).id()
     }
 
     /// Makes `host` listen on `address` from its next start.
@@ -180,7 +188,8 @@ impl Cluster {
         let (chain, mut operators, mut verifiers) = (spec.id, spec.operators.clone(), spec.verifiers.clone());
         let verifier_index = VERIFIERS.iter().position(|host| *host == verifier).expect("the host is a verifier");
         std::mem::swap(&mut operators[0], &mut verifiers[verifier_index]);
-        let (address, issuer) = (derive_asset_address(AssetIndex(1)), [1; 20].into());
+        let (address, issuer) =
+            (derive_asset_address(AssetIndex(self.genesis.registry.assets.len() as u16)), [1; 20].into());
         let genesis = Allocation::default().compute_genesis()?;
         Ok(vec![
             RegistryOperation::SetOperators { chain, operators },
@@ -218,6 +227,12 @@ impl Cluster {
     pub fn check_node_ready(&self, host: Host) -> anyhow::Result<()> {
         let services = self.processes.get(host).and_then(|process| process.services.get());
         let readiness = services.map_or(Err("it is starting".into()), Services::get_readiness);
+        // A relayer reports the corrupt rollup's withheld records in this way, and goes on relaying.
+        if readiness.as_ref().is_err_and(|reason| reason.ends_with("has no channel records of 1 chains"))
+            && self.genesis.registry.find_chain(crate::committee::CORRUPT_ROLLUP).is_some()
+        {
+            return Ok(());
+        }
         readiness.map_err(|reason| anyhow::anyhow!("{host} is not ready: {reason}"))
     }
 }

@@ -11,6 +11,7 @@ use interlane_wire::base::PostChange;
 
 use crate::clients::Clients;
 use crate::cluster::{Cluster, Host};
+use crate::committee::Containment;
 use crate::injector::{FaultId, Injector};
 use crate::logging::Alarms;
 use crate::monitor::Monitor;
@@ -27,6 +28,7 @@ pub const RECOVERY_TIMEOUT_MS: u64 = 40_000;
 #[derive(Default)]
 pub struct Progress {
     pub monitor: RefCell<Monitor>,
+    pub containment: RefCell<Containment>,
     /// Describes a message that has no final outcome at the last audited height.
     pub unresolved: RefCell<Option<Violation>>,
     pub has_recovered: Cell<bool>,
@@ -196,6 +198,7 @@ impl<'a> Driver<'a> {
     pub fn collect_coverage(&self) -> BTreeMap<String, u64> {
         let late_blocks = ("blocks_committed_after_the_input_window", self.progress.monitor.borrow().late_block_count);
         let effects = self.injector.liars.iter().flat_map(|liar| liar.get_effects());
+        let effects = effects.chain(self.progress.containment.borrow().coverage.clone());
         let mut coverage = BTreeMap::new();
         for (name, count) in effects.chain(self.coverage.clone()).chain([late_blocks]) {
             *coverage.entry(name.to_owned()).or_default() += count;

@@ -5,6 +5,7 @@
 
 mod clients;
 mod cluster;
+mod committee;
 mod driver;
 mod injector;
 mod logging;
@@ -132,6 +133,16 @@ mod tests {
                     .spawn(move || run_seed(seed, &[]).unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}")));
             }
         });
+    }
+
+    #[test]
+    fn corrupt_committee_is_contained_and_its_lies_take_effect() {
+        let run = |seed| run_seed(seed, &[]).unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}"));
+        let summaries: Vec<_> = (scenario::FIRST_COMMITTEE_SEED..).take(6).map(run).collect();
+        let coverage = sum_coverage(summaries.iter());
+        for name in ["forged_messages_consumed", "callbacks_run", "messages_resent", "old_escrows_closed"] {
+            assert!(coverage.contains_key(name), "{name} is absent from {coverage:?}");
+        }
     }
 
     #[test]

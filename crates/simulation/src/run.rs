@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clients::Clients;
 use crate::cluster::{Cluster, SEQUENCERS};
+use crate::committee::{CORRUPT_ROLLUP, Containment};
 use crate::driver::{Driver, Progress};
 use crate::logging::Alarms;
 use crate::schedule::Schedule;
@@ -40,9 +41,14 @@ pub fn run_seed(seed: u64, skipped_faults: &[usize]) -> anyhow::Result<RunSummar
         let alarms =
             Alarms::install(simulation.runtime().clone(), schedule.list_expected_errors(&cluster.genesis.validators));
         let network = Network::from_genesis(&simulation.start_process("auditor"), &cluster.genesis, None);
-        let auditor = Auditor::new(&network, &cluster.genesis, cluster.allocations.clone()).await?;
+        let mut auditor = Auditor::new(&network, &cluster.genesis, cluster.allocations.clone()).await?;
 
         let progress = Progress::default();
+        if let Some((_, spec)) = cluster.genesis.registry.find_chain(CORRUPT_ROLLUP) {
+            auditor.exclude_chain(CORRUPT_ROLLUP);
+            progress.containment.replace(Containment::new(spec));
+        }
+        let genesis_asset_count = cluster.genesis.registry.assets.len() as u64;
         let drive = async {
             let driver = Driver::start(&schedule, cluster, &mut clients, &progress, &alarms).await?;
             drive_faults(driver, seed).await
@@ -58,7 +64,7 @@ pub fn run_seed(seed: u64, skipped_faults: &[usize]) -> anyhow::Result<RunSummar
             ("messages_returned", report.messages.returned),
             ("base_blocks_finalized", header.height),
             ("base_blocks_dropped", header.log_index - header.height),
-            ("registry_changes", u64::from(header.asset_count) - 1),
+            ("registry_changes", u64::from(header.asset_count) - genesis_asset_count),
             ("epochs_ended", header.epoch.number),
         ];
         summary.coverage.extend(counts.map(|(name, count)| (name.to_owned(), count)));
@@ -76,6 +82,7 @@ async fn audit_heights(
         let (next_height, mut heights) = (auditor.replayer().height() + 1, Vec::new());
         auditor = auditor.advance_to(next_height, |audited| heights.push(audited)).await?;
         for audited in heights {
+            progress.containment.borrow_mut().check_height(&audited, auditor.replayer())?;
             progress.monitor.borrow_mut().record_height(
                 &audited,
                 parameters,

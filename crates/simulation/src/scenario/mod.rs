@@ -1,5 +1,6 @@
 //! Faults that take a script, because each step waits for the previous one. The random faults run beside or after it.
 
+mod corruption;
 mod disks;
 mod network;
 mod time;
@@ -13,6 +14,8 @@ use crate::schedule::Schedule;
 
 /// Lower seeds have only random faults, so that each keeps the schedule with which it once failed.
 pub const FIRST_SCENARIO_SEED: u64 = 10_000_000;
+/// Every seed from this one has a corrupt committee.
+pub const FIRST_COMMITTEE_SEED: u64 = 20_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scenario {
@@ -24,6 +27,7 @@ pub enum Scenario {
     Moves,
     Rebuilds,
     RulesActivation,
+    CorruptCommittee,
 }
 
 /// Consecutive seeds take these in turn. Each must raise its coverage count, or the run fails.
@@ -40,6 +44,9 @@ pub const SCENARIOS: [(Scenario, &str); 8] = [
 
 impl Scenario {
     pub fn select(seed: u64) -> Option<Self> {
+        if seed >= FIRST_COMMITTEE_SEED {
+            return Some(Self::CorruptCommittee);
+        }
         seed.checked_sub(FIRST_SCENARIO_SEED).map(|index| SCENARIOS[index as usize % SCENARIOS.len()].0)
     }
 
@@ -51,6 +58,10 @@ impl Scenario {
             Self::SlowBlocks => parameters.proof_window = short_window,
             Self::RulesActivation => {
                 (parameters.proof_window, schedule.genesis_rules) = (short_window, RulesVersion::V1)
+            }
+            // One network in four is an upgraded one.
+            Self::CorruptCommittee if schedule.faulty_validator == crate::cluster::VALIDATORS[0] => {
+                Self::RulesActivation.adjust_schedule(schedule)
             }
             Self::Rebuilds => {
                 parameters.proof_window = short_window;
@@ -74,9 +85,11 @@ impl Driver<'_> {
             Scenario::Moves => self.move_nodes(rng).await,
             Scenario::Rebuilds => self.rebuild_under_retention(rng).await,
             Scenario::RulesActivation => self.activate_rules(rng).await,
+            Scenario::CorruptCommittee => self.run_corrupt_committee(rng).await,
         };
         result.with_context(|| format!("{scenario:?}"))?;
-        let (_, name) = SCENARIOS.iter().find(|(listed, _)| *listed == scenario).expect("every scenario is listed");
+        let mut effects = SCENARIOS.iter().chain(&[(Scenario::CorruptCommittee, "forged_returns_paid")]);
+        let (_, name) = effects.find(|(listed, _)| *listed == scenario).expect("every scenario is listed");
         ensure!(self.collect_coverage().get(*name).is_some_and(|&count| count > 0), "{scenario:?} left {name} at 0");
         Ok(())
     }
@@ -99,6 +112,12 @@ impl Driver<'_> {
         self.run_for(rng.random_range(0..3_000)).await?;
         self.start_random_faults();
         self.wait_for_random_faults().await?;
+        self.wait_for_activation().await?;
+        // Raised windows grow by one block per block.
+        self.run_for(5_000).await
+    }
+
+    async fn wait_for_activation(&mut self) -> anyhow::Result<()> {
         self.wait_until(|driver| {
             let version = driver.progress.monitor.borrow().header.rules.version;
             ensure!(version == RulesVersion::V2, "the rules version is still {version}");
@@ -106,7 +125,6 @@ impl Driver<'_> {
         })
         .await?;
         self.add_coverage("rules_activated", 1);
-        // Raised windows grow by one block per block.
-        self.run_for(5_000).await
+        Ok(())
     }
 }
