@@ -25,6 +25,7 @@ that it has consumed meanwhile is not missed. The price is that such a node know
 With 200,000 calls waiting for unknown hashes, another wallet's payments took 750 ms at the median and up to 1,681 ms, and 132,000 of the
 calls ended in an error. Each call searches the disk once, the query queue of 1,024 refused most, and they all retried every 250 ms.
 Waiting calls have a limit of their own, so their searches now queue without that refusal. The payments then took 506 ms, and at most 530 ms.
+In a further run all 200,000 calls got their answer, and the operator peaked at 800 MiB.
 
 ## Connections
 
@@ -38,6 +39,7 @@ overflowed. A lost SYN costs a second, the wallets retry and fail over, and the 
 | An accept thread, and eight threads with their own pollers | Collapses likewise |
 | Also the descriptor table grown at the start, because each doubling blocks `accept` | Collapses within the first 2 s, on two machines |
 | **Twelve shared I/O threads**, at full length | A cross-rollup p99 of 594 ms, with 13.5 cores for the operators |
+| Twelve shared I/O threads, a later build, seed 7301 | 590 ms at first; then the backlog grows, and 9% of the operations fail. Not bisected |
 
 So the shared poller and the descriptor table were wrong guesses, at least as the only causes. The commit "Serve RPC connections on threads
 with their own pollers" has that design, which was not tried with twelve threads. The profiles were taken after each collapse, and do not show
