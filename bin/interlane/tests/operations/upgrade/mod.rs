@@ -25,6 +25,9 @@ use crate::{
 const ARCHIVE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases");
 /// The nodes' addresses are part of the genesis, so a recorded network cannot move to other ports.
 const BASE_PORT: u16 = 7900;
+const LEDGER_PATH: &str = "/42000";
+/// That of the asset that [`recording`] adds, in its smallest unit.
+const ADDED_ASSET_SUPPLY: &str = "10000";
 const EMPTY_RLP_STRING: u8 = 0x80;
 const RECIPIENT: Address = Address::repeat_byte(0xaa);
 
@@ -107,10 +110,43 @@ fn apply_api_changes(mut result: Value) -> Value {
     result
 }
 
+/// Each recording ends before its idle ledger has issued the added asset. This build issues it at once, in a block
+/// without transactions, so this waits for that block, checks it, and applies its effects to `expected`.
+async fn call_ledger_method(url: &str, method: &str, parameters: &[Value], expected: &mut Value) -> Value {
+    match method {
+        "interlane_getSupply" => {
+            let (index, supply) = (expected.as_array().unwrap().len() - 1, json!(ADDED_ASSET_SUPPLY));
+            (expected[index]["issued"], expected[index]["supply"]) = (supply.clone(), supply.clone());
+            wait_until(async || {
+                let actual = call_method(url, method, parameters).await;
+                if actual[index]["issued"] == supply { Ok(actual) } else { Err(actual) }
+            })
+            .await
+        }
+        "eth_getBlockByNumber" => call_method(url, method, &[expected["number"].clone(), parameters[1].clone()]).await,
+        "eth_blockNumber" => {
+            let actual = call_method(url, method, parameters).await;
+            let [recorded_number, latest_number] =
+                [&*expected, &actual].map(|number| U64::deserialize(number).unwrap().to::<u64>());
+            for number in recorded_number + 1..=latest_number {
+                *expected = json!(U64::from(number));
+                let block = call_method(url, "eth_getBlockByNumber", &[expected.clone(), json!(false)]).await;
+                assert_eq!(block["transactions"], json!([]), "block {number} of the ledger");
+            }
+            actual
+        }
+        _ => call_method(url, method, parameters).await,
+    }
+}
+
 async fn check_answers(answers: &[Answer]) {
     for Answer { url, method, parameters, result } in answers {
-        let expected = &apply_api_changes(result.clone());
-        let actual = call_method(url, method, parameters).await;
+        let expected = &mut apply_api_changes(result.clone());
+        let actual = if url.ends_with(LEDGER_PATH) {
+            call_ledger_method(url, method, parameters, expected).await
+        } else {
+            call_method(url, method, parameters).await
+        };
         assert!(
             includes_value(&actual, expected),
             "{method} {parameters:?} at {url}: expected {expected}, actual {actual}"
