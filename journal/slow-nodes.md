@@ -23,7 +23,7 @@ for ever. On 0.4.0 a payment took 0.55 s with any one node dead, 0.84 to 0.98 s 
 | Leading sequencer | The other sequencers, in `slow_leader.rs` | A recent slot missed its block, and it answered 5 of 16 probes 35 ms later than a quorum of validators | Votes to end the epoch. While slots stay late, the next leader is spared for 10 s, then 20 s, and so on |
 | Batcher of deliveries | The relayer | It answers probes 40 ms later than another batcher | Uses the next batcher |
 | Source of proofs | The relayer | Another node won three hedged fetches in a row | Follows that node's outbox records |
-| Relayer | Its backup, in `lateness.rs` | Six deliveries in a row were 75 ms late | Relays too for five finality waits, and goes on only if that gained 75 ms |
+| Relayer | Its backup, in `lateness.rs` | Three deliveries in a row were a block late, while the consumer's commitments were current | Relays too for five finality waits, and goes on only if that gained 30 ms |
 
 The loop that hedges exists once in Rust. The client adds its own stopping rules and a memory that outlives the process
 ([endpoint-selection.md](endpoint-selection.md)). It replaced three loops in the nodes, with fixed delays of 100 and 150 ms.
@@ -46,7 +46,13 @@ correct leader skipped; a majority of the remaining leaders is still correct.
   then come together and a slot misses one: the median was 623 to 659 ms. Late now means 25 ms plus the node's own round trip to a
   quorum, which allows for distance. The median is 542.
 - Starting a backup relayer's trial at one block of delay made it submit again what slow commitments had delayed
-  (`f26_slow_commitments_cause_no_repeated_submission`). It stays at two blocks.
+  (`f26_slow_commitments_cause_no_repeated_submission`). Delays now count only while the consumer's commitments are current.
+- The first hedged fetch accepted a proof only under the header that it had asked for. But a node whose finality has moved on answers
+  under a later one, so a relayer with a 60 ms round trip stalled for 1.4 s. Any canonical header is accepted again.
+- That relayer was behind because it fetched one block's entries per round trip. Its delay rose and fell, up to 755 ms in simulation,
+  so its backup never saw six late deliveries in a row. A fetch now covers as many blocks as the last one took. Covering at most two
+  gave 1,006 ms with a 140 ms round trip, against 724. The backup missed both. It needed six samples, and measured
+  the time between advances of a queue. It now measures the age of the consumed entries.
 
 ## Measurements
 
@@ -57,13 +63,13 @@ The first draft had none of the corrections above, and rollup nodes did not yet 
 | Node | Fault | First draft | With the corrections |
 |---|---|---|---|
 | Validator | Killed | 922 / 571 | 573 / 573 |
-| | Paused | 751 / 571 | |
-| | Stopped 400/450 | 1,062 / 1,106 | 674 / 653* |
+| | Paused | 751 / 571 | 652 / 573 |
+| | Stopped 400/450 | 1,062 / 1,106 | 614 / 574 |
 | | Stopped 80/100 | | 603 / 574 |
 | | Link 15 ms | | 668 / 668 |
 | | Link 30 ms | 750 / 759 | 582 / 576 |
-| | Link 250 ms | 1,174 / 1,170 | 644 / 651* |
-| | Sync 100 ms | 1,164 / 1,163 | 636 / 633* |
+| | Link 250 ms | 1,174 / 1,170 | 603 / 571 |
+| | Sync 100 ms | 1,164 / 1,163 | 588 / 573 |
 | Leading sequencer | Killed; paused | 572 / 571; 637 / 599 | |
 | | Stopped 400/450 | 726 / 703 | 682 / 573 |
 | | Stopped 120/150 | 831 / 831 | 703 / 623 |
@@ -75,8 +81,6 @@ The first draft had none of the corrections above, and rollup nodes did not yet 
 | | Link 30 ms | 731 / 729 | 608 / 567 |
 | | Link 70 ms | 994 / 989 | 777 / 570 |
 | Verifier | Worst of eight faults | 584 / 602 | |
-
-\* After the first correction only, in a batch in which no cell was under 633.
 
 Every rule needs evidence, so payments in flight during the first second still wait longer. A link of 15 ms is just under the
 validators' threshold, and costs the most that is tolerated: 95 ms.

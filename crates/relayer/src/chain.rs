@@ -54,6 +54,8 @@ pub(crate) struct Chain {
     pub attempt: usize,
     failure_count: u64,
     lost_fetch_count: u32,
+    /// The whole base blocks that the last fetch took.
+    pub fetch_block_count: u64,
     /// The open queues that the chain produces.
     pub queues: BTreeMap<QueueId, OpenQueue>,
     pub duty: Duty,

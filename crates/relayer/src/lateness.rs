@@ -6,10 +6,10 @@
 use interlane_primitives::{Height, Parameters};
 
 /// The delay of a late delivery, and the gain that a trial must show.
-const MIN_DELAY_MS: u64 = 75;
+const MIN_DELAY_MS: u64 = 40;
 const MIN_GAIN_MS: u64 = 30;
 /// Late deliveries in a row that start a trial.
-const LATE_DELIVERY_COUNT: u64 = 6;
+const LATE_DELIVERY_COUNT: u64 = 3;
 /// Finality waits from the start of a trial until its deliveries count, and until it is judged.
 const SETTLING_WAITS: u64 = 2;
 const TRIAL_WAITS: u64 = 5;
@@ -88,8 +88,8 @@ mod tests {
 
     #[test]
     fn backup_keeps_relaying_only_if_that_shortens_the_delay() {
-        assert_eq!(count_relayed_blocks(2, 1), 0);
+        assert_eq!(count_relayed_blocks(1, 1), 0);
         assert_eq!(count_relayed_blocks(5, 5), 35);
-        assert_eq!(count_relayed_blocks(5, 1), 1995);
+        assert_eq!(count_relayed_blocks(5, 1), 1998);
     }
 }

@@ -9,6 +9,7 @@ use interlane_primitives::{BlockRef, Delivery, Header, Height, NodeId};
 
 /// Unconsumed deliveries of one queue under finalized headers and any one unfinalized header.
 const WINDOW_DELIVERIES: usize = 24;
+const MAX_COMMITMENT_HEIGHTS: usize = 64;
 
 /// Where deliveries are submitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +43,8 @@ pub(crate) struct OpenQueue {
     consumed_count: u64,
     /// Increasing leaf counts, each with the first block that committed it. At most one of those is finalized.
     commitments: VecDeque<(u64, BlockRef)>,
+    /// The same for the oldest unconsumed entries, finalized or not.
+    commitment_heights: VecDeque<(u64, Height)>,
     submitted: VecDeque<SubmittedRange>,
     /// Earlier consumed counts, each with the head height at which it rose, until that block is finalized.
     earlier_counts: VecDeque<(u64, Height)>,
@@ -88,6 +91,16 @@ impl OpenQueue {
         if self.commitments.back().is_none_or(|&(leaf_count, _)| leaf_count < self.leaf_count) {
             self.commitments.push_back((self.leaf_count, header));
         }
+        let heights = &mut self.commitment_heights;
+        if heights.len() < MAX_COMMITMENT_HEIGHTS && heights.back().is_none_or(|&(count, _)| count < self.leaf_count) {
+            heights.push_back((self.leaf_count, header.height));
+        }
+    }
+
+    /// Returns the height of the oldest commitment that has been consumed since the last call.
+    pub fn take_consumed_height(&mut self) -> Option<Height> {
+        let consumed_count = self.commitment_heights.partition_point(|&(count, _)| count <= self.consumed_count);
+        self.commitment_heights.drain(..consumed_count).next().map(|(_, height)| height)
     }
 
     pub fn has_route(&self) -> bool {
@@ -120,6 +133,11 @@ impl OpenQueue {
         let window =
             self.submitted.iter().filter(|submitted| [0, get_wait(header)].contains(&get_wait(submitted.header)));
         (!self.is_paused && window.count() < WINDOW_DELIVERIES).then_some((start..end, header))
+    }
+
+    /// Returns the leaf count at `height`, with the first block that committed it.
+    pub fn find_commitment(&self, height: Height) -> Option<(u64, BlockRef)> {
+        self.commitments.iter().rfind(|(_, header)| header.height <= height).copied()
     }
 
     /// A new route knows only the finalized consumed count, and would hold back a range that starts after it.

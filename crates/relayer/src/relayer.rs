@@ -34,6 +34,8 @@ const REROUTE_WAITS: u64 = 40;
 /// Probes that decide whether a batcher is slow, and the other batchers that they compare it with.
 const PROBE_COUNT: u32 = 5;
 const MAX_RIVALS: usize = 2;
+/// With more uncommitted blocks, a late delivery can be the fault of its consumer and not of its relayer.
+const MAX_CURRENT_LAG: u64 = 2;
 
 /// The result of a request.
 enum Completion {
@@ -239,6 +241,11 @@ impl Relayer {
         find_root(&self.view, chain.index, chain.source?.1)
     }
 
+    fn count_uncommitted_blocks(&self, chain: ChainId) -> Option<u64> {
+        let input_number = self.view.get_record(self.chains.get(&chain)?.index)?.input.number;
+        Some(input_number.saturating_sub(self.find_records(chain)?.block_number))
+    }
+
     /// Returns the status, and updates the gauges.
     pub fn report_status(&self) -> Status {
         let queues = self.chains.values().flat_map(|chain| chain.queues.values());
@@ -373,6 +380,8 @@ impl Relayer {
     }
 
     fn refresh_queue(&mut self, id: QueueId) {
+        let is_consumer_current =
+            self.count_uncommitted_blocks(id.consumer).is_some_and(|count| count <= MAX_CURRENT_LAG);
         let backlog = self.get_backlog(id).filter(|_| self.config.includes_queue(id));
         let Some(Chain { queues, duty, .. }) = self.chains.get_mut(&id.producer) else { return };
         let Some(backlog) = backlog.filter(|backlog| !backlog.is_empty() || queues.contains_key(&id)) else {
@@ -380,12 +389,18 @@ impl Relayer {
             return;
         };
         let head = &self.view.head().header;
-        if let Some(block_count) = queues.entry(id).or_default().set_counts(backlog.end, backlog.start, head) {
+        let queue = queues.entry(id).or_default();
+        let block_count = queue.set_counts(backlog.end, backlog.start, head);
+        // A backup only samples the records, which can add one block.
+        let age_blocks =
+            queue.take_consumed_height().map_or(0, |height| head.finalized.height.saturating_sub(height + 1));
+        if let Some(block_count) = block_count {
             let delay_blocks = block_count.saturating_sub(self.parameters.finality_depth);
             self.timeouts.record_delay(delay_blocks);
             duty.progress_height = head.height;
             if duty.rank == BACKUP_RANK
-                && let Some(end_height) = duty.lateness.record_delay(delay_blocks, head.height, &self.parameters)
+                && is_consumer_current
+                && let Some(end_height) = duty.lateness.record_delay(age_blocks, head.height, &self.parameters)
             {
                 metrics::counter!("interlane_relayer_timeouts_total", "action" => "lateness").increment(1);
                 let known_height = duty.end_heights.entry(None).or_default();
@@ -416,16 +431,25 @@ impl Relayer {
         }
         let served_count = candidates.partition_point(|(range, _)| Some(range.queue) <= chain.last_fetched);
         candidates.rotate_left(served_count);
-        let (first, header) = *candidates.first()?;
+        let (first, mut header) = *candidates.first()?;
         chain.last_fetched = Some(first.queue);
-        let ranges = candidates.into_iter().filter_map(|(range, candidate)| (candidate == header).then_some(range));
-        let ranges: Vec<_> = ranges.take(MAX_FETCHED_RANGES).collect();
+        // With one block for each fetch, a relayer whose round trip is longer than a block would fall ever further behind.
+        let is_unfinalized = header.height > self.view.finalized().header.height;
+        let heights = header.height..=header.height + if is_unfinalized { chain.fetch_block_count } else { 0 };
+        let candidates = candidates.into_iter().filter(|(_, candidate)| heights.contains(&candidate.height));
+        let mut ranges = Vec::new();
+        for (range, candidate) in candidates.take(MAX_FETCHED_RANGES) {
+            let newest = chain.queues[&range.queue].find_commitment(*heights.end());
+            let (end, candidate) = newest.filter(|&(end, _)| end > range.end).unwrap_or((range.end, candidate));
+            header = header.max(candidate);
+            ranges.push(QueueRange { end, ..range });
+        }
 
         let (fetch, range_count) = (Fetch { node, started_at: self.transfers.network.runtime().now() }, ranges.len());
-        let (chains_root, mut nodes) = (self.view.get_chains_root(header)?, chain.list_nodes(self.view.registry()));
+        let mut nodes = chain.list_nodes(self.view.registry());
         nodes.sort_by_key(|&other| other != node);
         chain.fetch = Some(fetch);
-        let request = self.transfers.clone().fetch_deliveries(nodes, header, chains_root, ranges);
+        let request = self.transfers.clone().fetch_deliveries(nodes, header, self.base.clone(), ranges);
         self.requests.push(
             request
                 .map(move |(winner, deliveries)| Completion::Fetch { producer, fetch, range_count, winner, deliveries })
@@ -445,6 +469,7 @@ impl Relayer {
         let Some(chain) = self.chains.get_mut(&producer).filter(|chain| chain.fetch == Some(fetch)) else { return };
         chain.fetch = None;
         let elapsed = self.transfers.network.runtime().now() - fetch.started_at;
+        chain.fetch_block_count = elapsed.as_millis() as u64 / self.parameters.block_time_ms;
         metrics::histogram!("interlane_stage_seconds", "stage" => "relay").record(elapsed);
         // A reorg may have dropped the header meanwhile.
         fetched.retain(|proven| self.view.get_chains_root(proven.delivery().header).is_some());

@@ -6,8 +6,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::select_ok;
 use interlane_channel::ProvenDelivery;
+use interlane_follower::ViewWatch;
 use interlane_network::{Encoded, Network, NetworkError};
-use interlane_primitives::{BlockRef, Delivery, Hash, NodeId, codec};
+use interlane_primitives::{BlockRef, Delivery, NodeId, codec};
 use interlane_wire::base::PostDeliveries;
 use interlane_wire::rollup::{GetDeliveries, QueueRange};
 use interlane_wire::sequencer::SubmitDeliveries;
@@ -33,20 +34,22 @@ pub(crate) struct Transfers {
 }
 
 impl Transfers {
-    /// Returns the deliveries for `ranges` under `header`, which has `chains_root`, from whichever of `nodes` first
-    /// proves them all, with that node. If none does, returns the most that one has proved.
+    /// Returns the deliveries for `ranges` from whichever of `nodes` first proves them all, with that node. If none
+    /// does, returns the most that one has proved. A node may use another header of `base` than `header`.
     pub async fn fetch_deliveries(
         self,
         nodes: Vec<NodeId>,
         header: BlockRef,
-        chains_root: Hash,
+        base: ViewWatch,
         ranges: Vec<QueueRange>,
     ) -> (Option<NodeId>, Vec<ProvenDelivery>) {
-        let request = &GetDeliveries { header: Some(header), ranges };
+        let (request, base) = (&GetDeliveries { header: Some(header), ranges }, &base);
         let attempt = |node| {
             self.request_deliveries(node, request).map(move |mut deliveries| {
+                let view = base.get_view();
                 deliveries.retain(|proven| {
-                    proven.delivery().header == header && proven.check_header(header.hash, chains_root).is_ok()
+                    let header = proven.delivery().header;
+                    view.get_chains_root(header).is_some_and(|root| proven.check_header(header.hash, root).is_ok())
                 });
                 if deliveries.len() == request.ranges.len() { Ok((Some(node), deliveries)) } else { Err(deliveries) }
             })

@@ -44,15 +44,16 @@ fn delay_links(cluster: &Cluster, host: &str, peers: &[&str], latency_ms: u64) {
     }
 }
 
+fn configure_production_timing(config: &mut interlane_rollup::Config) {
+    let genesis = Arc::make_mut(&mut config.genesis);
+    genesis.parameters = Default::default();
+    genesis.registry.chains[1..].iter_mut().for_each(|spec| spec.batchers = vec![2, 1, 0]);
+}
+
 /// Returns the longest wait of a payment that is sent from about two seconds after `fault` has begun on `host`.
 fn measure_latency(host: &'static str, fault: Fault) -> Duration {
-    let configure = |config: &mut interlane_rollup::Config| {
-        let genesis = Arc::make_mut(&mut config.genesis);
-        genesis.parameters = Default::default();
-        genesis.registry.chains[1..].iter_mut().for_each(|spec| spec.batchers = vec![2, 1, 0]);
-    };
     let mut latency = Duration::MAX;
-    run_configured_cluster(configure, async |mut cluster| {
+    run_configured_cluster(configure_production_timing, async |mut cluster| {
         for index in [0, 1] {
             let config = interlane_relayer::Config { index, count: 2, ..Default::default() };
             cluster.start_relayer(&cluster.connect_relayer(index), config);
@@ -86,6 +87,11 @@ fn slow_leading_sequencer_costs_no_more_than_a_dead_one() {
 }
 
 #[test]
+fn slow_batcher_costs_no_more_than_a_dead_one() {
+    assert_slow_costs_no_more_than_dead(SEQUENCERS[2]);
+}
+
+#[test]
 fn slow_operator_costs_no_more_than_a_dead_one() {
     assert_slow_costs_no_more_than_dead(OPERATOR);
 }
@@ -115,4 +121,15 @@ fn distance_between_sequencers_does_not_keep_changing_the_leader() {
             assert!((1..=2).contains(&epoch_number), "the epoch number is {epoch_number}");
         },
     );
+}
+
+#[test]
+fn distant_relayer_accepts_a_proof_under_a_later_header_than_it_asked_for() {
+    run_configured_cluster(configure_production_timing, async |mut cluster| {
+        cluster.start_relayer(&cluster.connect_relayer(0), Default::default());
+        apply_fault(&cluster, RELAYERS[0], Fault::SlowLink(30));
+        cluster.sleep_ms(1000).await;
+        let report = cluster.run_traffic(async |_| {}).await;
+        assert!(report.max_stall < Duration::from_millis(200), "{report:?}");
+    });
 }
