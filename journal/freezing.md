@@ -38,6 +38,12 @@ blocks that execute them, so the source cannot know that a refund is the only pa
 **Nodes refuse a frozen rollup's new transactions.** Pooled ones would execute at the resumption, perhaps days after their
 senders gave up.
 
+## Review
+
+A model that had not written the change found two faults. The refusal had the final code -32000, although another node can
+hold the same bytes and execute them at the resumption; it is now the retryable -32002. And `revoke-verifier` skipped frozen
+rollups, so a stolen key counted again after `resume`.
+
 ## Not built
 
 The repair of a rollup whose last commitment is false, and disputes. Such a rollup can be frozen, but its correct nodes

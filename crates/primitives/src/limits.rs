@@ -8,6 +8,8 @@ pub const MAX_CHAINS: usize = 1 << INDEX_TREE_DEPTH;
 pub const MAX_ASSETS: usize = u16::MAX as usize;
 /// Assets in one network under rules version 1.
 pub const MAX_V1_ASSETS: usize = 1024;
+/// Encoded size of the registry, which a node fetches in one response. Version 1 cannot reach it with its assets.
+pub const MAX_REGISTRY_BYTES: usize = 48 << 20;
 /// Supply of one asset. It leaves sums of balances and fees far below the range of [`crate::Amount`].
 pub const MAX_SUPPLY: u128 = 1 << 120;
 /// Length of a chain's name, an asset's symbol or name, or a node's address.

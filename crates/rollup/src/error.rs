@@ -100,7 +100,14 @@ pub enum AdmissionError {
 impl AdmissionError {
     /// Returns whether the same bytes can succeed later or elsewhere.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::NotReady(_) | Self::Overloaded(_) | Self::Interrupted | Self::NonceUsedSpeculatively(_))
+        matches!(
+            self,
+            Self::NotReady(_)
+                | Self::Overloaded(_)
+                | Self::Interrupted
+                | Self::Frozen(_)
+                | Self::NonceUsedSpeculatively(_)
+        )
     }
 }
 

@@ -92,7 +92,9 @@ impl From<AdmissionError> for RpcError {
             AdmissionError::NonceGap { expected, .. } => {
                 return Self::new(ErrorCode::NonceGap, &error).with_data(&U64::from(expected));
             }
-            AdmissionError::NotReady(_) | AdmissionError::Interrupted => ErrorCode::NotReady,
+            AdmissionError::NotReady(_) | AdmissionError::Interrupted | AdmissionError::Frozen(_) => {
+                ErrorCode::NotReady
+            }
             AdmissionError::Overloaded(_) | AdmissionError::NonceUsedSpeculatively(_) => ErrorCode::Overloaded,
             AdmissionError::NonceTooLow { .. } => ErrorCode::NonceTooLow,
             _ => ErrorCode::InvalidInput,

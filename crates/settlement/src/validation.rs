@@ -5,8 +5,8 @@ use std::fmt::Display;
 
 use interlane_primitives::codec::PROTOCOL_VERSION;
 use interlane_primitives::limits::{
-    MAX_ASSETS, MAX_BATCH_USAGE, MAX_CHAINS, MAX_FINALITY_DEPTH, MAX_NAME_BYTES, MAX_SAFE_INTEGER, MAX_SUPPLY,
-    MAX_V1_ASSETS, MAX_WINDOW_BLOCKS,
+    MAX_ASSETS, MAX_BATCH_USAGE, MAX_CHAINS, MAX_FINALITY_DEPTH, MAX_NAME_BYTES, MAX_REGISTRY_BYTES, MAX_SAFE_INTEGER,
+    MAX_SUPPLY, MAX_V1_ASSETS, MAX_WINDOW_BLOCKS,
 };
 use interlane_primitives::{
     AssetIndex, ChainIndex, ChainSpec, Genesis, Limits, NodeId, Parameters, Registry, RulesActivation, RulesSchedule,
@@ -138,6 +138,11 @@ pub(crate) fn validate_registry(registry: &Registry) -> Result<(), Configuration
         validate_count("governor_threshold", registry.governor_threshold.into(), registry.governors.len())?;
     }
 
+    validate_count(
+        "the registry's size in bytes",
+        interlane_primitives::codec::get_encoded_length(registry),
+        MAX_REGISTRY_BYTES,
+    )?;
     validate_count("the number of chains", registry.chains.len(), MAX_CHAINS)?;
     validate_unique("chain ids", registry.chains.iter().map(|chain| chain.id))?;
     validate_unique("chain names", registry.chains.iter().map(|chain| chain.name.to_lowercase()))?;

@@ -12,6 +12,7 @@ use interlane_primitives::{
 use interlane_settlement::is_frozen_after;
 
 use super::activation::ActivationArgs;
+use crate::output::print_diagnostic;
 
 const BATCHER_COUNT: usize = 3;
 
@@ -111,7 +112,7 @@ pub enum Operation {
     },
     /// Replace one verifier's key on all of its rollups, after the delay that lets users withdraw
     ReplaceVerifier(Replacement),
-    /// Remove a stolen verifier key at once from every rollup that is not frozen. Thresholds stay the same
+    /// Remove a stolen verifier key at once from all of its rollups. Thresholds stay the same
     RevokeVerifier {
         /// The verifier's public key
         #[arg(value_name = "KEY")]
@@ -293,13 +294,22 @@ impl Operation {
             }
             Self::RevokeVerifier { key } => {
                 let mut chain_ids = Vec::new();
-                for chain in registry.iter_future_chains().skip(1) {
-                    if registry.is_future_verifier(chain, key.id) && !is_frozen_after(registry, operations, chain.id) {
-                        operations.push(RegistryOperation::RevokeVerifier { chain: chain.id, node: key.id });
-                        chain_ids.push(chain.id.to_string());
+                for chain in
+                    registry.iter_future_chains().skip(1).filter(|chain| registry.is_future_verifier(chain, key.id))
+                {
+                    let is_stopped =
+                        is_frozen_after(registry, operations, chain.id) || registry.find_chain(chain.id).is_none();
+                    if is_stopped && chain.verifiers.len() <= usize::from(chain.threshold) {
+                        print_diagnostic(format!(
+                            "warning: rollup {} has no spare verifier and keeps the key; replace its verifiers while it is frozen",
+                            chain.id
+                        ));
+                        continue;
                     }
+                    operations.push(RegistryOperation::RevokeVerifier { chain: chain.id, node: key.id });
+                    chain_ids.push(chain.id.to_string());
                 }
-                ensure!(!chain_ids.is_empty(), "{} verifies no rollup that is not frozen", key.id);
+                ensure!(!chain_ids.is_empty(), "no rollup can lose the verifier {}", key.id);
                 println!("Rollups that lose a verifier: {}", chain_ids.join(" "));
             }
             Self::AddVerifier { key, rollups } => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use interlane_api::Role;
-use interlane_client::{Deadline, SendRequest, Status};
+use interlane_client::{Deadline, SendRequest, Status, TransactionRequest};
 use interlane_node::NodeConfig;
 use interlane_primitives::{Address, Registry};
 use rustix::process::Signal;
@@ -65,10 +65,17 @@ async fn a_rollup_loses_a_key_is_frozen_and_resumes_with_other_verifiers() {
         assert_eq!(client.get_message(payment.source, id).await.unwrap().unwrap().status, Status::Sent);
     }
     let reverse = SendRequest { source: payment.destination, destination: payment.source, ..payment.clone() };
-    for (request, expected) in [(&payment, "ChainFrozen"), (&reverse, "is frozen")] {
-        let message = client.send_message(&wallet, request).await.unwrap_err().to_string();
-        assert!(message.contains(expected), "{message}");
-    }
+    let message = client.send_message(&wallet, &payment).await.unwrap_err().to_string();
+    assert!(message.contains("ChainFrozen"), "{message}");
+    let transfer = TransactionRequest {
+        chain: reverse.source,
+        to: Some(Address::repeat_byte(1)),
+        value: 1,
+        input: Default::default(),
+    };
+    let transaction = client.sign_transaction(&get_wallet(1), transfer).await.unwrap();
+    let message = client.submit_transaction(&transaction).await.unwrap_err().to_string();
+    assert!(message.contains("is frozen"), "{message}");
 
     let set_verifiers = format!("set-verifiers --rollup rollup-1 --verifiers {} {}", verifiers[0], verifiers[2]);
     draft_change(&workspace, &[&set_verifiers, "resume --rollup rollup-1"]).await;

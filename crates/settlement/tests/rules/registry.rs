@@ -92,5 +92,6 @@ fn f05_an_unsafe_genesis_is_refused_with_its_cause() {
     assert_refused("has no address", |genesis| genesis.registry.addresses.clear());
     assert_refused("unknown storage group 1", |genesis| genesis.registry.chains[1].storage_group = 1);
     assert_refused("exceeds the limit", |genesis| genesis.registry.chains[1].genesis.supplies[0] = u128::MAX);
+    assert_refused("size in bytes", |genesis| genesis.registry.chains[1].genesis.supplies.resize(3 << 20, 0));
     assert_refused("block_time_ms is 0", |genesis| genesis.parameters = Parameters::new(0, 4));
 }
