@@ -31,3 +31,18 @@ A replica that feeds others keeps 64 MiB of recent base blocks and 256 MiB of ba
 replay from different heights share them. Equal calls share one answer.
 
 A verifier without a chain still reports ready. Replacing a key starts the new verifier first, and its readiness is the signal to submit the change.
+
+## Scaling
+
+`read-replicas.toml` with a rate that rises sixfold in 40 s, one run each, without the audit. Each replica had one core of a 32-core AMD EPYC machine, and the network and the
+wallets had 20 others. Builds ran beside them at a lower priority. The capacity is the last second before the first whose cross-rollup p99 exceeds 1 s.
+
+| Replicas | Rollups of each | Payments/s | Share of linear |
+|---|---|---|---|
+| 1 | 12 | 2,500 | |
+| 4 | 3 | 10,000 | 99%. After two seconds at 1.1 s they recovered, and served 13,250, where the ramp ended |
+| 12 | 1 | 29,200 | 97% |
+| 12 | 12 | 13,500 | 45% |
+
+Replicas of all rollups cannot scale linearly, because each executes every payment. The first and last row imply about 45 µs to execute a payment and 350 µs to serve it.
+A replica with fewer rollups also makes fewer blocks, which favours the middle rows. So the runner's `--replica` can name one rollup. Separate machines were not measured.
