@@ -53,19 +53,20 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::budget::Decision;
 
     #[test]
     fn each_ipv4_address_and_ipv6_prefix_has_its_own_quota() {
         let (clients, now) = (Clients::default(), Instant::now() + Duration::from_secs(3600));
         let config = Config { max_queries_per_second: 20.try_into().unwrap(), ..Config::default() };
-        let count_answers = |address: &str| {
+        let count_decisions = |address: &str| {
             let client = clients.get_client(address.parse().unwrap(), &config);
-            (0..30).filter(|_| client.budget.check_query(now) == Decision::Answer).count()
+            let mut counts = [0; 3];
+            (0..30).for_each(|_| counts[client.budget.check_query(now) as usize] += 1);
+            counts
         };
-        assert_eq!(["192.0.2.1", "192.0.2.2", "2001:db8::1", "2001:db8:0:1::1"].map(count_answers), [20; 4]);
+        assert_eq!(["192.0.2.1", "192.0.2.2", "2001:db8::1", "2001:db8:0:1::1"].map(count_decisions), [[20, 2, 8]; 4]);
         clients.remove_idle_clients(now);
-        assert_eq!(["::ffff:192.0.2.1", "2001:db8::2"].map(count_answers), [0; 2]);
+        assert_eq!(["::ffff:192.0.2.1", "2001:db8::2"].map(count_decisions), [[0, 0, 30]; 2]);
         clients.remove_idle_clients(now + Duration::from_secs(5));
         assert!(clients.0.lock().is_empty());
     }

@@ -78,7 +78,8 @@ test("the references of the command line, the RPC and the explorer", async (cont
   const rows = ["Ethereum methods", "Interlane methods"].flatMap((title) =>
     findSection(readPage("rpc.md"), title).split("### Differences")[0].match(/^\|.*/gm),
   );
-  const methods = [...rows.join().matchAll(/`([a-z3]+_\w+)(?:\{(\w+),(\w+)\}(\w*))?`/g)].flatMap(
+  // `sync_timeout_ms` is a setting.
+  const methods = [...rows.join().matchAll(/`(?!sync_timeout_ms)([a-z3]+_\w+)(?:\{(\w+),(\w+)\}(\w*))?`/g)].flatMap(
     ([, prefix, first, second, suffix]) => (first ? [prefix + first + suffix, prefix + second + suffix] : prefix),
   );
   assert.ok(methods.length > 50, `${methods.length} documented methods`);

@@ -24,17 +24,25 @@ fn f05_only_distinct_verifiers_of_the_chain_count() {
 
 #[test]
 fn a_commitment_must_name_an_input_of_its_chain_and_bind_its_totals() {
-    let mut harness = Harness::with_genesis(|genesis| genesis.registry.rules = RulesSchedule::default());
-    harness.append(|_, builder| builder.add_forced(create_forced(ROLLUP_A)));
-    let get_refusal = |alter: fn(&mut CommitmentReport)| {
-        let mut report = harness.create_report(ROLLUP_A, 5, 0);
-        alter(&mut report);
-        harness.get_refusal(|builder| builder.add_commitment(report))
-    };
-    assert!(matches!(get_refusal(|report| report.commitment.input_hash = Hash::ZERO), Error::UnknownInput { .. }));
-    assert!(matches!(get_refusal(|report| report.commitment.block_number = u64::MAX), Error::UnknownInput { .. }));
-    assert!(matches!(get_refusal(|report| report.commitment.chain = ROLLUP_B), Error::UnknownInput { .. }));
-    assert!(matches!(get_refusal(|report| report.totals.clear()), Error::MalformedTotals(_)));
+    for version in [RulesVersion::V1, RulesVersion::V2] {
+        let rules = RulesSchedule::from_genesis_version(version);
+        let mut harness = Harness::with_genesis(|genesis| genesis.registry.rules = rules);
+        harness.append(|_, builder| builder.add_forced(create_forced(ROLLUP_A)));
+        let get_refusal = |alter: fn(&mut CommitmentReport)| {
+            let mut report = harness.create_report(ROLLUP_A, 5, 0);
+            alter(&mut report);
+            harness.get_refusal(|builder| builder.add_commitment(report))
+        };
+        assert!(matches!(get_refusal(|report| report.commitment.input_hash = Hash::ZERO), Error::UnknownInput { .. }));
+        assert!(matches!(get_refusal(|report| report.commitment.block_number = u64::MAX), Error::UnknownInput { .. }));
+        assert!(matches!(get_refusal(|report| report.commitment.chain = ROLLUP_B), Error::UnknownInput { .. }));
+        if version == RulesVersion::V1 {
+            assert!(matches!(get_refusal(|report| report.totals.clear()), Error::MalformedTotals(_)));
+        } else {
+            let error = get_refusal(|report| report.flows.as_mut().unwrap().releases.clear());
+            assert_eq!(error, Error::MalformedReleases(ROLLUP_A));
+        }
+    }
 }
 
 #[test]

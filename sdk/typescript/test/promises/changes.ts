@@ -54,13 +54,20 @@ export async function addRollup(cluster: Cluster, operator: Node) {
 export async function activateRules(cluster: Cluster, injectFault: () => Promise<unknown>) {
   const countActivations = async () => (await readRegistry(cluster)).rules?.activations.length ?? 0;
   const count = await countActivations();
-  const limits = { "proof-window": 700, "certificate-lifetime": 1_500, "max-unfinalized-blocks": 300 };
+  const limits = { "proof-window": 700, "certificate-lifetime": 1_500, "max-unfinalized-blocks": 1_300 };
   const options = Object.entries(limits).map(([name, value]) => `--${name} ${value + 10 * count}`);
   await applyChange(cluster, `activate-rules ${options.join(" ")}`);
   await cluster.recorder.waitUntil("the activation", async () => {
     await injectFault();
     return !(await cluster.waitUntilReady()) || (await countActivations()) > count;
   });
+}
+
+/** Freezes a rollup while `runTask` runs. */
+export async function freezeRollup(cluster: Cluster, chainId: number, runTask: () => Promise<unknown>) {
+  await applyChange(cluster, `freeze --rollup ${chainId}`);
+  await runTask();
+  await applyChange(cluster, `resume --rollup ${chainId}`);
 }
 
 /** Stops every node, and starts it again with `interlaneBinary`. */

@@ -7,6 +7,7 @@ import { Freshness } from "./freshness.js";
 import { Model, parseStateRead, type CHECKS, type Report } from "./model.js";
 import {
   ERROR_CODES,
+  HIGHEST_PRIORITY_FEE,
   isSend,
   PRIORITY_REFUSAL,
   type Action,
@@ -76,9 +77,12 @@ function checkStatusOrder(exchanges: Exchange[], report: Report) {
   }
 }
 
-/** Within one batch, nothing that is refused for its priority outranks what passed. Returns the number of such batches. */
+/**
+ * Within one batch, a transaction passes after a refusal for priority only if it outranks the refused one. Returns the
+ * number of batches with both results.
+ */
 function checkPriorities(model: Model, exchanges: Exchange[], report: Report): number {
-  const batches = new Map<string, { refused: number[]; passed: number[]; exchange: Exchange }>();
+  const batches = new Map<string, { refusedRank: number; hasPassed: boolean }>();
   const sends = exchanges.filter(({ method }) => method === "eth_sendRawTransaction");
   // A node returns the hash of a transaction that it already holds, whatever its priority.
   // It can have got it from another node's block.
@@ -89,19 +93,20 @@ function checkPriorities(model: Model, exchanges: Exchange[], report: Report): n
     const { node, chainId, startMs, params, error } = exchange;
     if (!error && firstAdmissionTimes.get(params[0])! < startMs) continue;
     const key = `${node}/${chainId}/${startMs}`;
-    if (!batches.has(key)) batches.set(key, { refused: [], passed: [], exchange });
+    if (!batches.has(key)) batches.set(key, { refusedRank: -Infinity, hasPassed: false });
+    const batch = batches.get(key)!;
     const { maxPriorityFeePerGas = 0n, nonce = 0 } = model.transactions.get(keccak256(params[0]))!;
     const rank = Number(maxPriorityFeePerGas) * 1_000_000 - nonce;
-    if (!error || error.message?.startsWith("nonce too low")) batches.get(key)!.passed.push(rank);
-    else if (error.message?.includes(PRIORITY_REFUSAL)) batches.get(key)!.refused.push(rank);
+    if (!error) {
+      batch.hasPassed = true;
+      if (batch.refusedRank > rank)
+        report("priority", `rank ${batch.refusedRank} was refused, and rank ${rank} passed`, exchange);
+    } else if (error.message?.includes(PRIORITY_REFUSAL)) {
+      batch.refusedRank = Math.max(batch.refusedRank, rank);
+      if (maxPriorityFeePerGas === HIGHEST_PRIORITY_FEE) report("priority", "the highest fee was refused", exchange);
+    }
   }
-  const splitBatches = [...batches.values()].filter(({ refused, passed }) => refused.length > 0 && passed.length > 0);
-  for (const { refused, passed, exchange } of splitBatches) {
-    const [refusedRank, passedRank] = [Math.max(...refused), Math.min(...passed)];
-    if (refusedRank > passedRank)
-      report("priority", `rank ${refusedRank} was refused, and rank ${passedRank} passed`, exchange);
-  }
-  return splitBatches.length;
+  return [...batches.values()].filter(({ refusedRank, hasPassed }) => hasPassed && refusedRank > -Infinity).length;
 }
 
 /** A kill, an old disk or a refused resource must not count as damage. */
@@ -170,6 +175,8 @@ export function checkRecord(entries: Entry[]) {
   new AdmissionCheck(model, exchanges, events, freshness, report).checkAnswers(upgradeMs);
   checkRebuilds(events, report);
   const splitBatches = checkPriorities(model, exchanges, report);
+  if (splitBatches === 0 && events.some(({ action }) => action === "pool-full"))
+    report("coverage", "no batch for a nearly full pool had both an admission and a refusal for priority");
 
   const droppedStatuses = exchanges.filter(({ result }) => result?.status === "dropped").length;
   const counts = { exchanges: exchanges.length, ...countOutcomes(setup, model), droppedStatuses };

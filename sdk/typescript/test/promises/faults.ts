@@ -1,7 +1,7 @@
 /** The fault schedule: every scenario in a seeded order, repeated until the time is over. */
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { activateRules, addRollup, moveRollup, replaceNode, upgradeNodes } from "./changes.js";
+import { activateRules, addRollup, freezeRollup, moveRollup, replaceNode, upgradeNodes } from "./changes.js";
 import { runWithClockOffset } from "./clocks.js";
 import { isReady, type Cluster, type Disk, type Node } from "./cluster.js";
 import { damageFile, refuseDescriptors } from "./damage.js";
@@ -293,6 +293,22 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
     },
     // Longer than the certificate lifetime and the proof window.
     "kill-all-verifiers-for-35-s": () => restartNodes(cluster.getNodes("verifier"), "current", 35_000),
+    // Only the pool of `small-pool.toml` refuses anything.
+    "fill-pool-without-verifiers": async () => {
+      const verifiers = random.shuffleItems(cluster.getNodes("verifier")).slice(1);
+      await Promise.all(verifiers.map((node) => cluster.killNode(node)));
+      const endpoints = cluster.getEndpoints(pickRollup()).filter(({ node }) => node.startsWith("operator"));
+      await load.fillPool(random.pickItem(endpoints), random.forkStream(), () =>
+        Promise.all(verifiers.map((node) => cluster.startNode(node, "current"))),
+      );
+    },
+    // The freeze outlasts the certificate lifetime and the proof window, and the wiped nodes must recover during it.
+    "wipe-one-per-role-during-freeze": () =>
+      freezeRollup(cluster, pickRollup(), async () => {
+        await sleep(35_000);
+        await restartNodes(pickOnePerRole(), "empty");
+        await cluster.waitUntilReady();
+      }),
   };
 }
 

@@ -15,16 +15,19 @@ import { privateKeyToAccount, type PrivateKeyAccount } from "viem/accounts";
 import { isPossibleAdmission } from "./admissions.js";
 import type { Cluster } from "./cluster.js";
 import { Random } from "./random.js";
-import { ERROR_CODES, FILLED_SLOT_COUNT, GATEWAY, GATEWAY_ABI, type Endpoint } from "./record.js";
+import { ERROR_CODES, FILLED_SLOT_COUNT, GATEWAY, GATEWAY_ABI, HIGHEST_PRIORITY_FEE, type Endpoint } from "./record.js";
 import type { Recorder, Request } from "./recorder.js";
 
 const SENDERS_PER_CHAIN = 6;
 const SCENARIO_ACCOUNT_INDEX = SENDERS_PER_CHAIN + 1;
 const RESIGNING_ACCOUNT_INDEX = SENDERS_PER_CHAIN + 2;
+const FIRST_BIDDER_INDEX = SENDERS_PER_CHAIN + 3;
 /** A batch that is accepted within this time is ordered, unless the chain is overloaded (`docs/rpc.md`). */
 const BATCH_TIMEOUT_MS = 250;
 /** Creation code of 3 kB that hashes until it is out of gas, so a few hundred transactions overload a chain. */
 export const EXPENSIVE_CALL: Call = { data: `0x5b60205f20505f56${"00".repeat(3_000)}`, gas: 5_000_000n };
+/** Creation code of 40 kB that fails at once. */
+const LARGE_CALL: Call = { data: `0xfe${"00".repeat(40_000)}`, gas: 1_000_000n };
 // Both recipients increment storage slot 0. The first then returns the call's selector, and the second reverts.
 const RECIPIENT_CODES = ["5f546001015f5560045f5f3760205ff3", "5f546001015f555f5ffd000000000000"];
 const FILL_STORAGE_CODE = `61${FILLED_SLOT_COUNT.toString(16).padStart(4, "0")}5b808055600190038060035750`;
@@ -60,7 +63,7 @@ export class Load {
   /** The first nonce of account 0 that may lack a receipt, by chain id. */
   private readonly firstSenderNonces = new Map<number, number>();
   private readonly resignedVariants = new Map<string, Hex[]>();
-  private readonly scenarioNonces = new Map<number, number>();
+  private readonly scenarioNonces = new Map<string, number>();
 
   constructor(
     private readonly cluster: Cluster,
@@ -139,9 +142,28 @@ export class Load {
   }
 
   /**
-   * Sends 1,000 transactions with used nonces a second for 8 s. A node refuses by priority only above 200 a second, and
-   * never bytes that have executed.
+   * Sends 1.2 MB from one sender, and then a batch from new senders in order of falling fee. The chain must finalize
+   * nothing until `endFault` is called.
    */
+  async fillPool(endpoint: Endpoint, random: Random, endFault: () => Promise<unknown>) {
+    const { node, chainId } = endpoint;
+    const large = await this.signScenarioCalls(chainId, Array(30).fill(LARGE_CALL));
+    const exchanges = await this.submitBatch(endpoint, large);
+    if (exchanges.some(({ error }) => error?.code === ERROR_CODES.overloaded))
+      this.recorder.addEvent("pool-full", node);
+    const bids: Submission[] = [];
+    for (const [index, maxPriorityFeePerGas] of [HIGHEST_PRIORITY_FEE, 2n, 1n, 0n].entries()) {
+      const call = { ...this.createTransfer(random), maxPriorityFeePerGas };
+      bids.push(...(await this.signScenarioCalls(chainId, [call], FIRST_BIDDER_INDEX + index)));
+    }
+    await this.submitBatch(endpoint, bids);
+    await sleep(3_000);
+    await endFault();
+    const receipts = this.waitForReceipts(chainId, [...large, ...bids], random);
+    await this.recorder.waitForTask(`the pool of ${node}/${chainId}`, receipts);
+  }
+
+  /** Sends 1,000 transactions with used nonces a second for 8 s. Each costs a signature check. */
   async floodEndpoint(endpoint: Endpoint, random: Random) {
     const account = privateKeyToAccount(this.cluster.network.accounts[0].privateKey);
     const usedNonceCount = this.firstSenderNonces.get(endpoint.chainId) ?? 0;
@@ -156,10 +178,15 @@ export class Load {
     }
   }
 
-  private signScenarioCalls(chainId: number, calls: Call[]): Promise<Submission[]> {
-    const account = privateKeyToAccount(this.cluster.network.accounts[SCENARIO_ACCOUNT_INDEX].privateKey);
-    const firstNonce = this.scenarioNonces.get(chainId) ?? 0;
-    this.scenarioNonces.set(chainId, firstNonce + calls.length);
+  private signScenarioCalls(
+    chainId: number,
+    calls: Call[],
+    accountIndex = SCENARIO_ACCOUNT_INDEX,
+  ): Promise<Submission[]> {
+    const account = privateKeyToAccount(this.cluster.network.accounts[accountIndex].privateKey);
+    const key = `${chainId}/${accountIndex}`;
+    const firstNonce = this.scenarioNonces.get(key) ?? 0;
+    this.scenarioNonces.set(key, firstNonce + calls.length);
     return Promise.all(
       calls.map(async (call, index) => ({ variants: [await signCall(account, chainId, firstNonce + index, call)] })),
     );

@@ -35,7 +35,7 @@ export const CHECKS = {
   admission: "a refused transaction never executes, and an admitted one is never refused",
   status: "a transaction's status is true, and a node that admitted it has one",
   damage: "a node sets data aside only if it was damaged",
-  priority: "an overloaded chain prefers higher gas prices, then lower nonces",
+  priority: "a nearly full pool prefers higher priority fees, and admits no nonce above a refused one",
   coverage: "the run exercised every outcome and endpoint",
 };
 export type Report = (check: keyof typeof CHECKS, detail: string, exchange?: Exchange) => void;

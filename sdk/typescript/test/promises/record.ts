@@ -29,7 +29,9 @@ export const ERROR_CODES = {
   internal: -32603,
 };
 
-export const PRIORITY_REFUSAL = "prefers higher gas prices";
+export const PRIORITY_REFUSAL = "or that pay more";
+/** Only the senders that try a full pool pay this priority fee, so it is above that of every waiting transaction. */
+export const HIGHEST_PRIORITY_FEE = 3n;
 /** A recipient's constructor sets the storage slots from 1 to this one to their own numbers. Slot 0 counts calls. */
 export const FILLED_SLOT_COUNT = 512;
 
@@ -82,6 +84,7 @@ export type Action =
   | "exit"
   | "timeout"
   | "ordered"
+  | "pool-full"
   | "final-read";
 export type RunEvent = { type: "event"; action: Action; subject: string; timeMs: number };
 /** Shows which mechanisms a rollup node has used. `scratchReadCount` covers only its last process. */
