@@ -315,8 +315,60 @@ only follow a renamed or reshaped function are not listed.
 Two tests failed for faults of their own. `docs.test.ts` asked for subscription methods over HTTP, and now asks over
 WebSocket. `monitoring.test.ts` relied on the previous test's relayer for uncommitted input, and now sends its own.
 
+## The check of queueing, releases and freezing
+
+The scenario `fill-pool-without-verifiers` reaches the pool's refusals with `small-pool.toml`.
+`wipe-one-per-role-during-freeze` keeps a rollup frozen for longer than the proof window.
+
+These runs checked `1d1e60e`, on 32 cores with a load average of 200 to 380.
+
+| Seed | Settings | Scenarios | Replies | Restarts | Result |
+|---|---|---|---|---|---|
+| 521 | default | `--shard 1/4` | | | **Aborted**, unjudged: `activate-rules` asked for a limit below the new default. It now asks for 1,300 |
+| 522 | snapshots | `--shard 2/4` | 549,203 | 77 | Passed |
+| 523 | state on disk | `--shard 3/4` | 641,186 | 43 | **Failed**: a verifier's notice of 1,200 blocks outlasted the 90 s timeout. The starved validators made about 1,070 views in that time. No answer was wrong |
+| 524 | default | `--shard 4/4` | 584,469 | 57 | Passed |
+| 525 | retention | 4 | 153,861 | 37 | Passed |
+| 526 | default, from 0.4.0 | 4 | 201,599 | 79 | Passed |
+| 527 | default, `--mutate` | 1 | 99,732 | 0 | Passed, every alteration detected |
+| 528 | small pool | The full pool | 59,208 | 2 | Passed |
+| 529 | snapshots | The freeze | 208,117 | 5 | **Failed**: finding 17, 92 times |
+
+| | Finding |
+|---|---|
+| 17 | A frozen rollup refused transactions with -32000, which means "do not retry". The same bytes can wait in another node's pool, and execute after the resumption |
+| 18 | From reading: `change revoke-verifier` silently skipped frozen rollups, so the key counted again after `change resume` |
+| 19 | From reading: a scheduled rollup can be neither frozen nor cancelled, so a key that it cannot spare cannot be revoked before it starts |
+
+`npm test` passed 160 of 162. `docs.test.ts` took a setting for a method, and is repaired. One query of another test got
+-32002 while the machine was starved.
+
+### Changes to existing tests
+
+This is a model's review of the changes since `4762a75`.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `priority` in `promises/check.ts` | Unchanged, but the refusal that it looked for no longer exists | **Could not fail**, restored: it judges the pool's refusal of new senders, and a full pool without one fails `coverage` |
+| `a_commitment_must_name_an_input_...` | Ran only under rules version 1 | **Weaker**, restored: three of its four assertions are not about totals. It runs under both versions |
+| `each_ipv4_address_and_ipv6_prefix_...` | Counted only answers | **Weaker**, restored: it counts both kinds of refusal again |
+| `lying_verifiers_cannot_make_...` | Runs under version 1 | As strict, with `a_chain_releases_at_most_its_balance` for version 2 |
+| `f20_a_reorg_rewinds_...` | Asserts the chain's balance, not the escrow | As strict |
+| `f28_idle_channels_...` | Subtracts the release log's peaks | As strict: still an equality, and peaks grow logarithmically |
+| `f08_one_extra_unit_...` | Wraps the counters within one block | As strict |
+| Two `f27_` tests of a stall and of missing verifiers | Assert admission and finalization, not a refusal | As strict for the new rule. The stall is longer, and nothing may be sent during it |
+| The overload controller's and the shedder's 11 tests | Removed with their code | The pool's and the send window's tests cover gaps, fees and rates. No unit test keeps an overloaded chain at its capacity or below its cap; only workloads do |
+| `resubmits_unexecuted_...` | Passes the time of the send | As strict: the same times and counts |
+| The idle policy of `compute_in_background` | One assertion removed | Removed with its function |
+| RPC `frames.rs`, `refuses_excess_queries_...` | A skipped frame queues its refusal; moved | As strict |
+| The runner's retries, `rpc-isolation.test.ts`, `slow_peers.rs` | Shared setup | No assertion changed |
+| Proof and rules vectors, `encodings.rs`, `lying_node.rs` | New fields and cases; the old proof vectors stay | Stricter |
+| Execution harness | Skips its supply check for a corrupt chain | As strict: off by default |
+| Simulation driver | Moved, with scenarios for new seeds | As strict: the same timeouts and checks |
+
 ## Not covered
 
+- Read replicas, `interlane_waitForOutcome`, a revoked key under faults, and the order in which a backlog executes.
 - Lies, reorgs, partitions and power loss. SIGKILL keeps unsynced writes.
 - Scale. The load is closed-loop, about 50 transactions per second on 3 rollups, on a busy machine. No latency is judged.
 - The finality of a root at the moment of delivery. The check sees that the source's final chain has the message.
