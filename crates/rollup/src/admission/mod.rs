@@ -78,18 +78,19 @@ impl Admission {
         while !gaps.is_empty() {
             self.node.runtime.sleep(PROVISIONAL_POLL_INTERVAL).await;
             self.pool.update(|mempool| {
-                // A concurrent request with the same transaction may have withdrawn it.
-                gaps.retain(|(_, hash, _)| {
-                    mempool
-                        .find_dropped(self.chain.id(), hash)
-                        .is_some_and(|dropped| dropped.cause == DropCause::Evicted)
-                        || mempool.find_provisional_gap(hash).is_some()
-                });
-                if self.node.runtime.now() >= deadline {
-                    for (index, hash, nonce) in gaps.drain(..) {
+                // Only the first open gap is read before the deadline, because execution needs this lock too.
+                let has_expired = self.node.runtime.now() >= deadline;
+                while let Some(&(index, hash, nonce)) = gaps.last() {
+                    // A concurrent request with the same transaction may have withdrawn it.
+                    let cause = mempool.find_dropped(self.chain.id(), &hash).map(|dropped| dropped.cause);
+                    if mempool.find_provisional_gap(&hash).is_some() || cause == Some(DropCause::Evicted) {
+                        if !has_expired {
+                            break;
+                        }
                         mempool.withdraw_provisional(&hash);
                         results[index] = Err(Overload::PredecessorRefused { nonce }.into());
                     }
+                    gaps.pop();
                 }
             });
         }
