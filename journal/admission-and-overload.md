@@ -1,5 +1,7 @@
 # Admission and overload
 
+The rate controller described here was replaced; see [admission-by-queueing.md](admission-by-queueing.md).
+
 ## Problem
 
 The excess over a rollup's capacity must get a quick retryable error, and a flooded rollup must not slow the others in
