@@ -51,4 +51,6 @@ node. A successor that arrived first also stays. These expire, and their status 
 - Sustained overload of one rollup by Zipf senders is not solved. Beside 10 to 16 cores of compilation, 200,000 tx/s for 15 s
   finalized a mean of 56,000, and 240,000 fell to nearly 0 after 11 s. Over two million requests timed out and were repeated
   at every node, and the operator fell 290 blocks behind. Those runs polled every provisional transaction under the pool's lock,
-  40 times a second; now only one of each request is polled.
+  40 times a second; now only one of each request is polled, whose gain is unmeasured. With 6 cores of other work the same load
+  finalized 82,000; release 0.4.0 finalized 45,000 beside 16. The next step is to recognize executed repeats before their
+  recovery: their lookups alone took 0.5 to 1.7 cores on each verifier.
