@@ -54,3 +54,5 @@ node. A successor that arrived first also stays. These expire, and their status 
   40 times a second; now only one of each request is polled, whose gain is unmeasured. With 6 cores of other work the same load
   finalized 82,000; release 0.4.0 finalized 45,000 beside 16. The next step is to recognize executed repeats before their
   recovery: their lookups alone took 0.5 to 1.7 cores on each verifier.
+- On an idle machine, with that polling change, 200,000 tx/s finalized 123,000 for five seconds, then 14,000 to 37,000 for six,
+  and 68,000 overall. 500,000 finalized 77,000. So the polling was not the main cause of the collapse.
