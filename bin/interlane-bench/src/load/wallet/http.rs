@@ -6,6 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use interlane_primitives::Address;
@@ -20,6 +21,8 @@ use crate::faults::Cut;
 /// The headers of Node's `fetch`, between `host` and `content-length`.
 const HEADERS: &str = "connection: keep-alive\r\ncontent-type: application/json\r\naccept: */*\r\n\
     accept-language: *\r\nsec-fetch-mode: cors\r\nuser-agent: node\r\naccept-encoding: gzip, deflate\r\n";
+/// viem's default.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HEADER_COUNT: usize = 32;
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
 const READ_BYTES: usize = 4096;
@@ -126,9 +129,19 @@ impl ConnectionPool {
 
     /// Sends `body` on an idle connection of `wallet`, or on a new one. Dropping the future closes the connection.
     pub async fn post(&self, wallet: Address, endpoint: &Endpoint, body: &str) -> io::Result<Response> {
+        let _permit = self.permits.acquire().await.expect("the semaphore is never closed");
+        // If the timeout covered the wait for a descriptor, a long queue would abort every request as it starts.
+        tokio::time::timeout(REQUEST_TIMEOUT, self.send_request(wallet, endpoint, body)).await?
+    }
+
+    /// Returns whether a new request would wait for a descriptor.
+    pub fn is_exhausted(&self) -> bool {
+        self.permits.available_permits() == 0
+    }
+
+    async fn send_request(&self, wallet: Address, endpoint: &Endpoint, body: &str) -> io::Result<Response> {
         let mut request = Vec::with_capacity(endpoint.request_prefix.len() + body.len() + 16);
         write!(request, "{}{}\r\n\r\n{body}", endpoint.request_prefix, body.len())?;
-        let _permit = self.permits.acquire().await.expect("the semaphore is never closed");
         let route = (derive_local_address(wallet), endpoint.address);
         self.wait_for_link(endpoint, TransferDirection::Send).await;
         let (stream, (response, is_reusable)) = loop {

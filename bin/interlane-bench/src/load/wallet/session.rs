@@ -8,13 +8,12 @@ use interlane_api::ErrorCode;
 use interlane_primitives::{ChainId, ChainIndex};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::http::{ConnectionPool, Endpoint};
 use super::protocol::{Origin, Routing, Setup, WalletReport};
 use crate::clock::RunClock;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_RETRY_COUNT: u32 = 3;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(150);
 
@@ -24,7 +23,7 @@ pub struct Environment {
     pub report: RefCell<WalletReport>,
     chains: Vec<(ChainId, Vec<Endpoint>)>,
     preferred_indexes: RefCell<Vec<usize>>,
-    pool: ConnectionPool,
+    pub pool: ConnectionPool,
 }
 
 impl Environment {
@@ -108,14 +107,14 @@ impl Session<'_> {
         let first_index = (preferred_index + origin.endpoint_offset) % endpoints.len().max(1);
         for endpoint in endpoints[first_index..].iter().chain(&endpoints[..first_index]) {
             environment.count_event(method);
-            let response = match timeout(REQUEST_TIMEOUT, environment.pool.post(origin.wallet, endpoint, &body)).await {
-                Ok(Ok(response)) => response,
-                failure => {
-                    environment.count_event(if failure.is_ok() {
-                        "wallet_connection_errors"
-                    } else {
-                        "wallet_timeouts"
-                    });
+            if environment.pool.is_exhausted() {
+                environment.count_event("wallet_descriptor_waits");
+            }
+            let response = match environment.pool.post(origin.wallet, endpoint, &body).await {
+                Ok(response) => response,
+                Err(error) => {
+                    let is_timeout = error.kind() == std::io::ErrorKind::TimedOut;
+                    environment.count_event(if is_timeout { "wallet_timeouts" } else { "wallet_connection_errors" });
                     continue;
                 }
             };

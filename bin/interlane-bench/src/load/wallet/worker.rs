@@ -17,6 +17,7 @@ use crate::framing::Framed;
 
 /// Results carry their own times, so this adds nothing to a latency.
 const REPORT_INTERVAL: Duration = Duration::from_millis(10);
+const DESCRIPTOR_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Serves the dispatcher at the other end of the socket that is this process's standard input.
 pub fn run_worker() -> Result<()> {
@@ -32,9 +33,24 @@ async fn serve_dispatcher(socket: UnixStream) -> Result<()> {
     let (mut commands, mut reports) = (Framed(BufReader::new(reader)), Framed(writer));
     let Ok(setup) = commands.receive_value::<Setup>().await else { return Ok(()) };
     let worker = Rc::new(Worker { environment: Environment::new(&setup)?, followers: RefCell::default() });
+    // Without a free descriptor, commands wait here and not in tasks, which are far larger. The schedule bounds them.
+    let (queue_sender, mut queue) = tokio::sync::mpsc::unbounded_channel();
     let receive_commands = async {
         while let Ok(batch) = commands.receive_value::<Vec<Command>>().await {
-            batch.into_iter().for_each(|command| worker.start_command(command));
+            for command in batch {
+                match command {
+                    Command::SetRouting(_) => worker.start_command(command),
+                    _ => drop(queue_sender.send(command)),
+                }
+            }
+        }
+    };
+    let start_commands = async {
+        while let Some(command) = queue.recv().await {
+            while worker.environment.pool.is_exhausted() {
+                tokio::time::sleep(DESCRIPTOR_POLL_INTERVAL).await;
+            }
+            worker.start_command(command);
         }
     };
     let send_reports = async {
@@ -44,6 +60,7 @@ async fn serve_dispatcher(socket: UnixStream) -> Result<()> {
     };
     tokio::select! {
         () = receive_commands => Ok(()),
+        () = start_commands => Ok(()),
         () = send_reports => Ok(()),
     }
 }
