@@ -9,6 +9,7 @@ use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use foldhash::HashMap;
 use interlane_primitives::Address;
 use interlane_runtime::TransferDirection;
 use rustix::process::{Resource, getrlimit};
@@ -23,6 +24,8 @@ const HEADERS: &str = "connection: keep-alive\r\ncontent-type: application/json\
     accept-language: *\r\nsec-fetch-mode: cors\r\nuser-agent: node\r\naccept-encoding: gzip, deflate\r\n";
 /// viem's default.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A wallet with more open requests uses further addresses, as a busy service has several machines.
+const MAX_REQUESTS_PER_ADDRESS: usize = 256;
 const MAX_HEADER_COUNT: usize = 32;
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
 const READ_BYTES: usize = 4096;
@@ -99,6 +102,7 @@ impl IdleConnections {
 /// The connections of all wallets of one process.
 pub struct ConnectionPool {
     idle: RefCell<IdleConnections>,
+    request_counts: RequestCounts,
     target_count: usize,
     /// A request holds one. Without a free descriptor it waits, which counts as latency.
     permits: Semaphore,
@@ -115,6 +119,7 @@ impl ConnectionPool {
         let permit_count = limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT).clamp(1, Semaphore::MAX_PERMITS);
         Self {
             idle: RefCell::default(),
+            request_counts: RefCell::default(),
             target_count: target_count.min(permit_count),
             permits: Semaphore::new(permit_count),
             permit_count,
@@ -142,7 +147,8 @@ impl ConnectionPool {
     async fn send_request(&self, wallet: Address, endpoint: &Endpoint, body: &str) -> io::Result<Response> {
         let mut request = Vec::with_capacity(endpoint.request_prefix.len() + body.len() + 16);
         write!(request, "{}{}\r\n\r\n{body}", endpoint.request_prefix, body.len())?;
-        let route = (derive_local_address(wallet), endpoint.address);
+        let lease = AddressLease::acquire(&self.request_counts, wallet);
+        let route = (lease.address, endpoint.address);
         self.wait_for_link(endpoint, TransferDirection::Send).await;
         let (stream, (response, is_reusable)) = loop {
             let idle = self.idle.borrow_mut().take_newest(route);
@@ -177,6 +183,8 @@ impl ConnectionPool {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         // Only Linux answers for the whole loopback block, and another machine sees this one's address.
         if cfg!(target_os = "linux") && address.is_ipv4() && address.ip().is_loopback() {
+            #[cfg(target_os = "linux")]
+            defer_port_selection(&socket)?;
             socket.bind((local_address, 0).into())?;
         }
         self.opened_count.set(self.opened_count.get() + 1);
@@ -185,9 +193,46 @@ impl ConnectionPool {
     }
 }
 
-/// Returns one of 16 million loopback addresses, outside the block that nodes listen on.
-fn derive_local_address(wallet: Address) -> Ipv4Addr {
-    Ipv4Addr::new(127, wallet[0] % 254 + 1, wallet[1], wallet[2])
+/// Lets `connect` select the local port. `bind` cannot reuse a closed connection's, and searches the whole range.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither tokio nor rustix has this option")]
+fn defer_port_selection(socket: &TcpSocket) -> io::Result<()> {
+    let (descriptor, value) = (std::os::fd::AsRawFd::as_raw_fd(socket), libc::c_int::from(true));
+    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: `descriptor` is open, and `pointer` is valid for `length` bytes.
+    let result =
+        unsafe { libc::setsockopt(descriptor, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, pointer, length) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// The number of open requests of each local address that has any.
+type RequestCounts = RefCell<HashMap<Ipv4Addr, usize>>;
+
+/// One open request's use of a local address.
+struct AddressLease<'a> {
+    request_counts: &'a RequestCounts,
+    address: Ipv4Addr,
+}
+
+impl<'a> AddressLease<'a> {
+    /// Selects the first address of `wallet` that is not full. All are outside the loopback block that nodes listen on.
+    fn acquire(request_counts: &'a RequestCounts, wallet: Address) -> Self {
+        let mut counts = request_counts.borrow_mut();
+        let derive_address = |index| Ipv4Addr::new(127, wallet[0] % 254 + 1, wallet[1], wallet[2].wrapping_add(index));
+        let has_capacity = |address: &_| counts.get(address).is_none_or(|&count| count < MAX_REQUESTS_PER_ADDRESS);
+        let address = (0..=u8::MAX).map(derive_address).find(has_capacity).unwrap_or(derive_address(0));
+        *counts.entry(address).or_default() += 1;
+        Self { request_counts, address }
+    }
+}
+
+impl Drop for AddressLease<'_> {
+    fn drop(&mut self) {
+        let mut counts = self.request_counts.borrow_mut();
+        if let Some(count @ 2..) = counts.remove(&self.address) {
+            counts.insert(self.address, count - 1);
+        }
+    }
 }
 
 /// Returns the response, and whether the connection can carry another request.

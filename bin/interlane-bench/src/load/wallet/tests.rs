@@ -128,3 +128,17 @@ async fn each_wallet_has_its_own_address_and_one_connection_for_each_open_reques
     let address_count = BTreeSet::from_iter(peers.iter().map(SocketAddr::ip)).len();
     assert_eq!((peers.len(), address_count), (5, if cfg!(target_os = "linux") { 3 } else { 1 }));
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_busy_wallet_uses_a_second_address() {
+    let exchange = json!({ "rollup": 0, "method": "eth_blockNumber", "response": { "result": "0x1" } });
+    let send_requests = async |environment: &Environment| {
+        let call = |_| open_session(environment, Address::ZERO).call::<Value>("eth_blockNumber", "");
+        for _ in 0..2 {
+            futures::future::try_join_all((0..300).map(call)).await.unwrap();
+        }
+    };
+    let peers = replay_exchanges(&vec![exchange; 600], 300, send_requests).await.peers;
+    assert_eq!((peers.len(), BTreeSet::from_iter(peers.iter().map(SocketAddr::ip)).len()), (300, 2));
+}
