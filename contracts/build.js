@@ -4,7 +4,12 @@ import solc from "solc";
 
 const CONTRACT_NAMES = ["IGateway", "IReturnCallback", "Shop", "Rewards", "ScriptRunner", "CrosschainToken", "LoggingRecipient"];
 
+// The benchmark's genesis holds the deployed bytecode of these.
+const BENCHMARK_DIRECTORY = "../bin/interlane-bench/contracts";
+const BENCHMARK_CONTRACT_NAMES = ["SwapToken", "SwapPool", "SwapRouter"];
+
 const paths = ["src", "examples", "test"].flatMap((directory) => readdirSync(directory).map((name) => `${directory}/${name}`));
+paths.push(...BENCHMARK_CONTRACT_NAMES.map((name) => `${BENCHMARK_DIRECTORY}/${name}.sol`));
 const input = {
   language: "Solidity",
   sources: Object.fromEntries(paths.map((path) => [path, { content: readFileSync(path, "utf8") }])),
@@ -12,7 +17,7 @@ const input = {
     evmVersion: "osaka",
     optimizer: { enabled: true, runs: 200 },
     metadata: { appendCBOR: false },
-    outputSelection: { "*": { "*": ["abi", "evm.bytecode.object"] } },
+    outputSelection: { "*": { "*": ["abi", "evm.bytecode.object", "evm.deployedBytecode.object"] } },
   },
 };
 const readImport = (path) => ({ contents: readFileSync(`node_modules/${path}`, "utf8") });
@@ -26,4 +31,7 @@ for (const name of CONTRACT_NAMES) {
   const { abi, evm } = contracts[name];
   const members = abi.map((member) => `    ${JSON.stringify(member)}`).join(",\n");
   writeFileSync(`artifacts/${name}.json`, `{\n  "abi": [\n${members}\n  ],\n  "bytecode": "0x${evm.bytecode.object}"\n}\n`);
+}
+for (const name of BENCHMARK_CONTRACT_NAMES) {
+  writeFileSync(`${BENCHMARK_DIRECTORY}/${name}.hex`, `${contracts[name].evm.deployedBytecode.object}\n`);
 }

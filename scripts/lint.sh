@@ -14,7 +14,7 @@ cargo package --workspace --locked --no-verify --exclude-lockfile --allow-dirty 
 if git grep --extended-regexp '(include_str|include_bytes|sol)!\(.*"\.\./\.\./' -- '*/src/*.rs'; then exit 1; fi
 npm --prefix contracts install --ignore-scripts --no-audit
 npm --prefix contracts run build
-git diff --exit-code --stat -- contracts/artifacts
+git diff --exit-code --stat -- contracts/artifacts bin/interlane-bench/contracts
 npm --prefix "$tools" run check
 "$tools/node_modules/.bin/oxlint" --deny-warnings
 "$tools/node_modules/.bin/solhint" --disc --noPoster --max-warnings 0 --config contracts/.solhint.json \

@@ -18,6 +18,7 @@ mod report;
 mod scenario;
 mod schedule;
 mod signing;
+mod swaps;
 mod verification;
 mod wallets;
 mod workload;

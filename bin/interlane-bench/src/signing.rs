@@ -14,6 +14,8 @@ use rayon::prelude::*;
 use crate::contract::Payload;
 use crate::record::OperationRecord;
 use crate::schedule::{ExtraSubmission, InvalidKind, Operation, OperationKind, Recipient, Schedule};
+use crate::swaps::Swap;
+use crate::swaps::market::{SWAP_GAS_LIMIT, encode_cross_swap, encode_local_swap};
 use crate::wallets::{FEE_ALLOWANCE, ReservedWallet, Wallets, derive_secret_key};
 
 /// Every invalid submission tries to pay this address, so it must hold nothing on any chain.
@@ -68,6 +70,7 @@ impl Signer<'_> {
         let deadline_ms = operation.compute_deadline_unix_ms(origin_unix_ms);
         let mut payload = match operation.recipient {
             Recipient::Contract(call) => Payload::encode_call(call),
+            Recipient::Swap(swap) => Payload { bytes: encode_cross_swap(swap.output_pool), gas_limit: SWAP_GAS_LIMIT },
             _ => Payload::default(),
         };
         let mut destination = self.get_chain_id(operation.destination);
@@ -102,6 +105,11 @@ impl Signer<'_> {
             (OperationKind::ContractCall, Recipient::Contract(call)) => {
                 let payload = Payload::encode_call(call);
                 build_call(recipient, U256::ZERO, payload.bytes, payload.gas_limit)
+            }
+            (_, Recipient::Swap(Swap { input_pool: Some(input_pool), output_pool })) => {
+                let sender = self.wallets.get_address(operation.source, operation.sender_index);
+                let input = encode_local_swap(input_pool, output_pool, operation.amount, sender);
+                build_call(recipient, U256::ZERO, input, SWAP_GAS_LIMIT)
             }
             _ => self.build_send(self.build_message(operation, origin_unix_ms)),
         };

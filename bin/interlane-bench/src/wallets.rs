@@ -92,6 +92,7 @@ impl Wallets {
             Recipient::Wallet(wallet_index) => self.get_address(chain, wallet_index),
             Recipient::NewWallet(seed) => Address::from_word(hash_value("bench-new-wallet", &seed)),
             Recipient::Contract(call) => get_contract_address(call.contract_index),
+            Recipient::Swap(_) => crate::swaps::market::ROUTER,
         }
     }
 }

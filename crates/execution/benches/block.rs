@@ -14,24 +14,31 @@ use interlane_execution::*;
 use interlane_primitives::*;
 use rand::prelude::*;
 
+#[allow(dead_code)]
+#[path = "../../../bin/interlane-bench/src/swaps/market.rs"]
+mod market;
+
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const WALLET_COUNT: usize = 300_000;
 const TRANSACTION_COUNT: usize = 30_000;
+const POOL_COUNT: usize = 1000;
+const HOLDERS_PER_TOKEN: usize = 100;
 const LEDGER: ChainId = ChainId(1);
 const ROLLUP: ChainId = ChainId(2);
 const TOKEN: Address = derive_asset_address(AssetIndex(1));
 const CONTRACT: Address = Address::repeat_byte(0xc0);
 /// Increments slot 0 and the slot that the call data names.
 const CONTRACT_CODE: &[u8] = &hex!("5f546001015f55 5f3580546001019055");
-/// Weights of native transfers, token transfers, contract calls and cross-rollup payments.
-const MIXES: [(&str, [u32; 4]); 5] = [
-    ("native", [1, 0, 0, 0]),
-    ("token", [0, 1, 0, 0]),
-    ("call", [0, 0, 1, 0]),
-    ("send", [0, 0, 0, 1]),
-    ("mixed", [35, 37, 20, 8]),
+/// Weights of native transfers, token transfers, contract calls, cross-rollup payments and swaps.
+const MIXES: [(&str, [u32; 5]); 6] = [
+    ("native", [1, 0, 0, 0, 0]),
+    ("token", [0, 1, 0, 0, 0]),
+    ("call", [0, 0, 1, 0, 0]),
+    ("send", [0, 0, 0, 1, 0]),
+    ("swap", [0, 0, 0, 0, 1]),
+    ("mixed", [35, 37, 20, 8, 0]),
 ];
 
 struct Base(Registry, Arc<Header>);
@@ -57,14 +64,26 @@ struct Generator {
 }
 
 impl Generator {
-    fn create_item(&mut self, weights: [u32; 4]) -> PreparedItem {
-        let (sender, recipient) =
+    /// Draws a pool with a probability that is about inversely proportional to its rank.
+    fn draw_pool(&mut self) -> u16 {
+        (POOL_COUNT as f64).powf(self.random.random()) as u16 - 1
+    }
+
+    fn create_item(&mut self, weights: [u32; 5]) -> PreparedItem {
+        let (mut sender, recipient) =
             (self.random.random_range(0..WALLET_COUNT), *self.wallets.choose(&mut self.random).unwrap());
         let (to, value, input) =
-            match [0, 1, 2, 3].choose_weighted(&mut self.random, |&index: &usize| weights[index]).unwrap() {
+            match [0, 1, 2, 3, 4].choose_weighted(&mut self.random, |&index: &usize| weights[index]).unwrap() {
                 0 => (recipient, U256::ONE, Vec::new()),
                 1 => (TOKEN, U256::ZERO, IERC20::transferCall { to: recipient, value: U256::ONE }.abi_encode()),
                 2 => (CONTRACT, U256::ZERO, U256::from(self.random.random_range(1..4096)).to_be_bytes_vec()),
+                4 => {
+                    let input_pool = self.draw_pool();
+                    let output_pool = std::iter::repeat_with(|| self.draw_pool()).find(|&pool| pool != input_pool);
+                    sender = usize::from(input_pool) * HOLDERS_PER_TOKEN + sender % HOLDERS_PER_TOKEN;
+                    let input = market::encode_local_swap(input_pool, output_pool.unwrap(), 1000, self.wallets[sender]);
+                    (market::ROUTER, U256::ZERO, input)
+                }
                 _ => {
                     let call =
                         IGateway::sendCall::from((LEDGER.0, recipient, TOKEN, U256::ONE, 0, 0, Default::default()));
@@ -76,7 +95,7 @@ impl Generator {
         let transaction = TxEip1559 {
             chain_id: ROLLUP.0,
             nonce,
-            gas_limit: 100_000,
+            gas_limit: 300_000,
             max_fee_per_gas: 1,
             to,
             value,
@@ -93,9 +112,9 @@ impl Generator {
 fn create_genesis(wallets: Vec<Address>) -> (Base, ChainState) {
     let assets = [0, 1].map(AssetIndex);
     let contract = AccountGroup { code: CONTRACT_CODE.into(), ..AccountGroup::new(vec![CONTRACT], Vec::new()) };
-    let allocation = Allocation {
-        groups: vec![AccountGroup::new(wallets, assets.map(|asset| (asset, 1 << 40)).to_vec()), contract],
-    };
+    let mut groups = market::build_contracts(wallets.chunks(HOLDERS_PER_TOKEN).take(POOL_COUNT));
+    groups.extend([AccountGroup::new(wallets, assets.map(|asset| (asset, 1 << 40)).to_vec()), contract]);
+    let allocation = Allocation { groups };
     let genesis = allocation.compute_genesis().unwrap();
     let registry = Registry {
         chains: [LEDGER, ROLLUP].map(|id| ChainSpec { id, genesis: genesis.clone(), ..ChainSpec::default() }).to_vec(),

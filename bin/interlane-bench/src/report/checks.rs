@@ -112,6 +112,15 @@ impl Selection<'_> {
             Metric::SuccessRatio => {
                 return Some(self.measure_operations(|entry| Some(entry.get_completion_time_us().is_some().into())));
             }
+            Metric::SwapRatio | Metric::SwapGas => {
+                let gas_used = &audit.as_ref()?.swaps.as_ref()?.gas_used;
+                let is_ratio = self.check.metric == Metric::SwapRatio;
+                let measure = |entry: &OperationRecord| {
+                    let gas = gas_used.get(&entry.transaction_hash);
+                    if is_ratio { Some(gas.is_some().into()) } else { gas.map(|&gas| gas as f64) }
+                };
+                return Some(self.measure_operations(measure));
+            }
             Metric::ProofLatencyMs => {
                 return Some(self.reduce_samples(record.proof_queries.iter().map(|&(time_us, end_us)| Sample {
                     time_us,
@@ -207,7 +216,7 @@ impl Selection<'_> {
         groups.push(small_groups.concat());
         groups.retain(|group| !group.is_empty());
         let reduce = |mut group: Vec<f64>| match self.check.metric {
-            Metric::SuccessRatio => Some(group.iter().sum::<f64>() / group.len() as f64),
+            Metric::SuccessRatio | Metric::SwapRatio => Some(group.iter().sum::<f64>() / group.len() as f64),
             _ => compute_percentile(&mut group, self.check.percentile.unwrap_or(100.0)),
         };
         groups.into_iter().filter_map(reduce).collect()

@@ -166,6 +166,8 @@ pub fn summarize_latencies(
         let class = match entry.operation.kind {
             OperationKind::LocalTransfer | OperationKind::TokenTransfer | OperationKind::ContractCall => "local",
             OperationKind::CrossPayment | OperationKind::CrossCall => "cross",
+            OperationKind::Swap => "swap",
+            OperationKind::CrossSwap => "cross_swap",
             OperationKind::MultiHop => "multi_hop",
             OperationKind::Deposit => "deposit",
             OperationKind::Withdrawal => "withdrawal",

@@ -18,6 +18,7 @@ use sampler::{Domain, RouteSampler, Sampler};
 
 use crate::clock::to_microseconds;
 use crate::contract::{CONTRACTS_PER_ROLLUP, MAX_HOP_COUNT};
+use crate::swaps::SwapSampler;
 use crate::wallets::WalletLayout;
 use crate::workload::{Distribution, Stream, Workload};
 
@@ -126,6 +127,7 @@ struct StreamSampler<'a> {
     call_writes: Sampler,
     hops: Sampler,
     deadline_ms: Sampler,
+    swaps: Option<SwapSampler>,
 }
 
 impl<'a> StreamSampler<'a> {
@@ -159,6 +161,7 @@ impl<'a> StreamSampler<'a> {
             call_writes: build("call_writes", &stream.call_writes, Domain::Quantity(0..=u8::MAX.into()))?,
             hops: build("hops", &stream.hops, Domain::Quantity(1..=max_hop_count))?,
             deadline_ms: build("deadline_ms", &stream.deadline_ms, Domain::Quantity(0..=u32::MAX.into()))?,
+            swaps: SwapSampler::new(workload, stream, generator)?,
         })
     }
 
@@ -168,10 +171,12 @@ impl<'a> StreamSampler<'a> {
 
         let kind = OperationKind::ALL[generator.sample(&self.kinds)];
         let (source, destination) = match kind {
-            CrossPayment | CrossCall | MultiHop => self.routes.draw_route(time_s, generator)?,
+            CrossPayment | CrossCall | MultiHop | CrossSwap => self.routes.draw_route(time_s, generator)?,
             Deposit => (ChainIndex::LEDGER, self.routes.draw_source(time_s, generator)),
             Withdrawal => (self.routes.draw_source(time_s, generator), ChainIndex::LEDGER),
-            LocalTransfer | TokenTransfer | ContractCall => [self.routes.draw_source(time_s, generator); 2].into(),
+            LocalTransfer | TokenTransfer | ContractCall | Swap => {
+                [self.routes.draw_source(time_s, generator); 2].into()
+            }
         };
         let mut intermediates = Vec::new();
         let hop_count = if kind == MultiHop { self.hops.draw_value(time_s, generator) as usize } else { 1 };
@@ -182,14 +187,22 @@ impl<'a> StreamSampler<'a> {
             }
         }
 
-        let sender_index = self.sender.draw_value(time_s, generator) as u32;
+        let mut sender_index = self.sender.draw_value(time_s, generator) as u32;
+        let get_swaps = || self.swaps.as_ref().expect("a stream with swaps has their sampler");
         let recipient = match (kind, &self.recipient) {
+            (Swap, _) => {
+                let (swap, holder_index) = get_swaps().draw_local_swap(time_s, generator)?;
+                sender_index = holder_index;
+                Recipient::Swap(swap)
+            }
+            (CrossSwap, _) => Recipient::Swap(get_swaps().draw_cross_swap(time_s, generator)),
             (ContractCall, _) => self.draw_call(self.stream.local_revert_ratio, time_s, generator),
             (CrossCall | MultiHop, _) => self.draw_call(self.stream.cross_revert_ratio, time_s, generator),
             (_, Some(recipient)) => Recipient::Wallet(recipient.draw_value(time_s, generator) as u32),
             (_, None) => Recipient::NewWallet(generator.random()),
         };
-        let moves_token = kind == TokenTransfer || (!kind.is_local() && generator.random_bool(self.stream.token_ratio));
+        let moves_token = kind == TokenTransfer
+            || (!kind.is_local() && kind != CrossSwap && generator.random_bool(self.stream.token_ratio));
         Ok(Operation {
             time_us: to_microseconds(time_s),
             stream_index,

@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{AssetIndex, ChainIndex};
 
+use crate::swaps::Swap;
+
 /// The operation types, in the order of [`crate::workload::Mix::list_shares`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum OperationKind {
@@ -14,11 +16,13 @@ pub enum OperationKind {
     MultiHop,
     Deposit,
     Withdrawal,
+    Swap,
+    CrossSwap,
 }
 
 impl OperationKind {
     /// Every type.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 10] = [
         Self::LocalTransfer,
         Self::TokenTransfer,
         Self::ContractCall,
@@ -27,16 +31,18 @@ impl OperationKind {
         Self::MultiHop,
         Self::Deposit,
         Self::Withdrawal,
+        Self::Swap,
+        Self::CrossSwap,
     ];
 
     /// Returns whether the operation sends no message.
     pub fn is_local(self) -> bool {
-        matches!(self, Self::LocalTransfer | Self::TokenTransfer | Self::ContractCall)
+        matches!(self, Self::LocalTransfer | Self::TokenTransfer | Self::ContractCall | Self::Swap)
     }
 
     /// Returns whether the operation sends exactly one message between two rollups.
     pub fn is_single_hop(self) -> bool {
-        matches!(self, Self::CrossPayment | Self::CrossCall)
+        matches!(self, Self::CrossPayment | Self::CrossCall | Self::CrossSwap)
     }
 
     /// Returns whether the operation sends messages between rollups.
@@ -52,6 +58,8 @@ pub enum Recipient {
     /// An address derived from this random value.
     NewWallet(u64),
     Contract(Call),
+    /// The swap router.
+    Swap(Swap),
 }
 
 /// A call to one of a rollup's workload contracts.

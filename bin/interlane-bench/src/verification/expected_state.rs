@@ -9,8 +9,9 @@ use rayon::prelude::*;
 use crate::contract::iter_written_slots;
 use crate::load::history::{HISTORY_RECIPIENT, HistoryPlan};
 use crate::record::{Invariant, OperationRecord, OperationStatus};
-use crate::schedule::{Operation, Recipient};
+use crate::schedule::{Operation, OperationKind, Recipient};
 use crate::signing::INVALID_RECIPIENT;
+use crate::swaps::market::QUOTE_TOKEN;
 use crate::wallets::{FEE_ALLOWANCE, ReservedWallet, Wallets};
 use crate::workload::Workload;
 
@@ -97,7 +98,8 @@ impl Model<'_> {
         };
         let get_credit =
             |position, value| final_position.map(|final_position| if position == final_position { value } else { 0 });
-        let amount = i128::from(amount);
+        // A local swap moves only Solidity tokens, which `SwapModel` checks.
+        let amount = if entry.operation.kind == OperationKind::Swap { 0 } else { i128::from(amount) };
         self.change_balance(source, sender, asset, get_credit(0, amount).map(|credit| credit - amount));
         for (position, &chain) in (1..).zip(&entry.operation.intermediates) {
             let key = StateKey::Balance { holder: self.wallets.get_address(source, sender_index), asset };
@@ -123,8 +125,12 @@ impl Model<'_> {
             Recipient::Wallet(index) if asset == self.wallets.layout.get_token(chain, index) => self.initial_balance,
             _ => 0,
         };
-        let key = StateKey::Balance { holder: self.wallets.get_recipient_address(chain, account), asset };
-        self.change_value(chain, key, initial_value, change);
+        let holder = match account {
+            // The router wraps what it receives.
+            Recipient::Swap(_) => QUOTE_TOKEN,
+            _ => self.wallets.get_recipient_address(chain, account),
+        };
+        self.change_value(chain, StateKey::Balance { holder, asset }, initial_value, change);
     }
 
     fn change_value(&mut self, chain: ChainIndex, key: StateKey, initial_value: i128, change: Option<i128>) {

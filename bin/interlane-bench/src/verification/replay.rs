@@ -20,6 +20,7 @@ use crate::cluster::genesis::build_allocation;
 use crate::record::{ClientRecord, DeliveryOutcome, Invariant, MessageRecord, OperationRecord, Violations};
 use crate::scenario::Scenario;
 use crate::signing::Signer;
+use crate::swaps::{SwapModel, SwapSummary};
 
 /// What a finished audit covered.
 #[derive(Debug, Serialize)]
@@ -32,6 +33,8 @@ pub struct AuditSummary {
     /// Operations that are in the finalized log, and whose receipt no client saw before the drain ended.
     pub unreported_operation_count: u64,
     pub replay: AuditReport,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub swaps: Option<SwapSummary>,
     /// The time and the encoded size of each base block.
     #[serde(skip)]
     base_blocks: Vec<(i64, usize)>,
@@ -54,7 +57,7 @@ pub async fn audit_record(
     record: &mut ClientRecord,
 ) -> Result<AuditSummary, AuditError> {
     let mut comparison = RecordComparison::new(record, &scenario.signer);
-    let result = replay_log(scenario, origin_unix_ms, expected, finality, &mut comparison).await;
+    let result = replay_log(scenario, origin_unix_ms, expected, finality, &record.operations, &mut comparison).await;
     let mut violations = comparison.violations;
     if let Err(AuditError::Violation(violation)) = &result {
         let invariant = match violation.promise {
@@ -76,6 +79,7 @@ async fn replay_log(
     origin_unix_ms: u64,
     expected: &ExpectedState,
     finality: &FinalityComparison,
+    operations: &[OperationRecord],
     comparison: &mut RecordComparison<'_>,
 ) -> Result<AuditSummary, AuditError> {
     let start = Instant::now();
@@ -91,12 +95,15 @@ async fn replay_log(
         Auditor::new(&Network::from_genesis(&Runtime::without_storage(), genesis, None), genesis, load_allocation)
             .await?;
 
+    let (workload, wallets) = (scenario.workload, scenario.signer.wallets);
+    let mut swaps = workload.swaps.map(|markets| SwapModel::new(markets, workload.rollups.count, wallets, operations));
     let mut base_blocks = Vec::new();
     let finalized_height = auditor.fetch_finalized_height().await?;
     let replay = auditor.advance_to(finalized_height, |height| {
         base_blocks.push(((height.base.header.timestamp_ms as i64 - origin_unix_ms as i64) * 1000, height.log_bytes));
         for block in &height.blocks {
             comparison.compare_block(block);
+            swaps.iter_mut().for_each(|swaps| swaps.apply_block(block));
             let (header, violations) = (&block.header, &mut comparison.violations);
             finality.compare_block(header.chain, header.number, height.base.header.height, violations);
         }
@@ -109,6 +116,9 @@ async fn replay_log(
         .enumerate()
         .map(|(index, values)| compare_state(replayer, scenario.signer.get_chain_id(ChainIndex(index as u16)), values));
     chains.collect::<Vec<_>>().into_iter().for_each(|violations| comparison.violations.merge(violations));
+    let get_state =
+        |chain| replayer.get_state(scenario.signer.get_chain_id(chain)).expect("the chain is in the genesis");
+    let swaps = swaps.map(|swaps| swaps.compare_states(get_state, &mut comparison.violations));
 
     let count_values =
         |is_known| expected.iter().flat_map(HashMap::values).filter(|value| value.is_some() == is_known).count();
@@ -117,6 +127,7 @@ async fn replay_log(
         compared_value_count: count_values(true),
         skipped_value_count: count_values(false),
         unreported_operation_count: comparison.unreported_operation_count,
+        swaps,
         base_blocks,
         duration_s: start.elapsed().as_secs_f64(),
     })

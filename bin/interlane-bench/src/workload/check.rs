@@ -52,6 +52,8 @@ pub enum Metric {
     RefundDelayMs,
     ProofLatencyMs,
     SuccessRatio,
+    SwapRatio,
+    SwapGas,
     MaxStallMs,
     CatchUpS,
     RefundCount,

@@ -37,6 +37,7 @@ pub struct Workload {
     pub rollups: Rollups,
     pub wallets: Wallets,
     pub assets: Assets,
+    pub swaps: Option<crate::swaps::Markets>,
     pub client: Client,
     pub streams: Vec<Stream>,
     pub history: Option<History>,

@@ -14,6 +14,7 @@ pub struct Stream {
     pub sender: Distribution,
     pub recipient: Distribution,
     pub contract: Distribution,
+    pub pool: Option<Distribution>,
     pub token_ratio: f64,
     pub amount: Distribution,
     pub payload_bytes: Distribution,
@@ -47,11 +48,13 @@ pub struct Mix {
     pub multi_hop: f64,
     pub deposit: f64,
     pub withdrawal: f64,
+    pub swap: f64,
+    pub cross_swap: f64,
 }
 
 impl Mix {
     /// Returns the shares in field order.
-    pub fn list_shares(&self) -> [f64; 8] {
+    pub fn list_shares(&self) -> [f64; 10] {
         [
             self.local_transfer,
             self.token_transfer,
@@ -61,6 +64,8 @@ impl Mix {
             self.multi_hop,
             self.deposit,
             self.withdrawal,
+            self.swap,
+            self.cross_swap,
         ]
     }
 }

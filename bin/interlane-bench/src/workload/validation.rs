@@ -40,6 +40,9 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<()> {
     check_rollups(workload, "topology.dedicated_rollups", &workload.topology.dedicated_rollups)?;
     check_range("client.retry_interval_ms", workload.client.retry_interval_ms, 1..=u32::MAX)?;
     check_range("client.backoff_multiplier", workload.client.backoff_multiplier, 1.0..=100.0)?;
+    if let Some(markets) = workload.swaps {
+        markets.validate(workload.get_wallets_per_rollup())?;
+    }
     if let Some(history) = &workload.history {
         check_range("history.proof_queries_per_s", history.proof_queries_per_s, RATE_RANGE_TPS)?;
         check_range("history.replays_per_s", history.replays_per_s, RATE_RANGE_TPS)?;
