@@ -40,6 +40,7 @@ fn documented_limits_equal_the_constants() {
         MAX_BODY_BYTES as u128,
         MAX_CHAINS as u128,
         MAX_ASSETS as u128,
+        MAX_REGISTRY_BYTES as u128,
         MAX_SUPPLY,
         MAX_NAME_BYTES as u128,
         MAX_FINALITY_DEPTH.into(),
