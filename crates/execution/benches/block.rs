@@ -1,6 +1,6 @@
 //! Time per transaction of each step of a block on one thread, without signature checks.
 //!
-//! Run with `cargo bench -p interlane-execution -- [MIX]`. Each figure is the median over all blocks.
+//! Run with `cargo bench -p interlane-execution -- [MIX [BLOCK_SIZE]]`. Each figure is the median over all blocks.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -141,14 +141,16 @@ fn run_block(base: &Base, state: &mut ChainState, batch: &Arc<PreparedBatch>) ->
 
 fn main() {
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global().unwrap();
-    let selected_mix = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
+    let mut arguments = std::env::args().skip(1).filter(|argument| !argument.starts_with('-'));
+    let selected_mix = arguments.next();
+    let block_sizes = arguments.next().map_or(vec![1, 10, 150, 500], |size| vec![size.parse().unwrap()]);
     let mut random = StdRng::seed_from_u64(1);
     let wallets: Vec<_> = (0..WALLET_COUNT).map(|_| Address::new(random.random())).collect();
     let (base, mut state) = create_genesis(wallets.clone());
     let mut generator = Generator { random, wallets, nonces: vec![0; WALLET_COUNT] };
     println!("mix     block size  execution (µs)  hashing (µs)");
     for (name, weights) in MIXES.into_iter().filter(|(name, _)| selected_mix.as_ref().is_none_or(|mix| mix == name)) {
-        for block_size in [1, 10, 150, 500] {
+        for &block_size in &block_sizes {
             let mut times: Vec<_> = (0..TRANSACTION_COUNT / block_size)
                 .map(|_| {
                     Arc::new(PreparedBatch {

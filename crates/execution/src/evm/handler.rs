@@ -5,10 +5,11 @@ use alloy_sol_types::SolError;
 use interlane_primitives::Hash;
 use revm::context::result::HaltReason;
 use revm::context::{JournalTr, Transaction};
-use revm::handler::{EthFrame, FrameResult, Handler, MainnetHandler};
+use revm::handler::{EvmTr, FrameResult, Handler, ItemOrResult};
 use revm::interpreter::InstructionResult;
 use revm::interpreter::interpreter_action::FrameInit;
 
+use super::interpreter::run_interpreter;
 use super::self_destruct::clear_destroyed_accounts;
 use super::{ChainEvm, EvmError};
 use crate::abi::IGateway;
@@ -25,7 +26,7 @@ impl Handler for ChainHandler {
 
     fn run_exec_loop(&mut self, evm: &mut ChainEvm, first_frame: FrameInit) -> Result<FrameResult, EvmError> {
         let checkpoint = evm.ctx.journaled_state.checkpoint();
-        let mut frame_result = MainnetHandler::<_, EvmError, EthFrame>::default().run_exec_loop(evm, first_frame)?;
+        let mut frame_result = run_frames(evm, first_frame)?;
         let result = frame_result.interpreter_result_mut();
         if result.is_ok() && self.expected_output.is_some_and(|word| !result.output.starts_with(word.as_slice())) {
             evm.ctx.journaled_state.checkpoint_revert(checkpoint);
@@ -44,5 +45,29 @@ impl Handler for ChainHandler {
         let gas_price = context.tx.effective_gas_price(context.block.basefee.into());
         let fee = U256::from(gas_price) * U256::from(result.gas().used());
         Ok(context.journaled_state.balance_incr(context.block.beneficiary, fee)?)
+    }
+}
+
+/// Runs `first_frame` and all frames that it opens, as revm's own handler does but with [`run_interpreter`].
+fn run_frames(evm: &mut ChainEvm, first_frame: FrameInit) -> Result<FrameResult, EvmError> {
+    if let ItemOrResult::Result(result) = evm.frame_init(first_frame)? {
+        return Ok(result);
+    }
+    loop {
+        let frame = evm.frame_stack.get();
+        let action = run_interpreter(&mut frame.interpreter, &evm.instruction, &mut evm.ctx);
+        let result = match frame.process_next_action::<_, EvmError>(&mut evm.ctx, action)? {
+            ItemOrResult::Item(next_frame) => match evm.frame_init(next_frame)? {
+                ItemOrResult::Item(_) => continue,
+                ItemOrResult::Result(result) => result,
+            },
+            ItemOrResult::Result(result) => {
+                frame.set_finished(true);
+                result
+            }
+        };
+        if let Some(result) = evm.frame_return_result(result)? {
+            return Ok(result);
+        }
     }
 }

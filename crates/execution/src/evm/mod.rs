@@ -5,6 +5,7 @@ mod database;
 mod gateway;
 mod gateway_state;
 mod handler;
+mod interpreter;
 mod precompile;
 mod self_destruct;
 mod token;
