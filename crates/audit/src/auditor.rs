@@ -1,10 +1,10 @@
-//! Drives an audit of a running network: one page is fetched while the previous one is replayed.
+//! Drives an audit of a running network: three consecutive pages are replayed, prepared and fetched at once.
 
 use interlane_network::Network;
 use interlane_primitives::{ChainId, Genesis, Height};
 
 use crate::source::LogSource;
-use crate::{AllocationLoader, AuditError, AuditedHeight, Replayer};
+use crate::{AllocationLoader, AuditError, AuditedHeight, LogPage, Replayer};
 
 /// An audit that has found no violation up to its replayer's height. It can advance any number of times.
 pub struct Auditor {
@@ -46,16 +46,23 @@ impl Auditor {
         target_height: Height,
         mut observe: impl FnMut(AuditedHeight),
     ) -> Result<Self, AuditError> {
-        let (mut page, mut passed_heights) = (self.source.fetch_page(target_height).await?, Vec::new());
+        let (runtime, network_id) = (self.network.runtime().clone(), self.network.network_id());
+        let prepare = |page: Result<LogPage, AuditError>| {
+            runtime.compute(move || Ok::<_, AuditError>(page?.prepare_batches(network_id)))
+        };
+        let first_page = self.source.fetch_page(target_height).await?;
+        let (page, mut next_page) = futures::join!(prepare(Ok(first_page)), self.source.fetch_page(target_height));
+        let (mut page, mut passed_heights) = (page?, Vec::new());
         while !page.blocks.is_empty() {
-            let mut replayer = self.replayer;
-            let replay = self.network.runtime().compute(move || (replayer.replay_page(&page), replayer));
+            let (mut replayer, has_failed) = (self.replayer, next_page.is_err());
+            let replay = runtime.compute(move || (replayer.replay_prepared_page(&page), replayer));
             let observe_and_fetch = async {
                 passed_heights.into_iter().for_each(&mut observe);
-                self.source.fetch_page(target_height).await
+                if has_failed { Ok(LogPage::default()) } else { self.source.fetch_page(target_height).await }
             };
-            let ((heights, replayer), next_page) = futures::join!(replay, observe_and_fetch);
-            (passed_heights, self.replayer, page) = (heights?, replayer, next_page?);
+            let ((heights, replayer), prepared, fetched) =
+                futures::join!(replay, prepare(next_page), observe_and_fetch);
+            (passed_heights, self.replayer, page, next_page) = (heights?, replayer, prepared?, fetched);
         }
         passed_heights.into_iter().for_each(observe);
         Ok(self)

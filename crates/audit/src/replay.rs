@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
 use interlane_execution::{
-    Allocation, BaseView, ChainBlock, ChainState, ExecutionError, Origin, PreparedBatch, prepare_batch,
+    Allocation, BaseView, ChainBlock, ChainState, ExecutedBlock, ExecutionError, Origin, PreparedBatch,
+    UnpreparedBatch, prepare_batches,
 };
 use interlane_follower::BaseBlock;
 use interlane_primitives::{
-    Batch, BlockInput, Body, ChainId, ChainIndex, ChainSpec, Genesis, Hash, Header, Height, InputContent, NetworkId,
-    Parameters, Registry, Release, SlotTip, codec,
+    Batch, BlockInput, Body, ChainId, ChainIndex, ChainSpec, Commitment, Genesis, Hash, Header, Height, InputContent,
+    NetworkId, Parameters, Registry, Release, SlotTip, codec,
 };
 use interlane_settlement::Settlement;
 use interlane_wire::base::ChainUpdate;
@@ -35,18 +36,35 @@ pub struct LogPage {
     pub batches: HashMap<Hash, Batch>,
 }
 
+/// A [`LogPage`] whose senders are recovered, which needs no state.
+pub(crate) struct PreparedPage {
+    pub blocks: Vec<FinalizedBlock>,
+    batches: PreparedBatches,
+}
+
+/// By the index of the chain that orders the batch, and its digest.
+type PreparedBatches = HashMap<(ChainIndex, Hash), Arc<PreparedBatch>>;
+
 impl LogPage {
-    /// Recovers the senders of all of one chain's batches at once, so that a busy chain can use every core.
-    fn prepare_batches(
-        &self,
-        network_id: NetworkId,
-        chain: ChainId,
-        index: ChainIndex,
-    ) -> HashMap<Hash, Arc<PreparedBatch>> {
-        let inputs =
-            self.blocks.iter().filter_map(|block| block.base.find_chain(index)).flat_map(|update| &update.inputs);
-        let prepare = |digest| Some((digest, Arc::new(prepare_batch(network_id, chain, self.batches.get(&digest)?))));
-        Vec::from_iter(inputs.flat_map(list_digests)).into_par_iter().filter_map(prepare).collect()
+    /// Prepares the batches of all chains at once, so that small ones fill the lanes of SIMD recovery together.
+    pub(crate) fn prepare_batches(&self, network_id: NetworkId) -> PreparedPage {
+        let updates = self.blocks.iter().flat_map(|block| &block.base.chains);
+        let ordered =
+            updates.flat_map(|update| update.inputs.iter().flat_map(list_digests).map(move |digest| (update, digest)));
+        let decode_batch = |(update, digest): (&ChainUpdate, Hash)| {
+            let items = self.batches.get(&digest)?.decode_items().unwrap_or_default();
+            Some(((update.chain.proof.index, digest), (update.chain.record.commitment.chain, items)))
+        };
+        let (keys, decoded): (Vec<_>, Vec<_>) =
+            Vec::from_iter(ordered).into_par_iter().filter_map(decode_batch).unzip();
+        let batches = decoded.iter().map(|(chain, items)| UnpreparedBatch {
+            chain: *chain,
+            items,
+            signer_hints: &[],
+            recovered: &[],
+        });
+        let prepared = prepare_batches(network_id, &Vec::from_iter(batches)).into_iter().map(Arc::new);
+        PreparedPage { blocks: self.blocks.clone(), batches: keys.into_iter().zip(prepared).collect() }
     }
 }
 
@@ -72,7 +90,6 @@ pub struct Replayer {
     chains: Vec<ChainReplay>,
     pub(crate) checker: PromiseChecker,
     slot_tip: SlotTip,
-    transaction_count: u64,
 }
 
 struct FinalizedBase {
@@ -85,7 +102,19 @@ struct FinalizedBase {
 struct ChainReplay {
     state: ChainState,
     uncommitted: VecDeque<(BlockInput, Vec<Arc<PreparedBatch>>)>,
+    transaction_count: u64,
 }
+
+/// The blocks that one commitment made final, before their state is hashed.
+struct ExecutedUpdate {
+    height: Height,
+    commitment: Commitment,
+    /// Each with its parent's state.
+    blocks: Vec<(ChainState, ExecutedBlock)>,
+    state: ChainState,
+}
+
+type UpdateResult = Result<Vec<(Arc<ChainBlock>, BlockEffects)>, AuditError>;
 
 impl Replayer {
     /// Builds the genesis state of every chain.
@@ -98,8 +127,8 @@ impl Replayer {
             headers: [(0, (settlement.head().hash, Arc::new(settlement.header().clone())))].into(),
         };
         let checker = PromiseChecker::new(base.network_id, &genesis.registry);
-        let (chains, slot_tip, transaction_count) = Default::default();
-        let mut replayer = Self { base, load_allocation, chains, checker, slot_tip, transaction_count };
+        let (chains, slot_tip) = Default::default();
+        let mut replayer = Self { base, load_allocation, chains, checker, slot_tip };
         replayer.start_new_chains()?;
         Ok(replayer)
     }
@@ -121,6 +150,10 @@ impl Replayer {
 
     /// Replays the blocks after [`Self::height`], and checks the promises at each.
     pub fn replay_page(&mut self, page: &LogPage) -> Result<Vec<AuditedHeight>, AuditError> {
+        self.replay_prepared_page(&page.prepare_batches(self.base.network_id))
+    }
+
+    pub(crate) fn replay_prepared_page(&mut self, page: &PreparedPage) -> Result<Vec<AuditedHeight>, AuditError> {
         self.prune_headers();
         for FinalizedBlock { base, .. } in &page.blocks {
             self.base.headers.insert(base.header.height, (base.hash, Arc::new(base.header.clone())));
@@ -130,15 +163,14 @@ impl Replayer {
         let indexes: Vec<_> = self.base.registry.iter_chains().map(|(index, _)| index).collect();
         let mut results: Vec<VecDeque<_>> = (self.chains.par_iter_mut().zip(indexes))
             .map(|(chain, index)| {
-                let batches = page.prepare_batches(self.base.network_id, chain.state.header().chain, index);
-                let replay_update = |FinalizedBlock { base, .. }: &FinalizedBlock| {
-                    let update = base.find_chain(index)?;
-                    if self.checker.excluded_chains.contains(&chain.state.header().chain) {
-                        return Some(Ok(Vec::new()));
-                    }
-                    Some(chain.apply_update(base.header.height, update, &batches, &self.base))
-                };
-                page.blocks.iter().filter_map(replay_update).collect()
+                let updates = page
+                    .blocks
+                    .iter()
+                    .filter_map(|FinalizedBlock { base, .. }| Some((base.header.height, base.find_chain(index)?)));
+                if self.checker.excluded_chains.contains(&chain.state.header().chain) {
+                    return updates.map(|_| Ok(Vec::new())).collect();
+                }
+                chain.replay_updates(updates, &page.batches, &self.base)
             })
             .collect();
 
@@ -158,9 +190,6 @@ impl Replayer {
             for update in &base.chains {
                 let result = results[usize::from(update.chain.proof.index.0)].pop_front();
                 for (block, effects) in result.expect("every update has a result")? {
-                    let transactions =
-                        block.receipts.iter().filter(|receipt| matches!(receipt.origin, Origin::Transaction(_)));
-                    self.transaction_count += transactions.count() as u64;
                     audited.blocks.push(block);
                     audited.effects.push(effects);
                 }
@@ -179,7 +208,7 @@ impl Replayer {
             finalized_height: self.height(),
             chain_count: self.chains.len(),
             block_count: self.chains.iter().map(|chain| chain.state.header().number).sum(),
-            transaction_count: self.transaction_count,
+            transaction_count: self.chains.iter().map(|chain| chain.transaction_count).sum(),
             messages: self.checker.count_messages(),
             assets: self.checker.supply.list_supplies(),
         })
@@ -191,7 +220,7 @@ impl Replayer {
             let allocation =
                 (self.load_allocation)(hash).map_err(|error| AuditError::Allocation { chain, hash, error })?;
             let state = ChainState::from_genesis(self.base.network_id, &self.base.registry, chain, &allocation)?;
-            Ok(ChainReplay { state, uncommitted: VecDeque::new() })
+            Ok(ChainReplay { state, uncommitted: VecDeque::new(), transaction_count: 0 })
         };
         let new_specs = &self.base.registry.chains[self.chains.len()..];
         let new_chains = new_specs.par_iter().map(start_chain).collect::<Result<Vec<_>, AuditError>>()?;
@@ -227,22 +256,42 @@ impl Replayer {
 }
 
 impl ChainReplay {
-    /// Queues the inputs of `update`, executes up to its commitment, and compares the result.
-    fn apply_update(
+    /// Returns a result for each of `updates`. One is hashed and compared while the next is executed.
+    fn replay_updates<'a>(
+        &mut self,
+        updates: impl Iterator<Item = (Height, &'a ChainUpdate)>,
+        batches: &PreparedBatches,
+        base: &FinalizedBase,
+    ) -> VecDeque<UpdateResult> {
+        let (mut results, mut previous) = (VecDeque::new(), None::<Result<ExecutedUpdate, AuditError>>);
+        for next in updates.map(Some).chain([None]) {
+            let (executed, result) = rayon::join(
+                || next.map(|(height, update)| self.execute_update(height, update, batches, base)),
+                || previous.map(|executed| executed?.check_commitment()),
+            );
+            results.extend(result);
+            previous = executed;
+        }
+        results
+    }
+
+    /// Queues the inputs of `update`, and executes up to its commitment.
+    fn execute_update(
         &mut self,
         height: Height,
         update: &ChainUpdate,
-        batches: &HashMap<Hash, Arc<PreparedBatch>>,
+        batches: &PreparedBatches,
         base: &FinalizedBase,
-    ) -> Result<Vec<(Arc<ChainBlock>, BlockEffects)>, AuditError> {
-        let get_batch = |digest| batches.get(&digest).cloned().ok_or(AuditError::MissingBatch { digest });
+    ) -> Result<ExecutedUpdate, AuditError> {
+        let index = update.chain.proof.index;
+        let get_batch = |digest| batches.get(&(index, digest)).cloned().ok_or(AuditError::MissingBatch { digest });
         for input in &update.inputs {
             self.uncommitted.push_back((input.clone(), list_digests(input).map(get_batch).collect::<Result<_, _>>()?));
         }
-        let actual = update.chain.record.commitment;
-        let (chain, mut blocks) = (actual.chain, Vec::new());
+        let commitment = update.chain.record.commitment;
+        let (chain, mut blocks) = (commitment.chain, Vec::new());
         while let Some((input, batches)) =
-            self.uncommitted.pop_front_if(|(input, _)| input.number <= actual.block_number)
+            self.uncommitted.pop_front_if(|(input, _)| input.number <= commitment.block_number)
         {
             let executed = self.state.execute_block(&input, &batches, base).map_err(|error| {
                 let is_supply =
@@ -250,10 +299,22 @@ impl ChainReplay {
                 let promise = if is_supply { Promise::Supply } else { Promise::CorrectCommitment };
                 Violation { promise, height, detail: format!("block {} of chain {chain}: {error}", input.number) }
             })?;
-            blocks.push((executed.block.clone(), BlockEffects::from_execution(&self.state, &executed)));
-            self.state = executed.state;
+            let origins = executed.block.receipts.iter().map(|receipt| &receipt.origin);
+            self.transaction_count += origins.filter(|origin| matches!(origin, Origin::Transaction(_))).count() as u64;
+            blocks.push((std::mem::replace(&mut self.state, executed.state.clone()), executed));
         }
-        let expected = self.state.compute_report().commitment;
+        Ok(ExecutedUpdate { height, commitment, blocks, state: self.state.clone() })
+    }
+}
+
+impl ExecutedUpdate {
+    fn check_commitment(self) -> UpdateResult {
+        let Self { height, commitment: actual, blocks, state } = self;
+        let read_effects = |(parent, executed): &(ChainState, ExecutedBlock)| {
+            (executed.block.clone(), BlockEffects::from_execution(parent, executed))
+        };
+        let (expected, blocks) =
+            rayon::join(|| state.compute_report().commitment, || blocks.iter().map(read_effects).collect());
         ensure_promise!(expected == actual, CorrectCommitment, height, "expected {expected:?}, actual {actual:?}");
         Ok(blocks)
     }

@@ -2,7 +2,7 @@
 //!
 //! Cumulative flows wrap, because the same funds can cross any number of times.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use interlane_primitives::{Amount, AssetIndex, ChainId, ChainIndex, Height, Registry};
 
@@ -13,6 +13,8 @@ pub(crate) struct SupplyChecker {
     ledger: ChainId,
     assets: BTreeMap<AssetIndex, AssetSupply>,
     issued_asset_count: u16,
+    /// The assets that have changed since their equations were last checked.
+    changed_assets: BTreeSet<AssetIndex>,
 }
 
 impl SupplyChecker {
@@ -33,15 +35,15 @@ impl SupplyChecker {
             };
             assets.insert(asset, supply);
         }
-        Self { ledger: genesis_registry.chains[0].id, issued_asset_count: assets.len() as u16, assets }
+        let changed_assets = assets.keys().copied().collect();
+        Self { changed_assets, ledger: genesis_registry.chains[0].id, issued_asset_count: assets.len() as u16, assets }
     }
 
     /// Returns the amount of each asset that the ledger has newly issued.
     pub fn issue_assets(&mut self, registry: &Registry, asset_count: u16) -> Vec<(AssetIndex, Amount)> {
         let mut issued = Vec::new();
         for index in self.issued_asset_count..asset_count {
-            let (spec, supply) =
-                (&registry.assets[usize::from(index)], self.assets.entry(AssetIndex(index)).or_default());
+            let (spec, supply) = (&registry.assets[usize::from(index)], self.edit_supply(AssetIndex(index)));
             (supply.symbol, supply.issued) = (spec.symbol.clone(), spec.issued_amount.cast_signed());
             issued.push((AssetIndex(index), spec.issued_amount));
         }
@@ -52,7 +54,7 @@ impl SupplyChecker {
     pub fn record_block(&mut self, effects: &BlockEffects) {
         let is_ledger = effects.chain == self.ledger;
         for (asset, change) in &effects.balance_changes {
-            let supply = self.assets.entry(*asset).or_default();
+            let supply = self.edit_supply(*asset);
             let balances = if is_ledger { &mut supply.ledger_balances } else { &mut supply.rollup_balances };
             *balances = balances.saturating_add(*change);
         }
@@ -68,7 +70,7 @@ impl SupplyChecker {
             };
             let changes = [(asset, amount_change), (AssetIndex::NATIVE, fee_change)];
             for (asset, escrow_change) in changes.into_iter().filter(|&(_, change)| change != 0) {
-                let supply = self.assets.entry(asset).or_default();
+                let supply = self.edit_supply(asset);
                 supply.escrow = supply.escrow.wrapping_add_unsigned(escrow_change);
                 if is_ledger && matches!(event, ChannelEvent::MessageConsumed { .. }) {
                     supply.withdrawals = supply.withdrawals.wrapping_sub_unsigned(escrow_change);
@@ -79,8 +81,13 @@ impl SupplyChecker {
         }
     }
 
-    pub fn check_equations(&self, height: Height) -> Result<(), Violation> {
-        for supply in self.assets.values() {
+    fn edit_supply(&mut self, asset: AssetIndex) -> &mut AssetSupply {
+        self.changed_assets.insert(asset);
+        self.assets.entry(asset).or_default()
+    }
+
+    pub fn check_equations(&mut self, height: Height) -> Result<(), Violation> {
+        for supply in std::mem::take(&mut self.changed_assets).iter().map(|asset| &self.assets[asset]) {
             let &AssetSupply { rollup_balances, escrow, deposits, withdrawals, ledger_balances, issued, .. } = supply;
             let (symbol, net_deposits) = (&supply.symbol, deposits.wrapping_sub(withdrawals));
             ensure_promise!(
