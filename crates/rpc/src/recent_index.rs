@@ -20,6 +20,9 @@ use crate::interlane::describe_finalized_step;
 const GENERATION_COUNT: usize = 8;
 const GENERATION_DURATION: Duration = Duration::from_secs(8);
 const GENERATION_BYTES: usize = 16 << 20;
+/// On a busy chain the generations cover only seconds. A wallet sends a transaction again later than that, and each such
+/// lookup would decode a large block. So this much of the older receipts is kept for as long as a generation could be.
+const MAX_OLDER_RECEIPT_BYTES: usize = 128 << 20;
 /// The index is dropped after this long without a lookup.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -95,7 +98,8 @@ fn count_status_bytes(status: &MessageStatus) -> usize {
 pub(crate) struct Generation {
     first_number: u64,
     started_at: Instant,
-    byte_count: usize,
+    receipt_bytes: usize,
+    message_bytes: usize,
     receipts: HashMap<Hash, ReceiptSummary>,
     messages: HashMap<MessageId, Arc<MessageStatus>>,
 }
@@ -105,7 +109,8 @@ impl Generation {
         Self {
             first_number,
             started_at: now,
-            byte_count: 0,
+            receipt_bytes: 0,
+            message_bytes: 0,
             receipts: HashMap::default(),
             messages: HashMap::default(),
         }
@@ -114,12 +119,12 @@ impl Generation {
     fn add_block(&mut self, block: &ChainBlock) {
         for (index, receipt) in block.receipts.iter().enumerate() {
             let summary = ReceiptSummary::new(block, index);
-            self.byte_count += count_receipt_bytes(&summary);
+            self.receipt_bytes += count_receipt_bytes(&summary);
             self.receipts.insert(receipt.hash, summary);
         }
         for step in iter_steps(block) {
             let status = Arc::new(describe_finalized_step(&block.header, step));
-            self.byte_count += count_status_bytes(&status);
+            self.message_bytes += count_status_bytes(&status);
             let status = self.messages.remove(&step.id).into_iter().fold(status, merge_statuses);
             self.messages.insert(step.id, status);
         }
@@ -130,6 +135,8 @@ impl Generation {
 pub(crate) struct RecentIndex {
     /// Newest first. Empty while the index is inactive.
     generations: VecDeque<Generation>,
+    /// Those before `generations`, newest first and without their messages.
+    older: VecDeque<Generation>,
     next_number: u64,
     is_used: AtomicBool,
     used_at: Option<Instant>,
@@ -145,7 +152,7 @@ impl RecentIndex {
 
     /// Starts anew with block `number`.
     pub fn start_at(&mut self, number: u64, now: Instant) {
-        self.removed.extend(self.generations.drain(..));
+        self.remove_all();
         self.generations.push_front(Generation::new(number, now));
         (self.next_number, self.used_at) = (number, Some(now));
     }
@@ -158,7 +165,7 @@ impl RecentIndex {
             Some(expected) if number == expected => {}
             _ => return,
         }
-        if self.generations[0].byte_count >= GENERATION_BYTES {
+        if self.generations[0].receipt_bytes + self.generations[0].message_bytes >= GENERATION_BYTES {
             self.start_generation(now);
         }
         self.generations[0].add_block(block);
@@ -170,7 +177,29 @@ impl RecentIndex {
         generation.receipts.reserve(self.generations[0].receipts.len());
         generation.messages.reserve(self.generations[0].messages.len());
         self.generations.push_front(generation);
-        self.removed.extend(self.generations.drain(GENERATION_COUNT.min(self.generations.len())..));
+        if self.generations.len() > GENERATION_COUNT
+            && let Some(oldest) = self.generations.pop_back()
+        {
+            self.retain_receipts(oldest, now);
+        }
+    }
+
+    fn retain_receipts(&mut self, generation: Generation, now: Instant) {
+        self.older.push_front(generation);
+        let mut byte_count = 0;
+        let is_retained = |generation: &&Generation| {
+            byte_count += generation.receipt_bytes;
+            byte_count <= MAX_OLDER_RECEIPT_BYTES
+                && now < generation.started_at + GENERATION_DURATION * GENERATION_COUNT as u32
+        };
+        let retained_count = self.older.iter().take_while(is_retained).count();
+        self.removed.extend(self.older.drain(retained_count..));
+        let messages = self.older.front_mut().map(|generation| std::mem::take(&mut generation.messages));
+        self.removed.extend(messages.map(|messages| Generation { messages, ..Generation::new(0, now) }));
+    }
+
+    fn remove_all(&mut self) {
+        self.removed.extend(self.generations.drain(..).chain(self.older.drain(..)));
     }
 
     /// Returns the findings for `hash` and the first block that they cover, if they reach block `last_number`.
@@ -184,9 +213,12 @@ impl RecentIndex {
             findings = findings
                 .merge(Findings { receipt: receipts.get(&hash).cloned(), message: messages.get(&hash).cloned() });
             if findings.is_complete() {
-                break;
+                return Some((findings, first_number));
             }
         }
+        // A message's receipt would be incomplete without its status.
+        let older_receipt = self.older.iter().find_map(|generation| generation.receipts.get(&hash));
+        findings.receipt = older_receipt.filter(|receipt| receipt.sender_and_nonce.is_some()).cloned();
         Some((findings, first_number))
     }
 
@@ -196,7 +228,7 @@ impl RecentIndex {
             self.used_at = Some(now);
         }
         if self.used_at.is_some_and(|used_at| now > used_at + IDLE_TIMEOUT) {
-            self.removed.extend(self.generations.drain(..));
+            self.remove_all();
         } else if self.generations.front().is_some_and(|newest| now > newest.started_at + GENERATION_DURATION) {
             self.start_generation(now);
         }
@@ -207,7 +239,7 @@ impl RecentIndex {
 #[cfg(test)]
 mod tests {
     use interlane_api::Status;
-    use interlane_execution::{BlockHeader, IdentifiedMessage, Receipt};
+    use interlane_execution::{BlockHeader, IdentifiedMessage, Receipt, Transaction, UnsignedTransaction, Wallet};
     use interlane_primitives::{Return, ReturnReason};
 
     use super::*;
@@ -282,5 +314,35 @@ mod tests {
         index.take_expired(now);
         index.take_expired(now + 2 * IDLE_TIMEOUT);
         assert_eq!(index.get_next_number(), None);
+    }
+
+    #[test]
+    fn keeps_the_receipts_of_transactions_after_a_busy_chain_displaces_their_generation() {
+        let (mut index, now, chain) = (RecentIndex::default(), Instant::now(), 2.into());
+        let wallet = Wallet::from_private_key(Hash::repeat_byte(1)).unwrap();
+        let unsigned = UnsignedTransaction { chain, gas_limit: 100_000, ..UnsignedTransaction::default() };
+        let transaction = Transaction::recover(wallet.sign_transaction(unsigned), chain).unwrap();
+        let mut block = create_block(1, false);
+        let (hash, message_id) = (transaction.hash, block.receipts[0].hash);
+        block.receipts.push(Receipt {
+            hash,
+            origin: Origin::Transaction(transaction.into()),
+            ..block.receipts[0].clone()
+        });
+        index.start_at(1, now);
+        index.add_block(&block, now);
+        let fill_generations = |index: &mut RecentIndex, count| {
+            for _ in 0..count {
+                index.generations[0].receipt_bytes = GENERATION_BYTES;
+                index.add_block(&create_block(index.next_number, true), now);
+            }
+        };
+
+        fill_generations(&mut index, GENERATION_COUNT);
+        let receipt = Some(ReceiptSummary::new(&block, 1));
+        assert_eq!(index.find(hash, 1), Some((Findings { receipt, message: None }, 2)));
+        assert_eq!(index.find(message_id, 1), Some((Findings::default(), 2)));
+        fill_generations(&mut index, MAX_OLDER_RECEIPT_BYTES / GENERATION_BYTES);
+        assert_eq!(index.find(hash, 1).unwrap().0, Findings::default());
     }
 }
