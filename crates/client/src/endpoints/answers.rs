@@ -173,7 +173,7 @@ impl Endpoints {
             errors.iter().filter(|other| error.get_code().is_some() && other.get_code() == error.get_code()).count()
         };
         let rank_error = |&(_, error): &(usize, &ClientError)| {
-            let equal_count = errors.iter().filter(|other| other.to_string() == error.to_string()).count();
+            let equal_count = errors.iter().filter(|other| describe_cause(other) == describe_cause(error)).count();
             (count_equal_codes(error), matches!(error, ClientError::Unavailable(_)), equal_count)
         };
         let (index, best) = errors.iter().enumerate().rev().max_by_key(rank_error).expect("there is an error");
@@ -187,6 +187,14 @@ impl Endpoints {
             error if is_decided => Attempt::Decided(Err(error)),
             error => Attempt::Undecided(error),
         }
+    }
+}
+
+/// Returns the text of `error` without the URL that `Endpoint` puts before the cause of its unavailability.
+fn describe_cause(error: &ClientError) -> String {
+    match error {
+        ClientError::Unavailable(text) => text.split_once(": ").map_or(text.as_str(), |(_, cause)| cause).to_owned(),
+        _ => error.to_string(),
     }
 }
 
