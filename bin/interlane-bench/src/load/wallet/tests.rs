@@ -136,7 +136,8 @@ async fn a_busy_wallet_uses_a_second_address() {
     let send_requests = async |environment: &Environment| {
         let call = |_| open_session(environment, Address::ZERO).call::<Value>("eth_blockNumber", "");
         for _ in 0..2 {
-            futures::future::try_join_all((0..300).map(call)).await.unwrap();
+            // Otherwise the task yields before all requests are open, and a later one reuses a connection.
+            tokio::task::unconstrained(futures::future::try_join_all((0..300).map(call))).await.unwrap();
         }
     };
     let peers = replay_exchanges(&vec![exchange; 600], 300, send_requests).await.peers;
