@@ -124,8 +124,8 @@ fn start_executor(name: &str, thread_count: usize) -> Result<&'static tokio::run
 fn count_threads(config: &NodeConfig) -> (usize, usize) {
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let (io_limit, compute_limit) = match config.role {
-        // 15,000 payments a second from wallets take five cores of I/O, on a verifier too while the operator is down.
-        Role::Operator | Role::Verifier | Role::Replica => (12, 16),
+        Role::Operator | Role::Replica => (4, 16),
+        Role::Verifier => (2, 16),
         Role::Base | Role::Storage | Role::Sequencer => (2, 4),
         Role::Relayer => (1, 2),
     };

@@ -18,7 +18,7 @@ use crate::eth::{BlockCache, Filters, ReceiptLocation};
 use crate::interlane::RemoteChannel;
 use crate::lookup::SearchCache;
 pub(crate) use crate::query_pool::JobClass;
-use crate::query_pool::{ThreadPermits, acquire_thread, run_with_low_priority};
+use crate::query_pool::{ThreadPermits, acquire_thread, start_query_threads};
 use crate::quota::{Permit, Quota, Resource, Usage};
 use crate::view::{HistoryReader, Indexes, View};
 use crate::waiters::Waiters;
@@ -34,12 +34,14 @@ pub(crate) struct Node {
     /// Other nodes count as one client.
     peer_usage: Arc<Usage>,
     threads: ThreadPermits,
+    query_runtime: Runtime,
     waiting_calls: Arc<Quota>,
 }
 
 impl Node {
-    pub fn new(runtime: Runtime, rollup: RollupHandle, config: Config) -> Self {
-        Self {
+    pub fn new(runtime: Runtime, rollup: RollupHandle, config: Config) -> std::io::Result<Self> {
+        Ok(Self {
+            query_runtime: start_query_threads(&config)?,
             runtime,
             rollup,
             threads: ThreadPermits::for_node(&config),
@@ -48,7 +50,7 @@ impl Node {
             searches: SearchCache::default(),
             chains: RwLock::default(),
             peer_usage: Arc::default(),
-        }
+        })
     }
 
     pub fn list_chain_ids(&self) -> Vec<ChainId> {
@@ -284,13 +286,15 @@ impl Chain {
     ) -> Result<T> {
         let client = Caller::find_current()
             .map(|caller| (caller.client.clone(), caller.client.get_thread_permits(self.id(), self.config())));
-        let lease = acquire_thread(class, client, [&self.0.threads, &self.node().threads]).await?;
+        let chain = self.clone();
+        let lease = async move { acquire_thread(class, client, [&chain.0.threads, &chain.node().threads]).await };
         // The job holds the lease, because it runs on after its client disconnects.
-        let job = move || lease.run_job(job);
-        match class {
-            JobClass::OutcomeStream => self.node().runtime.run_blocking(job).await,
-            _ => run_with_low_priority(job).await,
+        if class == JobClass::OutcomeStream {
+            let lease = lease.await?;
+            return self.node().runtime.run_blocking(move || lease.run_job(job)).await;
         }
+        let task = self.node().query_runtime.spawn(async move { lease.await?.run_job(job) });
+        task.abort_on_drop().await.expect("the query threads never stop, and a panic aborts the process")
     }
 
     /// Waits until block `number` is finalized, and returns the newest finalized number.

@@ -29,6 +29,8 @@ pub struct Config {
     pub max_filters_per_chain: usize,
     /// Calls that wait for a receipt, over all chains.
     pub max_waiting_calls: usize,
+    /// Threads that serve sockets and HTTP requests. By default a quarter of the cores, from 4 to 16.
+    pub connection_threads: Option<NonZeroUsize>,
     /// Low-priority threads that run calls and read history at one time. One chain can occupy half of them.
     /// Heavy clients, the `eth_` subscriptions and the `interlane_` subscriptions each have as many again.
     pub query_threads: NonZeroUsize,
@@ -74,6 +76,7 @@ impl Default for Config {
             max_outcome_streams_per_chain: 32,
             max_filters_per_chain: 4096,
             max_waiting_calls: 200_000,
+            connection_threads: None,
             query_threads: const { NonZeroUsize::new(4).unwrap() },
             max_queued_queries: 1024,
             max_queries_per_second: const { NonZeroU32::new(5_000).unwrap() },

@@ -1,10 +1,12 @@
 //! Threads for queries, which yield the processor to execution and admission when the machine is saturated.
 
-use std::sync::{Arc, LazyLock};
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_api::ErrorCode;
-use tokio::runtime::{Builder, Runtime};
+use interlane_runtime::Runtime;
+use tokio::runtime::Builder;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
@@ -103,15 +105,21 @@ pub(crate) async fn acquire_thread(
     })
 }
 
-/// Runs `job` on a low-priority thread. The caller bounds the number of concurrent jobs.
-pub(crate) async fn run_with_low_priority<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
-    static POOL: LazyLock<Runtime> = LazyLock::new(|| {
-        let lower_priority = || interlane_runtime::add_thread_niceness(NICE_INCREMENT);
-        let pool = Builder::new_current_thread().thread_name("query").on_thread_start(lower_priority).build();
-        pool.expect("a runtime without I/O and timers opens no resources")
-    });
-    // The pool never shuts down, so the only error is a panic.
-    POOL.spawn_blocking(job).await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+/// Starts the low-priority threads, whose tasks wait for a [`ThreadLease`] and then block their thread with its job.
+///
+/// The thread that releases a lease thus starts the next job itself. If the lease passed through a connection's task, a
+/// chain could run only two jobs for each turn of that task's thread (`journal/wallet-requests.md`).
+pub(crate) fn start_query_threads(config: &Config) -> io::Result<Runtime> {
+    // One for each lease of the three classes that run here, and one that is always free for waiting tasks.
+    let thread_count = 3 * config.query_threads.get() + 1;
+    let executor = Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name("query")
+        .on_thread_start(|| interlane_runtime::add_thread_niceness(NICE_INCREMENT))
+        .enable_time()
+        .build()?;
+    let _guard = Box::leak(Box::new(executor)).enter();
+    Ok(Runtime::without_storage())
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -141,7 +149,8 @@ mod tests {
     async fn lowers_the_priority_of_the_job_only() {
         let get_nice_value = || rustix::process::getpriority_process(None).unwrap();
         let initial = get_nice_value();
-        assert_eq!(super::run_with_low_priority(get_nice_value).await, (initial + 5).min(19));
+        let job = start_query_threads(&Config::default()).unwrap().spawn(async move { get_nice_value() });
+        assert_eq!(job.await, Ok((initial + 5).min(19)));
         assert_eq!(get_nice_value(), initial);
     }
 }

@@ -13,11 +13,12 @@ mod proxy;
 mod refusal;
 mod router;
 mod session;
+mod threads;
 mod websocket;
 
 use std::convert::Infallible;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,11 +28,12 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use interlane_rollup::RollupHandle;
-use interlane_runtime::{Listener, Runtime};
+use interlane_runtime::{Listener, Runtime, record_batched_event};
 use jsonrpsee::core::server::ConnectionId;
 use parking_lot::Mutex;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use tower::{Layer, service_fn};
 use tower_http::cors::CorsLayer;
@@ -82,10 +84,17 @@ pub async fn start(runtime: Runtime, rollup: RollupHandle, config: Config) -> io
         connections: Quota::new(Resource::Connections, compute_connection_limit(&config)),
         refused_connections: Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS)),
         memory_budget: Quota::new(Resource::BufferedBytes, config.max_buffered_bytes),
-        router: Router::new(Node::new(runtime.clone(), rollup, config)),
+        router: Router::new(Node::new(runtime.clone(), rollup, config)?),
     });
     crate::interlane::serve_outcome_proofs(&server.router.node);
-    runtime.spawn(server.clone().accept_connections(listener));
+    let executors = threads::start_connection_threads(&server.router.node.config)?;
+    // On a shared thread it would wait behind every request, and the backlog would overflow.
+    let accept_executor = threads::start_thread("accept")?;
+    let listener = {
+        let (listener, _guard) = (listener.into_std()?, accept_executor.enter());
+        TcpListener::from_std(listener)?
+    };
+    accept_executor.spawn(server.clone().accept_connections(listener, executors));
     runtime.spawn(server.expire_entries());
     Ok(handle)
 }
@@ -95,6 +104,13 @@ fn compute_connection_limit(config: &Config) -> usize {
     let descriptor_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
     let available = descriptor_limit.saturating_sub(RESERVED_DESCRIPTORS).max(descriptor_limit / 2) as usize;
     (config.max_connections.get() as usize).min(available / (RESERVE_DIVISOR + 1) * RESERVE_DIVISOR)
+}
+
+/// Adds `stream` to the current thread's poller.
+fn register_stream(stream: TcpStream) -> io::Result<tokio::net::TcpStream> {
+    // Only latency depends on it.
+    stream.set_nodelay(true).ok();
+    tokio::net::TcpStream::from_std(stream)
 }
 
 /// Makes `response` the last one of its connection, unless it starts a WebSocket.
@@ -128,36 +144,51 @@ struct Server {
 }
 
 impl Server {
-    async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
-        let runtime = &self.router.node.runtime;
-        for index in 0usize.. {
-            match listener.accept().await {
-                Ok((stream, address)) => {
-                    runtime.spawn(self.clone().serve_connection(stream, address.ip(), index.into()));
-                }
+    async fn accept_connections(self: Arc<Self>, listener: TcpListener, executors: Vec<Handle>) {
+        for (index, executor) in executors.iter().cycle().enumerate() {
+            match listener.accept().await.and_then(|(stream, address)| Ok((stream.into_std()?, address))) {
+                Ok((stream, address)) => self.clone().start_connection(executor, stream, address.ip(), index.into()),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an RPC connection");
-                    runtime.sleep(ACCEPT_RETRY_DELAY).await;
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+            record_batched_event();
+        }
+    }
+
+    /// Counts `stream` before it is queued for `executor`, so that the limits bound that queue too.
+    fn start_connection(
+        self: Arc<Self>,
+        executor: &Handle,
+        stream: TcpStream,
+        address: IpAddr,
+        connection_id: ConnectionId,
+    ) {
+        let client = self.clients.get_client(address, &self.router.node.config);
+        let proxy = self.proxies.contains(address).then_some(address);
+        // A proxy's connection counts for nobody until its first request names a client.
+        let usage = if proxy.is_some() { Arc::default() } else { client.usage.clone() };
+        match self.connections.acquire_permit(&usage) {
+            Ok(permit) => {
+                let peer =
+                    Peer { connection_id, client, memory: ConnectionMemory::new(self.memory_budget.clone(), usage) };
+                // The future is large, and `spawn` would copy it several times.
+                executor.spawn(Box::pin(self.serve_connection(stream, peer, proxy, permit)));
+            }
+            Err(error) => {
+                metrics::counter!("interlane_rpc_refused_connections_total").increment(1);
+                if let Ok(permit) = self.refused_connections.clone().try_acquire_owned() {
+                    executor.spawn(self.refuse_connection(stream, error, permit.into()));
                 }
             }
         }
     }
 
-    async fn serve_connection(self: Arc<Self>, stream: TcpStream, address: IpAddr, connection_id: ConnectionId) {
-        let config = &self.router.node.config;
-        let (client, proxy) =
-            (self.clients.get_client(address, config), self.proxies.contains(address).then_some(address));
-        // A proxy's connection counts for nobody until its first request names a client.
-        let usage = if proxy.is_some() { Arc::default() } else { client.usage.clone() };
-        let permit = match self.connections.acquire_permit(&usage) {
-            Ok(permit) => Arc::new(Mutex::new(permit)),
-            Err(error) => return Box::pin(self.refuse_connection(stream, &error)).await,
-        };
-        // Only latency depends on it.
-        stream.set_nodelay(true).ok();
-        let memory = ConnectionMemory::new(self.memory_budget.clone(), usage);
-        let connection = TokioIo::new(Connection::new(stream, config, memory.clone(), permit.clone()));
-        let peer = Peer { connection_id, client, memory };
+    async fn serve_connection(self: Arc<Self>, stream: TcpStream, peer: Peer, proxy: Option<IpAddr>, permit: Permit) {
+        let (config, permit) = (&self.router.node.config, Arc::new(Mutex::new(permit)));
+        let Ok(stream) = register_stream(stream) else { return };
+        let connection = TokioIo::new(Connection::new(stream, config, peer.memory.clone(), permit.clone()));
         let service = service_fn(|request| Box::pin(self.answer_request(peer.clone(), proxy, &permit, request)));
         let served = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -177,6 +208,7 @@ impl Server {
         permit: &Mutex<Permit>,
         request: HttpRequest,
     ) -> Result<HttpResponse, Infallible> {
+        record_batched_event();
         let transfer = proxy.map_or(Ok(()), |proxy| {
             peer.client =
                 self.clients.get_client(self.proxies.find_client(proxy, request.headers()), &self.router.node.config);
@@ -193,9 +225,8 @@ impl Server {
     }
 
     /// Answers the first request of `stream` with `error`.
-    async fn refuse_connection(&self, stream: TcpStream, error: &RpcError) {
-        metrics::counter!("interlane_rpc_refused_connections_total").increment(1);
-        let Ok(permit) = self.refused_connections.clone().try_acquire_owned().map(Arc::new) else { return };
+    async fn refuse_connection(self: Arc<Self>, stream: TcpStream, error: RpcError, permit: Arc<OwnedSemaphorePermit>) {
+        let Ok(stream) = register_stream(stream) else { return };
         let service = service_fn(|request| {
             let response = refuse_request(request, StatusCode::SERVICE_UNAVAILABLE, error.0.clone(), permit.clone());
             async { Ok::<_, Infallible>(request_close(response.await)) }

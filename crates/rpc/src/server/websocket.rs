@@ -91,7 +91,14 @@ async fn read_messages(
             Ok(Incoming::Data(_)) => {
                 let reservation =
                     reservations.try_recv().map_err(std::io::Error::other)?.map_err(std::io::Error::other)?;
-                tokio::spawn(answer_message(session.clone(), message, reservation, call_permit, outgoing.clone()));
+                // One connection can carry more calls than its thread could answer.
+                session.chain.node().runtime.spawn(answer_message(
+                    session.clone(),
+                    message,
+                    reservation,
+                    call_permit,
+                    outgoing.clone(),
+                ));
             }
             Ok(Incoming::Pong(_)) => {}
             Ok(Incoming::Closed(_)) => return Ok(()),
