@@ -20,7 +20,7 @@ use crate::{
     restart::RestartThread,
 };
 
-/// The threads of a validator's or verifier's RPC server.
+/// The threads for the WebSocket calls and background tasks of a validator's or verifier's RPC server.
 const RPC_THREADS: usize = 3;
 
 /// Runs the node that `config_path` describes until SIGINT or SIGTERM. Call it from a synchronous `main`: it configures

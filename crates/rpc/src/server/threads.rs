@@ -6,13 +6,13 @@
 use std::io;
 use std::num::NonZeroUsize;
 
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle};
 
 use crate::Config;
 
 /// Starts a thread that runs until the process ends.
 pub(super) fn start_thread(name: &str) -> io::Result<Handle> {
-    let executor = Box::leak(Box::new(interlane_runtime::build_batching_executor()?));
+    let executor = Box::leak(Box::new(Builder::new_current_thread().enable_all().build()?));
     let handle = executor.handle().clone();
     std::thread::Builder::new().name(name.into()).spawn(|| executor.block_on(std::future::pending::<()>()))?;
     Ok(handle)
@@ -20,7 +20,7 @@ pub(super) fn start_thread(name: &str) -> io::Result<Handle> {
 
 pub(super) fn start_connection_threads(config: &Config) -> io::Result<Vec<Handle>> {
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    let default_count = (core_count / 4).clamp(4, 16).min(core_count);
+    let default_count = (core_count / 5).clamp(4, 16).min(core_count);
     (0..config.connection_threads.map_or(default_count, NonZeroUsize::get))
         .map(|_| start_thread("connections"))
         .collect()

@@ -23,7 +23,7 @@ const DESCRIPTOR_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub fn run_worker() -> Result<()> {
     let socket = std::os::unix::net::UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     socket.set_nonblocking(true)?;
-    let executor = interlane_runtime::build_batching_executor()?;
+    let executor = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     LocalSet::new().block_on(&executor, async { serve_dispatcher(UnixStream::from_std(socket)?).await })
 }
 
