@@ -30,6 +30,12 @@ static SMALL_WORDS: [U256; 256] = {
     words
 };
 
+/// Entering the loop takes about as long as the loop saves on this much gas. Code that keeps leaving it sooner would be
+/// slower than in revm, so once its credit is used up, revm runs the next [`FALLBACK_STEP_COUNT`] instructions.
+const ENTRY_COST: u64 = 16;
+const MAX_ENTRY_CREDIT: u64 = 256;
+const FALLBACK_STEP_COUNT: u32 = 64;
+
 /// Runs `interpreter` until it calls or returns, with the same effects as [`Interpreter::run_plain`].
 ///
 /// `instructions` must have Osaka's behavior for every instruction of [`Registers::run_instruction`].
@@ -38,8 +44,17 @@ pub fn run_interpreter<H: Host>(
     instructions: &EthInstructions<EthInterpreter, H>,
     host: &mut H,
 ) -> InterpreterAction {
+    let (mut credit, mut remaining_steps) = (MAX_ENTRY_CREDIT, 0);
     let result = loop {
-        run_simple_instructions(interpreter, instructions.gas_table());
+        if remaining_steps > 0 {
+            remaining_steps -= 1;
+        } else {
+            let initial_gas = interpreter.gas.remaining();
+            run_simple_instructions(interpreter, instructions.gas_table());
+            let earned = credit + (initial_gas - interpreter.gas.remaining()).min(MAX_ENTRY_CREDIT);
+            credit = earned.saturating_sub(ENTRY_COST).min(MAX_ENTRY_CREDIT);
+            remaining_steps = if earned < ENTRY_COST { FALLBACK_STEP_COUNT } else { 0 };
+        }
         if let Err(result) = interpreter.step(instructions.instruction_table(), instructions.gas_table(), host) {
             break result;
         }
