@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use alloy_consensus::transaction::to_eip155_value;
-use alloy_consensus::{Signed, Transaction as _, TxEnvelope, TxLegacy};
+use alloy_consensus::{SignableTransaction, Signed, Transaction as _, TxEnvelope, TxLegacy};
 use alloy_eips::eip2718::{Decodable2718, Eip2718Error};
 use alloy_eips::eip2930::AccessList;
 use alloy_primitives::{U256, keccak256};
 use alloy_rlp::Encodable;
 use interlane_primitives::limits::MAX_TRANSACTION_BYTES;
 use interlane_primitives::{Address, Bytes, ChainId, Hash};
-use interlane_recovery::{SignerHint, recover_and_create_hints, recover_signer, recover_with_hints};
+use interlane_recovery::{
+    SignerHint, compute_keccak_hashes, recover_and_create_hints, recover_signer, recover_with_hints,
+};
 use revm::context::TxEnv;
 use revm::context::result::InvalidTransaction;
 use revm::primitives::eip3860::MAX_INITCODE_SIZE;
@@ -186,31 +188,46 @@ impl UnrecoveredTransaction {
     /// Recovers the senders of `transactions` of any chains, and creates their hints.
     pub fn recover_all(transactions: Vec<Self>) -> impl Iterator<Item = Result<Transaction, TransactionError>> {
         let results = recover_and_create_hints(&Self::list_signatures(&transactions));
-        transactions.into_iter().zip(results).map(|(transaction, result)| {
+        let hashes = Self::compute_hashes(&transactions);
+        transactions.into_iter().zip(hashes).zip(results).map(|((transaction, hash), result)| {
             let (sender, hint) = result.ok_or(TransactionError::InvalidSignature)?;
-            Ok(Transaction { signer_hint: hint.map(Arc::new), ..transaction.with_sender(sender) })
+            Ok(Transaction { signer_hint: hint.map(Arc::new), ..transaction.into_transaction(sender, hash) })
         })
     }
 
     /// Recovers the senders of `transactions`, faster if their untrusted `hints` are right.
     pub(crate) fn recover_hinted(transactions: Vec<Self>, hints: &[Option<&SignerHint>]) -> Vec<Option<Transaction>> {
         let senders = recover_with_hints(&Self::list_signatures(&transactions), hints);
-        transactions
-            .into_iter()
-            .zip(senders)
-            .map(|(transaction, sender)| Some(transaction.with_sender(sender?)))
-            .collect()
+        let hashes = Self::compute_hashes(&transactions);
+        let parts = transactions.into_iter().zip(hashes).zip(senders);
+        parts.map(|((transaction, hash), sender)| Some(transaction.into_transaction(sender?, hash))).collect()
     }
 
     fn list_signatures(transactions: &[Self]) -> Vec<(alloy_primitives::Signature, Hash)> {
-        transactions.iter().map(|Self { envelope, .. }| (*envelope.signature(), envelope.signature_hash())).collect()
+        let mut buffer = Vec::with_capacity(transactions.iter().map(|transaction| transaction.raw.len()).sum());
+        let ranges = Vec::from_iter(transactions.iter().map(|Self { envelope, .. }| {
+            let start = buffer.len();
+            encode_for_signing(envelope, &mut buffer);
+            start..buffer.len()
+        }));
+        let signing_hashes = compute_keccak_hashes(&Vec::from_iter(ranges.into_iter().map(|range| &buffer[range])));
+        transactions.iter().map(|Self { envelope, .. }| *envelope.signature()).zip(signing_hashes).collect()
+    }
+
+    fn compute_hashes(transactions: &[Self]) -> Vec<Hash> {
+        compute_keccak_hashes(&Vec::from_iter(transactions.iter().map(|transaction| &transaction.raw[..])))
     }
 
     /// Trusts `sender`, which this node must have recovered from the same bytes before.
     pub fn with_sender(self, sender: Address) -> Transaction {
+        let hash = keccak256(&self.raw);
+        self.into_transaction(sender, hash)
+    }
+
+    fn into_transaction(self, sender: Address, hash: Hash) -> Transaction {
         let Self { raw, chain, envelope } = self;
         Transaction {
-            hash: keccak256(&raw),
+            hash,
             input: slice_input(&raw, &envelope).into(),
             raw,
             sender,
@@ -225,6 +242,16 @@ impl UnrecoveredTransaction {
             access_list: envelope.access_list().cloned().unwrap_or_default(),
             signer_hint: None,
         }
+    }
+}
+
+fn encode_for_signing(envelope: &TxEnvelope, output: &mut Vec<u8>) {
+    match envelope {
+        TxEnvelope::Legacy(signed) => signed.tx().encode_for_signing(output),
+        TxEnvelope::Eip2930(signed) => signed.tx().encode_for_signing(output),
+        TxEnvelope::Eip1559(signed) => signed.tx().encode_for_signing(output),
+        TxEnvelope::Eip4844(signed) => signed.tx().encode_for_signing(output),
+        TxEnvelope::Eip7702(signed) => signed.tx().encode_for_signing(output),
     }
 }
 

@@ -6,10 +6,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use alloy_primitives::keccak256;
 use futures::future::join_all;
 use interlane_execution::{HINTED_ITEMS_PER_TASK, PreparedBatch, Transaction, UnpreparedBatch, prepare_batches};
 use interlane_primitives::{Item, NetworkId};
+use interlane_recovery::compute_keccak_hashes;
 use interlane_runtime::{JobClass, Runtime};
 use interlane_wire::sequencer::{AnnouncedBatch, SignerHint};
 use tokio::sync::{Semaphore, oneshot};
@@ -62,12 +62,13 @@ impl Preparation {
     /// Fills `admitted`. It takes the pool's lock, so it must not run on a low-priority thread.
     fn look_up_admitted(mut self) -> Self {
         if self.may_have_admitted() {
-            let hashes = Vec::from_iter(self.items.iter().map(|item| match item {
-                Item::Transaction(raw) => Some(keccak256(raw)),
-                Item::Delivery(_) => None,
-            }));
+            // No pool holds the empty transaction.
+            let hashes = compute_keccak_hashes(&Vec::from_iter(self.items.iter().map(|item| match item {
+                Item::Transaction(raw) => &raw[..],
+                Item::Delivery(_) => &[],
+            })));
             let mempool = self.preparer.pool.lock();
-            self.admitted = hashes.into_iter().map(|hash| mempool.get_transaction(&hash?).cloned()).collect();
+            self.admitted = hashes.iter().map(|hash| mempool.get_transaction(hash).cloned()).collect();
         }
         self
     }

@@ -15,6 +15,10 @@ use super::*;
 
 const ORDER: U256 = U256::from_be_bytes(CURVE_ORDER);
 
+fn derive_signer(hint: &SignerHint) -> Address {
+    Address::from_raw_public_key(&hint[..64])
+}
+
 fn recover_separately(requests: &[(Signature, B256)]) -> Vec<Option<Address>> {
     requests.iter().map(|(signature, signing_hash)| recover_signer(signature, *signing_hash)).collect()
 }
