@@ -37,13 +37,14 @@ struct PoolState {
     jobs: VecDeque<Job>,
     workers: Vec<Worker>,
     next_id: u64,
+    /// What each idle worker waits on. The last one wakes first, because its caches are the warmest.
+    idle: Vec<Arc<Condvar>>,
 }
 
 struct JobPool {
     niceness: i32,
     thread_count: usize,
     state: Mutex<PoolState>,
-    pushed: Condvar,
 }
 
 /// Threads inherit the nice value of their parent, so only the supervisor starts them.
@@ -62,8 +63,7 @@ pub(crate) fn get_thread_count() -> usize {
 
 impl Supervisor {
     fn start(thread_count: usize) -> Self {
-        let create_pool =
-            |niceness| Arc::new(JobPool { niceness, thread_count, state: Mutex::default(), pushed: Condvar::new() });
+        let create_pool = |niceness| Arc::new(JobPool { niceness, thread_count, state: Mutex::default() });
         let pools = Vec::from(NICENESS_LEVELS.map(create_pool));
         let supervised = pools.clone();
         let supervise_pools = move || {
@@ -80,11 +80,11 @@ impl Supervisor {
         let pool = self.pools.iter().find(|pool| pool.niceness == niceness).expect("every level has a pool");
         let mut state = pool.state.lock();
         state.jobs.push_back(job);
-        let has_workers = !state.workers.is_empty();
+        let (idle, has_workers) = (state.idle.pop(), !state.workers.is_empty());
         drop(state);
-        if has_workers {
-            pool.pushed.notify_one();
-        } else {
+        if let Some(wakeup) = idle {
+            wakeup.notify_one();
+        } else if !has_workers {
             self.thread.unpark();
         }
     }
@@ -129,7 +129,7 @@ impl JobPool {
 
     /// Jobs catch their own panics.
     fn run_jobs(&self, id: u64) {
-        let thread = ThreadHandle::get_current();
+        let (thread, wakeup) = (ThreadHandle::get_current(), Arc::new(Condvar::new()));
         thread.set_niceness(self.niceness);
         let mut state = self.state.lock();
         loop {
@@ -143,7 +143,11 @@ impl JobPool {
             (workers[index].thread, workers[index].busy_since) = (Some(thread), job.as_ref().map(|_| Instant::now()));
             match job {
                 Some(job) => parking_lot::MutexGuard::unlocked(&mut state, job),
-                None => self.pushed.wait(&mut state),
+                None => {
+                    // A `parking_lot` condition variable has no spurious wake-ups, so no worker is listed twice.
+                    state.idle.push(wakeup.clone());
+                    wakeup.wait(&mut state);
+                }
             }
         }
     }
