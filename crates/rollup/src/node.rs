@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 use tracing::info;
 
-use crate::admission::Admission;
+use crate::admission::{Admission, SmallQueues};
 use crate::attestation::ReportQueue;
 use crate::batches::{BatchCache, BatchService};
 use crate::chain::{ChainDriver, ChainTracker, DriverDependencies, RecoveryLimits};
@@ -39,6 +39,7 @@ pub(crate) struct Node {
     pub consumed: Arc<ConsumedCounts>,
     /// The size of the transactions of all chains that wait for a lower nonce.
     shared_pool_state: Arc<SharedPoolState>,
+    small_queues: Arc<SmallQueues>,
     reports: Arc<ReportQueue>,
     recovery_limits: Arc<RecoveryLimits>,
     export_permits: Arc<Semaphore>,
@@ -70,6 +71,7 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
         store: Arc::new(store),
         consumed: Arc::new(ConsumedCounts::new(context.clone())),
         shared_pool_state: Arc::default(),
+        small_queues: Arc::default(),
         reports: Arc::default(),
         recovery_limits: Arc::default(),
         export_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_EXPORTS)),
@@ -82,6 +84,7 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
     let context = node.context.clone();
     runtime.spawn(async move { context.base.correct_lag(&context.network, context.base_client.validators()).await });
     runtime.spawn(crate::previews::follow_sequencers(node.clone()));
+    runtime.spawn(node.small_queues.clone().run_jobs(runtime.clone()));
     runtime.spawn(crate::submission::run_submission(node.clone()));
     runtime.spawn(crate::attestation::post_attestations(node.context.clone(), node.reports.clone()));
     runtime.spawn(crate::persistence::write_checkpoints(node.clone()));
@@ -106,7 +109,8 @@ impl Node {
         let node = &self.context;
         let tracker = Arc::new(ChainTracker::new(node.clone(), id, index));
         let pool = Arc::new(ChainPool::new(node, id, self.submissions.clone(), self.shared_pool_state.clone()));
-        let admission = Arc::new(Admission::new(node.clone(), tracker.clone(), pool.clone()));
+        let admission =
+            Arc::new(Admission::new(node.clone(), tracker.clone(), pool.clone(), self.small_queues.clone()));
         let batches = Arc::new(BatchService::new(node.clone(), tracker.clone(), pool.clone(), self.batches.clone()));
         let proofs = Arc::new(ProofService::new(node.clone(), tracker.clone()));
         let snapshots = Arc::new(SnapshotService::new(

@@ -5,11 +5,11 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use alloy_primitives::keccak256;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use interlane_execution::{Transaction, UnrecoveredTransaction};
 use interlane_primitives::{Bytes, ChainId, ChainIndex, Hash};
+use interlane_recovery::compute_keccak_hashes;
 use interlane_runtime::JobClass;
 use rayon::prelude::*;
 
@@ -19,19 +19,55 @@ use crate::AdmissionError;
 use crate::context::record_stage;
 use crate::mempool::Candidate;
 
-enum Recovered {
+/// One chain's part of a job.
+pub(super) struct ChainRequests {
+    pub admission: Arc<Admission>,
+    pub requests: Vec<Request>,
+}
+
+/// One transaction of a request, where `T` is what is known of a new one.
+enum Entry<T> {
     /// The pool already has the transaction with this hash.
     Repeat(Hash),
-    New(Result<Candidate, AdmissionError>),
+    New(Result<T, AdmissionError>),
+}
+
+impl<T> Entry<T> {
+    fn and_then<U>(self, convert: impl FnOnce(T) -> Result<U, AdmissionError>) -> Entry<U> {
+        match self {
+            Self::Repeat(hash) => Entry::Repeat(hash),
+            Self::New(result) => Entry::New(result.and_then(convert)),
+        }
+    }
+}
+
+/// Runs one job. The senders of all its chains are recovered together.
+pub(super) fn admit_requests(job: Vec<ChainRequests>) {
+    let mut unrecovered = Vec::new();
+    let decoded =
+        Vec::from_iter(job.iter().map(|part| part.admission.decode_requests(&part.requests, &mut unrecovered)));
+    let recover_chunk = |chunk| Vec::from_iter(UnrecoveredTransaction::recover_all(chunk));
+    let chunks: Vec<_> = unrecovered.into_par_iter().chunks(4 * MAX_JOB_SIZE).map(recover_chunk).collect();
+    let mut recovered = chunks.into_iter().flatten();
+    let mut take_recovered = |()| Ok(Arc::new(recovered.next().expect("each decoded transaction has a result")?));
+    for (ChainRequests { admission, requests }, entries) in job.into_iter().zip(decoded) {
+        let entries = entries.into_iter().map(|entry| entry.and_then(&mut take_recovered)).collect();
+        let candidates = admission.create_candidates(&requests, entries);
+        admission.insert_candidates(requests, candidates);
+    }
 }
 
 impl Admission {
-    /// Runs a job for each group of queued requests.
+    /// Runs the chain's own jobs, while it has enough requests for them.
     pub async fn run_jobs(self: Arc<Self>) -> Infallible {
         let mut jobs = FuturesUnordered::new();
         loop {
             while let Some(requests) = self.queue.lock().take_job(jobs.len()) {
-                jobs.push(self.run_admission_job(requests));
+                let job = vec![ChainRequests { admission: self.clone(), requests }];
+                jobs.push(self.chain.run_job(JobClass::Admission, move || admit_requests(job)));
+            }
+            if self.queue.lock().has_remainder() {
+                self.small_queues.push_chain(&self);
             }
             tokio::select! {
                 biased;
@@ -41,33 +77,48 @@ impl Admission {
         }
     }
 
-    async fn run_admission_job(self: &Arc<Self>, requests: Vec<Request>) {
-        let admission = self.clone();
-        let admit_all = move || {
-            let recovered = admission.recover_requests(&requests);
-            admission.insert_recovered(requests, recovered);
-        };
-        self.chain.run_job(JobClass::Admission, admit_all).await;
-    }
-
-    /// A repeat costs one hash, and no recovery.
-    fn recover_requests(&self, requests: &[Request]) -> Vec<Recovered> {
-        let items = Vec::from_iter(
-            requests.iter().flat_map(|request| request.transactions.iter().map(move |raw| (request, raw))),
-        );
-        let hashes = Vec::from_iter(items.iter().map(|(_, raw)| keccak256(raw)));
+    /// Appends the new and well-formed transactions to `unrecovered`. A repeat costs one hash, and no recovery.
+    fn decode_requests(&self, requests: &[Request], unrecovered: &mut Vec<UnrecoveredTransaction>) -> Vec<Entry<()>> {
+        let transactions = requests.iter().flat_map(|request| &request.transactions);
+        let hashes = compute_keccak_hashes(&Vec::from_iter(transactions.clone().map(|raw| &raw[..])));
         let repeats = {
             let mempool = self.pool.lock();
-            Vec::from_iter(
-                hashes.into_iter().map(|hash| mempool.get_transaction(&hash).map(|_| Recovered::Repeat(hash))),
-            )
+            Vec::from_iter(hashes.into_iter().map(|hash| mempool.get_transaction(&hash).map(|_| hash)))
         };
-        let new_items = Vec::from_iter(
-            items.into_iter().zip(&repeats).filter(|(_, repeat)| repeat.is_none()).map(|(item, _)| item),
-        );
-        let chunks: Vec<_> = new_items.par_chunks(4 * MAX_JOB_SIZE).map(|items| recover_chunk(self, items)).collect();
-        let mut candidates = chunks.into_iter().flatten().map(Recovered::New);
-        repeats.into_iter().filter_map(|repeat| repeat.or_else(|| candidates.next())).collect()
+        let decode = |(raw, repeat): (&Bytes, Option<Hash>)| match repeat {
+            Some(hash) => Entry::Repeat(hash),
+            None => {
+                let result = UnrecoveredTransaction::decode(raw.clone(), self.chain.id());
+                Entry::New(result.map(|transaction| unrecovered.push(transaction)).map_err(Into::into))
+            }
+        };
+        transactions.zip(repeats).map(decode).collect()
+    }
+
+    fn create_candidates(&self, requests: &[Request], entries: Vec<Entry<Arc<Transaction>>>) -> Vec<Entry<Candidate>> {
+        let Some(Request { state, finalized_state, .. }) = requests.last() else { return Vec::new() };
+        let senders = entries.iter().filter_map(|entry| match entry {
+            Entry::New(Ok(transaction)) => Some(transaction.sender),
+            _ => None,
+        });
+        let (mut accounts, registry) = (state.get_accounts(senders).into_iter(), self.node.get_registry());
+        let mut create_candidate = |transaction: Arc<Transaction>, allows_gap| {
+            let account = accounts.next().expect("get_accounts returns one account for each sender");
+            let forced_chain = self.check_ledger_rules(&transaction)?;
+            let (Transaction { sender, nonce, .. }, chain) = (&*transaction, forced_chain.unwrap_or(self.chain.id()));
+            // A used nonce keeps its own answer, because the transaction may be the one that used it.
+            if registry.rules.find_freeze(chain).is_some() && *nonce >= account.nonce {
+                return Err(AdmissionError::Frozen(chain));
+            }
+            // The first comparison spares nearly every transaction the second read.
+            let is_nonce_finalized = *nonce < account.nonce && *nonce < finalized_state.get_account(*sender).nonce;
+            let finalized_number = finalized_state.header().number;
+            Ok(Candidate { transaction, account, is_nonce_finalized, finalized_number, forced_chain, allows_gap })
+        };
+        let gap_flags = requests.iter().flat_map(|request| request.transactions.iter().map(|_| request.allows_gaps));
+        (entries.into_iter().zip(gap_flags))
+            .map(|(entry, allows_gap)| entry.and_then(|transaction| create_candidate(transaction, allows_gap)))
+            .collect()
     }
 
     /// Returns the chain into which a transaction of the ledger forces an item.
@@ -83,15 +134,15 @@ impl Admission {
         }
     }
 
-    /// Adds `recovered` to the pool and answers `requests`.
-    fn insert_recovered(&self, requests: Vec<Request>, recovered: Vec<Recovered>) {
-        let (mut recovered, now) = (recovered.into_iter(), self.node.runtime.now());
+    /// Adds `candidates` to the pool and answers `requests`.
+    fn insert_candidates(&self, requests: Vec<Request>, candidates: Vec<Entry<Candidate>>) {
+        let (mut candidates, now) = (candidates.into_iter(), self.node.runtime.now());
         record_stage("admission", now - requests[0].received_at);
         for Request { transactions, readiness, reply, .. } in requests {
             let results = self.pool.update(|mempool| {
-                let insert = |recovered| match recovered {
-                    Recovered::Repeat(hash) => Ok(hash),
-                    Recovered::New(candidate) => {
+                let insert = |entry: Entry<Candidate>| match entry {
+                    Entry::Repeat(hash) => Ok(hash),
+                    Entry::New(candidate) => {
                         let candidate = candidate?;
                         let hash = candidate.transaction.hash;
                         match (mempool.insert(candidate, now), &readiness) {
@@ -109,46 +160,10 @@ impl Admission {
                         }
                     }
                 };
-                recovered.by_ref().take(transactions.len()).map(insert).collect()
+                candidates.by_ref().take(transactions.len()).map(insert).collect()
             });
             // The client may have disconnected.
             drop(reply.send(results));
         }
     }
-}
-
-fn recover_chunk(admission: &Admission, items: &[(&Request, &Bytes)]) -> Vec<Result<Candidate, AdmissionError>> {
-    let Some((Request { state, finalized_state, .. }, _)) = items.last() else { return Vec::new() };
-    let mut unrecovered = Vec::with_capacity(items.len());
-    let decode = |&(_, raw): &(&Request, &Bytes)| {
-        UnrecoveredTransaction::decode(raw.clone(), admission.chain.id())
-            .map(|transaction| unrecovered.push(transaction))
-    };
-    let outcomes: Vec<_> = items.iter().map(decode).collect();
-    let mut recovered = UnrecoveredTransaction::recover_all(unrecovered);
-    let transactions = Vec::from_iter(outcomes.into_iter().map(|outcome| {
-        outcome?;
-        let transaction = Arc::new(recovered.next().expect("recover_all returns one result for each transaction")?);
-        admission.check_ledger_rules(&transaction).map(|forced_chain| (transaction, forced_chain))
-    }));
-    let mut accounts =
-        state.get_accounts(transactions.iter().flatten().map(|(transaction, _)| transaction.sender)).into_iter();
-    let mut create_candidate = |(transaction, forced_chain): (Arc<Transaction>, _), allows_gap| {
-        let account = accounts.next().expect("get_accounts returns one account for each sender");
-        let Transaction { sender, nonce, .. } = *transaction;
-        // The first comparison spares nearly every transaction the second read.
-        let is_nonce_finalized = nonce < account.nonce && nonce < finalized_state.get_account(sender).nonce;
-        let finalized_number = finalized_state.header().number;
-        Candidate { transaction, account, is_nonce_finalized, finalized_number, forced_chain, allows_gap }
-    };
-    let results = transactions.into_iter().zip(items);
-    let registry = admission.node.get_registry();
-    let check_freeze = |candidate: Candidate| {
-        let chain = candidate.forced_chain.unwrap_or(admission.chain.id());
-        // A used nonce keeps its own answer, because the transaction may be the one that used it.
-        let is_refused =
-            registry.rules.find_freeze(chain).is_some() && candidate.transaction.nonce >= candidate.account.nonce;
-        if is_refused { Err(AdmissionError::Frozen(chain)) } else { Ok(candidate) }
-    };
-    results.map(|(result, (request, _))| check_freeze(create_candidate(result?, request.allows_gaps))).collect()
 }

@@ -5,6 +5,7 @@
 //! full pool or a full `queue` refuses. A client without a response sends again, so the `jobs` outrank execution.
 
 mod jobs;
+mod merging;
 mod queue;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, oneshot};
 
+pub(crate) use self::merging::SmallQueues;
 use self::queue::{Request, RequestQueue};
 use crate::chain::ChainTracker;
 use crate::context::NodeContext;
@@ -41,18 +43,29 @@ pub(crate) struct Admission {
     chain: Arc<ChainTracker>,
     pool: Arc<ChainPool>,
     queue: Mutex<RequestQueue>,
+    /// Signals that `queue` has enough requests for a job.
     pushed: Notify,
+    small_queues: Arc<SmallQueues>,
     execution_waiters: Semaphore,
 }
 
 impl Admission {
-    pub fn new(node: Arc<NodeContext>, chain: Arc<ChainTracker>, pool: Arc<ChainPool>) -> Self {
+    pub fn new(
+        node: Arc<NodeContext>,
+        chain: Arc<ChainTracker>,
+        pool: Arc<ChainPool>,
+        small_queues: Arc<SmallQueues>,
+    ) -> Self {
         let execution_waiters = Semaphore::new(MAX_EXECUTION_WAITERS);
-        Self { node, chain, pool, queue: Mutex::default(), pushed: Notify::new(), execution_waiters }
+        Self { node, chain, pool, queue: Mutex::default(), pushed: Notify::new(), small_queues, execution_waiters }
     }
 
     /// See [`crate::ChainHandle::submit_transactions`].
-    pub async fn submit_transactions(&self, transactions: Vec<Bytes>, allows_gaps: bool) -> Vec<AdmissionResult> {
+    pub async fn submit_transactions(
+        self: &Arc<Self>,
+        transactions: Vec<Bytes>,
+        allows_gaps: bool,
+    ) -> Vec<AdmissionResult> {
         if transactions.is_empty() {
             return Vec::new();
         }
@@ -129,7 +142,7 @@ impl Admission {
     }
 
     fn queue_request(
-        &self,
+        self: &Arc<Self>,
         transactions: Vec<Bytes>,
         allows_gaps: bool,
     ) -> Result<oneshot::Receiver<Vec<AdmissionResult>>, AdmissionError> {
@@ -151,7 +164,13 @@ impl Admission {
             received_at,
             reply,
         });
-        self.pushed.notify_one();
+        let has_remainder = queue.has_remainder();
+        drop(queue);
+        if has_remainder {
+            self.small_queues.push_chain(self)
+        } else {
+            self.pushed.notify_one()
+        }
         Ok(receiver)
     }
 

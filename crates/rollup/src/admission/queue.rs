@@ -12,9 +12,11 @@ use crate::{NotReady, Overload};
 
 const MAX_QUEUED_TRANSACTIONS: usize = 32_768;
 /// One chain's concurrent jobs. 50,000 tx/s need over three cores, and a thread gets a third of one on a busy machine.
-const MAX_JOBS: usize = 12;
-/// A job takes no further request once it has this many transactions. It takes more the longer the queue is.
-const MIN_JOB_SIZE: usize = 32;
+pub(super) const MAX_JOBS: usize = 12;
+/// A transaction has the size 1, and 1 more for each this many bytes, which take as long to hash as a recovery does.
+const BYTES_PER_SIZE: usize = 2048;
+/// A job takes no further request once it has this size. It takes more the longer the queue is.
+pub(super) const MIN_JOB_SIZE: usize = 96;
 pub(super) const MAX_JOB_SIZE: usize = 256;
 
 pub(super) struct Request {
@@ -28,10 +30,17 @@ pub(super) struct Request {
     pub reply: oneshot::Sender<Vec<AdmissionResult>>,
 }
 
+impl Request {
+    fn compute_size(&self) -> usize {
+        self.transactions.iter().map(|raw| 1 + raw.len() / BYTES_PER_SIZE).sum()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct RequestQueue {
     requests: VecDeque<Request>,
     transaction_count: usize,
+    size: usize,
 }
 
 impl RequestQueue {
@@ -44,21 +53,34 @@ impl RequestQueue {
 
     pub fn push_request(&mut self, request: Request) {
         self.transaction_count += request.transactions.len();
+        self.size += request.compute_size();
         self.requests.push_back(request);
     }
 
-    /// Returns the requests of the next job. While one is running, small requests wait to be merged.
+    /// Returns whether there are requests, but too few for a job of their own.
+    pub fn has_remainder(&self) -> bool {
+        (1..MIN_JOB_SIZE).contains(&self.size)
+    }
+
+    /// Returns all requests and their size, if [`Self::has_remainder`].
+    pub fn take_remainder(&mut self) -> Option<(Vec<Request>, usize)> {
+        let Self { requests, size, .. } = self.has_remainder().then(|| std::mem::take(self))?;
+        Some((requests.into(), size))
+    }
+
+    /// Returns the requests of the chain's next job, if there are enough.
     pub fn take_job(&mut self, running_count: usize) -> Option<Vec<Request>> {
-        if running_count >= MAX_JOBS || (running_count > 0 && self.transaction_count < MIN_JOB_SIZE) {
+        if running_count >= MAX_JOBS || self.size < MIN_JOB_SIZE {
             return None;
         }
-        let job_size = (self.transaction_count / MAX_JOBS).clamp(MIN_JOB_SIZE, MAX_JOB_SIZE);
-        let (mut job, mut taken_count) = (Vec::new(), 0);
-        while let Some(request) = self.requests.pop_front_if(|_| taken_count < job_size) {
-            taken_count += request.transactions.len();
+        let job_size = (self.size / MAX_JOBS).clamp(MIN_JOB_SIZE, MAX_JOB_SIZE);
+        let (mut job, mut taken_size) = (Vec::new(), 0);
+        while let Some(request) = self.requests.pop_front_if(|_| taken_size < job_size) {
+            taken_size += request.compute_size();
+            self.transaction_count -= request.transactions.len();
             job.push(request);
         }
-        self.transaction_count -= taken_count;
-        (!job.is_empty()).then_some(job)
+        self.size -= taken_size;
+        Some(job)
     }
 }
