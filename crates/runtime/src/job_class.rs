@@ -22,19 +22,22 @@ pub(crate) const NICENESS_LEVELS: [i32; 4] = [-5, 0, 5, LOWEST_NICENESS];
 pub enum JobClass {
     /// Responds to a client's submission. A late response makes the client repeat it, which adds to the load.
     Admission,
-    /// Executes or hashes blocks. This is sequential, so it cannot make up for lost time.
+    /// Executes blocks. This is sequential, so it cannot make up for lost time.
     Execution,
+    /// Hashes the state of executed blocks. A chain that is behind hashes several at once, which costs less.
+    Hashing,
     /// Checks the signatures of ordered batches, on any number of threads.
     Signatures,
 }
 
 impl JobClass {
-    const COUNT: usize = 3;
+    const COUNT: usize = 4;
 
     pub(crate) fn get_niceness(self, is_within_share: bool) -> i32 {
         let (within_share, beyond_share) = match self {
             Self::Admission => (-5, 0),
-            Self::Execution => (0, 5),
+            Self::Execution => (-5, 5),
+            Self::Hashing => (0, 5),
             Self::Signatures => (0, LOWEST_NICENESS),
         };
         if is_within_share { within_share } else { beyond_share }
@@ -85,7 +88,7 @@ mod tests {
 
     #[test]
     fn every_priority_has_a_pool() {
-        for class in [JobClass::Admission, JobClass::Execution, JobClass::Signatures] {
+        for class in [JobClass::Admission, JobClass::Execution, JobClass::Hashing, JobClass::Signatures] {
             let [within, beyond] = [true, false].map(|is_within_share| class.get_niceness(is_within_share));
             assert!(within < beyond && NICENESS_LEVELS.contains(&within) && NICENESS_LEVELS.contains(&beyond));
         }

@@ -117,7 +117,7 @@ impl ChainDriver {
                 chain.notify_progress();
             }
         };
-        if is_hashed { job() } else { self.chain.run_job(JobClass::Execution, job).await }
+        if is_hashed { job() } else { self.chain.run_job(JobClass::Hashing, job).await }
     }
 }
 

@@ -167,7 +167,9 @@ impl ChainDriver {
 
     pub(super) fn push_block(&self, block: Arc<PendingBlock>) {
         self.chain.update_progress(|progress| progress.push_block(block.clone()));
-        self.pool.apply_executed(&block.executed.block, block.executed_at);
+        // A busy pool takes milliseconds for a large block, which must not delay the next one.
+        let (pool, executed, executed_at) = (self.pool.clone(), block.executed.block.clone(), block.executed_at);
+        self.node.runtime.spawn(async move { pool.apply_executed(&executed, executed_at) });
     }
 }
 
