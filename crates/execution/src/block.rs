@@ -6,13 +6,14 @@ use alloy_primitives::Log;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{
     Address, AssetIndex, BlockRef, Bytes, ChainId, Hash, Hashable, InputCursor, Message, MessageId, Return,
-    ReturnReason, hash_value,
+    ReturnReason, hash_value, prefetch_memory,
 };
 
 use crate::{Transaction, TransactionError};
 
 /// Revert data that a receipt keeps.
 pub const MAX_REVERT_DATA_BYTES: usize = 1024;
+const PREFETCHED_RECEIPT_COUNT: usize = 32;
 
 /// The header of a rollup or ledger block.
 ///
@@ -126,6 +127,24 @@ impl Receipt {
             _ => None,
         }
     }
+}
+
+/// Iterates over `receipts`, and loads the memory that each points to ahead of its use.
+pub fn iter_prefetched_receipts(receipts: &[Receipt]) -> impl Iterator<Item = &Receipt> {
+    receipts.chunks(PREFETCHED_RECEIPT_COUNT).flat_map(|receipts| {
+        let transactions = receipts.iter().filter_map(|receipt| match &receipt.origin {
+            Origin::Transaction(transaction) => Some(&**transaction),
+            _ => None,
+        });
+        transactions.clone().for_each(prefetch_memory);
+        receipts.iter().for_each(|receipt| prefetch_memory(&receipt.logs[..]));
+        transactions.for_each(|transaction| prefetch_memory(&transaction.raw[..]));
+        for log in receipts.iter().filter_map(|receipt| receipt.logs.first()) {
+            prefetch_memory(log.topics());
+            prefetch_memory(&log.data.data[..]);
+        }
+        receipts
+    })
 }
 
 /// Returns the hash of the receipt with which the source pays back message `message_id`.

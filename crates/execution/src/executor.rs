@@ -87,6 +87,8 @@ pub(crate) struct BlockExecutor<'a> {
     has_open_escrow: bool,
     pub machine: Machine,
     pub receipts: Vec<Receipt>,
+    /// The leaves of the first `receipts`.
+    receipt_leaves: Vec<Hash>,
     skipped: Vec<SkippedTransaction>,
     expected_supply_changes: SupplyChanges,
 }
@@ -125,6 +127,7 @@ impl<'a> BlockExecutor<'a> {
             has_open_escrow,
             machine,
             receipts,
+            receipt_leaves: Vec::new(),
             skipped: Vec::new(),
             expected_supply_changes,
         })
@@ -137,6 +140,7 @@ impl<'a> BlockExecutor<'a> {
         }
         for (index, item) in batch.items.iter().enumerate() {
             if index % PREFETCH_ITEM_COUNT == 0 {
+                self.hash_new_receipts();
                 self.machine.prefetch_entries(&batch.items[index..batch.items.len().min(index + PREFETCH_ITEM_COUNT)]);
             }
             let available_gas = if self.has_release_capacity() { remaining_gas } else { 0 };
@@ -150,6 +154,12 @@ impl<'a> BlockExecutor<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Runs during the block, while the receipts are in the CPU's cache.
+    fn hash_new_receipts(&mut self) {
+        let receipts = &self.receipts[self.receipt_leaves.len()..];
+        self.receipt_leaves.extend(receipts.iter().map(Receipt::compute_leaf));
     }
 
     /// Keeps the block's releases within one report.
@@ -178,7 +188,9 @@ impl<'a> BlockExecutor<'a> {
         Ok(())
     }
 
-    fn finish_block(self) -> Result<ExecutedBlock, ExecutionError> {
+    fn finish_block(mut self) -> Result<ExecutedBlock, ExecutionError> {
+        self.hash_new_receipts();
+        let receipts_root = compute_list_root(&self.receipt_leaves);
         let Self { parent, input, has_open_escrow, machine, receipts, skipped, mut expected_supply_changes, .. } = self;
         let (mut changes, supply_changes) = machine.collect_changes()?;
         let gateway = machine.into_gateway_state();
@@ -193,7 +205,7 @@ impl<'a> BlockExecutor<'a> {
             anchor: input.anchor,
             input_hash: input.compute_hash(),
             asset_count: gateway.registry.assets.len() as u16,
-            receipts_root: compute_list_root(&receipts.iter().map(Receipt::compute_leaf).collect::<Vec<_>>()),
+            receipts_root,
             receipt_count: receipts.len() as u32,
             gas_used: receipts.iter().map(|receipt| receipt.gas_used).sum(),
         };

@@ -35,7 +35,12 @@ impl LayeredTrie {
     }
 
     pub fn prefetch(&self, keys: &[Hash]) {
-        self.split_unhashed().0.prefetch(keys);
+        let (trie, layers) = self.split_unhashed();
+        trie.prefetch(keys);
+        // No jump waits for these lookups, so their misses overlap.
+        for layer in layers {
+            std::hint::black_box(keys.iter().filter(|key| layer.changes.values.contains_key(*key)).count());
+        }
     }
 
     pub fn count_unhashed_layers(&self) -> usize {

@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 
 use alloy_sol_types::SolCall;
 use foldhash::HashMap;
-use interlane_primitives::{Address, AssetIndex, GATEWAY_ADDRESS, Hash, QueueEntries};
+use interlane_primitives::{Address, AssetIndex, GATEWAY_ADDRESS, Hash, QueueEntries, prefetch_memory};
 
 use crate::abi::IERC20::transferCall;
 use crate::layout::derive_code_hash_key;
@@ -14,7 +14,8 @@ use crate::{PreparedItem, Transaction, derive_balance_key};
 /// Items whose trie paths are loaded together. Their paths fit the second-level cache.
 pub(crate) const PREFETCH_ITEM_COUNT: usize = 64;
 
-/// The balance keys that were predicted in one block. Keeping them saves hashing and loading a key again.
+/// The balance keys of the last prediction, which saves hashing them again. Those of a whole block would not stay in the
+/// cache, and a miss costs more than a hash.
 #[derive(Default)]
 pub(crate) struct KeyPredictor {
     balance_keys: HashMap<(AssetIndex, Address), Hash>,
@@ -22,17 +23,21 @@ pub(crate) struct KeyPredictor {
 }
 
 impl KeyPredictor {
-    pub fn reserve(&mut self, key_count: usize) {
-        self.balance_keys.reserve(key_count);
-    }
-
     /// Returns [`derive_balance_key`] of `asset` and `holder`.
     pub fn get_balance_key(&self, asset: AssetIndex, holder: Address) -> Hash {
         self.balance_keys.get(&(asset, holder)).copied().unwrap_or_else(|| derive_balance_key(asset, holder))
     }
 
-    /// Returns the likely keys of `items` that no earlier call has returned.
+    /// Returns the likely keys of `items`.
     pub fn predict_keys(&mut self, items: &[PreparedItem], registry: &RegistryView) -> &[Hash] {
+        let transactions = items.iter().filter_map(|item| match item {
+            PreparedItem::Transaction(transaction) => Some(&**transaction),
+            _ => None,
+        });
+        transactions.clone().for_each(prefetch_memory);
+        transactions.for_each(|transaction| prefetch_memory(&transaction.input[..]));
+        self.balance_keys.clear();
+        self.balance_keys.reserve(3 * items.len());
         self.new_keys.clear();
         self.new_keys.reserve(3 * items.len());
         for item in items {

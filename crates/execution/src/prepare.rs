@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use interlane_channel::ProvenDelivery;
-use interlane_primitives::{Batch, ChainId, Item, NetworkId, RulesVersion};
+use interlane_primitives::{Batch, ChainId, Item, NetworkId, RulesVersion, prefetch_memory};
 use interlane_recovery::SignerHint;
 use rayon::prelude::*;
 
@@ -82,7 +82,7 @@ pub fn prepare_batches(network_id: NetworkId, batches: &[UnpreparedBatch]) -> Ve
         items: vec![PreparedItem::Invalid; batch.items.len()],
         rules_version: batch.items.iter().map(Item::get_rules_version).max().unwrap_or_default(),
     }));
-    let mut entries = Vec::new();
+    let mut entries = Vec::with_capacity(batches.iter().map(|batch| batch.items.len()).sum());
     for (batch, outputs) in batches.iter().zip(&mut prepared) {
         for (index, (item, output)) in batch.items.iter().zip(&mut outputs.items).enumerate() {
             match (item, batch.recovered.get(index)) {
@@ -113,7 +113,13 @@ struct Entry<'a> {
 }
 
 fn prepare_entries(network_id: NetworkId, entries: &mut [Entry]) {
-    let mut pending = (Vec::new(), Vec::new(), Vec::new());
+    let count = entries.len();
+    let mut pending = (Vec::with_capacity(count), Vec::with_capacity(count), Vec::with_capacity(count));
+    for entry in entries.iter() {
+        if let Item::Transaction(raw) = entry.item {
+            prefetch_memory(&raw[..]);
+        }
+    }
     for Entry { chain, item, hint, output } in entries {
         match item {
             Item::Delivery(delivery) => {

@@ -7,11 +7,14 @@ use alloy_primitives::Log;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_execution::{
     IdentifiedMessage, Origin, Receipt, UnrecoveredTransaction, compute_issuance_hash, compute_return_hash,
+    iter_prefetched_receipts,
 };
 use interlane_primitives::{Address, AssetIndex, ChainId, Hash, Message, MessageId, Return, ReturnReason};
 
 use crate::error::{HistoryError, Result};
-use crate::tables::{compress_value, decompress_value};
+use crate::tables::{compress_encoding, decompress_value, encode_value};
+
+const TYPICAL_RECEIPT_BYTES: usize = 384;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum StoredOrigin<'a> {
@@ -120,7 +123,13 @@ impl StoredReceipt<'_> {
 }
 
 pub(crate) fn encode_receipts(receipts: &[Receipt]) -> Vec<u8> {
-    compress_value(&receipts.iter().map(StoredReceipt::from).collect::<Vec<_>>())
+    // The encoding of a vector, in one pass over receipts that have left the CPU's cache.
+    let mut bytes = encode_value(&u32::try_from(receipts.len()).expect("a header counts its receipts in 32 bits"));
+    bytes.reserve(receipts.len() * TYPICAL_RECEIPT_BYTES);
+    for receipt in iter_prefetched_receipts(receipts) {
+        StoredReceipt::from(receipt).serialize(&mut bytes).expect("writing to a vector cannot fail");
+    }
+    compress_encoding(&bytes)
 }
 
 pub(crate) fn decode_receipts(record: &[u8], chain: ChainId) -> Result<Vec<Receipt>> {

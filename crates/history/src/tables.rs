@@ -73,7 +73,11 @@ pub(crate) fn read_value<T: BorshDeserialize>(keyspace: &Keyspace, key: impl AsR
 }
 
 pub(crate) fn compress_value(value: &impl BorshSerialize) -> Vec<u8> {
-    lz4_flex::compress_prepend_size(&encode_value(value))
+    compress_encoding(&encode_value(value))
+}
+
+pub(crate) fn compress_encoding(bytes: &[u8]) -> Vec<u8> {
+    lz4_flex::compress_prepend_size(bytes)
 }
 
 pub(crate) fn decompress_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {

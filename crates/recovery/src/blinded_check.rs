@@ -33,7 +33,8 @@ pub fn verify_with_kernel(kernel: &dyn Kernel, claims: &[Claim]) -> bool {
 fn check_equation(kernel: &dyn Kernel, claims: &[Claim]) -> Option<bool> {
     let Equation { nonce_terms, key_terms, generator_scalar } =
         Equation::from_claims(claims, |word| Fr::from(i64::from_le_bytes(word)))?;
-    let (mut points, mut scalars, mut expected_scalar) = (Vec::new(), Vec::new(), generator_scalar);
+    let (term_count, mut expected_scalar) = (nonce_terms.len() + key_terms.len(), generator_scalar);
+    let (mut points, mut scalars) = (Vec::with_capacity(term_count), Vec::with_capacity(term_count));
     for (index, (point, scalar)) in nonce_terms.into_iter().chain(key_terms).enumerate() {
         let (blinding_scalar, blinding_point) = BLINDINGS[index].get_or_init(draw_blinding).as_ref()?;
         points.push(point + blinding_point);

@@ -46,7 +46,6 @@ impl StateDatabase {
 
     pub fn reserve_entries(&mut self, entry_count: usize) {
         self.loaded.reserve(entry_count);
-        self.predictor.reserve(entry_count);
     }
 
     pub fn prefetch_entries(&mut self, items: &[PreparedItem]) {

@@ -61,14 +61,8 @@ impl StoredLine {
     }
 
     /// Starts to load the line into the CPU's cache, without waiting.
-    #[allow(unsafe_code, reason = "the hint is an intrinsic of one architecture")]
     pub fn prefetch(&self) {
-        #[cfg(target_arch = "x86_64")]
-        {
-            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            // SAFETY: every x86-64 CPU has SSE, and a prefetch has no observable effect.
-            unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(self).cast()) };
-        }
+        interlane_primitives::prefetch_memory(self);
     }
 }
 

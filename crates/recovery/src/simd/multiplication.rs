@@ -57,19 +57,24 @@ pub fn multiply_point(point: &Affine, scalars: [U256; LANE_COUNT]) -> Jacobian {
     sum
 }
 
+/// Starts to load what [`add_generator_multiple`] reads for `scalars`. The table leaves the cache between two jobs.
+pub fn prefetch_generator_multiples(scalars: [U256; LANE_COUNT]) {
+    let recoded = scalars.map(recode_residue);
+    for (window, multiples) in GENERATOR_TABLE.iter().enumerate() {
+        for index in get_digits::<GENERATOR_WINDOW_BITS>(&recoded, window).0 {
+            interlane_primitives::prefetch_memory(&multiples[index]);
+        }
+    }
+}
+
 /// Adds `scalars * G` to `sum`.
 #[target_feature(enable = "avx512ifma")]
 pub fn add_generator_multiple(sum: &mut Jacobian, scalars: [U256; LANE_COUNT]) {
     let recoded = scalars.map(recode_residue);
-    // All table reads come first, so that their cache misses overlap.
-    let mut terms = Vec::with_capacity(GENERATOR_TABLE.len());
     for (window, multiples) in GENERATOR_TABLE.iter().enumerate() {
         let (indexes, negative_lanes) = get_digits::<GENERATOR_WINDOW_BITS>(&recoded, window);
         let gather = |coordinate: usize| Element::from_lanes(indexes.map(|index| multiples[index][coordinate]));
-        terms.push(Affine { x: gather(0), y: gather(1) }.negate_lanes(negative_lanes));
-    }
-    for term in &terms {
-        sum.add_affine(term);
+        sum.add_affine(&Affine { x: gather(0), y: gather(1) }.negate_lanes(negative_lanes));
     }
 }
 

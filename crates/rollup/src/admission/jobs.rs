@@ -43,7 +43,8 @@ impl<T> Entry<T> {
 
 /// Runs one job. The senders of all its chains are recovered together.
 pub(super) fn admit_requests(job: Vec<ChainRequests>) {
-    let mut unrecovered = Vec::new();
+    let requests = job.iter().flat_map(|part| &part.requests);
+    let mut unrecovered = Vec::with_capacity(requests.map(|request| request.transactions.len()).sum());
     let decoded =
         Vec::from_iter(job.iter().map(|part| part.admission.decode_requests(&part.requests, &mut unrecovered)));
     let recover_chunk = |chunk| Vec::from_iter(UnrecoveredTransaction::recover_all(chunk));
