@@ -23,6 +23,10 @@ mod point {
     include!(concat!(env!("OUT_DIR"), "/point.rs"));
 }
 
+mod product {
+    include!(concat!(env!("OUT_DIR"), "/product.rs"));
+}
+
 mod projective {
     include!(concat!(env!("OUT_DIR"), "/projective.rs"));
 }

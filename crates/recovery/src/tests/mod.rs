@@ -25,7 +25,13 @@ fn recover_separately(requests: &[(Signature, B256)]) -> Vec<Option<Address>> {
 
 /// Returns this CPU's kernel, or the same source on emulated instructions.
 fn get_kernel() -> &'static dyn Kernel {
-    kernel::detect_kernel().unwrap_or(&EmulatedKernel)
+    list_tested_kernels()[0]
+}
+
+/// Returns every kernel of this CPU, or the emulated one if it has none.
+fn list_tested_kernels() -> Vec<&'static dyn Kernel> {
+    let kernels = kernel::list_kernels(true);
+    if kernels.is_empty() { vec![&EmulatedKernel] } else { kernels }
 }
 
 /// Returns the kernel's own answers, without any check or fallback.
@@ -65,7 +71,7 @@ fn check_random_signatures(kernel: &dyn Kernel, seed: u64, batch_count: usize) {
 
 #[test]
 fn random_signatures_match_without_the_fallback() {
-    if let Some(kernel) = kernel::detect_kernel() {
+    for kernel in kernel::list_kernels(true) {
         check_random_signatures(kernel, 1, 700);
     }
     check_random_signatures(&EmulatedKernel, 1, 20);
@@ -74,7 +80,7 @@ fn random_signatures_match_without_the_fallback() {
 #[test]
 #[ignore = "takes minutes"]
 fn ten_million_random_signatures_match_without_the_fallback() {
-    check_random_signatures(get_kernel(), rand::random(), 290_000);
+    list_tested_kernels().into_iter().for_each(|kernel| check_random_signatures(kernel, rand::random(), 290_000));
 }
 
 fn list_boundary_requests() -> Vec<(Signature, B256)> {
@@ -94,7 +100,7 @@ fn boundary_values_match() {
     let requests = list_boundary_requests();
     let expected = recover_separately(&requests);
     assert!(expected.iter().flatten().count() > 500);
-    check_recovery(Some(get_kernel()), &requests);
+    list_tested_kernels().into_iter().for_each(|kernel| check_recovery(Some(kernel), &requests));
 }
 
 /// With `R = k * G`, the two scalars can be chosen so that partial sums coincide or cancel.
@@ -120,8 +126,10 @@ fn exceptional_additions_match() {
     let requests = list_exceptional_requests();
     let expected = recover_separately(&requests);
     assert!(expected.contains(&None), "no key is the point at infinity");
-    assert_ne!(recover_unchecked(get_kernel(), &requests), expected, "no valid signature needs the fallback");
-    check_recovery(Some(get_kernel()), &requests);
+    for kernel in list_tested_kernels() {
+        assert_ne!(recover_unchecked(kernel, &requests), expected, "no valid signature needs the fallback");
+        check_recovery(Some(kernel), &requests);
+    }
 }
 
 /// Returns valid signatures by `signer_count` keys, with their hints.
@@ -144,12 +152,14 @@ fn create_true_hint(request: &(Signature, B256)) -> SignerHint {
 /// Checks the result against plain recovery, and returns whether the hints were accepted.
 fn check_hinted_recovery(requests: &[(Signature, B256)], hints: &[SignerHint]) -> bool {
     let (expected, hints) = (recover_separately(requests), Vec::from_iter(hints.iter().map(Some)));
-    for kernel in [None, Some(get_kernel())] {
+    for kernel in list_tested_kernels().into_iter().map(Some).chain([None]) {
         assert_eq!(recover_with_hints_on(kernel, requests, &hints), expected);
     }
     let claims = list_claims(requests, hints.into_iter());
     let is_accepted = verify_with_library(&claims);
-    assert_eq!(verify_with_kernel(get_kernel(), &claims), is_accepted);
+    for kernel in list_tested_kernels() {
+        assert_eq!(verify_with_kernel(kernel, &claims), is_accepted);
+    }
     is_accepted
 }
 
