@@ -5,13 +5,15 @@ use alloy_sol_types::{SolCall, SolError};
 use interlane_channel::{Consumed, ProvenDelivery, check_proof_window};
 use interlane_primitives::limits::{DELIVERY_ENTRY_GAS, MAX_MESSAGE_GAS, MAX_PAYLOAD_BYTES};
 use interlane_primitives::{
-    Address, Amount, AssetIndex, ChainId, GATEWAY_ADDRESS, Hash, Message, MessageId, Return, ReturnReason, RulesVersion,
+    Address, Amount, AssetIndex, ChainId, GATEWAY_ADDRESS, Hash, Message, MessageId, QueueEntries, Return,
+    ReturnReason, RulesVersion,
 };
 
 use crate::abi::IRecipient::receiveMessageCall;
 use crate::abi::{IERC20, IGateway, IReturnCallback, encode_interoperable_address};
 use crate::evm::{CallOutcome, encode_log};
 use crate::executor::BlockExecutor;
+use crate::prefetch::PREFETCH_ITEM_COUNT;
 use crate::supply::Flow;
 use crate::{ExecutionError, Origin, Receipt, compute_return_hash};
 
@@ -39,6 +41,7 @@ impl BlockExecutor<'_> {
             if !self.has_release_capacity() {
                 break;
             }
+            self.prefetch_later_messages(&delivery.entries, (index - delivery.start) as usize);
             let gateway = self.machine.gateway();
             let Some(consumed) = gateway.channels.consume_next(verified, &mut available_gas) else { break };
             let is_old_entry = delivery.entries.get_log_length((index - delivery.start) as usize).is_none();
@@ -60,6 +63,17 @@ impl BlockExecutor<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Precedes the entry at `offset`. The first messages were prefetched with the delivery's neighbors in its batch.
+    fn prefetch_later_messages(&mut self, entries: &QueueEntries, offset: usize) {
+        if let QueueEntries::Messages(messages) = entries
+            && offset > 0
+            && offset.is_multiple_of(PREFETCH_ITEM_COUNT)
+        {
+            self.hash_new_receipts();
+            self.machine.prefetch_messages(&messages[offset..messages.len().min(offset + PREFETCH_ITEM_COUNT)]);
+        }
     }
 
     /// Credits and calls the recipient. After a failure, neither has happened.

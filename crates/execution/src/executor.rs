@@ -157,7 +157,7 @@ impl<'a> BlockExecutor<'a> {
     }
 
     /// Runs during the block, while the receipts are in the CPU's cache.
-    fn hash_new_receipts(&mut self) {
+    pub fn hash_new_receipts(&mut self) {
         let receipts = &self.receipts[self.receipt_leaves.len()..];
         self.receipt_leaves.extend(receipts.iter().map(Receipt::compute_leaf));
     }

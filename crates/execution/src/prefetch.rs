@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 
 use alloy_sol_types::SolCall;
 use foldhash::HashMap;
-use interlane_primitives::{Address, AssetIndex, GATEWAY_ADDRESS, Hash, QueueEntries, prefetch_memory};
+use interlane_primitives::{Address, AssetIndex, GATEWAY_ADDRESS, Hash, Message, QueueEntries, prefetch_memory};
 
 use crate::abi::IERC20::transferCall;
 use crate::layout::derive_code_hash_key;
@@ -45,14 +45,27 @@ impl KeyPredictor {
                 PreparedItem::Transaction(transaction) => self.add_transaction(transaction, registry),
                 PreparedItem::Delivery(proven) => {
                     let QueueEntries::Messages(messages) = &proven.delivery().entries else { continue };
-                    for message in messages.iter().take(PREFETCH_ITEM_COUNT) {
-                        self.add_balance(message.asset, message.recipient);
-                    }
+                    messages.iter().take(PREFETCH_ITEM_COUNT).for_each(|message| self.add_message(message));
                 }
                 PreparedItem::Invalid => {}
             }
         }
         &self.new_keys
+    }
+
+    /// Like [`Self::predict_keys`], for the later messages of a long delivery.
+    pub fn predict_message_keys(&mut self, messages: &[Message]) -> &[Hash] {
+        self.balance_keys.clear();
+        self.new_keys.clear();
+        messages.iter().for_each(|message| self.add_message(message));
+        &self.new_keys
+    }
+
+    fn add_message(&mut self, &Message { asset, recipient, gas_limit, .. }: &Message) {
+        if gas_limit > 0 && self.add_balance(AssetIndex::NATIVE, recipient) {
+            self.new_keys.push(derive_code_hash_key(recipient));
+        }
+        self.add_balance(asset, recipient);
     }
 
     fn add_transaction(&mut self, transaction: &Transaction, registry: &RegistryView) {

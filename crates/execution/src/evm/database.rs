@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, LazyLock};
 
 use alloy_primitives::U256;
-use interlane_primitives::{Address, AssetIndex, Hash};
+use interlane_primitives::{Address, AssetIndex, Hash, Message};
 use revm::Database;
 use revm::state::{AccountInfo, Bytecode, EvmState};
 
@@ -50,6 +50,10 @@ impl StateDatabase {
 
     pub fn prefetch_entries(&mut self, items: &[PreparedItem]) {
         self.parent.0.trie.prefetch(self.predictor.predict_keys(items, &self.registry));
+    }
+
+    pub fn prefetch_messages(&mut self, messages: &[Message]) {
+        self.parent.0.trie.prefetch(self.predictor.predict_message_keys(messages));
     }
 
     /// Between transactions, removes an excess of loaded code from `accounts`, where it cannot be evicted.

@@ -113,6 +113,11 @@ impl Machine {
         self.0.ctx.journaled_state.database.prefetch_entries(items);
     }
 
+    /// Like [`Self::prefetch_entries`], for messages of one delivery.
+    pub fn prefetch_messages(&mut self, messages: &[interlane_primitives::Message]) {
+        self.0.ctx.journaled_state.database.prefetch_messages(messages);
+    }
+
     pub fn gateway(&mut self) -> &mut GatewayState {
         &mut self.0.ctx.chain
     }
