@@ -30,6 +30,16 @@ static SMALL_WORDS: [U256; 256] = {
     words
 };
 
+/// By the number of low bits that are set.
+static MASKS: [U256; 256] = {
+    let (mut masks, mut index) = ([U256::ZERO; 256], 0);
+    while index < masks.len() {
+        masks[index] = U256::MAX.wrapping_shl(index).not();
+        index += 1;
+    }
+    masks
+};
+
 /// Entering the loop takes about as long as the loop saves on this much gas. Code that keeps leaving it sooner would be
 /// slower than in revm, so once its credit is used up, revm runs the next [`FALLBACK_STEP_COUNT`] instructions.
 const ENTRY_COST: u64 = 16;
@@ -118,13 +128,16 @@ impl Registers<'_> {
             GT => self.apply_binary(|left, right| convert_flag(left > right)),
             SLT => self.apply_binary(|left, right| convert_flag(I256::from_raw(left) < I256::from_raw(right))),
             SGT => self.apply_binary(|left, right| convert_flag(I256::from_raw(left) > I256::from_raw(right))),
-            EQ => self.apply_binary(|left, right| convert_flag(is_zero(left ^ right))),
+            EQ => {
+                let &[right, left] = self.stack.last_chunk()?;
+                return self.apply_flag(is_zero(left ^ right), 2, gas);
+            }
             AND => self.apply_binary(|left, right| left & right),
             OR => self.apply_binary(|left, right| left | right),
             XOR => self.apply_binary(|left, right| left ^ right),
             SHL => self.apply_binary(|shift, value| convert_index(shift).map_or(U256::ZERO, |shift| value << shift)),
             SHR => self.apply_binary(|shift, value| convert_index(shift).map_or(U256::ZERO, |shift| value >> shift)),
-            ISZERO => self.stack.last_mut().map(|top| *top = convert_flag(is_zero(*top))),
+            ISZERO => return self.apply_flag(is_zero(*self.stack.last()?), 1, gas),
             NOT => self.stack.last_mut().map(|top| *top = !*top),
             KECCAK256 => {
                 gas = gas.checked_sub(2 * KECCAK_WORD_GAS)?;
@@ -149,7 +162,7 @@ impl Registers<'_> {
             }
             JUMPDEST => Some(()),
             PUSH0 => self.push_word(U256::ZERO),
-            PUSH1 => self.push_byte(),
+            PUSH1 => return self.push_byte(gas),
             PUSH2 => return self.push_label(gas),
             PUSH3 => self.push_immediate::<3>(),
             PUSH4 => self.push_immediate::<4>(),
@@ -220,11 +233,59 @@ impl Registers<'_> {
         Some(())
     }
 
+    /// Runs a `PUSH1` that leaves `gas`, together with the instructions that most often follow it.
     #[inline(always)]
-    fn push_byte(&mut self) -> Option<()> {
-        let counter = self.counter.wrapping_add(1);
-        self.push_word(SMALL_WORDS[usize::from(*self.code.get(counter)?)])?;
-        self.counter = counter;
+    fn push_byte(&mut self, gas: u64) -> Option<()> {
+        let code = self.code.get(self.counter..)?;
+        let &[_, byte, next_opcode] = code.first_chunk()?;
+        // The longest sequence needs three words.
+        if self.stack.len() > STACK_LIMIT - 3 {
+            return None;
+        }
+        let next_gas = gas.checked_sub(self.get_gas_cost(next_opcode))?;
+        let (length, gas) = match (next_opcode, code) {
+            (ADD, _) => {
+                let top = self.stack.last_mut()?;
+                *top = top.wrapping_add(U256::from(byte));
+                (3, next_gas)
+            }
+            (MLOAD, _) => {
+                self.push_word(U256::from_be_bytes::<32>(*self.memory.get(byte.into()..)?.first_chunk()?))?;
+                (3, next_gas)
+            }
+            // Solidity's form of a mask, such as that of an address.
+            (PUSH1, &[_, 1, _, 1, PUSH1, bit_count, SHL, SUB, ..]) => {
+                let cost = self.get_gas_cost(PUSH1) + self.get_gas_cost(SHL) + self.get_gas_cost(SUB);
+                let gas = next_gas.checked_sub(cost)?;
+                self.push_word(MASKS[usize::from(bit_count)])?;
+                (8, gas)
+            }
+            _ => {
+                self.push_word(SMALL_WORDS[usize::from(byte)])?;
+                (2, gas)
+            }
+        };
+        (self.counter, self.gas) = (self.counter.wrapping_add(length), gas);
+        Some(())
+    }
+
+    /// Runs an instruction that replaces `operand_count` words by `flag` and leaves `gas`, together with a branch on it.
+    #[inline(always)]
+    fn apply_flag(&mut self, flag: bool, operand_count: usize, gas: u64) -> Option<()> {
+        if let Some(&[_, PUSH2, high, low, JUMPI]) = self.code.get(self.counter..)?.first_chunk()
+            && self.stack.len() < STACK_LIMIT
+        {
+            let gas = gas.checked_sub(self.get_gas_cost(PUSH2) + self.get_gas_cost(JUMPI))?;
+            if flag {
+                return self.jump_to(u16::from_be_bytes([high, low]).into(), operand_count, gas);
+            }
+            self.drop_words(operand_count);
+            (self.counter, self.gas) = (self.counter.wrapping_add(5), gas);
+        } else {
+            self.drop_words(operand_count - 1);
+            *self.stack.last_mut()? = convert_flag(flag);
+            (self.counter, self.gas) = (self.counter.wrapping_add(1), gas);
+        }
         Some(())
     }
 

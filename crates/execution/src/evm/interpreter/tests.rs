@@ -58,7 +58,7 @@ fn generate_program(random: &mut StdRng) -> Vec<u8> {
     let (mut code, mut labels) = (Vec::new(), Vec::new());
     for _ in 0..random.random_range(1..60) {
         let offset = random.random_range(0..100);
-        match random.random_range(0..40) {
+        match random.random_range(0..44) {
             0..12 => code.push(*COMMON_OPCODES.choose(random).unwrap()),
             12..18 => code.push(random.random_range(DUP1..=SWAP16)),
             18..26 => {
@@ -69,6 +69,7 @@ fn generate_program(random: &mut StdRng) -> Vec<u8> {
             26..30 => code.extend([PUSH1, offset, *[MLOAD, MSTORE].choose(random).unwrap()]),
             30..32 => code.extend([PUSH1, *[64, 64, 32, 65].choose(random).unwrap(), PUSH1, offset, KECCAK256]),
             32..35 => {
+                code.extend(*[None, Some(ISZERO), Some(EQ)].choose(random).unwrap());
                 labels.push(code.len() + 1);
                 code.extend([PUSH2, 0, 0]);
                 code.extend(random.random_bool(0.3).then_some(JUMPDEST));
@@ -76,6 +77,8 @@ fn generate_program(random: &mut StdRng) -> Vec<u8> {
             }
             35..38 => code.push(JUMPDEST),
             38 => code.push(*[MLOAD, MSTORE, KECCAK256, JUMP, JUMPI].choose(random).unwrap()),
+            39..41 => code.extend([PUSH1, random.random(), ADD]),
+            41..43 => code.extend([PUSH1, random.random_range(1..3), PUSH1, 1, PUSH1, random.random(), SHL, SUB]),
             _ => code.push(random.random()),
         }
     }
