@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use commonware_codec::Decode;
 use interlane_network::Network;
 use interlane_primitives::NodeId;
 use interlane_runtime::Instant;
@@ -16,6 +17,7 @@ use tokio::sync::Notify;
 
 /// A resolver message starts with a big-endian request id and a tag.
 const REQUEST_TAG: u8 = 0;
+const RESPONSE_TAG: u8 = 1;
 const ERROR_TAG: u8 = 2;
 const CHECKS_PER_TIMEOUT: u32 = 8;
 /// The answers to failed requests still occupy the link, so repeated false timeouts would congest it without end.
@@ -53,9 +55,25 @@ pub(crate) struct BackfillRequests {
     request_signal: Notify,
 }
 
+fn encode_prefix(id: u64, tag: u8) -> Bytes {
+    [&id.to_be_bytes()[..], &[tag]].concat().into()
+}
+
 fn decode_prefix(message: &[u8]) -> Option<(u64, u8)> {
     let (id, payload) = message.split_first_chunk()?;
     Some((u64::from_be_bytes(*id), *payload.first()?))
+}
+
+/// Returns the id and the tag of a response or an error. The library ignores a malformed one, whose request stays open.
+fn decode_answer(message: &Bytes) -> Option<(u64, u8)> {
+    let (id, tag) = decode_prefix(message)?;
+    let body = message.slice(size_of_val(&id) + size_of_val(&tag)..);
+    let is_well_formed = match tag {
+        RESPONSE_TAG => Bytes::decode_cfg(body, &(..).into()).is_ok(),
+        ERROR_TAG => body.is_empty(),
+        _ => false,
+    };
+    is_well_formed.then_some((id, tag))
 }
 
 impl BackfillRequests {
@@ -80,13 +98,16 @@ impl BackfillRequests {
         }
     }
 
-    /// An answer to a failed request is progress too, because the open requests are queued behind it.
-    pub fn record_received_message(&self, peer: NodeId, message: &[u8]) {
+    /// A response to a failed request is progress too, because the open requests are queued behind it. An error is
+    /// not: it takes no bandwidth, and the retries of one request would keep a lost one from expiring.
+    pub fn record_received_message(&self, peer: NodeId, message: &Bytes) {
         let mut peers = self.peers.lock();
-        if let Some((id, _)) = decode_prefix(message).filter(|&(_, tag)| tag != REQUEST_TAG)
+        if let Some((id, tag)) = decode_answer(message)
             && let Some(requests) = peers.get_mut(&peer)
         {
-            requests.record_progress(self.network.runtime().now());
+            if tag == RESPONSE_TAG {
+                requests.record_progress(self.network.runtime().now());
+            }
             if requests.ids.remove(&id) && requests.ids.is_empty() {
                 peers.remove(&peer);
             }
@@ -97,8 +118,7 @@ impl BackfillRequests {
     pub async fn wait_for_idle_peer(&self, idle_timeout: Duration) -> (NodeId, Vec<Bytes>) {
         loop {
             if let Some((peer, ids)) = self.take_idle_requests(idle_timeout) {
-                let encode_error = |id: u64| [&id.to_be_bytes()[..], &[ERROR_TAG]].concat().into();
-                return (peer, ids.into_iter().map(encode_error).collect());
+                return (peer, ids.into_iter().map(|id| encode_prefix(id, ERROR_TAG)).collect());
             }
             if self.peers.lock().values().all(|requests| requests.ids.is_empty()) {
                 self.request_signal.notified().await;
@@ -120,5 +140,29 @@ impl BackfillRequests {
                 (peer, std::mem::take(&mut requests.ids))
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interlane_primitives::{NetworkId, NodeKey};
+    use interlane_runtime::simulation::Simulation;
+
+    use super::*;
+
+    #[test]
+    fn errors_for_other_requests_do_not_keep_a_lost_request_open() {
+        Simulation::run(1, |simulation| async move {
+            let (runtime, key) = (simulation.start_process("replica"), NodeKey::from_secret([1; 32]));
+            let (peer, timeout) = (NodeKey::from_secret([2; 32]).id(), Duration::from_millis(500));
+            let requests = BackfillRequests::new(&Network::new(&runtime, NetworkId::default(), key));
+            requests.record_sent_message(peer, &encode_prefix(0, REQUEST_TAG));
+            for id in 1..=5 {
+                requests.record_sent_message(peer, &encode_prefix(id, REQUEST_TAG));
+                simulation.sleep(timeout / 4).await;
+                requests.record_received_message(peer, &encode_prefix(id, ERROR_TAG));
+            }
+            assert_eq!(requests.take_idle_requests(timeout), Some((peer, BTreeSet::from([0]))));
+        });
     }
 }

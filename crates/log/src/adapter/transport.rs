@@ -237,6 +237,10 @@ impl p2p::CheckedSender for AddressedOutbound<'_> {
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
         let shared = &self.outbound.transport.0;
         let peers: Vec<_> = self.recipients.iter().map(NodeId::from).collect();
+        // A resolver would wait for the answer of a blocked peer, instead of asking another.
+        if peers.is_empty() && matches!(self.outbound.channel, Channel::Resolver | Channel::Backfill) {
+            return Unreliable::Rejected;
+        }
         let bytes = Bytes::copy_from_slice(message.into().coalesce().as_ref());
         match self.outbound.channel {
             Channel::Vote => match shared.record_vote(bytes.clone(), self.outbound.min_vote_view) {

@@ -3,12 +3,23 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use interlane_network::Direction;
 use interlane_runtime::simulation::Simulation;
+use interlane_wire::log::BackfillMessage;
 
 use crate::cluster::{Cluster, HOSTS};
 
+/// How replica 3 answers.
+#[derive(Clone, Copy)]
+enum Peer {
+    Honest,
+    Silent,
+    /// Applies the function to each message.
+    Altering(fn(&mut Vec<u8>)),
+}
+
 /// Replica 0 misses `entry_count` entries of `entry_bytes`. Returns how much longer than their transfer it needs for them.
-fn measure_overhead(entry_count: u64, entry_bytes: usize, bits_per_second: u64, is_peer_silent: bool) -> Duration {
+fn measure_overhead(entry_count: u64, entry_bytes: usize, bits_per_second: u64, peer: Peer) -> Duration {
     Simulation::run(1, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone()).await;
         simulation.kill_process(HOSTS[0]);
@@ -19,7 +30,14 @@ fn measure_overhead(entry_count: u64, entry_bytes: usize, bits_per_second: u64, 
         let last_index = cluster.read_header(1, first_index + entry_count + 5).await.log_index;
 
         simulation.set_bandwidth(HOSTS[0], Some(bits_per_second));
-        simulation.set_link_blocked(HOSTS[3], HOSTS[0], is_peer_silent);
+        simulation.set_link_blocked(HOSTS[3], HOSTS[0], matches!(peer, Peer::Silent));
+        if let Peer::Altering(alter_message) = peer {
+            cluster.networks[&3].intercept_requests(Direction::Outgoing, move |_, BackfillMessage(bytes)| {
+                let mut bytes = bytes.to_vec();
+                alter_message(&mut bytes);
+                Some(BackfillMessage(bytes.into()))
+            });
+        }
         let start = simulation.runtime().now();
         cluster.start_replica(0).await;
         for index in first_index..=last_index {
@@ -32,18 +50,31 @@ fn measure_overhead(entry_count: u64, entry_bytes: usize, bits_per_second: u64, 
 
 #[test]
 fn many_large_entries_arrive_in_about_their_transfer_time() {
-    let overhead = measure_overhead(190, 128 << 10, 50_000_000, false);
+    let overhead = measure_overhead(190, 128 << 10, 50_000_000, Peer::Honest);
     assert!(overhead < Duration::from_millis(1500), "the overhead is {overhead:?}");
 }
 
 #[test]
 fn entry_that_takes_longer_than_the_fetch_timeout_arrives() {
-    let overhead = measure_overhead(8, 1 << 20, 10_000_000, false);
+    let overhead = measure_overhead(8, 1 << 20, 10_000_000, Peer::Honest);
     assert!(overhead < Duration::from_secs(4), "the overhead is {overhead:?}");
 }
 
 #[test]
 fn silent_peer_delays_its_requests_only_by_the_fetch_timeout() {
-    let overhead = measure_overhead(100, 128 << 10, 50_000_000, true);
+    let overhead = measure_overhead(100, 128 << 10, 50_000_000, Peer::Silent);
+    assert!(overhead < Duration::from_secs(4), "the overhead is {overhead:?}");
+}
+
+#[test]
+fn peer_that_is_blocked_for_an_invalid_entry_gets_no_more_requests() {
+    let peer = Peer::Altering(|bytes| bytes.iter_mut().skip(16).for_each(|byte| *byte ^= 1));
+    let overhead = measure_overhead(100, 128 << 10, 500_000_000, peer);
+    assert!(overhead < Duration::from_secs(4), "the overhead is {overhead:?}");
+}
+
+#[test]
+fn malformed_answer_delays_its_request_only_by_the_fetch_timeout() {
+    let overhead = measure_overhead(100, 1 << 10, 50_000_000, Peer::Altering(|bytes| bytes.push(0)));
     assert!(overhead < Duration::from_secs(4), "the overhead is {overhead:?}");
 }

@@ -73,6 +73,7 @@ type SentVotes = BTreeMap<(usize, u64), Vec<Vote<Scheme, Digest>>>;
 pub struct Cluster {
     pub simulation: Simulation,
     pub logs: BTreeMap<usize, Log>,
+    pub networks: BTreeMap<usize, Network>,
     /// The replica whose turn began last.
     pub proposer: watch::Sender<usize>,
     /// The incompressible bytes in each new block.
@@ -87,6 +88,7 @@ impl Cluster {
         let mut cluster = Self {
             simulation,
             logs: BTreeMap::new(),
+            networks: BTreeMap::new(),
             proposer: watch::Sender::new(0),
             padding_bytes: Arc::default(),
             keys,
@@ -128,6 +130,7 @@ impl Cluster {
             proposer: self.proposer.clone(),
         });
         self.logs.insert(index, Log::start(&network, config, application).await.unwrap());
+        self.networks.insert(index, network);
     }
 
     /// Waits until every replica in `logs` votes and has the same new entry, and returns that entry's header.
