@@ -50,11 +50,11 @@ impl BalanceCheck {
     }
 
     /// Applies the height's `releases` to the balances, and checks that nothing is left over.
-    pub fn check_releases(
+    pub fn check_releases<'a>(
         mut self,
         height: Height,
         registry: &Registry,
-        releases: &[(ChainId, Release)],
+        releases: impl Iterator<Item = &'a (ChainId, Release)>,
     ) -> Result<(), Violation> {
         for (producer, release) in releases {
             let consumer = registry.chains.get(usize::from(release.consumer.0)).map_or(ChainId(0), |spec| spec.id);

@@ -83,7 +83,8 @@ impl PromiseChecker {
             }
         }
         self.supply.check_equations(self.height)?;
-        balances.check_releases(self.height, &audited.base.registry, &audited.releases)
+        let releases = audited.releases.iter().filter(|(producer, _)| !self.excluded_chains.contains(producer));
+        balances.check_releases(self.height, &audited.base.registry, releases)
     }
 
     /// Checks that every sent message has reached its final outcome. Only an idle network can be expected to pass.

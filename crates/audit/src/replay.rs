@@ -182,7 +182,6 @@ impl Replayer {
             let releases = body
                 .commitments
                 .iter()
-                .filter(|report| !self.checker.excluded_chains.contains(&report.commitment.chain))
                 .flat_map(|report| report.releases().iter().map(|&release| (report.commitment.chain, release)))
                 .collect();
             let mut audited =

@@ -8,7 +8,7 @@ use interlane_audit::{AuditedHeight, Replayer};
 use interlane_execution::abi::IGateway;
 use interlane_execution::{Origin, Receipt};
 use interlane_primitives::{
-    Amount, AssetIndex, ChainId, ChainSpec, Message, MessageId, QueueKind, Return, ReturnReason,
+    Amount, AssetIndex, ChainId, ChainIndex, ChainSpec, Message, MessageId, QueueKind, Release, Return, ReturnReason,
 };
 
 use super::{CORRUPT_INDEX, CORRUPT_ROLLUP, PROXY};
@@ -23,6 +23,8 @@ pub struct Containment {
     funding: BTreeMap<AssetIndex, Amount>,
     /// The value of the rollup's entries that honest chains have consumed.
     spending: BTreeMap<AssetIndex, Amount>,
+    /// The rollup's finalized releases.
+    releases: Vec<Release>,
     consumed_counts: BTreeMap<(ChainId, QueueKind), u64>,
     /// Those of `sent_messages` that have had no return.
     unreturned_ids: BTreeSet<MessageId>,
@@ -44,8 +46,14 @@ impl Containment {
     }
 
     pub fn check_height(&mut self, audited: &AuditedHeight, replayer: &Replayer) -> anyhow::Result<()> {
+        let releases = audited.releases.iter().filter(|(producer, _)| *producer == CORRUPT_ROLLUP);
+        self.releases.extend(releases.map(|&(_, release)| release));
         for block in &audited.blocks {
-            block.receipts.iter().try_for_each(|receipt| self.check_receipt(block.header.chain, receipt))?;
+            let (consumer, _) = audited.base.registry.find_chain(block.header.chain).expect("the chain has a block");
+            for receipt in &block.receipts {
+                self.check_receipt(block.header.chain, receipt)?;
+                self.check_release(consumer, &receipt.origin)?;
+            }
         }
         for chain in CHAINS {
             if let Some(record) = replayer.get_state(chain).and_then(|state| state.channels().get_record(CORRUPT_INDEX))
@@ -87,6 +95,23 @@ impl Containment {
             self.unreturned_ids.insert(sent.id);
             self.sent_messages.push(sent.message.clone());
         }
+        Ok(())
+    }
+
+    /// Value without its release is not debited from the rollup, and the consumer's balance does not cover it.
+    fn check_release(&self, consumer: ChainIndex, origin: &Origin) -> anyhow::Result<()> {
+        let (kind, queue_index, asset, amount, fee) = match origin {
+            Origin::Message { message, .. } if message.source == CORRUPT_ROLLUP => {
+                (QueueKind::Messages, message.nonce, message.asset, message.amount, message.get_fee())
+            }
+            Origin::Return { destination: CORRUPT_ROLLUP, index, entry } => {
+                (QueueKind::Returns, *index, entry.asset, entry.amount, 0)
+            }
+            _ => return Ok(()),
+        };
+        let release = Release { consumer, kind, queue_index, asset, amount, fee };
+        let is_released = (amount, fee) == (0, 0) || self.releases.contains(&release);
+        ensure!(is_released, "overspending: a chain consumed an entry without {release:?}");
         Ok(())
     }
 

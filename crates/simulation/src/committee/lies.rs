@@ -81,9 +81,10 @@ impl Forger<'_> {
     fn choose_amount(&mut self, asset: AssetIndex) -> Amount {
         let values = self.outbox.releases.iter().flat_map(Release::iter_values);
         let amounts = values.filter(|value| value.0 == asset).map(|(_, amount)| amount);
-        let balance = amounts.fold(self.containment.get_funding(asset), Amount::saturating_sub);
+        let funding = self.containment.get_funding(asset);
+        let balance = amounts.fold(funding, Amount::saturating_sub);
         let usual = choose(self.rng, &[0, 1, 100]).min(balance);
-        choose_lie(self.rng, usual, 8, &[balance / 2, balance, balance + 1, 1 << 70, 1 << 127, Amount::MAX])
+        choose_lie(self.rng, usual, 8, &[balance / 2, balance, balance + 1, funding, 1 << 70, 1 << 127, Amount::MAX])
     }
 
     fn forge_message(&mut self, source: ChainId, destination: ChainId, nonce: u64) -> Message {
