@@ -29,7 +29,7 @@ pub struct Config {
     pub max_filters_per_chain: usize,
     /// Calls that wait for a receipt, over all chains.
     pub max_waiting_calls: usize,
-    /// Threads that serve sockets and HTTP requests. By default a fifth of the cores, from 4 to 16.
+    /// Threads that serve sockets and HTTP requests. By default a quarter of the cores, from 4 to 16.
     pub connection_threads: Option<NonZeroUsize>,
     /// Low-priority threads that run calls and read history at one time. One chain can occupy half of them.
     /// Heavy clients, the `eth_` subscriptions and the `interlane_` subscriptions each have as many again.

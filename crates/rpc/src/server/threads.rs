@@ -20,7 +20,7 @@ pub(super) fn start_thread(name: &str) -> io::Result<Handle> {
 
 pub(super) fn start_connection_threads(config: &Config) -> io::Result<Vec<Handle>> {
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    let default_count = (core_count / 5).clamp(4, 16).min(core_count);
+    let default_count = (core_count / 4).clamp(4, 16).min(core_count);
     (0..config.connection_threads.map_or(default_count, NonZeroUsize::get))
         .map(|_| start_thread("connections"))
         .collect()
