@@ -3,6 +3,7 @@
 //! Services take everything that is not deterministic from this handle, so the same code runs on tokio with real
 //! files ([`Runtime::new`]) and in a seeded simulation (the `simulation` feature).
 
+mod batching;
 mod checksum;
 mod directory;
 mod exit;
@@ -22,6 +23,7 @@ mod sync_delay;
 mod task;
 mod time;
 
+pub use batching::{build_batching_executor, record_batched_event};
 pub use checksum::{decode_with_checksum, encode_with_checksum};
 pub use directory::Directory;
 pub use exit::ExitRequest;

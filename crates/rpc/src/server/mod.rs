@@ -28,7 +28,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use interlane_rollup::RollupHandle;
-use interlane_runtime::{Listener, Runtime};
+use interlane_runtime::{Listener, Runtime, record_batched_event};
 use jsonrpsee::core::server::ConnectionId;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -153,6 +153,7 @@ impl Server {
                     tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                 }
             }
+            record_batched_event();
         }
     }
 
@@ -207,6 +208,7 @@ impl Server {
         permit: &Mutex<Permit>,
         request: HttpRequest,
     ) -> Result<HttpResponse, Infallible> {
+        record_batched_event();
         let transfer = proxy.map_or(Ok(()), |proxy| {
             peer.client =
                 self.clients.get_client(self.proxies.find_client(proxy, request.headers()), &self.router.node.config);

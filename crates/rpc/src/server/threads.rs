@@ -5,14 +5,18 @@
 
 use std::io;
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Handle;
 
 use crate::Config;
 
+/// The most that a busy thread adds to each wait of a request.
+const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+
 /// Starts a thread that runs until the process ends.
 pub(super) fn start_thread(name: &str) -> io::Result<Handle> {
-    let executor = Box::leak(Box::new(Builder::new_current_thread().enable_all().build()?));
+    let executor = Box::leak(Box::new(interlane_runtime::build_batching_executor(BATCH_INTERVAL)?));
     let handle = executor.handle().clone();
     std::thread::Builder::new().name(name.into()).spawn(|| executor.block_on(std::future::pending::<()>()))?;
     Ok(handle)

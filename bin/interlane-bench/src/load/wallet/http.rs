@@ -240,6 +240,7 @@ async fn exchange_request(stream: &mut TcpStream, request: &[u8]) -> io::Result<
     stream.write_all(request).await?;
     // A waiting request then holds no buffer.
     stream.readable().await?;
+    interlane_runtime::record_batched_event();
     let mut bytes = Vec::new();
     let (status, body_start, body_length, is_reusable) = loop {
         read_more(stream, &mut bytes, READ_BYTES).await?;

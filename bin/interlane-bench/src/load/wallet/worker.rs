@@ -17,13 +17,15 @@ use crate::framing::Framed;
 
 /// Results carry their own times, so this adds nothing to a latency.
 const REPORT_INTERVAL: Duration = Duration::from_millis(10);
+/// This wait counts as latency.
+const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 const DESCRIPTOR_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Serves the dispatcher at the other end of the socket that is this process's standard input.
 pub fn run_worker() -> Result<()> {
     let socket = std::os::unix::net::UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     socket.set_nonblocking(true)?;
-    let executor = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let executor = interlane_runtime::build_batching_executor(BATCH_INTERVAL)?;
     LocalSet::new().block_on(&executor, async { serve_dispatcher(UnixStream::from_std(socket)?).await })
 }
 
