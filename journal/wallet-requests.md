@@ -41,9 +41,45 @@ overflowed. A lost SYN costs a second, the wallets retry and fail over, and the 
 | **Twelve shared I/O threads**, at full length | A cross-rollup p99 of 594 ms, with 13.5 cores for the operators |
 | Twelve shared I/O threads, a later build, seed 7301 | 590 ms at first; then the backlog grows, and 9% of the operations fail. Not bisected |
 
-So the shared poller and the descriptor table were wrong guesses, at least as the only causes. The commit "Serve RPC connections on threads
-with their own pollers" has that design, which was not tried with twelve threads. The profiles were taken after each collapse, and do not show
-what starts it. They are flat: half of the time is the kernel's, a third of that for wake-ups, and no function of ours exceeds 2%.
+So the shared poller and the descriptor table were wrong guesses, at least as the only causes. The profiles were taken after each collapse, and
+did not show what starts it.
 
-In batch mode the operators take 4.5 cores, so a wallet's payment costs 300 µs more. Not tried: answering a send without the three
-thread switches of admission.
+## Passing a query thread on
+
+The first cause was found by making it worse. Threads that slept 2 ms between batches of events collapsed at once, and only
+`eth_fillTransaction` was refused. A fifth of the payments call a contract, so the busiest rollup needs 3,400 estimates a second, and it has
+two query threads. A finished job released its lease to a connection's task, which then started the next job. Each lease so waited for a turn
+of a busy I/O thread, and the rollup's queries stopped at two per turn, beside idle cores.
+
+The waiting tasks now run on the query threads, so the thread that ends a job starts the next. That change alone raised the first seconds'
+rate from 16,000 to 24,000 and more; after it only the machine's CPU was short.
+
+## CPU of a request
+
+A payment makes 3.1 requests and 0.9 connections. The table has shares of 32 cores at 21,000 payments/s, by `perf`, one run each. Only the first
+row had link-time optimization.
+
+| Design | I/O, connection and accept threads | Wallet processes | p50 (ms) |
+|---|---|---|---|
+| Twelve shared I/O threads | 40.7% | 12.8% | 547 |
+| Eight threads with their own pollers | 43.0% | 13.9% | 551 |
+| Four such threads | 38.9% | 12.8% | 549 |
+| Two | collapses | | |
+| Eight, with huge pages for the heap | 44.7% | 14.8% | 551 |
+| Eight, with 32 allocator arenas | 43.6% | 14.2% | 560 |
+| Eight, in batches every 2 ms, beside 4 cores of other work | about 42% | 11.8% | 570 |
+
+A request costs about 100 µs in every design, 37% of it in the kernel. The rest is flat: 18% of its samples are in the first 16 bytes of a
+function, which suggests instruction cache misses, and 14% follow an atomic instruction. Address translation and the allocator's locks were wrong guesses.
+
+Batches were first rejected for their 20 ms. That was wrong too, because near the limit the cost of a wake-up is the wait for a core. With 5 cores idle,
+threads waited longer than they ran. At 25,500 payments/s, beside other work:
+
+| Threads | Context switches/s of a small operator | Its threads' wait (cores) | Cross-rollup p99 (ms) |
+|---|---|---|---|
+| Eight, woken for each event | 11,000 | 2.9 | 1,489 |
+| **Eight, in batches every 2 ms** | 4,000 | 1.3 | 646 |
+| Six, every 1 ms | 5,000 | 1.3 | 884 |
+
+Twelve threads without batches only waited more. Not tried: an HTTP parser of our own in place of hyper and the CORS layer, which take about a
+fifth of a request, and profile-guided optimization.
