@@ -78,6 +78,8 @@ A first proof worked on a Python transcription of the field code, which could dr
   It detects a planted lost carry and a planted overflow. It does not cover the scalars, the tables or the extraction of a lane, which only the check above and the differential tests do.
 - **On emulated instructions**, so the differential tests and four planted arithmetic bugs run on any CPU.
 
+The AVX2 kernel is the same source with other limb products ([throughput.md](throughput.md)). Those have differential tests, and no symbolic proof.
+
 ## Cost
 
 µs for each signature with distinct keys, on an idle 8-core virtual machine (AMD EPYC); three runs of `cargo bench -p interlane-recovery`. The machine's speed varied by half between them.
