@@ -5,8 +5,8 @@ use std::sync::Arc;
 use alloy_primitives::Log;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{
-    Address, AssetIndex, BlockRef, Bytes, ChainId, Hash, Hashable, InputCursor, Message, MessageId, Return,
-    ReturnReason, hash_value, prefetch_memory,
+    Address, AssetIndex, BlockRef, Bytes, ChainId, DrainTime, Hash, Hashable, InputCursor, LOWEST_BASE_FEE, Message,
+    MessageId, Return, ReturnReason, hash_value, implement_extended_borsh, prefetch_memory,
 };
 
 use crate::{Transaction, TransactionError};
@@ -18,7 +18,7 @@ const PREFETCHED_RECEIPT_COUNT: usize = 32;
 /// The header of a rollup or ledger block.
 ///
 /// It has no state root, so that the next block never waits for the trie. The commitment binds both.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct BlockHeader {
     pub chain: ChainId,
     pub number: u64,
@@ -32,6 +32,24 @@ pub struct BlockHeader {
     pub receipts_root: Hash,
     pub receipt_count: u32,
     pub gas_used: u64,
+    /// Absent under rules version 1.
+    pub fees: Option<BlockFees>,
+}
+
+// A chain id can have its top bit set, so `number` flags `fees`.
+implement_extended_borsh! {
+    BlockHeader {
+        [chain] number, parent_hash, timestamp_ms, anchor, input_hash, asset_count, receipts_root, receipt_count, gas_used
+    }
+    extension: fees
+}
+
+/// A block's price, and what the next block's price follows from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockFees {
+    pub base_fee: u64,
+    /// After the block.
+    pub drain_time: DrainTime,
 }
 
 impl Hashable for BlockHeader {
@@ -44,6 +62,16 @@ impl Hashable for BlockHeader {
 }
 
 impl BlockHeader {
+    /// Returns the lowest gas price in this block.
+    pub fn base_fee(&self) -> u64 {
+        self.fees.map_or(LOWEST_BASE_FEE, |fees| fees.base_fee)
+    }
+
+    /// Returns the chain's drain time after this block.
+    pub fn drain_time(&self) -> DrainTime {
+        self.fees.map(|fees| fees.drain_time).unwrap_or_default()
+    }
+
     /// Returns the end of the chain's input after this block.
     pub fn input_cursor(&self) -> InputCursor {
         InputCursor { number: self.number, hash: self.input_hash, timestamp_ms: self.timestamp_ms, anchor: self.anchor }

@@ -3,7 +3,7 @@
 use alloy_consensus::TxType;
 use alloy_eips::eip2930::AccessList;
 use alloy_primitives::U256;
-use interlane_primitives::{Address, Bytes, Registry, RulesVersion};
+use interlane_primitives::{Address, Bytes, Height, Registry, RulesVersion};
 use revm::context::TxEnv;
 use revm::context::result::{EVMError, HaltReason};
 use revm::primitives::eip3860::MAX_INITCODE_SIZE;
@@ -12,6 +12,7 @@ use crate::abi::describe_revert;
 use crate::evm::{CallOutcome, Machine};
 use crate::gas::MAX_CALL_GAS;
 use crate::ledger::validate_ledger_recipient;
+use crate::registry_view::RegistryPrefix;
 use crate::{ChainState, TransactionError};
 
 /// The block whose number and time a simulated call sees. The state is the same in both.
@@ -115,18 +116,18 @@ impl ChainState {
 
     pub(crate) fn start_simulation(&self, request: &CallRequest, registry: &Registry) -> Machine {
         let header = self.header();
-        let rules_version = match request.block {
-            CallBlock::Own => registry.rules.get_version_at(header.anchor.height),
-            CallBlock::Next => registry.rules.get_current_version(),
+        let anchor_height = match request.block {
+            CallBlock::Own => header.anchor.height,
+            CallBlock::Next => Height::MAX,
         };
-        let view = self.get_registry_view(registry, registry.chains.len(), registry.assets.len(), rules_version);
+        let view = self.get_registry_view(registry, RegistryPrefix::from_registry(registry, anchor_height));
         let mut machine = Machine::new(self, view, request.timestamp_ms.max(header.timestamp_ms));
         machine.gateway().frozen_chains = registry.get_frozen_chains();
-        machine.enable_simulation(request.max_fee_per_gas > 0);
         match request.block {
             CallBlock::Own => machine.use_parent_block(header),
             CallBlock::Next => drop(machine.issue_new_assets(self)),
         }
+        machine.enable_simulation(request.max_fee_per_gas > 0);
         machine
     }
 }

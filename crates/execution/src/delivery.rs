@@ -155,6 +155,7 @@ impl BlockExecutor<'_> {
             encode_log(GATEWAY_ADDRESS, &event)
         });
         outcome.gas_used += DELIVERY_ENTRY_GAS;
+        self.load_gas += outcome.gas_used;
         let origin = Origin::Message { id, message: Box::new(message.clone()), return_reason };
         self.receipts.push(outcome.into_receipt(id, origin));
     }
@@ -185,6 +186,7 @@ impl BlockExecutor<'_> {
             outcome = self.machine.run_gateway_call(sender, 0, call.abi_encode(), entry.callback_gas_limit, None)?;
         }
         outcome.gas_used += DELIVERY_ENTRY_GAS;
+        self.load_gas += outcome.gas_used;
         prepend_credit_log(&mut outcome, asset, sender, amount);
         outcome.logs.push(if expired {
             let event = IGateway::MessageRefunded { messageId: message_id, destination: destination.0, nonce };

@@ -17,8 +17,10 @@ pub enum ExecutionError {
     MissingHeader(Height),
     #[error("anchor {} at height {} is not the finalized block {expected}", actual.hash, actual.height)]
     WrongAnchor { expected: Hash, actual: BlockRef },
-    #[error("the registry is older than the anchor, which counts {chain_count} chains and {asset_count} assets")]
-    StaleRegistry { chain_count: usize, asset_count: usize },
+    #[error(
+        "the registry is older than the anchor, which counts {chain_count} chains, {asset_count} assets and {fee_change_count} fee changes"
+    )]
+    StaleRegistry { chain_count: usize, asset_count: usize, fee_change_count: usize },
     #[error(transparent)]
     UnsupportedRules(#[from] UnsupportedRules),
     #[error("balances of asset {asset} changed by {actual}, but credits minus debits are {expected}")]

@@ -13,10 +13,11 @@ use revm::context::result::EVMError;
 use crate::evm::Machine;
 use crate::ledger::validate_ledger_recipient;
 use crate::prefetch::PREFETCH_ITEM_COUNT;
+use crate::registry_view::RegistryPrefix;
 use crate::state::StateVersion;
 use crate::supply::SupplyChanges;
 use crate::{
-    BlockHeader, ChainBlock, ChainState, ExecutionError, Origin, PreparedBatch, PreparedItem, Receipt,
+    BlockFees, BlockHeader, ChainBlock, ChainState, ExecutionError, Origin, PreparedBatch, PreparedItem, Receipt,
     SkippedTransaction, StateChanges, Transaction, TransactionError, prepare_items,
 };
 
@@ -89,6 +90,8 @@ pub(crate) struct BlockExecutor<'a> {
     pub receipts: Vec<Receipt>,
     /// The leaves of the first `receipts`.
     receipt_leaves: Vec<Hash>,
+    /// The gas that advances the drain time.
+    pub load_gas: u64,
     skipped: Vec<SkippedTransaction>,
     expected_supply_changes: SupplyChanges,
 }
@@ -104,13 +107,13 @@ impl<'a> BlockExecutor<'a> {
         if anchor_hash != input.anchor.hash {
             return Err(ExecutionError::WrongAnchor { expected: anchor_hash, actual: input.anchor });
         }
-        let (registry, chain_count, asset_count) =
-            (base.get_registry(), anchor.chain_count.into(), anchor.asset_count.into());
-        if registry.chains.len() < chain_count || registry.assets.len() < asset_count {
-            return Err(ExecutionError::StaleRegistry { chain_count, asset_count });
+        let (registry, prefix) = (base.get_registry(), RegistryPrefix::from_anchor(&anchor));
+        if !prefix.is_within(registry) {
+            let RegistryPrefix { chain_count, asset_count, fee_change_count, .. } = prefix;
+            return Err(ExecutionError::StaleRegistry { chain_count, asset_count, fee_change_count });
         }
         anchor.rules.version.check_supported()?;
-        let registry = parent.get_registry_view(registry, chain_count, asset_count, anchor.rules.version);
+        let registry = parent.get_registry_view(registry, prefix);
         let proof_window = anchor.rules.limits.map_or(base.get_proof_window(), |limits| limits.proof_window);
         let mut machine = Machine::new(parent, registry, input.timestamp_ms);
         machine.gateway().frozen_chains = anchor.rules.frozen_chains.clone();
@@ -128,6 +131,7 @@ impl<'a> BlockExecutor<'a> {
             machine,
             receipts,
             receipt_leaves: Vec::new(),
+            load_gas: 0,
             skipped: Vec::new(),
             expected_supply_changes,
         })
@@ -168,7 +172,10 @@ impl<'a> BlockExecutor<'a> {
     }
 
     fn execute_transaction(&mut self, transaction: Arc<Transaction>, available_gas: u64) -> Result<(), ExecutionError> {
-        let result = if transaction.gas_limit > available_gas {
+        let (max_fee, base_fee) = (transaction.max_fee_per_gas, self.machine.gateway().base_fee);
+        let result = if max_fee < base_fee.into() {
+            Err(TransactionError::FeeTooLow { max_fee, base_fee })
+        } else if transaction.gas_limit > available_gas {
             Err(TransactionError::ExceedsDeclaredGas { gas_limit: transaction.gas_limit, remaining: available_gas })
         } else if self.parent.is_ledger()
             && let Err(error) = validate_ledger_recipient(transaction.to, self.machine.gateway().refusal_rules)
@@ -182,7 +189,10 @@ impl<'a> BlockExecutor<'a> {
             }
         };
         match result {
-            Ok(outcome) => self.receipts.push(outcome.into_receipt(transaction.hash, Origin::Transaction(transaction))),
+            Ok(outcome) => {
+                self.load_gas += outcome.gas_used;
+                self.receipts.push(outcome.into_receipt(transaction.hash, Origin::Transaction(transaction)));
+            }
             Err(error) => self.skipped.push(SkippedTransaction { transaction, error }),
         }
         Ok(())
@@ -191,12 +201,25 @@ impl<'a> BlockExecutor<'a> {
     fn finish_block(mut self) -> Result<ExecutedBlock, ExecutionError> {
         self.hash_new_receipts();
         let receipts_root = compute_list_root(&self.receipt_leaves);
-        let Self { parent, input, has_open_escrow, machine, receipts, skipped, mut expected_supply_changes, .. } = self;
+        let Self {
+            parent,
+            input,
+            has_open_escrow,
+            machine,
+            receipts,
+            load_gas,
+            skipped,
+            mut expected_supply_changes,
+            ..
+        } = self;
         let (mut changes, supply_changes) = machine.collect_changes()?;
         let gateway = machine.into_gateway_state();
         expected_supply_changes.record_flows(&gateway.flows);
         supply_changes.check_against(&expected_supply_changes)?;
 
+        let drain_time =
+            gateway.registry.fees.advance_drain_time(parent.header().drain_time(), input.timestamp_ms, load_gas);
+        let has_fees = gateway.registry.rules_version >= RulesVersion::V2;
         let header = BlockHeader {
             chain: parent.header().chain,
             number: input.number,
@@ -208,10 +231,17 @@ impl<'a> BlockExecutor<'a> {
             receipts_root,
             receipt_count: receipts.len() as u32,
             gas_used: receipts.iter().map(|receipt| receipt.gas_used).sum(),
+            fees: has_fees.then_some(BlockFees { base_fee: gateway.base_fee, drain_time }),
         };
         let (channels, mut outbox) = gateway.channels.finish();
-        let (flows, releases) =
-            parent.advance_flows(&gateway.flows, &gateway.registry, has_open_escrow, &mut changes, &mut outbox);
+        let (flows, releases) = parent.advance_flows(
+            &gateway.flows,
+            &gateway.registry,
+            has_open_escrow,
+            drain_time,
+            &mut changes,
+            &mut outbox,
+        );
         changes.insert_changed_channels(parent.channels(), &channels);
         let (hash, changes) = (header.compute_hash(), Arc::new(changes));
         let state = ChainState(Arc::new(StateVersion {

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_channel::{QueueAppend, append_releases};
 use interlane_merkle::MountainRange;
 use interlane_primitives::{
-    AssetIndex, AssetTotals, FlowReport, FlowSummary, Hash, OldEntryCounts, Release, ReleaseProof, RulesVersion,
-    hash_flows, hash_totals,
+    AssetIndex, AssetTotals, DrainTime, FlowReport, FlowSummary, Hash, OldEntryCounts, Release, ReleaseProof,
+    RulesVersion, hash_flows, hash_totals,
 };
 
 use crate::layout::{decode_totals, derive_totals_keys, encode_totals};
@@ -79,6 +79,7 @@ impl ChainState {
         block: &BlockFlows,
         registry: &RegistryView,
         has_open_escrow: bool,
+        drain_time: DrainTime,
         changes: &mut StateChanges,
         outbox: &mut Vec<QueueAppend>,
     ) -> (Flows, Vec<Release>) {
@@ -90,6 +91,7 @@ impl ChainState {
         self.write_totals(&block.totals, changes);
 
         let Releases { mut log, mut summary } = self.0.flows.releases.clone().unwrap_or_else(|| self.start_releases());
+        summary.drain_time_ms = drain_time.to_ms();
         summary.old_entry_counts = summary.old_entry_counts.filter(|_| has_open_escrow).map(|counts| OldEntryCounts {
             produced: counts.produced
                 + outbox.iter().map(|append| append.entries.count_old_entries() as u64).sum::<u64>(),

@@ -2,14 +2,57 @@
 
 use foldhash::HashMap;
 use interlane_primitives::{
-    Address, Amount, AssetIndex, AssetSpec, ChainId, ChainIndex, GATEWAY_ADDRESS, Registry, RulesVersion,
+    Address, Amount, AssetIndex, AssetSpec, ChainId, ChainIndex, FeeParameters, GATEWAY_ADDRESS, Header, Height,
+    Registry, RulesVersion, find_fee_parameters,
 };
+
+/// How much of the append-only registry a block may use, and under which rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RegistryPrefix {
+    pub chain_count: usize,
+    pub asset_count: usize,
+    pub fee_change_count: usize,
+    pub rules_version: RulesVersion,
+}
+
+impl RegistryPrefix {
+    pub fn from_anchor(anchor: &Header) -> Self {
+        Self {
+            chain_count: anchor.chain_count.into(),
+            asset_count: anchor.asset_count.into(),
+            fee_change_count: anchor.rules.fee_change_count as usize,
+            rules_version: anchor.rules.version,
+        }
+    }
+
+    /// Takes every chain and asset of `registry`, with the rules and fees at `height`.
+    pub fn from_registry(registry: &Registry, height: Height) -> Self {
+        Self {
+            chain_count: registry.chains.len(),
+            asset_count: registry.assets.len(),
+            fee_change_count: registry.rules.get_fee_changes_at(height).len(),
+            rules_version: registry.rules.get_version_at(height),
+        }
+    }
+
+    pub fn is_within(&self, registry: &Registry) -> bool {
+        self.chain_count <= registry.chains.len()
+            && self.asset_count <= registry.assets.len()
+            && self.fee_change_count <= registry.rules.fee_changes.len()
+    }
+}
 
 /// A prefix of the append-only registry, as one chain sees it.
 #[derive(Debug)]
 pub(crate) struct RegistryView {
     /// The rules of the block, which are those of its anchor.
     pub rules_version: RulesVersion,
+    pub prefix: RegistryPrefix,
+    /// Those of this chain.
+    pub fees: FeeParameters,
+    /// Those of every chain, by index.
+    #[allow(dead_code, reason = "message fees read it")]
+    pub chain_fees: Vec<FeeParameters>,
     pub assets: Vec<AssetSpec>,
     /// How much of each asset came into being on this chain.
     pub issued_amounts: Vec<Amount>,
@@ -18,26 +61,22 @@ pub(crate) struct RegistryView {
 }
 
 impl RegistryView {
-    /// Takes the first `chain_count` chains and `asset_count` assets of `registry`.
-    pub fn new(
-        registry: &Registry,
-        own_index: ChainIndex,
-        chain_count: usize,
-        asset_count: usize,
-        rules_version: RulesVersion,
-    ) -> Self {
+    pub fn new(registry: &Registry, own_index: ChainIndex, prefix: RegistryPrefix) -> Self {
+        let RegistryPrefix { chain_count, asset_count, fee_change_count, rules_version } = prefix;
+        let fee_changes = &registry.rules.fee_changes[..fee_change_count];
+        let own_id = registry.chains.get(usize::from(own_index.0)).map(|spec| spec.id);
+        let chains = registry.chains.iter().take(chain_count);
         let assets = (0..=u16::MAX).map(AssetIndex).zip(&registry.assets).take(asset_count);
         Self {
             rules_version,
+            prefix,
+            fees: find_fee_parameters(fee_changes, own_id),
+            chain_fees: chains.map(|spec| find_fee_parameters(fee_changes, Some(spec.id))).collect(),
             assets: assets.clone().map(|(_, spec)| spec.clone()).collect(),
             issued_amounts: assets.clone().map(|(asset, _)| registry.get_issued_amount(own_index, asset)).collect(),
             chain_indexes: registry.iter_chains().take(chain_count).map(|(index, spec)| (spec.id, index)).collect(),
             token_indexes: assets.skip(1).map(|(asset, spec)| (spec.address, asset)).collect(),
         }
-    }
-
-    pub fn has_counts(&self, chain_count: usize, asset_count: usize) -> bool {
-        self.chain_indexes.len() == chain_count && self.assets.len() == asset_count
     }
 
     pub fn find_chain(&self, chain: ChainId) -> Option<ChainIndex> {

@@ -7,8 +7,8 @@ use alloy_primitives::U256;
 use interlane_channel::Channels;
 use interlane_merkle::{MemoryBudget, StateProof};
 use interlane_primitives::{
-    Address, Amount, AssetIndex, Bytes, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, Hash,
-    NetworkId, Registry, RulesVersion,
+    Address, Amount, AssetIndex, Bytes, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, DrainTime,
+    Hash, Height, LOWEST_BASE_FEE, NetworkId, Registry, find_fee_parameters,
 };
 
 use crate::code_store::CodeStore;
@@ -16,8 +16,8 @@ use crate::evm::PRECOMPILE_CODE;
 use crate::flows::Flows;
 use crate::layered_trie::LayeredTrie;
 use crate::layout::{self, Account};
-use crate::registry_view::RegistryView;
-use crate::{Allocation, BlockHeader, GenesisError};
+use crate::registry_view::{RegistryPrefix, RegistryView};
+use crate::{Allocation, BlockFees, BlockHeader, GenesisError};
 
 /// What all states of one chain share.
 pub(crate) struct ChainContext {
@@ -77,16 +77,17 @@ impl ChainState {
         let codes = allocation.groups.iter().map(|group| group.code.clone()).filter(|code| !code.is_empty());
         let context = ChainContext { index, fee_account: spec.fee_account, codes: CodeStore::new(codes, budget) };
         let input_hash = ChainRecord::from_genesis(network_id, spec).input.hash;
+        // Wallets take their fee cap from the newest block, which is this one until the chain is used.
+        let base_fee = find_fee_parameters(registry.rules.get_fee_changes_at(0), Some(chain)).min_base_fee;
+        let fees = (base_fee > LOWEST_BASE_FEE).then_some(BlockFees { base_fee, drain_time: DrainTime::default() });
         Ok(Self(Arc::new(StateVersion {
             context: Arc::new(context),
             registry: Arc::new(RegistryView::new(
                 registry,
                 index,
-                registry.chains.len(),
-                registry.assets.len(),
-                registry.rules.get_current_version(),
+                RegistryPrefix::from_registry(registry, Height::MAX),
             )),
-            header: BlockHeader { chain, input_hash, ..BlockHeader::default() },
+            header: BlockHeader { chain, input_hash, fees, ..BlockHeader::default() },
             block_hash: input_hash,
             trie: LayeredTrie::new(trie),
             channels: Channels::new(network_id, chain),
@@ -191,22 +192,15 @@ impl ChainState {
 
     /// Returns the view of a block that is anchored at the base block of `registry`.
     pub(crate) fn get_current_registry_view(&self, registry: &Registry) -> Arc<RegistryView> {
-        let rules_version = registry.rules.get_current_version();
-        self.get_registry_view(registry, registry.chains.len(), registry.assets.len(), rules_version)
+        self.get_registry_view(registry, RegistryPrefix::from_registry(registry, Height::MAX))
     }
 
-    /// Returns the view of a prefix of `registry` under `rules_version`. It reuses this state's own if that is equal.
-    pub(crate) fn get_registry_view(
-        &self,
-        registry: &Registry,
-        chain_count: usize,
-        asset_count: usize,
-        rules_version: RulesVersion,
-    ) -> Arc<RegistryView> {
-        if self.0.registry.has_counts(chain_count, asset_count) && self.0.registry.rules_version == rules_version {
+    /// Returns the view of `prefix` of `registry`. It reuses this state's own if that is equal.
+    pub(crate) fn get_registry_view(&self, registry: &Registry, prefix: RegistryPrefix) -> Arc<RegistryView> {
+        if self.0.registry.prefix == prefix {
             return self.0.registry.clone();
         }
-        Arc::new(RegistryView::new(registry, self.0.context.index, chain_count, asset_count, rules_version))
+        Arc::new(RegistryView::new(registry, self.0.context.index, prefix))
     }
 }
 

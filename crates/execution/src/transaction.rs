@@ -9,7 +9,7 @@ use alloy_eips::eip2930::AccessList;
 use alloy_primitives::{U256, keccak256};
 use alloy_rlp::Encodable;
 use interlane_primitives::limits::MAX_TRANSACTION_BYTES;
-use interlane_primitives::{Address, Bytes, ChainId, Hash};
+use interlane_primitives::{Address, Bytes, ChainId, Hash, LOWEST_BASE_FEE};
 use interlane_recovery::{
     SignerHint, compute_keccak_hashes, recover_and_create_hints, recover_signer, recover_with_hints,
 };
@@ -39,8 +39,8 @@ pub enum TransactionError {
     GasLimitTooLow { minimum: u64, actual: u64 },
     #[error("transaction gas limit too high: gas limit {actual}, maximum {MAX_TRANSACTION_GAS}")]
     GasLimitTooHigh { actual: u64 },
-    #[error("max fee per gas less than block base fee: max fee {actual}, base fee {BASE_FEE}")]
-    FeeTooLow { actual: u128 },
+    #[error("max fee per gas less than block base fee: max fee {max_fee}, base fee {base_fee}")]
+    FeeTooLow { max_fee: u128, base_fee: u64 },
     #[error("max priority fee per gas higher than max fee per gas: {priority_fee} exceeds {max_fee}")]
     PriorityFeeTooHigh { priority_fee: u128, max_fee: u128 },
     #[error("max initcode size exceeded: {actual} bytes, maximum {MAX_INITCODE_SIZE}")]
@@ -290,8 +290,8 @@ fn validate_envelope(envelope: &TxEnvelope, chain: ChainId) -> Result<(), Transa
         return Err(TransactionError::WrongChain { expected: chain, actual });
     }
     let max_fee = envelope.max_fee_per_gas();
-    if max_fee < BASE_FEE.into() {
-        return Err(TransactionError::FeeTooLow { actual: max_fee });
+    if max_fee < LOWEST_BASE_FEE.into() {
+        return Err(TransactionError::FeeTooLow { max_fee, base_fee: LOWEST_BASE_FEE });
     }
     if let Some(priority_fee) = envelope.max_priority_fee_per_gas().filter(|&fee| fee > max_fee) {
         return Err(TransactionError::PriorityFeeTooHigh { priority_fee, max_fee });

@@ -4,8 +4,8 @@
 
 use interlane_follower::{LightClient, VerificationError};
 use interlane_primitives::{
-    CertificateVerifier, ChainId, ChainIndex, FinalityProof, Freeze, Hashable, Header, Limits, PendingActivation,
-    Registry, Rules, RulesActivation, RulesSchedule, RulesVersion, UnsupportedRules, codec,
+    CertificateVerifier, ChainId, ChainIndex, FeeChange, FeeParameters, FinalityProof, Freeze, Hashable, Header,
+    Limits, PendingActivation, Registry, Rules, RulesActivation, RulesSchedule, RulesVersion, UnsupportedRules, codec,
 };
 use interlane_settlement::testing::TestNetwork;
 use serde_json::{Value, json};
@@ -35,6 +35,7 @@ fn a_light_client_follows_known_rules_and_names_an_unknown_version() {
         has_open_escrow: true,
         frozen_chains: [ChainIndex(9)].into_iter().collect(),
         drain_times_ms: vec![(ChainIndex(3), 70_000)],
+        fee_change_count: 2,
         ..Rules::new(RulesVersion::V2)
     };
     let future = Rules { added_fields: vec![1, 2, 3].into(), ..Rules::new(future_version) };
@@ -49,6 +50,9 @@ fn a_light_client_follows_known_rules_and_names_an_unknown_version() {
         activations: vec![activation],
         pending,
         freezes: vec![Freeze { chain: ChainId(42_001), height: 3 }],
+        fee_changes: [None, Some(ChainId(42_001))]
+            .map(|chain| FeeChange { height: 7, chain, parameters: FeeParameters::default() })
+            .into(),
     };
     let registry = Registry { change_count: 2, rules, ..network.genesis.registry.clone() };
 

@@ -7,9 +7,11 @@ use std::io::{Error, ErrorKind, Read, Result, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A field whose encoding starts with an integer that never has its top bit set.
-pub(crate) trait FlagCarrier: Sized {
+pub trait FlagCarrier: Sized {
+    /// Writes the field with `flag` in that bit.
     fn serialize_with_flag(&self, flag: bool, writer: &mut impl Write) -> Result<()>;
 
+    /// Reads the field and its flag.
     fn deserialize_with_flag(reader: &mut impl Read) -> Result<(Self, bool)>;
 }
 
@@ -64,12 +66,13 @@ impl FlagCarrier for bool {
     }
 }
 
-pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+/// Returns whether an extension is omitted.
+pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
 /// Refuses a flagged extension that equals its default, so that every value has one encoding.
-pub(crate) fn deserialize_extension<T: BorshDeserialize + Default + PartialEq>(
+pub fn deserialize_extension<T: BorshDeserialize + Default + PartialEq>(
     is_present: bool,
     reader: &mut impl Read,
 ) -> Result<T> {
@@ -81,11 +84,15 @@ pub(crate) fn deserialize_extension<T: BorshDeserialize + Default + PartialEq>(
 }
 
 /// Implements borsh for a struct, given all of its fields in the order of their encoding.
+///
+/// A field in brackets precedes the one that carries the flag.
+#[macro_export]
 macro_rules! implement_extended_borsh {
-    ($name:ident { $first:ident, $($field:ident),+ } extension: $extension:ident) => {
+    ($name:ident { $([$prefix:ident])? $first:ident, $($field:ident),+ } extension: $extension:ident) => {
         impl borsh::BorshSerialize for $name {
             fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
                 let is_present = !$crate::extension::is_default(&self.$extension);
+                $(borsh::BorshSerialize::serialize(&self.$prefix, writer)?;)?
                 $crate::extension::FlagCarrier::serialize_with_flag(&self.$first, is_present, writer)?;
                 $(borsh::BorshSerialize::serialize(&self.$field, writer)?;)+
                 if is_present { borsh::BorshSerialize::serialize(&self.$extension, writer) } else { Ok(()) }
@@ -94,8 +101,10 @@ macro_rules! implement_extended_borsh {
 
         impl borsh::BorshDeserialize for $name {
             fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+                $(let $prefix = borsh::BorshDeserialize::deserialize_reader(reader)?;)?
                 let ($first, is_present) = $crate::extension::FlagCarrier::deserialize_with_flag(reader)?;
                 Ok(Self {
+                    $($prefix,)?
                     $first,
                     $($field: borsh::BorshDeserialize::deserialize_reader(reader)?,)+
                     $extension: $crate::extension::deserialize_extension(is_present, reader)?,
@@ -105,4 +114,4 @@ macro_rules! implement_extended_borsh {
     };
 }
 
-pub(crate) use implement_extended_borsh;
+pub use implement_extended_borsh;

@@ -8,8 +8,8 @@ use serde_with::{DisplayFromStr, serde_as};
 
 use crate::extension::{implement_extended_borsh, is_default};
 use crate::{
-    Address, Amount, AssetIndex, ChainId, ChainIndex, ChainSet, Hash, Hashable, Height, NodeId, NodeSignature,
-    RulesActivation, RulesSchedule,
+    Address, Amount, AssetIndex, ChainId, ChainIndex, ChainSet, FeeParameters, Hash, Hashable, Height, NodeId,
+    NodeSignature, RulesActivation, RulesSchedule,
 };
 
 /// A chain's state at block 0.
@@ -211,6 +211,12 @@ pub enum RegistryOperation {
     /// the signatures of f+1 validators.
     FreezeChain(ChainId),
     ResumeChain(ChainId),
+    /// Sets the fee parameters of `chain`, or of every chain, and cancels its scheduled ones. A change that raises a price
+    /// waits like `SetVerifiers`, because it can stop withdrawals.
+    SetFees {
+        chain: Option<ChainId>,
+        parameters: FeeParameters,
+    },
 }
 
 /// Operations that the governors approve together.

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, ChainId, ChainIndex, ChainSet, Hash, Height, NodeId, Usage, hash_value};
+use crate::{Bytes, ChainId, ChainIndex, ChainSet, FeeChange, FeeParameters, Hash, Height, NodeId, Usage, hash_value};
 
 /// Selects which base blocks are valid and what a chain's block executes.
 ///
@@ -96,6 +96,8 @@ pub struct Rules {
     pub frozen_chains: ChainSet,
     /// Each committed [`crate::FlowSummary::drain_time_ms`] that is after the header's timestamp, by increasing chain.
     pub drain_times_ms: Vec<(ChainIndex, u64)>,
+    /// How many of [`RulesSchedule::fee_changes`] are in effect.
+    pub fee_change_count: u32,
     /// The encoding of the header fields that later versions add; empty up to version 2. A program that lacks those
     /// versions can therefore still authenticate their headers, and report which version it needs.
     pub added_fields: Bytes,
@@ -156,6 +158,9 @@ pub struct RulesSchedule {
     /// The rollups that are frozen now. A chain's block reads them from its anchor's header instead.
     #[serde(default)]
     pub freezes: Vec<Freeze>,
+    /// The fee changes that have taken effect, oldest first. They are only ever appended.
+    #[serde(default)]
+    pub fee_changes: Vec<FeeChange>,
 }
 
 impl RulesSchedule {
@@ -179,6 +184,16 @@ impl RulesSchedule {
     pub fn get_version_at(&self, height: Height) -> RulesVersion {
         let activation = self.activations.iter().rfind(|activation| activation.height <= height);
         activation.map_or(RulesVersion::V1, |activation| activation.version)
+    }
+
+    /// Returns the fee parameters of `chain` at the block whose registry holds this schedule.
+    pub fn get_fee_parameters(&self, chain: ChainId) -> FeeParameters {
+        crate::find_fee_parameters(&self.fee_changes, Some(chain))
+    }
+
+    /// Returns the fee changes in effect at `height`, which has the bound of [`Self::get_version_at`].
+    pub fn get_fee_changes_at(&self, height: Height) -> &[FeeChange] {
+        &self.fee_changes[..self.fee_changes.partition_point(|change| change.height <= height)]
     }
 
     /// Returns the limits of the newest activation that has any.

@@ -11,6 +11,7 @@ use crate::activation::schedule_activation;
 use crate::builder::Phase;
 use crate::defects::list_defects;
 use crate::emergency::{freeze_chain, resume_chain, revoke_verifier};
+use crate::fees::{append_fee_change, cancel_fee_changes, raises_prices};
 use crate::safety::{is_test_network, list_risks};
 use crate::validation::validate_registry;
 use crate::{BlockBuilder, ConfigurationError, SettlementError};
@@ -40,7 +41,8 @@ impl BlockBuilder<'_> {
         }
         let mut registry = Registry::clone(&self.state.registry);
         for (_, operation) in registry.scheduled.drain(..due_count).collect::<Vec<_>>() {
-            apply_operation(&mut registry, operation).expect("the schedule was validated at its approval");
+            apply_operation(&mut registry, operation, self.height())
+                .expect("the schedule was validated at its approval");
         }
         self.state.set_registry(self.parent.network_id(), registry);
     }
@@ -125,21 +127,31 @@ fn apply_change(
             RegistryOperation::ActivateRules(activation) => {
                 schedule_activation(&mut registry.rules, &limits, change.sequence, activation)?;
             }
-            RegistryOperation::RevokeVerifier { .. } | RegistryOperation::FreezeChain(_)
+            RegistryOperation::RevokeVerifier { .. }
+            | RegistryOperation::FreezeChain(_)
+            | RegistryOperation::SetFees { .. }
                 if current.rules.get_current_version() < RulesVersion::V2 =>
             {
                 return Err(SettlementError::InactiveRules(RulesVersion::V2));
             }
             RegistryOperation::FreezeChain(chain) => freeze_chain(&mut registry, chain, height)?,
             RegistryOperation::SetVerifiers { chain, .. } if registry.rules.find_freeze(chain).is_some() => {
-                apply_operation(&mut registry, operation)?;
+                apply_operation(&mut registry, operation, height)?;
             }
             RegistryOperation::SetVerifiers { .. } => registry.scheduled.push((effective_height, operation)),
             // An added rollup brings verifiers, who can forge messages to every other chain.
             RegistryOperation::AddChain(_) if current.rules.get_current_version() >= RulesVersion::V2 => {
                 registry.scheduled.push((effective_height, operation));
             }
-            _ => apply_operation(&mut registry, operation)?,
+            RegistryOperation::SetFees { chain, parameters } => {
+                cancel_fee_changes(&mut registry, chain);
+                if raises_prices(&registry, chain, &parameters) {
+                    registry.scheduled.push((effective_height, operation));
+                } else {
+                    apply_operation(&mut registry, operation, height)?;
+                }
+            }
+            _ => apply_operation(&mut registry, operation, height)?,
         }
     }
     validate_schedule(&registry)?;
@@ -162,7 +174,9 @@ fn check_new_problems(
 fn list_problems(registry: &Registry, includes_risks: bool) -> Result<Vec<String>, SettlementError> {
     let (mut future, mut problems) = (registry.clone(), Vec::new());
     for operations in std::iter::once(&[][..]).chain(registry.scheduled.chunk_by(|left, right| left.0 == right.0)) {
-        operations.iter().try_for_each(|(_, operation)| apply_operation(&mut future, operation.clone()))?;
+        operations
+            .iter()
+            .try_for_each(|(height, operation)| apply_operation(&mut future, operation.clone(), *height))?;
         problems.extend(list_defects(&future));
         problems.extend(includes_risks.then(|| list_risks(&future)).into_iter().flatten());
     }
@@ -173,14 +187,18 @@ fn list_problems(registry: &Registry, includes_risks: bool) -> Result<Vec<String
 fn validate_schedule(registry: &Registry) -> Result<(), SettlementError> {
     validate_registry(registry)?;
     let mut future = registry.clone();
-    for (_, operation) in &registry.scheduled {
-        apply_operation(&mut future, operation.clone())?;
+    for (height, operation) in &registry.scheduled {
+        apply_operation(&mut future, operation.clone(), *height)?;
         validate_registry(&future)?;
     }
     Ok(())
 }
 
-fn apply_operation(registry: &mut Registry, operation: RegistryOperation) -> Result<(), SettlementError> {
+fn apply_operation(
+    registry: &mut Registry,
+    operation: RegistryOperation,
+    height: Height,
+) -> Result<(), SettlementError> {
     match operation {
         RegistryOperation::SetAddress { node, address } => drop(registry.addresses.insert(node, address)),
         RegistryOperation::AddChain(spec) => {
@@ -202,6 +220,7 @@ fn apply_operation(registry: &mut Registry, operation: RegistryOperation) -> Res
         }
         RegistryOperation::RevokeVerifier { chain, node } => revoke_verifier(registry, chain, node)?,
         RegistryOperation::ResumeChain(chain) => resume_chain(registry, chain)?,
+        RegistryOperation::SetFees { chain, parameters } => append_fee_change(registry, height, chain, parameters)?,
         RegistryOperation::ActivateRules(_) | RegistryOperation::FreezeChain(_) => {
             unreachable!("apply_change handles the operations that depend on their change")
         }

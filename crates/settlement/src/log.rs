@@ -326,6 +326,7 @@ fn seal_header(links: Header, body: &Body, state: &mut BlockState, parent: &Bloc
             has_open_escrow: state.has_open_escrow(),
             drain_times_ms: state.list_drain_times(links.timestamp_ms),
             frozen_chains: state.registry.get_frozen_chains(),
+            fee_change_count: state.registry.rules.fee_changes.len() as u32,
             ..links.rules
         },
         ..links

@@ -9,8 +9,8 @@ use interlane_primitives::limits::{
     MAX_SUPPLY, MAX_V1_ASSETS, MAX_WINDOW_BLOCKS,
 };
 use interlane_primitives::{
-    AssetIndex, ChainIndex, ChainSpec, Genesis, Limits, NodeId, Parameters, Registry, RulesActivation, RulesSchedule,
-    RulesVersion, derive_asset_address, get_fault_tolerance,
+    AssetIndex, ChainIndex, ChainSpec, FeeParameters, Genesis, LOWEST_BASE_FEE, Limits, NodeId, Parameters, Registry,
+    RulesActivation, RulesSchedule, RulesVersion, derive_asset_address, get_fault_tolerance,
 };
 
 use crate::defects::list_defects;
@@ -39,8 +39,18 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), ConfigurationError> {
     let registry = &genesis.registry;
     let rules_version = registry.rules.get_current_version();
     rules_version.check_supported().map_err(|error| ConfigurationError(error.to_string()))?;
+    let fee_changes = registry.rules.fee_changes.clone();
     require!(
-        registry.rules == RulesSchedule::from_genesis_version(rules_version),
+        fee_changes.is_empty() || rules_version >= RulesVersion::V2,
+        "fee parameters need rules version 2, but the genesis has version {rules_version}"
+    );
+    for change in &fee_changes {
+        require!(change.height == 0, "the height of a genesis's fee parameters is {}, expected 0", change.height);
+        let unknown = change.chain.filter(|&chain| registry.find_chain(chain).is_none());
+        require!(unknown.is_none(), "the fee parameters name unknown chain {}", unknown.unwrap_or_default());
+    }
+    require!(
+        registry.rules == RulesSchedule { fee_changes, ..RulesSchedule::from_genesis_version(rules_version) },
         "the rules of a genesis must be one activation at height 0, without limits"
     );
     validate_registry(registry)?;
@@ -147,7 +157,25 @@ pub(crate) fn validate_registry(registry: &Registry) -> Result<(), Configuration
     validate_unique("chain ids", registry.chains.iter().map(|chain| chain.id))?;
     validate_unique("chain names", registry.chains.iter().map(|chain| chain.name.to_lowercase()))?;
     registry.iter_chains().try_for_each(|(index, chain)| validate_chain(registry, index, chain))?;
+    registry.rules.fee_changes.iter().try_for_each(|change| validate_fee_parameters(&change.parameters))?;
     validate_assets(registry)
+}
+
+/// The gas prices start at Ethereum's, and end where a transaction could no longer buy a useful amount.
+fn validate_fee_parameters(parameters: &FeeParameters) -> Result<(), ConfigurationError> {
+    for (name, actual, minimum, maximum) in [
+        ("min_base_fee", parameters.min_base_fee, LOWEST_BASE_FEE, MAX_SAFE_INTEGER),
+        // Ten seconds of the target must hold the largest message.
+        ("target_gas_per_second", parameters.target_gas_per_second, 1_000_000, 1_000_000_000_000),
+        ("new_key_gas", parameters.new_key_gas, 20_000, 1_000_000),
+        ("code_byte_gas", parameters.code_byte_gas, 200, 10_000),
+        ("log_byte_gas", parameters.log_byte_gas, 8, 1_000),
+        // A sender who relays its own messages gets this share back.
+        ("relayer_share_percent", parameters.relayer_share_percent, 0, 50),
+    ] {
+        require!((minimum..=maximum).contains(&actual), "{name} is {actual}, expected {minimum} to {maximum}");
+    }
+    Ok(())
 }
 
 fn validate_chain(registry: &Registry, index: ChainIndex, chain: &ChainSpec) -> Result<(), ConfigurationError> {

@@ -95,6 +95,7 @@ const headerRules = struct({
   hasOpenEscrow: P.bool,
   frozenChains: bytes,
   drainTimes: defineList(struct({ chain: u16, timeMs: u64 })),
+  feeChangeCount: u32,
   addedFields: bytes,
 });
 export const headerCoder = defineWithRules(headerFields, headerRules);
@@ -181,7 +182,7 @@ export const deliveryCoder = P.wrap<Delivery>({
   },
 });
 
-export const blockHeaderCoder = struct({
+const blockHeaderFields = struct({
   chain: u64,
   number: u64,
   parentHash: hash,
@@ -193,6 +194,9 @@ export const blockHeaderCoder = struct({
   receiptCount: u32,
   gasUsed: u64,
 });
+const blockFees = P.optional(P.bool, struct({ baseFee: u64, drainTimeNs: u64 }));
+// The last byte of `number` flags the fees that rules version 2 adds.
+export const blockHeaderCoder = defineExtended(blockHeaderFields, 15, "fees", blockFees);
 export const receiptCoder = struct({
   hash,
   isSuccess: P.bool,

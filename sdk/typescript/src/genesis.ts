@@ -61,10 +61,19 @@ const registryFields = struct({
   scheduled: defineList(struct({ height: integer, operation })),
 });
 const activation = struct({ version: u16, height: integer, limits: P.optional(P.bool, defineLimits(integer)) });
+const feeParameters = struct({
+  minBaseFee: integer,
+  targetGasPerSecond: integer,
+  newKeyGas: integer,
+  codeByteGas: integer,
+  logByteGas: integer,
+  relayerSharePercent: integer,
+});
 const rulesSchedule = struct({
   activations: defineList(activation),
   pending: P.optional(P.bool, struct({ sequence: integer, activation, supporters: nodeIds })),
   freezes: defineList(struct({ chain: integer, height: integer })),
+  feeChanges: defineList(struct({ height: integer, chain: P.optional(P.bool, integer), parameters: feeParameters })),
 });
 export const registryCoder = defineWithRules(registryFields, rulesSchedule);
 export const registryProofCoder = struct({ finality: finalityProofCoder, registry: registryCoder });

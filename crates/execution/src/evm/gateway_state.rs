@@ -26,6 +26,8 @@ pub struct GatewayState {
     pub chain: ChainId,
     pub is_ledger: bool,
     pub timestamp_ms: u64,
+    /// That of the block, also in a simulation that pays no fee.
+    pub base_fee: u64,
     pub registry: Arc<RegistryView>,
     /// The rules by which harmful input is refused. A simulation takes the newest, so that a wallet refuses such input
     /// before the network does.
@@ -49,6 +51,7 @@ impl GatewayState {
             chain: parent.header().chain,
             is_ledger: parent.is_ledger(),
             timestamp_ms,
+            base_fee: registry.fees.compute_base_fee(parent.header().drain_time().to_ms(), timestamp_ms),
             refusal_rules: registry.rules_version,
             registry,
             frozen_chains: ChainSet::default(),

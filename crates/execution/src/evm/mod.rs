@@ -31,7 +31,7 @@ use self::precompile::Precompiles;
 pub use self::precompile::is_ethereum_precompile;
 use self::self_destruct::build_instructions;
 use crate::abi::IERC20;
-use crate::gas::{BASE_FEE, BLOCK_GAS_LIMIT, MAX_CALL_GAS, SPEC};
+use crate::gas::{BLOCK_GAS_LIMIT, MAX_CALL_GAS, SPEC};
 use crate::registry_view::RegistryView;
 use crate::supply::SupplyChanges;
 use crate::{
@@ -80,22 +80,23 @@ pub struct Machine(ChainEvm);
 
 impl Machine {
     pub fn new(parent: &ChainState, registry: Arc<RegistryView>, timestamp_ms: u64) -> Self {
+        let gateway = GatewayState::new(parent, registry.clone(), timestamp_ms);
         let block = BlockEnv {
             number: U256::from(parent.header().number + 1),
             beneficiary: parent.0.context.fee_account,
             timestamp: U256::from(timestamp_ms / 1000),
             gas_limit: BLOCK_GAS_LIMIT,
-            basefee: BASE_FEE,
+            basefee: gateway.base_fee,
             prevrandao: Some(parent.block_hash()),
             ..BlockEnv::default()
         };
         let cfg = CfgEnv::new_with_spec(SPEC).with_chain_id(parent.header().chain.0);
         let instruction = build_instructions(registry.rules_version);
-        let database = StateDatabase::new(parent.clone(), registry.clone());
+        let database = StateDatabase::new(parent.clone(), registry);
         let context = Context::<BlockEnv, TxEnv, CfgEnv, _, StateJournal>::new(database, SPEC)
             .with_block(block)
             .with_cfg(cfg)
-            .with_chain(GatewayState::new(parent, registry, timestamp_ms));
+            .with_chain(gateway);
         // `Evm::new` allocates eight call frames, and most small blocks use none or one.
         let (precompiles, frame_stack) = (Precompiles::default(), FrameStack::new());
         Self(Evm { ctx: context, inspector: (), instruction, precompiles, frame_stack })
@@ -154,7 +155,7 @@ impl Machine {
     /// Accepts any nonce, a contract as the sender, [`MAX_CALL_GAS`] and, unless `pays_fee`, a gas price of 0.
     pub fn enable_simulation(&mut self, pays_fee: bool) {
         let context = &mut self.0.ctx;
-        context.block.basefee = if pays_fee { BASE_FEE } else { 0 };
+        context.block.basefee = if pays_fee { context.chain.base_fee } else { 0 };
         context.cfg.disable_eip3607 = true;
         context.cfg.disable_nonce_check = true;
         context.cfg.tx_gas_limit_cap = Some(MAX_CALL_GAS);
@@ -165,6 +166,7 @@ impl Machine {
     pub fn use_parent_block(&mut self, header: &BlockHeader) {
         self.0.ctx.block.number = U256::from(header.number);
         self.0.ctx.block.prevrandao = Some(header.parent_hash);
+        self.0.ctx.chain.base_fee = header.base_fee();
     }
 
     /// Moves a simulation `block_count` blocks and `duration_ms` ahead.
