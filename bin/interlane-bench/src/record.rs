@@ -52,6 +52,8 @@ pub struct OperationRecord {
     pub has_unreported_result: bool,
     /// The gas of the empty transaction that used the nonce after the client abandoned the operation.
     pub repair_gas_used: Option<u32>,
+    /// What the transaction that used the nonce paid for each unit of gas.
+    pub gas_price: u32,
     /// The messages sent so far, in route order.
     pub messages: Vec<MessageRecord>,
 }
@@ -118,6 +120,7 @@ impl OperationRecord {
             receipt: None,
             has_unreported_result: false,
             repair_gas_used: None,
+            gas_price: 0,
             messages: Vec::new(),
         }
     }

@@ -20,6 +20,8 @@ use crate::wallets::{FEE_ALLOWANCE, ReservedWallet, Wallets, derive_secret_key};
 
 /// Every invalid submission tries to pay this address, so it must hold nothing on any chain.
 pub const INVALID_RECIPIENT: Address = address!("0x00000000000000000000000000000000badbad00");
+/// What every transaction offers at most for a unit of gas. It pays its block's base fee.
+const FEE_CAP: u128 = 1_000_000;
 const TRANSFER_GAS: u64 = 21_000;
 const UNKNOWN_CHAIN_ID: ChainId = ChainId(0xffff_fffe);
 
@@ -61,7 +63,7 @@ impl Signer<'_> {
     ) -> SignedTransaction {
         let wallet =
             Wallet::from_parts(derive_secret_key(chain, wallet_index), self.wallets.get_address(chain, wallet_index));
-        Bytes::from(wallet.sign_transaction(transaction)).into()
+        Bytes::from(wallet.sign_transaction(UnsignedTransaction { fee_cap: FEE_CAP, ..transaction })).into()
     }
 
     /// Returns the first message of `operation`, with nonce 0.

@@ -3,6 +3,8 @@
 use std::{io::Write, path::PathBuf, pin::pin};
 
 use futures::{TryFutureExt, future::join_all};
+use interlane_client::parse::parse_count;
+use interlane_node::topology::FeeSettings;
 use interlane_node::{
     NodeProcess, files, listen_for_termination,
     local::{Devnet, LocalSpec},
@@ -25,6 +27,12 @@ pub struct Args {
     /// A base block is finalized once this many blocks follow it [default: 4]
     #[arg(long, value_name = "N")]
     finality_depth: Option<u64>,
+    /// The base fee without congestion [default: 1]
+    #[arg(long, value_name = "WEI", value_parser = parse_count)]
+    min_base_fee: Option<u64>,
+    /// The load above which a chain's base fee rises [default: 1,000,000,000]
+    #[arg(long, value_name = "GAS", value_parser = parse_count)]
+    target_gas_per_second: Option<u64>,
     /// TOML settings for every node
     #[arg(long, value_name = "FILE")]
     settings: Option<PathBuf>,
@@ -37,6 +45,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         base_port: args.base_port.unwrap_or(previous.base_port),
         block_time_ms: args.block_time_ms.unwrap_or(previous.block_time_ms),
         finality_depth: args.finality_depth.unwrap_or(previous.finality_depth),
+        fees: FeeSettings {
+            min_base_fee: args.min_base_fee.or(previous.fees.min_base_fee),
+            target_gas_per_second: args.target_gas_per_second.or(previous.fees.target_gas_per_second),
+            ..previous.fees
+        },
         settings: args.settings.map(|path| files::read_toml(&path)).transpose()?.unwrap_or_default(),
         ..previous
     };

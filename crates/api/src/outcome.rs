@@ -22,10 +22,17 @@ pub struct BlockOutcomes {
     pub number: u64,
     pub hash: Hash,
     pub timestamp_ms: u64,
+    /// The gas price of a transaction without a priority fee. A node that has only rules version 1 omits it.
+    #[serde(default = "get_lowest_base_fee")]
+    pub base_fee: u64,
     /// Signed transactions, in execution order.
     pub transactions: Vec<TransactionOutcome>,
     /// In execution order. A delivery or return comes before the messages that it sent.
     pub messages: Vec<MessageEvent>,
+}
+
+fn get_lowest_base_fee() -> u64 {
+    interlane_primitives::LOWEST_BASE_FEE
 }
 
 /// The result of one signed transaction.

@@ -26,12 +26,14 @@ pub enum TransactionStage {
 pub enum DropReason {
     #[display("a lower nonce of its sender did not arrive in time")]
     Expired,
-    #[display("too many transactions were waiting for a lower nonce, and its sender had the most")]
+    #[display("the pool was full, and it paid the least or its sender had the most transactions behind a nonce gap")]
     Evicted,
     #[display("another transaction with its nonce replaced it in the pool")]
     Replaced,
     #[display("its sender's balance no longer covered its cost")]
     InsufficientFunds,
+    #[display("the base fee rose above its fee cap")]
+    Underpriced,
     #[display("another transaction with its nonce is finalized")]
     NonceUsed,
     #[display("it was forced into a block, and was invalid at that position")]

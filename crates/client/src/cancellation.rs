@@ -54,18 +54,30 @@ impl Client {
         transaction: &SignedTransaction,
         last_failure: &LastFailure,
     ) -> Result<(), ClientError> {
-        let state = loop {
-            let state = self.fetch_sender_state(transaction.chain, transaction.sender).await;
+        let (state, fee_cap) = loop {
+            let state = tokio::try_join!(
+                self.fetch_sender_state(transaction.chain, transaction.sender),
+                self.fetch_fee_cap(transaction.chain)
+            );
             if let Some(state) = last_failure.record_attempt(state.map(Some))? {
                 break state;
             }
             sleep(self.get_retry_interval()).await;
         };
-        // The signature is deterministic, so a repeated cancellation finds the receipt of an earlier one.
+        // The signature is deterministic, so a repeated cancellation at the same price finds the receipt of an earlier one.
         let sign_transfer = |nonce| {
             let (chain, to) = (transaction.chain, Some(transaction.sender));
             let (gas_limit, value, input) = (TRANSFER_GAS, U256::ZERO, Bytes::new());
-            let raw = wallet.sign_transaction(UnsignedTransaction { chain, nonce, gas_limit, to, value, input });
+            let raw = wallet.sign_transaction(UnsignedTransaction {
+                chain,
+                nonce,
+                gas_limit,
+                fee_cap,
+                priority_fee: 0,
+                to,
+                value,
+                input,
+            });
             let signed = SignedTransaction::decode(chain, raw.into())?;
             Ok::<_, ClientError>(SignedTransaction { first_block: state.block_number + 1, ..signed })
         };

@@ -6,7 +6,6 @@ use alloy_primitives::{Bytes, U256};
 use alloy_sol_types::SolCall;
 use interlane_execution::Wallet;
 use interlane_execution::abi::{DEFAULT_MESSAGE_GAS, IGateway};
-use interlane_execution::gas::BASE_FEE;
 use interlane_primitives::{Address, Amount, ChainId, GATEWAY_ADDRESS, MessageId, is_reserved_address};
 
 use crate::client::get_unix_time;
@@ -90,8 +89,10 @@ impl Client {
 
     /// Returns what `request` would cost `sender`, or the reason why the gateway would refuse it.
     pub async fn quote_message(&self, sender: Address, request: &SendRequest) -> Result<Quote, ClientError> {
-        let gas_limit = self.estimate_gas(sender, &self.prepare_send(request).await?).await?;
-        let max_fee = Amount::from(gas_limit) * Amount::from(BASE_FEE);
+        let transaction = self.prepare_send(request).await?;
+        let (gas_limit, fee_cap) =
+            tokio::try_join!(self.estimate_gas(sender, &transaction), self.fetch_fee_cap(request.source))?;
+        let max_fee = Amount::from(gas_limit) * fee_cap;
         Ok(Quote { gas_limit, max_fee, expected_duration: self.parameters().finality_wait() * 2 })
     }
 

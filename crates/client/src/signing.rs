@@ -1,12 +1,10 @@
-//! Chooses the nonce and the gas limit of a transaction, and signs it. No endpoint sees the signed bytes here.
+//! Chooses the nonce, the gas limit and the fee cap of a transaction, and signs it. No endpoint sees the signed bytes here.
 
 use alloy_primitives::{Bytes, U64, U256, keccak256};
 use alloy_sol_types::SolCall;
 use interlane_api::InterlaneApiClient;
 use interlane_execution::abi::IGateway;
-use interlane_execution::gas::{
-    BASE_FEE, MAX_TRANSACTION_GAS, compute_forced_inclusion_gas, compute_precompile_gas_limit,
-};
+use interlane_execution::gas::{MAX_TRANSACTION_GAS, compute_forced_inclusion_gas, compute_precompile_gas_limit};
 use interlane_execution::{Account, Transaction, TransactionError, UnsignedTransaction, Wallet};
 use interlane_primitives::{Address, Amount, ChainId, GATEWAY_ADDRESS, Hash};
 use jsonrpsee::core::client::ClientT;
@@ -57,6 +55,11 @@ pub(crate) struct SenderState {
     pending_nonce: u64,
 }
 
+fn select_median<T: Copy + Ord>(mut values: Vec<T>) -> T {
+    values.sort_unstable();
+    values[values.len() / 2]
+}
+
 impl Client {
     /// Returns a sufficient gas limit for `request`, or the reason why it would revert.
     pub async fn estimate_gas(&self, sender: Address, request: &TransactionRequest) -> Result<u64, ClientError> {
@@ -66,9 +69,16 @@ impl Client {
         let estimates = self.get_endpoints(request.chain)?.fetch_votes(|rpc| async move {
             Ok(rpc.request::<U64, _>("eth_estimateGas", (call, "pending")).await?.to::<u64>())
         });
-        let mut estimates = estimates.await?;
-        estimates.sort_unstable();
-        Ok(estimates[estimates.len() / 2].min(MAX_TRANSACTION_GAS))
+        Ok(select_median(estimates.await?).min(MAX_TRANSACTION_GAS))
+    }
+
+    /// Returns a fee cap for `chain` that outlasts half a minute of a flood. A transaction pays only its block's base fee.
+    pub async fn fetch_fee_cap(&self, chain: ChainId) -> Result<Amount, ClientError> {
+        let prices = self.get_endpoints(chain)?.fetch_votes(|rpc| async move {
+            Ok(rpc.request::<U64, _>("eth_gasPrice", jsonrpsee::rpc_params![]).await?.to::<Amount>())
+        });
+        let price = select_median(prices.await?);
+        Ok(price + price / 2)
     }
 
     /// Signs `request` with the wallet's next nonce and an estimated gas limit. No two calls return the same bytes.
@@ -89,11 +99,12 @@ impl Client {
         request: TransactionRequest,
         route: Route,
     ) -> Result<SignedTransaction, ClientError> {
-        let (state, gas_limit) = tokio::try_join!(
+        let (state, fee_cap, gas_limit) = tokio::try_join!(
             self.fetch_sender_state(request.chain, wallet.address()),
+            self.fetch_fee_cap(request.chain),
             self.estimate_gas(wallet.address(), &request)
         )?;
-        self.sign_with_state(wallet, request, gas_limit, &state, route)
+        self.sign_with_state(wallet, request, gas_limit, fee_cap, &state, route)
     }
 
     /// Signs the ledger transaction that pays to force `transaction` into its rollup.
@@ -109,8 +120,9 @@ impl Client {
         let (chain, input) = (self.network().base.chain_id, Bytes::from(call.abi_encode()));
         let gas_limit = compute_precompile_gas_limit(input.len(), compute_forced_inclusion_gas(declared_gas));
         let request = TransactionRequest { chain, to: Some(GATEWAY_ADDRESS), value: 0, input };
-        let state = self.fetch_sender_state(chain, payer.address()).await?;
-        self.sign_with_state(payer, request, gas_limit, &state, Route::Sequencer)
+        let (state, fee_cap) =
+            tokio::try_join!(self.fetch_sender_state(chain, payer.address()), self.fetch_fee_cap(chain))?;
+        self.sign_with_state(payer, request, gas_limit, fee_cap, &state, Route::Sequencer)
     }
 
     fn sign_with_state(
@@ -118,13 +130,14 @@ impl Client {
         wallet: &Wallet,
         request: TransactionRequest,
         gas_limit: u64,
+        fee_cap: Amount,
         state: &SenderState,
         route: Route,
     ) -> Result<SignedTransaction, ClientError> {
         // A node's refusal would come too late: it has the bytes by then, and can submit them once there are funds.
         let TransactionRequest { chain, to, value, input } = request;
         let (sender, balance) = (wallet.address(), state.account.balance);
-        let cost = value.saturating_add(Amount::from(gas_limit) * Amount::from(BASE_FEE));
+        let cost = value.saturating_add(Amount::from(gas_limit) * fee_cap);
         if cost > balance {
             return Err(ClientError::InsufficientFunds { chain, balance, cost });
         }
@@ -136,7 +149,16 @@ impl Client {
             }
             Route::Forced => state.account.nonce,
         };
-        let unsigned = UnsignedTransaction { chain, nonce, gas_limit, to, value: U256::from(value), input };
+        let unsigned = UnsignedTransaction {
+            chain,
+            nonce,
+            gas_limit,
+            fee_cap,
+            priority_fee: 0,
+            to,
+            value: U256::from(value),
+            input,
+        };
         let raw = wallet.sign_transaction_with_entropy(unsigned, &entropy);
         let validation = Transaction::recover(raw.clone(), chain).and_then(|transaction| {
             if chain == self.network().base.chain_id { transaction.validate_for_ledger().map(drop) } else { Ok(()) }

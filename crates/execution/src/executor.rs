@@ -217,6 +217,7 @@ impl<'a> BlockExecutor<'a> {
         expected_supply_changes.record_flows(&gateway.flows);
         supply_changes.check_against(&expected_supply_changes)?;
 
+        let load_gas = load_gas + gateway.computation.get_gas();
         let drain_time =
             gateway.registry.fees.advance_drain_time(parent.header().drain_time(), input.timestamp_ms, load_gas);
         let has_fees = gateway.registry.rules_version >= RulesVersion::V2;

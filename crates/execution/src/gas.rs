@@ -1,4 +1,4 @@
-//! The EVM version, the gas price and the gas costs of the precompiles.
+//! The EVM version, and the gas costs of the gateway and the assets.
 
 use std::sync::LazyLock;
 
@@ -12,8 +12,6 @@ const _: () = assert!(MAX_TRANSACTION_GAS == revm::primitives::eip7825::TX_GAS_L
 pub(crate) const SPEC: SpecId = SpecId::OSAKA;
 pub(crate) static GAS_PARAMETERS: LazyLock<GasParams> = LazyLock::new(|| GasParams::new_spec(SPEC));
 
-/// The constant base fee, and so the lowest gas price. The fee account receives it; nothing is burned.
-pub const BASE_FEE: u64 = 1;
 /// Gas limit of one simulated call, which is go-ethereum's default.
 pub const MAX_CALL_GAS: u64 = 50_000_000;
 /// Gas of a transfer of the native asset, and the least that any transaction uses.

@@ -17,7 +17,7 @@ use revm::context::TxEnv;
 use revm::context::result::InvalidTransaction;
 use revm::primitives::eip3860::MAX_INITCODE_SIZE;
 
-use crate::gas::{BASE_FEE, GAS_PARAMETERS, MAX_TRANSACTION_GAS};
+use crate::gas::{GAS_PARAMETERS, MAX_TRANSACTION_GAS};
 
 /// Why a transaction cannot run. Where Ethereum clients have a usual wording, the message starts with it, because
 /// wallet libraries match on it.
@@ -122,9 +122,9 @@ impl Transaction {
         (U256::from(self.gas_limit) * U256::from(self.max_fee_per_gas)).saturating_add(self.value)
     }
 
-    /// Returns the price that the sender pays for each unit of gas.
-    pub fn compute_gas_price(&self) -> u128 {
-        let offered = self.max_priority_fee_per_gas.map_or(u128::MAX, |fee| fee.saturating_add(BASE_FEE.into()));
+    /// Returns the price that the sender pays for each unit of gas in a block with `base_fee`.
+    pub fn compute_gas_price(&self, base_fee: u64) -> u128 {
+        let offered = self.max_priority_fee_per_gas.map_or(u128::MAX, |fee| fee.saturating_add(base_fee.into()));
         offered.min(self.max_fee_per_gas)
     }
 

@@ -3,27 +3,36 @@
 use alloy_consensus::{SignableTransaction, TxEip1559};
 use alloy_eips::eip2718::Encodable2718;
 use alloy_primitives::{Signature, U256};
-use interlane_primitives::{Address, Bytes, ChainId, Hash};
+use interlane_primitives::{Address, Bytes, ChainId, Hash, LOWEST_BASE_FEE};
 use secp256k1::ecdsa::RecoveryId;
 use secp256k1::{SECP256K1, SecretKey};
-
-use crate::gas::BASE_FEE;
 
 /// The bytes are zero, or not below the order of the curve.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error("the private key is not a valid secp256k1 scalar")]
 pub struct InvalidPrivateKey;
 
-/// The fields of a transaction that pays the base fee.
-#[derive(Clone, Debug, Default)]
+/// The fields of an EIP-1559 transaction.
+#[derive(Clone, Debug)]
 pub struct UnsignedTransaction {
     pub chain: ChainId,
     pub nonce: u64,
     pub gas_limit: u64,
+    /// The most that it pays for a unit of gas.
+    pub fee_cap: u128,
+    /// What it pays for a unit of gas beyond the base fee, within `fee_cap`.
+    pub priority_fee: u128,
     /// Absent for a contract creation.
     pub to: Option<Address>,
     pub value: U256,
     pub input: alloy_primitives::Bytes,
+}
+
+impl Default for UnsignedTransaction {
+    fn default() -> Self {
+        let (chain, nonce, gas_limit, to, value, input) = Default::default();
+        Self { chain, nonce, gas_limit, fee_cap: LOWEST_BASE_FEE.into(), priority_fee: 0, to, value, input }
+    }
 }
 
 /// A private key and its address.
@@ -66,7 +75,8 @@ impl Wallet {
             chain_id: transaction.chain.0,
             nonce: transaction.nonce,
             gas_limit: transaction.gas_limit,
-            max_fee_per_gas: BASE_FEE.into(),
+            max_fee_per_gas: transaction.fee_cap,
+            max_priority_fee_per_gas: transaction.priority_fee,
             to: transaction.to.into(),
             value: transaction.value,
             input: transaction.input,

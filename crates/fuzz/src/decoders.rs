@@ -35,7 +35,7 @@ pub const TRANSACTIONS: Target = Target {
         let Ok(decoded) = UnrecoveredTransaction::decode(bytes.to_vec().into(), LEDGER) else { return false };
         assert_eq!(decoded.envelope().encoded_2718(), bytes);
         let transaction: Transaction = decoded.with_sender(Address::ZERO);
-        assert!(transaction.compute_gas_price() <= transaction.max_fee_per_gas);
+        assert!(transaction.compute_gas_price(1) <= transaction.max_fee_per_gas);
         transaction.validate_for_ledger().is_ok()
     },
     list_seeds: || list_gateway_inputs().iter().map(|input| sign_gateway_call(LEDGER, input).to_vec()).collect(),

@@ -89,7 +89,10 @@ pub(crate) fn assemble_network_with_rules(
                 .governor_threshold
                 .unwrap_or((governor_count * 2 / 3 + 1).min(governor_count) as u16),
             addresses: addresses.collect(),
-            rules: RulesSchedule::from_genesis_version(rules_version),
+            rules: RulesSchedule {
+                fee_changes: topology.list_fee_changes()?,
+                ..RulesSchedule::from_genesis_version(rules_version)
+            },
             ..Registry::default()
         },
     };

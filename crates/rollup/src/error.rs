@@ -91,8 +91,12 @@ pub enum AdmissionError {
     NonceTooHigh { expected: u64, actual: u64 },
     #[error("nonce too high: nonce gap, expected {expected}, actual {actual}; the transaction was not admitted")]
     NonceGap { sender: Address, expected: u64, actual: u64 },
-    #[error("replacement transaction underpriced: nonce {nonce} of {sender} has already been sent to a sequencer")]
+    #[error(
+        "replacement transaction underpriced: nonce {nonce} of {sender} has already been sent to a sequencer, or the priority fee is not 10% higher"
+    )]
     NonceInUse { sender: Address, nonce: u64 },
+    #[error("max fee per gas less than block base fee: max fee {actual}, base fee after the queued work {expected}")]
+    FeeCapTooLow { expected: u64, actual: u128 },
     #[error("insufficient funds for gas * price + value: expected {expected}, actual {actual}")]
     InsufficientFunds { expected: Amount, actual: Amount },
 }

@@ -19,7 +19,7 @@ use tokio::sync::{broadcast, watch};
 use crate::chain::ChainTracker;
 use crate::node::{ChainServices, Node};
 use crate::pool::ChainPool;
-use crate::{AdmissionError, DroppedTransaction, HeaderAge, NotReady, ProvedState, deliveries};
+use crate::{AdmissionError, DroppedTransaction, FeeQuote, HeaderAge, NotReady, ProvedState, deliveries};
 
 /// A running rollup node. Clones are cheap.
 #[derive(Clone)]
@@ -175,6 +175,13 @@ impl ChainHandle {
     pub fn get_pending_nonce(&self, sender: Address) -> Result<u64, NotReady> {
         let pool_nonce = self.pool().lock().get_next_nonce(&sender);
         Ok(self.get_pending_state()?.get_account(sender).nonce.max(pool_nonce.unwrap_or(0)))
+    }
+
+    /// Returns the gas prices for a transaction that is sent now.
+    pub fn quote_fees(&self) -> Result<FeeQuote, NotReady> {
+        self.check_ready()?;
+        let queued_gas = self.pool().lock().get_queued_gas();
+        Ok(self.tracker().get_price().compute_quote(queued_gas))
     }
 
     /// Returns a transaction that this node has admitted and whose nonce is not finalized.

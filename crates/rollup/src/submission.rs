@@ -169,8 +169,11 @@ impl Submitter {
             let load = handle.tracker().read_progress().measure_load(now);
             let window = self.windows.entry(handle.id()).or_default();
             let allowance = window.compute_allowance(load, block_time, now);
-            let (transactions, work) =
-                handle.pool().update(|mempool| mempool.take_outgoing(call_bytes.min(MAX_BATCH_BYTES), allowance, now));
+            let price = handle.tracker().get_price();
+            let (transactions, work) = handle.pool().update(|mempool| {
+                mempool.set_price(price);
+                mempool.take_outgoing(call_bytes.min(MAX_BATCH_BYTES), allowance, now)
+            });
             if transactions.is_empty() {
                 continue;
             }
@@ -326,7 +329,9 @@ fn fire_timers(handle: &ChainHandle, now: Instant) -> bool {
         progress.get_arrival_after(progress.get_tip_number()).unwrap_or(now)
     };
     let (Ok(state), Ok(finalized)) = (handle.get_pending_state(), handle.get_finalized_state()) else { return false };
+    let price = handle.tracker().get_price();
     let sender_count = handle.pool().update(|mempool| {
+        mempool.set_price(price);
         mempool.fire_timers(
             observed_until,
             now,

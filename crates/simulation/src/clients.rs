@@ -206,6 +206,7 @@ impl Clients {
             to,
             value,
             input,
+            ..Default::default()
         });
         self.pending.push(PendingTransaction {
             chain,

@@ -201,7 +201,8 @@ export class PaymentSender {
 
   async #fetchFees(): Promise<Pick<PreparedCall, "maxFeePerGas" | "maxPriorityFeePerGas">> {
     if (this.#chain.fees) return estimateFeesPerGas(this.#reader, { chain: this.#chain });
-    return { maxFeePerGas: await getGasPrice(this.#reader), maxPriorityFeePerGas: 0n };
+    // The cap outlasts half a minute of a flood. The transaction pays only its block's base fee.
+    return { maxFeePerGas: ((await getGasPrice(this.#reader)) * 3n) / 2n, maxPriorityFeePerGas: 0n };
   }
 
   /**

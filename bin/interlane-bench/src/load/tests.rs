@@ -34,6 +34,7 @@ fn create_block(number: u64, transaction_hash: Option<Hash>, events: &[(u8, Stat
     let transactions =
         Vec::from_iter(transaction_hash.map(|hash| TransactionOutcome { hash, success: true, gas_used: 1 }));
     BlockOutcomes {
+        base_fee: 1,
         number,
         hash: Hash::ZERO,
         timestamp_ms: 0,

@@ -91,11 +91,11 @@ impl Tracker {
         }
         self.record.blocks.push(BlockRecord { chain, number, hash });
         self.record.finality_claims.push(FinalityClaim { chain, number, time_us });
-        block.transactions.iter().for_each(|outcome| self.apply_transaction(time_us, number, outcome));
+        block.transactions.iter().for_each(|outcome| self.apply_transaction(time_us, block, outcome));
         block.messages.iter().for_each(|event| self.apply_message_event(chain, time_us, block, event));
     }
 
-    fn apply_transaction(&mut self, time_us: i64, block_number: u64, outcome: &TransactionOutcome) {
+    fn apply_transaction(&mut self, time_us: i64, block: &BlockOutcomes, outcome: &TransactionOutcome) {
         let Some(operation_index) = self.find_operation(outcome.hash) else { return };
         let entry = &mut self.record.operations[operation_index];
         if entry.receipt.is_some() || entry.repair_gas_used.is_some() {
@@ -103,6 +103,8 @@ impl Tracker {
             return self.record.violations.add(Invariant::InvalidSubmissionsMoveNoFunds, description);
         }
         let gas_used = outcome.gas_used.try_into().unwrap_or(u32::MAX);
+        let block_number = block.number;
+        entry.gas_price = block.base_fee.try_into().unwrap_or(u32::MAX);
         if outcome.hash == entry.transaction_hash {
             entry.receipt = Some(Receipt { time_us, block_number, gas_used, is_success: outcome.success });
             self.finalized_count += 1;

@@ -86,7 +86,8 @@ impl Model<'_> {
         let Operation { source, destination, sender_index, recipient, asset, amount, .. } = entry.operation;
         let sender = Recipient::Wallet(sender_index);
         let gas_used = entry.receipt.map(|receipt| receipt.gas_used).or(entry.repair_gas_used);
-        self.change_balance(source, sender, AssetIndex::NATIVE, gas_used.map(|gas_used| -i128::from(gas_used)));
+        let fee = gas_used.map(|gas_used| i128::from(gas_used) * i128::from(entry.gas_price));
+        self.change_balance(source, sender, AssetIndex::NATIVE, fee.map(|fee| -fee));
 
         // How far the value got: 0 is the source, then come the intermediate rollups, and then the recipient.
         let recipient_position = entry.operation.intermediates.len() + 1;

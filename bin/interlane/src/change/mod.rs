@@ -1,6 +1,7 @@
 //! `interlane change`: a change file collects operations, then its approvers' signatures, and is then submitted.
 
 pub mod activation;
+mod fees;
 mod issuance;
 mod operation;
 
@@ -155,7 +156,7 @@ async fn submit_change(network_file: &NetworkFile, approved: ApprovedChange) -> 
     println!("Change {sequence} is finalized at base height {height}.");
     issuance::wait_for_issuance(&validators.client, &request.0.change, height, timeout).await?;
     if let Some((effective_height, _)) = block.registry.scheduled.last() {
-        println!("Scheduled verifiers and rollups take effect by height {effective_height}.");
+        println!("Scheduled verifiers, rollups and prices take effect by height {effective_height}.");
     }
     if block.registry.rules.pending.is_some() {
         println!("{} `interlane registry` shows its progress.", activation::describe_rules(&block.registry));

@@ -12,6 +12,7 @@ use interlane_primitives::{
 use interlane_settlement::is_frozen_after;
 
 use super::activation::ActivationArgs;
+use super::fees::FeeArgs;
 use crate::output::print_diagnostic;
 
 const BATCHER_COUNT: usize = 3;
@@ -132,6 +133,8 @@ pub enum Operation {
     Resume(RollupList),
     /// Replace a sequencer's key
     ReplaceSequencer(Replacement),
+    /// Set fee parameters. A change that raises a price waits for the delay that lets users withdraw
+    SetFees(FeeArgs),
     /// Adopt a rules version, and optionally raise limits. It replaces a pending activation
     ActivateRules(ActivationArgs),
 }
@@ -184,12 +187,23 @@ fn register_nodes(operations: &mut Vec<RegistryOperation>, nodes: &[NodeArgument
 }
 
 fn find_rollup(registry: &Registry, name: &str) -> anyhow::Result<ChainId> {
+    find_named_chain(registry.iter_future_chains().skip(1), "rollup", name)
+}
+
+pub(super) fn find_chain(registry: &Registry, name: &str) -> anyhow::Result<ChainId> {
+    find_named_chain(registry.iter_future_chains(), "chain", name)
+}
+
+fn find_named_chain<'a>(
+    chains: impl Iterator<Item = &'a ChainSpec>,
+    kind: &str,
+    name: &str,
+) -> anyhow::Result<ChainId> {
     let id = parse_chain_id(name).ok();
-    let rollups = registry.iter_future_chains().skip(1);
-    let mut matches = rollups.filter(|chain| chain.name.eq_ignore_ascii_case(name.trim()) || id == Some(chain.id));
-    let rollup = matches.next().with_context(|| format!("the registry has no rollup {name:?}"))?;
-    ensure!(matches.next().is_none(), "{name:?} is the name of one rollup and the chain id of another");
-    Ok(rollup.id)
+    let mut matches = chains.filter(|chain| chain.name.eq_ignore_ascii_case(name.trim()) || id == Some(chain.id));
+    let chain = matches.next().with_context(|| format!("the registry has no {kind} {name:?}"))?;
+    ensure!(matches.next().is_none(), "{name:?} is the name of one {kind} and the chain id of another");
+    Ok(chain.id)
 }
 
 /// Returns the verifiers and the threshold that `chain` has once every scheduled and `drafted` operation is in effect.
@@ -330,6 +344,7 @@ impl Operation {
                 let new = register_nodes(operations, &[new])[0];
                 operations.push(RegistryOperation::ReplaceSequencer { old: old.id, new });
             }
+            Self::SetFees(args) => args.append_to(operations, registry)?,
             Self::ActivateRules(args) => {
                 operations.retain(|operation| !matches!(operation, RegistryOperation::ActivateRules(_)));
                 operations.push(RegistryOperation::ActivateRules(args.to_activation(genesis, registry)));

@@ -107,8 +107,15 @@ impl Scenario {
         };
         let nonce = self.get_state(chain).get_account(self.wallet.address()).nonce;
         let (to, value, input) = (Some(GATEWAY_ADDRESS), call.amount, call.abi_encode().into());
-        let raw =
-            self.wallet.sign_transaction(UnsignedTransaction { chain, nonce, gas_limit: 1_000_000, to, value, input });
+        let raw = self.wallet.sign_transaction(UnsignedTransaction {
+            chain,
+            nonce,
+            gas_limit: 1_000_000,
+            to,
+            value,
+            input,
+            ..Default::default()
+        });
         self.append_block(Some((chain, Item::Transaction(raw))));
     }
 

@@ -11,6 +11,7 @@ use interlane_primitives::{
 };
 use revm::context::JournalTr;
 
+use super::computation::ComputationMeter;
 use super::gateway::{MessageState, replace_message_state};
 use super::{StateJournal, encode_log};
 use crate::abi::IGateway;
@@ -37,6 +38,7 @@ pub struct GatewayState {
     pub channels: ChannelsUpdater,
     /// What the block has added to the totals of `parent`.
     pub flows: BlockFlows,
+    pub computation: ComputationMeter,
     parent: ChainState,
     /// The message whose recipient is running. Its amount is credited, but not yet in `flows`.
     pub current_message: Option<IGateway::getCurrentMessageReturn>,
@@ -58,6 +60,7 @@ impl GatewayState {
             channels: ChannelsUpdater::new(parent.channels().clone(), timestamp_ms)
                 .with_release_count(parent.get_release_count()),
             flows: BlockFlows::default(),
+            computation: ComputationMeter::default(),
             parent: parent.clone(),
             current_message: None,
             pending_sends: Vec::new(),

@@ -28,6 +28,7 @@ impl Handler for ChainHandler {
         let checkpoint = evm.ctx.journaled_state.checkpoint();
         let mut frame_result = run_frames(evm, first_frame)?;
         let result = frame_result.interpreter_result_mut();
+        evm.ctx.chain.computation.call_gas += result.gas.limit() - result.gas.remaining();
         if result.is_ok() && self.expected_output.is_some_and(|word| !result.output.starts_with(word.as_slice())) {
             evm.ctx.journaled_state.checkpoint_revert(checkpoint);
             result.result = InstructionResult::Revert;

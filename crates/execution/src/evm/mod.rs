@@ -1,12 +1,14 @@
 //! One revm instance with the gateway and the assets as precompiles. Its journal holds a whole block's changes.
 
 mod balances;
+mod computation;
 mod database;
 mod gateway;
 mod gateway_state;
 mod handler;
 mod interpreter;
 mod precompile;
+mod prices;
 mod self_destruct;
 mod token;
 
@@ -29,6 +31,7 @@ use self::gateway_state::GatewayState;
 use self::handler::ChainHandler;
 use self::precompile::Precompiles;
 pub use self::precompile::is_ethereum_precompile;
+use self::prices::build_gas_parameters;
 use self::self_destruct::build_instructions;
 use crate::abi::IERC20;
 use crate::gas::{BLOCK_GAS_LIMIT, MAX_CALL_GAS, SPEC};
@@ -90,7 +93,10 @@ impl Machine {
             prevrandao: Some(parent.block_hash()),
             ..BlockEnv::default()
         };
-        let cfg = CfgEnv::new_with_spec(SPEC).with_chain_id(parent.header().chain.0);
+        let mut cfg = CfgEnv::new_with_spec(SPEC).with_chain_id(parent.header().chain.0);
+        if registry.rules_version >= RulesVersion::V2 {
+            cfg.set_gas_params(build_gas_parameters(&registry.fees));
+        }
         let instruction = build_instructions(registry.rules_version);
         let database = StateDatabase::new(parent.clone(), registry);
         let context = Context::<BlockEnv, TxEnv, CfgEnv, _, StateJournal>::new(database, SPEC)

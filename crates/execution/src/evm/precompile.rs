@@ -10,6 +10,7 @@ use revm::interpreter::{CallInputs, CallScheme, Gas, InstructionResult, Interpre
 use revm::primitives::AddressSet;
 use revm::primitives::hardfork::SpecId;
 
+use super::prices::get_precompile_factor;
 use super::{EvmContext, GatewayState, StateJournal, encode_log, gateway, token};
 use crate::abi::IGateway;
 use crate::gas::{PRECOMPILE_BYTE_GAS, PRECOMPILE_CALL_GAS, SPEC};
@@ -35,6 +36,8 @@ pub struct PrecompileCall<'a> {
     /// Already moved to the precompile's account.
     pub value: U256,
     pub input: &'a [u8],
+    /// Whether the transaction's sender is the caller.
+    is_direct: bool,
     is_static: bool,
     gas: Gas,
 }
@@ -50,6 +53,13 @@ impl PrecompileCall<'_> {
             return Err(Failure::Halt(InstructionResult::StateChangeDuringStaticCall));
         }
         self.charge_gas(amount)
+    }
+
+    /// Raises the `paid_gas` of a write that adds a key to the price of one. A transaction's own call is exempt, because
+    /// its intrinsic gas includes one key, and so its gas does not depend on the state.
+    pub fn charge_new_key(&mut self, paid_gas: u64) -> Result<(), Failure> {
+        let is_charged = self.gateway.registry.rules_version >= RulesVersion::V2 && !self.is_direct;
+        self.charge_gas(if is_charged { self.gateway.registry.fees.new_key_gas.saturating_sub(paid_gas) } else { 0 })
     }
 
     /// Returns whether the call refuses the input that rules version 1 accepted by mistake.
@@ -89,6 +99,29 @@ impl Default for Precompiles {
     }
 }
 
+impl Precompiles {
+    /// Runs the precompile with a fraction of the gas, so that it refuses work that the caller cannot pay for.
+    fn run_ethereum_precompile(
+        &mut self,
+        context: &mut EvmContext,
+        inputs: &CallInputs,
+    ) -> Result<Option<InterpreterResult>, String> {
+        if context.chain.registry.rules_version < RulesVersion::V2 || !self.0.contains(&inputs.bytecode_address) {
+            return self.0.run(context, inputs);
+        }
+        let factor = get_precompile_factor(inputs.bytecode_address);
+        let scaled_inputs = CallInputs { gas_limit: inputs.gas_limit / factor, ..inputs.clone() };
+        Ok(self.0.run(context, &scaled_inputs)?.map(|result| {
+            let mut gas = Gas::new(inputs.gas_limit);
+            let used_gas = (scaled_inputs.gas_limit - result.gas.remaining()) * factor;
+            if result.result.is_halt() || !gas.record_regular_cost(used_gas) {
+                gas.spend_all();
+            }
+            InterpreterResult { gas, ..result }
+        }))
+    }
+}
+
 impl PrecompileProvider<EvmContext> for Precompiles {
     type Output = InterpreterResult;
 
@@ -100,7 +133,7 @@ impl PrecompileProvider<EvmContext> for Precompiles {
         let address = inputs.bytecode_address;
         let asset = context.chain.registry.find_token(address);
         if asset.is_none() && address != GATEWAY_ADDRESS {
-            return self.0.run(context, inputs);
+            return self.run_ethereum_precompile(context, inputs);
         }
         let input = inputs.input.as_bytes_local(&context.local);
         let mut call = PrecompileCall {
@@ -109,6 +142,7 @@ impl PrecompileProvider<EvmContext> for Precompiles {
             caller: inputs.caller,
             value: inputs.call_value(),
             input: &input,
+            is_direct: inputs.caller == context.tx.caller,
             is_static: inputs.is_static,
             gas: Gas::new_with_regular_gas_and_reservoir(inputs.gas_limit, inputs.reservoir),
         };
@@ -130,6 +164,7 @@ impl PrecompileProvider<EvmContext> for Precompiles {
                 (status, Vec::new())
             }
         };
+        call.gateway.computation.state_gas += inputs.gas_limit - call.gas.remaining();
         Ok(Some(InterpreterResult::new(status, output.into(), call.gas)))
     }
 

@@ -10,6 +10,8 @@ use revm::interpreter::{Instruction, InstructionContext, InstructionResult};
 use revm::state::AccountInfo;
 
 use super::balances::{credit_balance, get_balance};
+use super::computation::insert_metered_instructions;
+use super::prices::INSTRUCTION_GAS;
 use super::{EvmContext, StateJournal};
 use crate::gas::SPEC;
 
@@ -21,6 +23,10 @@ pub fn build_instructions(version: RulesVersion) -> EthInstructions<EthInterpret
     let mut instructions = EthInstructions::new_mainnet_with_spec(SPEC);
     let function = if version >= RulesVersion::V2 { destroy_without_burning } else { send_whole_balance };
     instructions.insert_instruction(SELFDESTRUCT, Instruction::new(function), SELFDESTRUCT_GAS);
+    if version >= RulesVersion::V2 {
+        INSTRUCTION_GAS.into_iter().for_each(|(opcode, gas)| instructions.insert_gas(opcode, gas));
+        insert_metered_instructions(&mut instructions);
+    }
     instructions
 }
 

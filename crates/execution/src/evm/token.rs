@@ -26,7 +26,10 @@ pub fn run_token_call(call: &mut PrecompileCall, asset: AssetIndex, token: Addre
         IERC20Calls::approve(IERC20::approveCall { spender, value }) => {
             call.charge_write(TOKEN_WRITE_GAS)?;
             validate_approval(call, call.caller, spender)?;
-            replace_slot(call.journal, token, derive_allowance_slot(call.caller, spender), value);
+            let previous = replace_slot(call.journal, token, derive_allowance_slot(call.caller, spender), value);
+            if previous.is_zero() && !value.is_zero() {
+                call.charge_new_key(TOKEN_WRITE_GAS)?;
+            }
             call.emit_event(token, &IERC20::Approval { owner: call.caller, spender, value });
             Ok(true.abi_encode())
         }
@@ -56,7 +59,11 @@ fn transfer_tokens(
     if to.is_zero() || call.gateway.registry.is_precompile(to) || (is_asset_address(to) && call.has_v2_checks()) {
         return Err(IERC20::ERC20InvalidReceiver { receiver: to }.into());
     }
+    let is_new_holder = !value.is_zero() && get_balance(call.journal, token, to).is_zero();
     debit_balance(call.journal, token, from, value)?;
+    if is_new_holder {
+        call.charge_new_key(TOKEN_WRITE_GAS)?;
+    }
     credit_balance(call.journal, token, to, value);
     call.emit_event(token, &IERC20::Transfer { from, to, value });
     Ok(true.abi_encode())

@@ -44,6 +44,8 @@ pub struct Network {
     pub wallet: Wallet,
     pub other_wallet: Wallet,
     pub timestamp_ms: u64,
+    /// Of the transactions that [`Self::create_transaction`] returns.
+    pub fee_cap: u128,
     pub states: BTreeMap<ChainId, ChainState>,
     pub blocks: Vec<RecordedBlock>,
     /// All are finalized.
@@ -105,6 +107,7 @@ impl Network {
             wallet,
             other_wallet,
             timestamp_ms,
+            fee_cap: 1,
             states,
             blocks,
             headers,
@@ -136,7 +139,8 @@ impl Network {
         }
         let height = self.headers.len() as Height;
         let (chain_count, asset_count) = (self.registry.chains.len() as u16, self.registry.assets.len() as u16);
-        let rules = Rules::new(self.registry.rules.get_current_version());
+        let fee_change_count = self.registry.rules.fee_changes.len() as u32;
+        let rules = Rules { fee_change_count, ..Rules::new(self.registry.rules.get_current_version()) };
         self.headers.insert(
             height,
             Arc::new(Header { height, chains_root: tree.root(), chain_count, asset_count, rules, ..Header::default() }),
@@ -238,6 +242,8 @@ impl Network {
             chain,
             nonce,
             gas_limit: gas::MAX_TRANSACTION_GAS,
+            fee_cap: self.fee_cap,
+            priority_fee: 0,
             to,
             value: U256::from(value),
             input: input.to_vec().into(),

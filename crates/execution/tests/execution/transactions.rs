@@ -64,7 +64,7 @@ fn fee_account_receives_the_whole_fee() {
         Account { has_code: false, nonce: 2, balance: INITIAL_BALANCE - fee - 5 }
     );
     let Origin::Transaction(transaction) = &block.receipts[1].origin else { panic!("expected a transaction") };
-    assert_eq!(transaction.compute_gas_price(), 7);
+    assert_eq!(transaction.compute_gas_price(1), 7);
 }
 
 #[test]

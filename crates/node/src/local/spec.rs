@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     NodeError, Settings,
     host::LOOPBACK_ADDRESS,
-    topology::{Asset, Chain, Host, PORTS_PER_NODE, Topology},
+    topology::{Asset, Chain, FeeSettings, Host, PORTS_PER_NODE, Topology},
 };
 
 /// The chain id of a local network's ledger. Rollup `r` has this id plus `r + 1`.
@@ -45,6 +45,8 @@ pub struct LocalSpec {
     pub asset_count: usize,
     /// Whether the genesis names a key that may request reorgs and finality stalls.
     pub has_fault_key: bool,
+    #[serde(skip_serializing_if = "FeeSettings::is_empty")]
+    pub fees: FeeSettings,
     #[serde(skip)]
     pub settings: Settings,
 }
@@ -68,6 +70,7 @@ impl Default for LocalSpec {
             dedicated_rollups: Vec::new(),
             asset_count: 2,
             has_fault_key: false,
+            fees: FeeSettings::default(),
             settings: Settings::default(),
         }
     }
@@ -174,6 +177,7 @@ impl LocalSpec {
             verifier_change_delay: Some(verifier_change_delay),
             operators_per_rollup: self.operators_per_rollup,
             verifiers_per_rollup: self.verifiers_per_rollup,
+            fees: self.fees,
             settings: self.settings.clone(),
             assets: (0..self.asset_count)
                 .map(create_asset)

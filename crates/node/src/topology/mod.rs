@@ -1,5 +1,6 @@
 //! The topology file: a network's hosts, nodes, chains and assets. It holds no keys.
 
+mod fees;
 mod placement;
 mod validation;
 
@@ -8,6 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+pub use fees::{FeeSettings, PRODUCTION_MIN_BASE_FEE};
 use interlane_api::Role;
 use interlane_execution::abi::derive_asset_address;
 use interlane_primitives::{Address, AssetIndex, AssetSpec, ChainId, NodeId, Parameters};
@@ -50,6 +52,9 @@ pub struct Topology {
     /// The default is more than two thirds of the governors.
     pub governor_threshold: Option<u16>,
     pub fault_key: Option<NodeId>,
+    /// Of every chain. The default minimum base fee is 100, or 1 in a test network.
+    #[serde(skip_serializing_if = "FeeSettings::is_empty")]
+    pub fees: FeeSettings,
     /// Copied into the configuration of every node.
     pub settings: Settings,
     /// The native asset first.
@@ -75,6 +80,7 @@ impl Default for Topology {
             governors: Vec::new(),
             governor_threshold: None,
             fault_key: None,
+            fees: FeeSettings::default(),
             settings: Settings::default(),
             assets: Vec::new(),
             ledger: Chain::default(),
@@ -111,6 +117,9 @@ pub struct Chain {
     /// Names the chain's verifiers, likewise.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub verifiers: Vec<String>,
+    /// Overrides the topology's.
+    #[serde(default, skip_serializing_if = "FeeSettings::is_empty")]
+    pub fees: FeeSettings,
 }
 
 /// A machine.

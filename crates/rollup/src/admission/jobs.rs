@@ -139,8 +139,10 @@ impl Admission {
     fn insert_candidates(&self, requests: Vec<Request>, candidates: Vec<Entry<Candidate>>) {
         let (mut candidates, now) = (candidates.into_iter(), self.node.runtime.now());
         record_stage("admission", now - requests[0].received_at);
+        let price = self.chain.get_price();
         for Request { transactions, readiness, reply, .. } in requests {
             let results = self.pool.update(|mempool| {
+                mempool.set_price(price);
                 let insert = |entry: Entry<Candidate>| match entry {
                     Entry::Repeat(hash) => Ok(hash),
                     Entry::New(candidate) => {

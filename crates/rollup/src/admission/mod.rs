@@ -186,6 +186,10 @@ fn record_refusals(results: &[AdmissionResult]) {
         Err(AdmissionError::NotReady(_) | AdmissionError::Interrupted) => Some("not_ready"),
         _ => None,
     });
+    let underpriced = results.iter().filter(|result| matches!(result, Err(AdmissionError::FeeCapTooLow { .. })));
+    if let count @ 1.. = underpriced.count() {
+        metrics::counter!("interlane_rollup_underpriced_refusals_total").increment(count as u64);
+    }
     for (count, reason) in reasons.dedup_with_count() {
         metrics::counter!("interlane_rollup_retryable_refusals_total", "reason" => reason).increment(count as u64);
     }

@@ -17,25 +17,50 @@ const MIN_SENDER_SHARE_BYTES: usize = 1 << 20;
 
 impl Mempool {
     /// As the pool fills, it refuses a sender that holds much of it, then new senders, and only then all others.
+    /// A transaction that pays more than the cheapest ones takes their place.
     pub(super) fn check_capacity(
-        &self,
+        &mut self,
         transaction: &Transaction,
         footprint: usize,
         next_nonce: u64,
     ) -> Result<(), Overload> {
+        let priority_fee = get_priority_fee(transaction, self.base_fee);
+        let pays_more = priority_fee > self.schedule.get_lowest_fee().unwrap_or(0);
         let (capacity, used_bytes) = (self.limits.capacity_bytes, self.used_bytes + footprint);
         let limit = MIN_SENDER_SHARE_BYTES.max(capacity / 4);
-        let pays_more = || get_priority_fee(transaction) > self.schedule.get_lowest_fee().unwrap_or(0);
         match self.senders.get(&transaction.sender) {
-            _ if used_bytes > capacity => Err(Overload::PoolFull),
+            // A gapped transaction may never pay its fee.
+            _ if used_bytes > capacity && (!pays_more || transaction.nonce > next_nonce) => Err(Overload::PoolFull),
             // Admitted transactions wait for this one.
             Some(queue) if queue.gapped_bytes > 0 && transaction.nonce <= next_nonce => Ok(()),
             Some(queue) if used_bytes > capacity / 2 && queue.byte_count > limit => {
                 Err(Overload::SenderShareFull { limit })
             }
-            None if self.used_bytes > capacity - capacity / 4 && !pays_more() => Err(Overload::NewSender),
+            None if self.used_bytes > capacity - capacity / 4 && !pays_more => Err(Overload::NewSender),
             _ => Ok(()),
+        }?;
+        self.evict_cheaper(transaction.sender, priority_fee, footprint)
+    }
+
+    /// Makes room for `footprint`, by evicting the highest unsent nonces of other senders that pay less than `priority_fee`.
+    fn evict_cheaper(&mut self, sender: Address, priority_fee: u128, footprint: usize) -> Result<(), Overload> {
+        while self.used_bytes + footprint > self.limits.capacity_bytes {
+            let release = self.schedule.find_cheaper(priority_fee).filter(|release| release.sender != sender);
+            let victim = release.ok_or(Overload::PoolFull)?.sender;
+            let unsent_nonce = self.senders.get(&victim).and_then(|queue| {
+                let (&nonce, _) = queue.transactions.last_key_value()?;
+                (nonce >= queue.sent_nonce.max(queue.state_nonce) && queue.unsent_fee < priority_fee).then_some(nonce)
+            });
+            let Some(nonce) = unsent_nonce else {
+                self.schedule.remove_cheapest();
+                continue;
+            };
+            self.remove_transaction(victim, nonce, |_| Some(DropCause::Evicted));
+            if let Some(queue) = self.senders.get_mut(&victim) {
+                queue.next_nonce = queue.next_nonce.min(nonce);
+            }
         }
+        Ok(())
     }
 
     /// Keeps the calls that wait for a stopped rollup, and their senders' other transactions, from filling the ledger's pool.

@@ -14,11 +14,14 @@ const REPLACED_GENERATION_LENGTH: usize = 7 << 14;
 pub enum DropCause {
     /// Its nonce gap stayed open for too long.
     Expired,
-    /// The gapped transactions were at their limit, and its sender had the most. Or it was provisional and withdrawn.
+    /// The gapped transactions were at their limit, and its sender had the most. Or the pool was full, and another
+    /// paid more. Or it was provisional and withdrawn.
     Evicted,
-    /// It was gapped, and another transaction with its nonce arrived.
+    /// It was gapped or outbid before it was sent, and another transaction with its nonce arrived.
     Replaced,
     InsufficientFunds,
+    /// The base fee rose above its fee cap.
+    Underpriced,
     /// Its nonce is finalized. The pool has not seen it in that block, but may have missed the block.
     NonceUsed,
     /// It was forced into a finalized block, where it was invalid.

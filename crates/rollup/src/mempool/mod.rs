@@ -6,6 +6,7 @@
 
 mod capacity;
 mod dropped;
+mod fees;
 mod generations;
 mod refusals;
 mod schedule;
@@ -20,7 +21,6 @@ use std::time::Duration;
 
 use alloy_primitives::U256;
 use alloy_primitives::map::{AddressHashMap, B256HashMap, B256HashSet};
-use interlane_execution::gas::BASE_FEE;
 use interlane_execution::{Account, Transaction};
 use interlane_primitives::{Address, ChainId, Hash, Usage};
 use interlane_runtime::Instant;
@@ -29,10 +29,12 @@ use parking_lot::Mutex;
 
 use self::dropped::DropLog;
 pub use self::dropped::{DropCause, DroppedTransaction};
+use self::fees::get_priority_fee;
 use self::refusals::RefusedNonces;
 use self::schedule::{Release, Schedule};
 use self::shares::{Share, Shares};
 use crate::error::{AdmissionError, Overload};
+use crate::price::Price;
 use crate::window::{Allowance, compute_work};
 
 /// How far a gapped nonce may be above the sender's next nonce.
@@ -145,6 +147,9 @@ impl SenderQueue {
 
 pub(crate) struct Mempool {
     limits: PoolLimits,
+    price: Price,
+    /// That of `price`.
+    base_fee: u64,
     by_hash: B256HashMap<Arc<Transaction>>,
     senders: AddressHashMap<SenderQueue>,
     timers: BinaryHeap<Reverse<(Instant, Address)>>,
@@ -164,16 +169,13 @@ fn get_footprint(transaction: &Transaction) -> usize {
     transaction.raw.len() + TRANSACTION_OVERHEAD_BYTES
 }
 
-fn get_priority_fee(transaction: &Transaction) -> u128 {
-    let max_fee = transaction.max_fee_per_gas.saturating_sub(BASE_FEE.into());
-    transaction.max_priority_fee_per_gas.map_or(max_fee, |fee| fee.min(max_fee))
-}
-
 impl Mempool {
     pub fn new(limits: PoolLimits, shared: Arc<SharedPoolState>) -> Self {
         let (by_hash, senders, timers, schedule, returned, refused, shares) = Default::default();
         Self {
             limits,
+            price: Price::default(),
+            base_fee: Price::default().compute_base_fee(),
             by_hash,
             senders,
             timers,
@@ -265,13 +267,12 @@ impl Mempool {
         } else if nonce < state.nonce {
             return Err(AdmissionError::NonceUsedSpeculatively(nonce));
         }
+        self.check_replacement(transaction)?;
+        self.check_fee_cap(transaction)?;
         let mut next_nonce = state.nonce;
         let mut total_cost = transaction.compute_max_cost();
         if let Some(queue) = self.senders.get_mut(&sender) {
             queue.set_state_nonce(state.nonce);
-            if nonce < queue.next_nonce && queue.transactions.contains_key(&nonce) {
-                return Err(AdmissionError::NonceInUse { sender, nonce });
-            }
             next_nonce = next_nonce.max(queue.next_nonce);
             // Higher nonces must not keep a sender's next transaction from executing.
             if nonce > state.nonce {
@@ -314,18 +315,18 @@ impl Mempool {
     /// there were any.
     fn release_from(&mut self, sender: Address, first_nonce: u64, now: Instant) -> bool {
         let Some(queue) = self.senders.get_mut(&sender) else { return false };
-        let mut next_nonce = first_nonce;
+        let (mut next_nonce, mut gas) = (first_nonce, 0);
         queue.sent_nonce = queue.sent_nonce.min(first_nonce);
         if queue.sent_nonce.max(queue.state_nonce) >= first_nonce {
             queue.unsent_fee = u128::MAX;
         }
         while let Some(transaction) = queue.transactions.get(&next_nonce) {
-            queue.unsent_fee = queue.unsent_fee.min(get_priority_fee(transaction));
-            next_nonce += 1;
+            queue.unsent_fee = queue.unsent_fee.min(get_priority_fee(transaction, self.base_fee));
+            (next_nonce, gas) = (next_nonce + 1, gas + transaction.gas_limit);
         }
         let is_released = next_nonce > first_nonce;
         if is_released {
-            self.schedule.push_release(queue.unsent_fee, Release { time: now, sender, end_nonce: next_nonce });
+            self.schedule.push_release(queue.unsent_fee, Release { time: now, sender, end_nonce: next_nonce, gas });
             queue.released_at = now;
         }
         let crossed = queue.transactions.range(next_nonce.min(queue.next_nonce)..next_nonce.max(queue.next_nonce));
@@ -487,6 +488,8 @@ impl Mempool {
         let first = self.senders.get(&sender).and_then(|queue| queue.transactions.get(&state.nonce));
         if first.is_some_and(|transaction| transaction.compute_max_cost() > U256::from(state.balance)) {
             self.remove_transaction(sender, state.nonce, |_| Some(DropCause::InsufficientFunds));
+        } else if first.is_some_and(|transaction| transaction.max_fee_per_gas < self.base_fee.into()) {
+            self.drop_underpriced(sender, state.nonce, now);
         }
         if let Some(queue) = self.senders.get_mut(&sender) {
             queue.set_state_nonce(state.nonce);
@@ -528,8 +531,13 @@ impl Mempool {
             let (end_nonce, taken_count) = (end_nonce.min(queue.next_nonce), transactions.len());
             let (was_in_flight, mut is_complete) = (queue.sent_nonce > queue.state_nonce, true);
             let first_nonce = queue.sent_nonce.max(queue.state_nonce).min(end_nonce);
+            let mut underpriced_nonce = None;
             for (nonce, transaction) in queue.transactions.range(first_nonce..end_nonce) {
-                let Transaction { ref raw, ref signer_hint, gas_limit, .. } = **transaction;
+                let Transaction { ref raw, ref signer_hint, gas_limit, max_fee_per_gas, .. } = **transaction;
+                if max_fee_per_gas < self.base_fee.into() {
+                    underpriced_nonce = Some(*nonce);
+                    break;
+                }
                 is_complete = work < allowance.work && raw.len() <= remaining_bytes;
                 if !is_complete {
                     break;
@@ -539,11 +547,14 @@ impl Mempool {
                 transactions.push(AdmittedTransaction { raw: raw.clone(), signer_hint: signer_hint.clone() });
             }
             if is_complete {
-                queue.sent_nonce = queue.sent_nonce.max(end_nonce);
+                queue.sent_nonce = queue.sent_nonce.max(underpriced_nonce.unwrap_or(end_nonce));
                 self.schedule.remove_next();
             }
             if queue.timer_deadline.is_none() || (!was_in_flight && transactions.len() > taken_count) {
                 self.start_timer(sender, now);
+            }
+            if let Some(nonce) = underpriced_nonce {
+                self.drop_underpriced(sender, nonce, now);
             }
             if !is_complete {
                 break;

@@ -16,6 +16,8 @@ pub(super) struct Release {
     pub time: Instant,
     pub sender: Address,
     pub end_nonce: u64,
+    /// The gas limits of the transactions that it added.
+    pub gas: u64,
 }
 
 /// The releases with one priority fee, oldest first.
@@ -29,6 +31,10 @@ struct FeeLevel {
 }
 
 impl FeeLevel {
+    fn is_empty(&self) -> bool {
+        self.new.is_empty() && self.deferred.is_empty()
+    }
+
     fn find_next_cohort(&self) -> Option<u32> {
         self.new.range(self.cursor..).chain(&self.new).next().map(|(&cohort, _)| cohort)
     }
@@ -43,29 +49,54 @@ impl FeeLevel {
     }
 }
 
-/// No level is empty.
 #[derive(Default)]
-pub(super) struct Schedule(BTreeMap<u128, FeeLevel>);
+pub(super) struct Schedule {
+    /// By priority fee. No level is empty.
+    levels: BTreeMap<u128, FeeLevel>,
+    gas: u64,
+}
 
 impl Schedule {
     pub fn push_release(&mut self, priority_fee: u128, release: Release) {
+        self.gas += release.gas;
         let cohort = release.end_nonce.max(1).ilog2();
-        self.0.entry(priority_fee).or_default().new.entry(cohort).or_default().push_back(release);
+        self.levels.entry(priority_fee).or_default().new.entry(cohort).or_default().push_back(release);
+    }
+
+    pub fn get_gas(&self) -> u64 {
+        self.gas
+    }
+
+    /// Returns a release with the lowest fee, if that is below `priority_fee`.
+    pub fn find_cheaper(&self, priority_fee: u128) -> Option<Release> {
+        let (_, level) = self.levels.range(..priority_fee).next()?;
+        level.deferred.back().or_else(|| level.new.values().next_back()?.front()).copied()
+    }
+
+    /// Removes the result of [`Self::find_cheaper`].
+    pub fn remove_cheapest(&mut self) {
+        let Some(mut entry) = self.levels.first_entry() else { return };
+        let level = entry.get_mut();
+        let release = level.deferred.pop_back().or_else(|| level.pop_new(*level.new.keys().next_back()?));
+        self.gas -= release.map_or(0, |release| release.gas);
+        if level.is_empty() {
+            entry.remove();
+        }
     }
 
     pub fn get_lowest_fee(&self) -> Option<u128> {
-        self.0.keys().next().copied()
+        self.levels.keys().next().copied()
     }
 
     /// Returns the time of the oldest release with the highest fee.
     pub fn get_oldest_time(&self) -> Option<Instant> {
-        let level = self.0.values().next_back()?;
+        let level = self.levels.values().next_back()?;
         level.new.values().chain([&level.deferred]).filter_map(|queue| Some(queue.front()?.time)).min()
     }
 
     /// Defers the releases that have waited for `max_wait`, and returns the next one with whether it is deferred.
     pub fn find_next(&mut self, max_wait: Duration, now: Instant) -> Option<(Release, bool)> {
-        let level = self.0.values_mut().next_back()?;
+        let level = self.levels.values_mut().next_back()?;
         while let Some(cohort) = level.find_next_cohort() {
             let release = level.new[&cohort][0];
             if now - release.time <= max_wait {
@@ -79,15 +110,16 @@ impl Schedule {
 
     /// Removes the result of [`Self::find_next`].
     pub fn remove_next(&mut self) {
-        let Some(mut entry) = self.0.last_entry() else { return };
+        let Some(mut entry) = self.levels.last_entry() else { return };
         let level = entry.get_mut();
-        if let Some(cohort) = level.find_next_cohort() {
-            level.pop_new(cohort);
+        let release = if let Some(cohort) = level.find_next_cohort() {
             level.cursor = cohort + 1;
+            level.pop_new(cohort)
         } else {
-            level.deferred.pop_front();
-        }
-        if level.new.is_empty() && level.deferred.is_empty() {
+            level.deferred.pop_front()
+        };
+        self.gas -= release.map_or(0, |release| release.gas);
+        if level.is_empty() {
             entry.remove();
         }
     }

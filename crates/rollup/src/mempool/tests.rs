@@ -27,11 +27,10 @@ fn create_transaction(nonce: u64, max_cost: Amount) -> Arc<Transaction> {
     let hash = interlane_primitives::hash_value("test", &(nonce, max_cost));
     let unsigned = UnsignedTransaction {
         chain: 1.into(),
-        nonce: 0,
         gas_limit: 21_000,
         to: Some(SENDER),
         value: U256::from(max_cost),
-        input: Default::default(),
+        ..UnsignedTransaction::default()
     };
     let raw = Wallet::from_private_key(hash).unwrap().sign_transaction(unsigned);
     let mut transaction = Transaction::recover(raw, 1.into()).unwrap();

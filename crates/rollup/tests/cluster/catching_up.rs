@@ -40,6 +40,7 @@ async fn order_slow_blocks(cluster: &mut Cluster) {
                 to,
                 value,
                 input,
+                ..Default::default()
             })
         });
         let results = cluster.get_chain(OPERATOR, SOURCE).submit_transactions(transactions.collect()).await;

@@ -54,7 +54,8 @@ fn expired_and_skipped_transactions_stay_known_as_dropped() {
         let input =
             IGateway::forceTransactionCall { chainId: SOURCE.0, transaction: forced.into() }.abi_encode().into();
         let (to, value) = (Some(GATEWAY_ADDRESS), Default::default());
-        let forcing = UnsignedTransaction { chain: LEDGER, nonce: 0, gas_limit: 200_000, to, value, input };
+        let forcing =
+            UnsignedTransaction { chain: LEDGER, nonce: 0, gas_limit: 200_000, to, value, input, ..Default::default() };
         let forcing = vec![cluster.wallet.sign_transaction(forcing)];
         cluster.get_chain(VALIDATORS[0], LEDGER).submit_transactions(forcing).await.remove(0).unwrap();
         let find_causes = || [gapped_hash, forced_hash].map(|hash| Some(handle.find_dropped_transaction(&hash)?.cause));
@@ -106,6 +107,7 @@ fn a_message_whose_return_is_waiting_stays_provable() {
                 to,
                 value,
                 input,
+                ..Default::default()
             })
         };
         let source = cluster.get_chain(OPERATOR, SOURCE);

@@ -138,6 +138,7 @@ impl Cluster {
             to: Some(to),
             value,
             input: input.into(),
+            ..Default::default()
         })
     }
 

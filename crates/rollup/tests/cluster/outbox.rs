@@ -97,7 +97,15 @@ fn rollup_added_after_pruning_replays_input_that_precedes_its_nodes() {
             let transaction = cluster.sign_payment(added, added).into();
             let input = IGateway::forceTransactionCall { chainId: added.0, transaction }.abi_encode().into();
             let (to, value) = (Some(GATEWAY_ADDRESS), Default::default());
-            let forcing = UnsignedTransaction { chain: LEDGER, nonce: 1, gas_limit: 200_000, to, value, input };
+            let forcing = UnsignedTransaction {
+                chain: LEDGER,
+                nonce: 1,
+                gas_limit: 200_000,
+                to,
+                value,
+                input,
+                ..Default::default()
+            };
             let forcing = vec![cluster.wallet.sign_transaction(forcing)];
             cluster.get_chain(VALIDATORS[0], LEDGER).submit_transactions(forcing).await.remove(0).unwrap();
             cluster.sleep_ms(1_000).await;

@@ -31,6 +31,7 @@ async fn send_expiring_payments(cluster: &Cluster, count: u64) {
         to: Some(GATEWAY_ADDRESS),
         value,
         input: call.abi_encode().into(),
+        ..Default::default()
     };
     let transactions =
         (0..count).map(|nonce| cluster.wallet.sign_transaction(UnsignedTransaction { nonce, ..template.clone() }));

@@ -45,6 +45,7 @@ fn rebuild_from_incremental_snapshots(state_memory_bytes: usize) {
                     to: None,
                     value: U256::ZERO,
                     input: FILL_STORAGE.to_vec().into(),
+                    ..Default::default()
                 });
                 cluster.get_chain(OPERATOR, SOURCE).submit_transactions(vec![transaction]).await.remove(0).unwrap();
                 cluster.sleep_ms(20).await;

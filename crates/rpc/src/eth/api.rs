@@ -51,8 +51,10 @@ pub trait EthApi {
     fn get_fee_account(&self) -> RpcResult<Address>;
     #[method(name = "eth_syncing")]
     fn get_sync_status(&self) -> RpcResult<SyncStatus>;
-    #[method(name = "eth_gasPrice", aliases = ["eth_baseFee"])]
+    #[method(name = "eth_gasPrice")]
     fn get_gas_price(&self) -> RpcResult<U64>;
+    #[method(name = "eth_baseFee")]
+    fn get_base_fee(&self) -> RpcResult<U64>;
     #[method(name = "eth_maxPriorityFeePerGas")]
     fn get_priority_fee(&self) -> RpcResult<U64>;
     #[method(name = "eth_feeHistory")]

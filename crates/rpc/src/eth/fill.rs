@@ -5,7 +5,6 @@ use alloy_eips::eip2718::Encodable2718;
 use alloy_primitives::{Bytes, Signature, TxKind, U256};
 use alloy_rpc_types_eth::TransactionRequest;
 use interlane_api::ErrorCode;
-use interlane_execution::gas::BASE_FEE;
 use serde::Serialize;
 
 use super::calls::convert_request;
@@ -19,24 +18,24 @@ pub struct FilledTransaction {
     tx: TxEnvelope,
 }
 
-/// Sets the lowest fees, in the fields of the type that `request` names or implies.
-fn fill_fees(request: &mut TransactionRequest) {
+/// Sets fees from `fee_cap`, in the fields of the type that `request` names or implies.
+fn fill_fees(request: &mut TransactionRequest, fee_cap: u64) {
     let has_legacy_type = request.transaction_type.is_some_and(|actual| actual < TxType::Eip1559 as u8);
     if request.gas_price.is_some() || (has_legacy_type && !request.has_eip1559_fields()) {
-        request.gas_price.get_or_insert(BASE_FEE.into());
+        request.gas_price.get_or_insert(fee_cap.into());
         if request.transaction_type == Some(TxType::Eip2930 as u8) {
             request.access_list.get_or_insert_default();
         }
     } else {
         let priority_fee = *request.max_priority_fee_per_gas.get_or_insert(0);
-        request.max_fee_per_gas.get_or_insert(priority_fee.saturating_add(BASE_FEE.into()));
+        request.max_fee_per_gas.get_or_insert(priority_fee.saturating_add(fee_cap.into()));
     }
 }
 
 impl Chain {
     /// Sets the fields that `request` lacks, and keeps the others.
     pub(super) async fn fill_request(&self, mut request: TransactionRequest) -> Result<FilledTransaction> {
-        fill_fees(&mut request);
+        fill_fees(&mut request, self.quote_fees()?.suggested_fee_cap);
         match request.gas {
             Some(_) => drop(convert_request(request.clone(), self.id())?),
             None => request.gas = Some(self.run_estimate(request.clone(), None, [None, None]).await?.to()),

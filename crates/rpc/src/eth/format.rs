@@ -5,7 +5,7 @@ use alloy_consensus::{EMPTY_ROOT_HASH, ReceiptEnvelope, TxEnvelope};
 use alloy_eips::eip2718::Decodable2718;
 use alloy_primitives::{U64, U256, logs_bloom};
 use alloy_rpc_types_eth::{BlockTransactions, Filter, Header, Log, TransactionReceipt};
-use interlane_execution::gas::{BASE_FEE, BLOCK_GAS_LIMIT};
+use interlane_execution::gas::BLOCK_GAS_LIMIT;
 use interlane_execution::{BlockHeader, ChainBlock, Origin, Receipt};
 use interlane_history::BlockCommitment;
 use interlane_primitives::limits::DELIVERY_ENTRY_GAS;
@@ -61,9 +61,11 @@ pub(super) struct LogPosition {
 }
 
 /// Returns the sender, the recipient and the gas price of a receipt's transaction.
-pub(super) fn get_parties_and_price(receipt: &Receipt) -> (Address, Option<Address>, u128) {
+pub(super) fn get_parties_and_price(receipt: &Receipt, base_fee: u64) -> (Address, Option<Address>, u128) {
     match &receipt.origin {
-        Origin::Transaction(transaction) => (transaction.sender, transaction.to, transaction.compute_gas_price()),
+        Origin::Transaction(transaction) => {
+            (transaction.sender, transaction.to, transaction.compute_gas_price(base_fee))
+        }
         Origin::Message { message, .. } => (GATEWAY_ADDRESS, Some(message.recipient), 0),
         Origin::Return { entry, .. } => (GATEWAY_ADDRESS, Some(entry.sender), 0),
         Origin::Issuance(asset) => (GATEWAY_ADDRESS, Some(derive_asset_address(*asset)), 0),
@@ -100,7 +102,7 @@ pub(super) fn format_header_with_logs<'a>(
         timestamp: header.timestamp_ms / 1000,
         // The value of `block.prevrandao`.
         mix_hash: header.parent_hash,
-        base_fee_per_gas: Some(BASE_FEE),
+        base_fee_per_gas: Some(header.base_fee()),
         // A local EVM that forks the chain refuses a header without these two.
         blob_gas_used: Some(0),
         excess_blob_gas: Some(0),
@@ -130,7 +132,11 @@ pub(super) fn format_signed_transaction(
         block_number: location.map(|(block, _)| block.header.number),
         block_timestamp: location.map(|(block, _)| block.header.timestamp_ms / 1000),
         transaction_index: location.map(|(_, index)| index as u64),
-        effective_gas_price: Some(transaction.compute_gas_price()),
+        effective_gas_price: Some(
+            location.map_or(transaction.max_fee_per_gas, |(block, _)| {
+                transaction.compute_gas_price(block.header.base_fee())
+            }),
+        ),
     }))
 }
 
@@ -218,7 +224,7 @@ pub(super) fn format_receipt(block: &ChainBlock, position: ReceiptPosition) -> T
         _ => alloy_consensus::TxType::Legacy,
     };
     let body = alloy_consensus::ReceiptWithBloom::new(body, logs_bloom(&receipt.logs));
-    let (from, to, effective_gas_price) = get_parties_and_price(receipt);
+    let (from, to, effective_gas_price) = get_parties_and_price(receipt, block.header.base_fee());
     TransactionReceipt {
         inner: ReceiptEnvelope::from_typed(transaction_type, body),
         transaction_hash: receipt.hash,

@@ -20,7 +20,6 @@ use alloy_rpc_types_eth::{
 };
 use interlane_api::ErrorCode;
 use interlane_execution::ChainBlock;
-use interlane_execution::gas::BASE_FEE;
 use interlane_rollup::NotReady;
 use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
 use jsonrpsee::{Extensions, PendingSubscriptionSink};
@@ -102,11 +101,16 @@ impl EthApiServer for Chain {
     }
 
     fn get_gas_price(&self) -> RpcResult<U64> {
-        Ok(U64::from(BASE_FEE))
+        Ok(U64::from(self.quote_fees()?.suggested_fee_cap))
+    }
+
+    fn get_base_fee(&self) -> RpcResult<U64> {
+        Ok(U64::from(self.quote_fees()?.base_fee))
     }
 
     fn get_priority_fee(&self) -> RpcResult<U64> {
-        Ok(U64::ZERO)
+        let latest_base_fee = self.get_handle()?.get_finalized_state().map_err(RpcError::from)?.header().base_fee();
+        Ok(U64::from(fees::suggest_priority_fee(self.quote_fees()?, latest_base_fee)))
     }
 
     async fn get_fee_history(

@@ -31,6 +31,7 @@ pub(super) fn list_outcomes(block: &ChainBlock, messages_only: bool) -> Option<B
             TransactionOutcome { hash: receipt.hash, success: receipt.is_success, gas_used: receipt.gas_used }
         });
     (!messages_only || !messages.is_empty()).then(|| BlockOutcomes {
+        base_fee: block.header.base_fee(),
         number: block.header.number,
         hash: block.hash,
         timestamp_ms: block.header.timestamp_ms,

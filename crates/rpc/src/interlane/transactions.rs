@@ -67,6 +67,7 @@ impl View {
             DropCause::Evicted => DropReason::Evicted,
             DropCause::Replaced => DropReason::Replaced,
             DropCause::InsufficientFunds => DropReason::InsufficientFunds,
+            DropCause::Underpriced => DropReason::Underpriced,
             DropCause::Skipped => DropReason::Skipped,
             DropCause::ChainStopped => DropReason::ChainStopped,
         };

@@ -161,6 +161,7 @@ impl Committee {
             to: Some(PROXY),
             value: Default::default(),
             input: Default::default(),
+            ..Default::default()
         });
         let request = SubmitTransactions(vec![(CORRUPT_ROLLUP, vec![transaction.into()])]);
         let batcher = *registry.sequencers.choose(rng).expect("there are sequencers");

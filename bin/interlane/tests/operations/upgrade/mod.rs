@@ -166,6 +166,7 @@ async fn transfer_from_zero_address(chain: &ChainEntry) -> bool {
         to: Some(derive_asset_address(AssetIndex(1))),
         value: Default::default(),
         input: [selector, &[0; 32], RECIPIENT.into_word().as_slice(), &[0; 32]].concat().into(),
+        ..Default::default()
     });
     let hash = call_method(url, "eth_sendRawTransaction", &[json!(hex::encode_prefixed(transaction))]).await;
     wait_until(async || {

@@ -1,0 +1,65 @@
+//! What a transaction's fees decide: its admission, its replacement, and its removal once the base fee has passed its cap.
+//!
+//! An underpriced transaction is dropped and not held, so that its wallet's next transaction takes its nonce.
+
+use interlane_execution::Transaction;
+use interlane_primitives::Address;
+use interlane_runtime::Instant;
+
+use super::{DropCause, Mempool};
+use crate::error::AdmissionError;
+use crate::price::Price;
+
+/// Returns what `transaction` pays for each unit of gas beyond `base_fee`.
+pub(super) fn get_priority_fee(transaction: &Transaction, base_fee: u64) -> u128 {
+    transaction.compute_gas_price(base_fee).saturating_sub(base_fee.into())
+}
+
+impl Mempool {
+    /// Sets the price by which the pool judges fees from now on.
+    pub fn set_price(&mut self, price: Price) {
+        (self.price, self.base_fee) = (price, price.compute_base_fee());
+    }
+
+    /// Returns the declared gas of the transactions that wait to be sent.
+    pub fn get_queued_gas(&self) -> u64 {
+        self.schedule.get_gas()
+    }
+
+    pub(super) fn check_fee_cap(&self, transaction: &Transaction) -> Result<(), AdmissionError> {
+        let actual = transaction.max_fee_per_gas;
+        // The queue adds less than this, so most transactions are spared the exponential.
+        if actual >= 2 * u128::from(self.base_fee) + 2 {
+            return Ok(());
+        }
+        let expected = self.price.compute_required_fee(self.get_queued_gas());
+        if actual < expected.into() { Err(AdmissionError::FeeCapTooLow { expected, actual }) } else { Ok(()) }
+    }
+
+    /// Checks that `transaction` may replace the released one with its nonce, if any. That one must be unsent, and
+    /// `transaction` must raise its priority fee by a tenth.
+    pub(super) fn check_replacement(&self, transaction: &Transaction) -> Result<(), AdmissionError> {
+        let Transaction { sender, nonce, .. } = *transaction;
+        let Some(queue) = self.senders.get(&sender).filter(|queue| nonce < queue.next_nonce) else { return Ok(()) };
+        let Some(replaced) = queue.transactions.get(&nonce) else { return Ok(()) };
+        let [old_fee, new_fee] =
+            [replaced, transaction].map(|transaction| get_priority_fee(transaction, self.base_fee));
+        if nonce >= queue.sent_nonce && new_fee > old_fee.saturating_add(old_fee / 10) {
+            return Ok(());
+        }
+        Err(AdmissionError::NonceInUse { sender, nonce })
+    }
+
+    /// Drops the underpriced transactions of `sender`, of which the first has `first_nonce`. The others become gapped.
+    pub(super) fn drop_underpriced(&mut self, sender: Address, first_nonce: u64, now: Instant) {
+        let Some(queue) = self.senders.get(&sender) else { return };
+        let transactions = queue.transactions.range(first_nonce..);
+        let underpriced = transactions.filter(|(_, transaction)| transaction.max_fee_per_gas < self.base_fee.into());
+        let nonces = Vec::from_iter(underpriced.map(|(&nonce, _)| nonce));
+        metrics::counter!("interlane_rollup_underpriced_drops_total").increment(nonces.len() as u64);
+        for nonce in nonces {
+            self.remove_transaction(sender, nonce, |_| Some(DropCause::Underpriced));
+        }
+        self.release_from(sender, first_nonce, now);
+    }
+}
