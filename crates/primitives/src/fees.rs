@@ -102,15 +102,15 @@ impl DrainTime {
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct FeeChange {
     pub height: Height,
-    /// Absent for every chain, including those that are added later.
+    /// Absent for the default, which applies to every chain that no change names.
     pub chain: Option<ChainId>,
     pub parameters: FeeParameters,
 }
 
-/// Returns the parameters of `chain` after `changes`, or with `None` those of a chain that no change names.
+/// Returns the parameters of `chain` after `changes`, or with `None` the default.
 pub fn find_fee_parameters(changes: &[FeeChange], chain: Option<ChainId>) -> FeeParameters {
-    let change = changes.iter().rfind(|change| change.chain.is_none() || change.chain == chain);
-    change.map(|change| change.parameters).unwrap_or_default()
+    let find_change = |chain| changes.iter().rfind(|change| change.chain == chain);
+    find_change(chain).or_else(|| find_change(None)).map(|change| change.parameters).unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -211,7 +211,7 @@ pub enum RegistryOperation {
     /// the signatures of f+1 validators.
     FreezeChain(ChainId),
     ResumeChain(ChainId),
-    /// Sets the fee parameters of `chain`, or of every chain, and cancels its scheduled ones. A change that raises a price
+    /// Sets the fee parameters of `chain`, or the default ones, and cancels its scheduled ones. A change that raises a price
     /// waits like `SetVerifiers`, because it can stop withdrawals.
     SetFees {
         chain: Option<ChainId>,

@@ -6,18 +6,16 @@ use interlane_primitives::{
 
 use crate::SettlementError;
 
-/// Cancels the scheduled fee changes that a new one for `chain` supersedes.
+/// Cancels the scheduled fee change of `chain`, if any.
 pub(crate) fn cancel_fee_changes(registry: &mut Registry, chain: Option<ChainId>) {
     registry.scheduled.retain(|(_, operation)| {
-        !matches!(operation, RegistryOperation::SetFees { chain: scheduled, .. } if chain.is_none() || chain == *scheduled)
+        !matches!(operation, RegistryOperation::SetFees { chain: scheduled, .. } if chain == *scheduled)
     });
 }
 
-/// Returns whether `parameters` raise a price on `chain`, or with `None` on any present or future chain.
+/// Returns whether `parameters` raise a price on `chain`, or with `None` a default one.
 pub fn raises_prices(registry: &Registry, chain: Option<ChainId>, parameters: &FeeParameters) -> bool {
-    let other_chains = registry.iter_future_chains().map(|spec| Some(spec.id)).filter(|_| chain.is_none());
-    let mut chains = std::iter::once(chain).chain(other_chains);
-    chains.any(|chain| parameters.raises_prices(&find_fee_parameters(&registry.rules.fee_changes, chain)))
+    parameters.raises_prices(&find_fee_parameters(&registry.rules.fee_changes, chain))
 }
 
 /// Puts `parameters` into effect from the block at `height`.

@@ -67,7 +67,7 @@ impl FeeArgs {
             let chains = registry.iter_future_chains().map(|spec| Some(spec.id));
             [None]
                 .into_iter()
-                .chain(chains.filter(|&chain| compute_parameters(chain) != compute_parameters(None)))
+                .chain(chains.filter(|&chain| changes.iter().any(|change| change.chain == chain)))
                 .collect()
         } else {
             self.chains.iter().map(|name| find_chain(registry, name).map(Some)).collect::<anyhow::Result<_>>()?
@@ -75,7 +75,7 @@ impl FeeArgs {
         for chain in chains {
             let parameters = compute_parameters(chain);
             let effect = if raises_prices(registry, chain, &parameters) { "after the delay" } else { "at once" };
-            let subject = chain.map_or("Every chain".into(), |chain| format!("Chain {chain}"));
+            let subject = chain.map_or("The default".into(), |chain| format!("Chain {chain}"));
             println!("{subject}, {effect}: {}", describe_fees(&parameters));
             operations.push(RegistryOperation::SetFees { chain, parameters });
         }

@@ -8,6 +8,7 @@ mod corrupt_peer;
 mod deliveries;
 mod harness;
 mod ledger;
+mod prices;
 mod rules;
 mod sends;
 mod state;

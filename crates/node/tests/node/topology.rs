@@ -38,6 +38,15 @@ fn example_gives_a_reproducible_genesis_without_secrets() {
 }
 
 #[test]
+fn a_production_genesis_has_a_minimum_base_fee_of_100_and_a_chain_can_override_it() {
+    let mut topology = read_example();
+    (topology.fees.log_byte_gas, topology.rollups[0].fees.min_base_fee) = (Some(16), Some(700));
+    let registry = assemble(&topology, &derive_public_keys(&topology)).unwrap().genesis.registry;
+    let actual = [0, 1, 2].map(|index| registry.rules.get_fee_parameters(registry.chains[index].id));
+    assert_eq!(actual.map(|fees| (fees.min_base_fee, fees.log_byte_gas)), [(100, 16), (700, 16), (100, 16)]);
+}
+
+#[test]
 fn wrong_or_unsafe_topology_is_refused_with_its_cause() {
     type Mutation = fn(&mut Topology);
     let cases: &[(Mutation, &str)] = &[
@@ -46,6 +55,9 @@ fn wrong_or_unsafe_topology_is_refused_with_its_cause() {
         (|topology| topology.verifier_threshold = Some(1), "holds 1 of the 3 keys of the verifiers of payments"),
         (|topology| topology.verifier_threshold = Some(4), "threshold of chain 52001 is 4"),
         (|topology| topology.verifiers_per_rollup = 4, "needs 4 verifier nodes"),
+        (|topology| topology.fees.min_base_fee = Some(99), "min_base_fee is 99, expected at least 100"),
+        (|topology| topology.ledger.fees.min_base_fee = Some(1), "min_base_fee is 1, expected at least 100"),
+        (|topology| topology.fees.target_gas_per_second = Some(0), "target_gas_per_second is 0"),
         (|topology| topology.finality_depth = 0, "finality_depth is 0"),
         (|topology| topology.leader_count = 0, "leader_count is 0"),
         (|topology| topology.hosts.clear(), "needs 1 operator nodes"),

@@ -1,7 +1,7 @@
 //! Tests of nonce order, limits and resubmission.
 
 use interlane_execution::{UnsignedTransaction, Wallet};
-use interlane_primitives::Amount;
+use interlane_primitives::{Amount, FeeParameters};
 
 use super::capacity::FORCED_CHAIN_DIVISOR;
 use super::*;
@@ -366,4 +366,93 @@ fn flood_of_new_wallets_alternates_with_a_sender_of_another_cohort() {
         insert_from(&mut pool, sender, nonce, 0, now).unwrap();
     }
     assert_eq!(take_nonces(&mut pool), [10, 91, 20, 92, 30]);
+}
+
+fn set_base_fee(pool: &mut Mempool, min_base_fee: u64) {
+    pool.set_price(Price { parameters: FeeParameters { min_base_fee, ..FeeParameters::default() }, backlog_ms: 0 });
+}
+
+fn create_priced_candidate(sender_index: u8, nonce: u64, fee_cap: u128, priority_fee: u128) -> Candidate {
+    let mut candidate = create_other_candidate(sender_index, nonce);
+    let transaction = Arc::make_mut(&mut candidate.transaction);
+    (transaction.max_fee_per_gas, transaction.max_priority_fee_per_gas) = (fee_cap, Some(priority_fee));
+    (transaction.gas_limit, candidate.account.balance) = (16_000_000, Amount::MAX);
+    transaction.raw = vec![10 * sender_index + nonce as u8].into();
+    transaction.hash = interlane_primitives::hash_value("test", &(sender_index, nonce, fee_cap, priority_fee));
+    candidate
+}
+
+fn insert_priced(pool: &mut Mempool, sender_index: u8, nonce: u64, fees: (u128, u128)) -> Result<(), AdmissionError> {
+    pool.insert(create_priced_candidate(sender_index, nonce, fees.0, fees.1), Instant::default())
+}
+
+#[test]
+fn fee_cap_must_cover_the_price_after_the_queued_work_up_to_a_bound() {
+    let mut pool = create_pool();
+    let parameters = FeeParameters { min_base_fee: 1000, target_gas_per_second: 4_000_000, ..Default::default() };
+    pool.set_price(Price { parameters, backlog_ms: 0 });
+    // Each transaction adds 4 s.
+    for (nonce, expected) in (0..).zip([1000, 1047, 1096, 1122, 1122]) {
+        let actual = u128::from(expected) - 1;
+        assert_eq!(
+            insert_priced(&mut pool, 1, nonce, (actual, 0)),
+            Err(AdmissionError::FeeCapTooLow { expected, actual })
+        );
+        insert_priced(&mut pool, 1, nonce, (expected.into(), 0)).unwrap();
+    }
+    assert_eq!(take_nonces(&mut pool).len(), 5);
+    assert_eq!(insert_priced(&mut pool, 2, 0, (1000, 0)), Ok(()));
+}
+
+#[test]
+fn underpriced_transaction_is_dropped_instead_of_sent_and_frees_its_nonce() {
+    let mut pool = create_pool();
+    for (nonce, fee_cap) in (0..).zip([90, 10, 90, 10]) {
+        insert_priced(&mut pool, 1, nonce, (fee_cap, 0)).unwrap();
+    }
+    set_base_fee(&mut pool, 50);
+    assert_eq!(take_nonces(&mut pool), [10]);
+    let dropped = pool.find_dropped(1.into(), &create_priced_candidate(1, 1, 10, 0).transaction.hash);
+    assert_eq!(dropped.unwrap().cause, DropCause::Underpriced);
+    assert_eq!((pool.get_next_nonce(&Address::with_last_byte(1)), pool.gapped_bytes), (Some(1), FOOTPRINT));
+    insert_priced(&mut pool, 1, 1, (90, 0)).unwrap();
+    assert_eq!(take_nonces(&mut pool), [11, 12]);
+}
+
+#[test]
+fn transaction_that_the_price_passed_after_its_send_is_no_timeout_of_the_batcher() {
+    let mut pool = create_pool();
+    insert_priced(&mut pool, 1, 0, (10, 0)).unwrap();
+    assert_eq!(take_nonces(&mut pool), [10]);
+    set_base_fee(&mut pool, 11);
+    assert_eq!(fire_timers(&mut pool, 1, Account { balance: Amount::MAX, ..create_state(0) }), 0);
+    assert_eq!(pool.get_transaction_count(), 0);
+}
+
+#[test]
+fn higher_priority_fee_replaces_only_an_unsent_transaction() {
+    let mut pool = create_pool();
+    insert_priced(&mut pool, 2, 0, (900, 105)).unwrap();
+    insert_priced(&mut pool, 1, 0, (900, 100)).unwrap();
+    let refusal = Err(AdmissionError::NonceInUse { sender: Address::with_last_byte(1), nonce: 0 });
+    assert_eq!(insert_priced(&mut pool, 1, 0, (900, 110)), refusal);
+    insert_priced(&mut pool, 1, 0, (900, 111)).unwrap();
+    assert_eq!((take_nonces(&mut pool), pool.get_transaction_count()), (vec![10, 20], 2));
+    assert_eq!(insert_priced(&mut pool, 1, 0, (900, 800)), refusal);
+}
+
+#[test]
+fn full_pool_evicts_for_a_sender_that_pays_more_and_serves_it_first() {
+    let mut pool = create_pool();
+    for nonce in 0..8 {
+        insert_priced(&mut pool, 1, nonce, (900, 5)).unwrap();
+    }
+    assert_eq!(insert_priced(&mut pool, 2, 0, (900, 5)), Err(Overload::PoolFull.into()));
+    // The fee cap limits the priority fee, and a gapped transaction evicts nothing.
+    assert_eq!(insert_priced(&mut pool, 2, 0, (6, 6)), Err(Overload::PoolFull.into()));
+    assert_eq!(insert_priced(&mut pool, 3, 1, (900, 6)), Err(Overload::PoolFull.into()));
+    insert_priced(&mut pool, 2, 0, (900, 6)).unwrap();
+    assert_eq!(pool.get_next_nonce(&Address::with_last_byte(1)), Some(7));
+    assert_eq!(take_nonces(&mut pool), [20, 10, 11, 12, 13, 14, 15, 16]);
+    assert_eq!((pool.get_queued_gas(), pool.gapped_bytes), (0, 0));
 }

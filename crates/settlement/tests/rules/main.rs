@@ -3,6 +3,7 @@
 mod activation;
 mod commitments;
 mod emergency;
+mod fees;
 mod finality;
 mod harness;
 mod registry;
