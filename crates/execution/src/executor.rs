@@ -11,6 +11,7 @@ use interlane_primitives::{
 use revm::context::result::EVMError;
 
 use crate::evm::Machine;
+use crate::gas::LOAD_GAS_PER_BYTE;
 use crate::ledger::validate_ledger_recipient;
 use crate::prefetch::PREFETCH_ITEM_COUNT;
 use crate::registry_view::RegistryPrefix;
@@ -190,7 +191,7 @@ impl<'a> BlockExecutor<'a> {
         };
         match result {
             Ok(outcome) => {
-                self.load_gas += outcome.gas_used;
+                self.load_gas += outcome.gas_used.max(LOAD_GAS_PER_BYTE * transaction.raw.len() as u64);
                 self.receipts.push(outcome.into_receipt(transaction.hash, Origin::Transaction(transaction)));
             }
             Err(error) => self.skipped.push(SkippedTransaction { transaction, error }),

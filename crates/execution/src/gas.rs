@@ -18,6 +18,9 @@ pub const MAX_CALL_GAS: u64 = 50_000_000;
 pub const TRANSFER_GAS: u64 = 21_000;
 /// The value of `block.gaslimit`. The real bound on a block is the base layer's cap on declared gas.
 pub const BLOCK_GAS_LIMIT: u64 = 10_000_000_000;
+/// The least that each byte of a transaction counts in the drain time. The cap on a chain's input then equals twice the
+/// default target.
+pub const LOAD_GAS_PER_BYTE: u64 = 64;
 /// Declared gas that a transaction takes if it fails a stateless check.
 pub const INVALID_ITEM_GAS: u64 = 21_000;
 

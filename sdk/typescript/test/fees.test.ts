@@ -63,7 +63,9 @@ test("an outdated fee cap is refused, and viem's is charged the block's base fee
 test("the fee history has each block's base fee, and then the next one's", async () => {
   const newest = (await wallet.getBlockNumber()) - 1n;
   const history = await call("eth_feeHistory", "0x3", numberToHex(newest), [50]);
-  const blocks = await Promise.all([-2n, -1n, 0n, 1n].map((offset) => wallet.getBlock({ blockNumber: newest + offset })));
+  const blocks = await Promise.all(
+    [-2n, -1n, 0n, 1n].map((offset) => wallet.getBlock({ blockNumber: newest + offset })),
+  );
   const expected = blocks.map(({ baseFeePerGas }) => numberToHex(baseFeePerGas!));
   assert.deepEqual([history.baseFeePerGas, history.reward], [expected, [["0x0"], ["0x0"], ["0x0"]]]);
   assert.equal((await wallet.getBlock({ blockNumber: 1n })).baseFeePerGas, MIN_BASE_FEE);
@@ -73,7 +75,11 @@ defineToolTests(devnet);
 
 test("the package and the command line pay between congested rollups", async () => {
   const client = createWallet(network, source, 4).extend(interlaneActions(network));
-  const hash = await client.sendMessage({ destination: destination.name, recipient: client.account.address, amount: 1n });
+  const hash = await client.sendMessage({
+    destination: destination.name,
+    recipient: client.account.address,
+    amount: 1n,
+  });
   assert.equal((await client.waitForMessageOutcome({ hash })).status, "executed");
   const send = ["send", "--from", source.name, "--to", destination.name, "--amount", "1", "--account", "5", "--json"];
   assert.match((await runCommand(...send)).stdout, /executed/);

@@ -155,7 +155,7 @@ fn the_drain_time_counts_computation_twice_and_the_bytes_of_a_large_transaction(
     let (load, gas_used) = measure(TOKEN_ADDRESS, &create_transfer(RECIPIENT, 1).abi_encode());
     assert_eq!(load, gas_used);
     let (load, gas_used) = measure(write_slot, &[]);
-    assert_eq!((gas_used, load - gas_used), (43_105, 105));
+    assert_eq!((gas_used, load - gas_used), (43_105, 5));
     let (load, gas_used) = measure(hash_memory, &[]);
     assert!(gas_used > 31_000 && load - gas_used == gas_used - 21_000, "load {load}, gas_used {gas_used}");
     let (load, gas_used) = measure(RECIPIENT, &[0; 100_000]);

@@ -33,7 +33,10 @@ async function deployLoop(network: DevnetFile, rollup: Rollup, body: string): Pr
   const wallet = createWallet(network, rollup, FLOOD_ACCOUNT_INDEX);
   // It ends by returning the selector that a message's recipient must.
   const code = `5b${body}6207a1205a115f57` + "5f357fffffffff" + "00".repeat(28) + "165f5260205ff3";
-  const receipt = await waitForSuccess(wallet, await wallet.sendTransaction({ data: `0x600b380380600b5f395ff3${code}` }));
+  const receipt = await waitForSuccess(
+    wallet,
+    await wallet.sendTransaction({ data: `0x600b380380600b5f395ff3${code}` }),
+  );
   return receipt.contractAddress!;
 }
 
@@ -60,7 +63,12 @@ export function startFlood(network: DevnetFile, rollup: Rollup, call: FloodCall,
       const dueNonce = firstNonce + ((performance.now() - startMs) * rate) / 1000;
       const endNonce = Math.min(dueNonce, (await wallet.getTransactionCount(account)) + windowSize);
       while (nonce < endNonce) {
-        const raw = await account.signTransaction({ ...call, chainId: rollup.chainId, nonce: nonce++, maxFeePerGas: FEE_CAP });
+        const raw = await account.signTransaction({
+          ...call,
+          chainId: rollup.chainId,
+          nonce: nonce++,
+          maxFeePerGas: FEE_CAP,
+        });
         admissions.push(getResult(url, "eth_sendRawTransaction", raw));
       }
       // A node holds an answer for up to 250 ms, so only the older ones are awaited.

@@ -28,7 +28,10 @@ for (const kind of kinds.length > 0 ? kinds : FLOOD_KINDS) {
   const [startMs, firstFee, latencies] = [performance.now(), await fetchBaseFee(target), [] as number[]];
   while (performance.now() < startMs + 1000 * Number(seconds)) {
     const sentMs = performance.now();
-    await waitForSuccess(wallet, await wallet.sendTransaction({ to: wallet.account.address, maxPriorityFeePerGas: 10n }));
+    await waitForSuccess(
+      wallet,
+      await wallet.sendTransaction({ to: wallet.account.address, maxPriorityFeePerGas: 10n }),
+    );
     latencies.push(Math.round(performance.now() - sentMs));
   }
   const [elapsedMs, fees] = [performance.now() - startMs, await Promise.all([target, other, idle].map(fetchBaseFee))];
