@@ -1,12 +1,14 @@
 //! Items that bypass the sequencers: ledger transactions, the items that they pay for, and proved deliveries.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use interlane_channel::DeliveryPool;
 use interlane_execution::{ForcedItem, TransactionError, UnrecoveredTransaction};
 use interlane_primitives::limits::{MAX_BODY_BYTES, MAX_FORCED_BYTES, MAX_FORCED_GAS};
-use interlane_primitives::{Address, BlockRef, Bytes, ChainId, ChainIndex, ForcedBatch, Item, NodeId, Usage, codec};
+use interlane_primitives::{
+    Address, BlockRef, Bytes, ChainId, ChainIndex, ForcedBatch, Height, Item, NodeId, Usage, codec,
+};
 use interlane_settlement::{BlockBuilder, Settlement};
 use interlane_wire::Refusal;
 
@@ -80,7 +82,8 @@ impl OriginQuota {
 pub(crate) struct ForcedPool {
     /// In order of arrival, which keeps each sender's nonces in order. Each has the target whose quota it uses.
     transactions: VecDeque<(LedgerTransaction, Option<ChainId>)>,
-    known_transactions: HashSet<Bytes>,
+    /// The origin of each, and the height at which that last submitted it.
+    known_transactions: HashMap<Bytes, (NodeId, Height)>,
     quotas: BTreeMap<NodeId, OriginQuota>,
     /// Its consumed counts are finalized ones. Proposals take from a copy, so it never has a range in flight.
     pub deliveries: DeliveryPool,
@@ -91,7 +94,7 @@ impl Default for ForcedPool {
     fn default() -> Self {
         Self {
             transactions: VecDeque::new(),
-            known_transactions: HashSet::new(),
+            known_transactions: HashMap::new(),
             quotas: BTreeMap::new(),
             deliveries: DeliveryPool::new(MAX_DELIVERY_POOL_BYTES, u64::MAX),
             issuance: IssuanceTracker::default(),
@@ -102,7 +105,11 @@ impl Default for ForcedPool {
 impl ForcedPool {
     /// Fails if the origin's quota for the transaction's target is full. The ledger node then submits it again.
     pub fn insert_transaction(&mut self, transaction: LedgerTransaction, head: &Settlement) -> Result<(), Refusal> {
-        if self.known_transactions.contains(&transaction.raw) {
+        let height = head.header().height;
+        if let Some((origin, submitted_height)) = self.known_transactions.get_mut(&transaction.raw) {
+            if *origin == transaction.origin {
+                *submitted_height = height;
+            }
             return Ok(());
         }
         let target = transaction.find_forced_item(head).map(|forced| forced.chain);
@@ -110,7 +117,7 @@ impl ForcedPool {
             let chain = target.unwrap_or(head.registry().chains[0].id);
             return Err(Refusal::Unavailable(format!("the pool of ledger transactions for chain {chain} is full")));
         }
-        self.known_transactions.insert(transaction.raw.clone());
+        self.known_transactions.insert(transaction.raw.clone(), (transaction.origin, height));
         self.transactions.push_back((transaction, target));
         Ok(())
     }
@@ -198,23 +205,33 @@ impl ForcedPool {
         }
     }
 
-    /// Removes the items of the newly finalized `blocks`, and the deliveries whose header has left the proof window.
+    /// Removes the items of the newly finalized `blocks`, and those whose header or submission has left the proof window.
     pub fn remove_finalized(&mut self, blocks: &[Arc<CommittedBlock>], head: &Branch) {
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return };
         let heights = first.header.height..=last.header.height;
         for items in head.posted.iter().filter(|items| heights.contains(&items.height)) {
             consume_ranges(&mut self.deliveries, items);
-            self.transactions.retain(|(LedgerTransaction { origin, raw, .. }, target)| {
-                let is_finalized = items.ledger_transactions.contains(raw);
-                if is_finalized {
-                    self.known_transactions.remove(raw);
-                    self.quotas.entry(*origin).or_default().release_bytes(*target, raw.len());
-                }
-                !is_finalized
-            });
+            self.remove_transactions(|raw| items.ledger_transactions.contains(raw));
         }
         let lowest_height = last.header.height.saturating_sub(head.settlement.parameters().proof_window);
         self.deliveries.retain_headers(|header| header.height >= lowest_height);
+        // A ledger node keeps submitting what can still pay. An item whose transaction cannot would be forced for free.
+        let expired = self.known_transactions.iter().filter(|(_, (_, height))| *height < lowest_height);
+        let expired: HashSet<_> = expired.map(|(raw, _)| raw.clone()).collect();
+        if !expired.is_empty() {
+            self.remove_transactions(|raw| expired.contains(raw));
+        }
+    }
+
+    fn remove_transactions(&mut self, is_selected: impl Fn(&Bytes) -> bool) {
+        self.transactions.retain(|(LedgerTransaction { origin, raw, .. }, target)| {
+            let is_removed = is_selected(raw);
+            if is_removed {
+                self.known_transactions.remove(raw);
+                self.quotas.entry(*origin).or_default().release_bytes(*target, raw.len());
+            }
+            !is_removed
+        });
     }
 }
 

@@ -182,20 +182,49 @@ fn flood_from_one_validator_does_not_delay_the_transactions_of_another() {
     });
 }
 
+fn force_transaction(chain: ChainId, nonce: u64, byte_count: usize) -> Bytes {
+    let transaction = sign_transaction(chain, nonce, Address::ZERO, vec![0; byte_count]).into();
+    let call = IGateway::forceTransactionCall { chainId: chain.0, transaction };
+    sign_transaction(LEDGER, nonce, GATEWAY_ADDRESS, call.abi_encode())
+}
+
+fn post_transactions(cluster: &Cluster, transactions: Vec<Bytes>) {
+    cluster.validators[&0].1.broadcast(cluster.client.validators(), &PostLedgerTransactions(transactions));
+}
+
+#[test]
+fn waiting_transaction_is_dropped_unless_its_node_sends_it_again_within_the_proof_window() {
+    Simulation::run(7, |simulation| async move {
+        let mut keys = TestNetwork::new(2);
+        (keys.genesis.parameters.max_uncommitted.bytes, keys.genesis.parameters.proof_window) = (2 << 20, 40);
+        let mut cluster = Cluster::start_with(simulation, keys, Default::default()).await;
+        let transactions = Vec::from_iter((0..50).map(|nonce| force_transaction(ROLLUP, nonce, 100_000)));
+        for chunk in transactions.chunks(25) {
+            post_transactions(&cluster, chunk.to_vec());
+            cluster.finalize_blocks(3).await;
+            commit_ledger(&mut cluster).await;
+        }
+        for _ in 0..6 {
+            post_transactions(&cluster, transactions[49..].to_vec());
+            cluster.finalize_blocks(10).await;
+        }
+        let ordered_count = list_forced_items(&cluster, LEDGER).await.len();
+        assert!(ordered_count < 48, "the rollup's cap took {ordered_count} transactions");
+
+        let report = cluster.create_report(Hash::ZERO);
+        cluster.keys.verifiers.iter().for_each(|key| cluster.broadcast(&cluster.attest_report(key, &report)));
+        cluster.finalize_blocks(10).await;
+        let items = list_forced_items(&cluster, LEDGER).await;
+        assert_eq!(items[ordered_count..], [Item::Transaction(transactions[49].clone())]);
+    });
+}
+
 #[test]
 fn forced_transactions_for_a_stopped_rollup_delay_no_other_chain() {
     Simulation::run(5, |simulation| async move {
         let mut keys = TestNetwork::new(2);
         keys.genesis.parameters.max_uncommitted.bytes = 2 << 20;
         let mut cluster = Cluster::start_with(simulation, keys, Default::default()).await;
-        let force_transaction = |chain: ChainId, nonce: u64, byte_count: usize| {
-            let transaction = sign_transaction(chain, nonce, Address::ZERO, vec![0; byte_count]).into();
-            let call = IGateway::forceTransactionCall { chainId: chain.0, transaction };
-            sign_transaction(LEDGER, nonce, GATEWAY_ADDRESS, call.abi_encode())
-        };
-        let post_transactions = |cluster: &Cluster, transactions| {
-            cluster.validators[&0].1.broadcast(cluster.client.validators(), &PostLedgerTransactions(transactions));
-        };
         // The rollup never commits, so its cap fills first, and then the pool.
         for first_nonce in (0..250).step_by(25) {
             let nonces = first_nonce..first_nonce + 25;
