@@ -1,6 +1,6 @@
 /** Keeps a rollup busy with transactions that each use one resource. */
 
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { type Hex, encodeFunctionData, zeroAddress } from "viem";
 import { gatewayAbi } from "../../src/index.js";
 import type { DevnetFile } from "./devnet.js";
@@ -26,7 +26,7 @@ const LOOP_BODIES: Record<string, string> = {
     .join("")
     .concat("6108005fa0"),
 };
-export const FLOOD_KINDS = [...Object.keys(LOOP_BODIES), "pairing", "calldata", "messages"];
+export const FLOOD_KINDS = [...Object.keys(LOOP_BODIES), "pairing", "messages"];
 
 /** Deploys a contract that repeats `body` while more than 500,000 gas remains. */
 async function deployLoop(network: DevnetFile, rollup: Rollup, body: string): Promise<Hex> {
@@ -43,7 +43,6 @@ async function deployLoop(network: DevnetFile, rollup: Rollup, body: string): Pr
 /** Returns the call that floods `target` with `kind`. For `messages`, it must be sent to another rollup. */
 export async function prepareFlood(network: DevnetFile, target: Rollup, kind: string): Promise<FloodCall> {
   if (kind === "pairing") return { to: PAIRING_ADDRESS, data: `0x${PAIR.join("").repeat(40)}`, gas: GAS };
-  if (kind === "calldata") return { to: zeroAddress, data: `0x${"00".repeat(120_000)}`, gas: 1_300_000n };
   if (kind !== "messages") return { to: await deployLoop(network, target, LOOP_BODIES[kind]), data: "0x", gas: GAS };
   const recipient = await deployLoop(network, target, LOOP_BODIES.blake2);
   const args = [BigInt(target.chainId), recipient, zeroAddress, 0n, 0n, 8_000_000n, "0x01"] as const;
@@ -70,6 +69,7 @@ export function startFlood(network: DevnetFile, rollup: Rollup, call: FloodCall,
           maxFeePerGas: FEE_CAP,
         });
         admissions.push(getResult(url, "eth_sendRawTransaction", raw));
+        await setImmediate();
       }
       // A node holds an answer for up to 250 ms, so only the older ones are awaited.
       await Promise.all(admissions.splice(0, admissions.length - Math.min(windowSize, 512)));

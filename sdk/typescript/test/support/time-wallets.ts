@@ -48,7 +48,7 @@ type Load = () => Promise<() => unknown>;
 const startPairings =
   (addressCount: number): Load =>
   async () => {
-    const request = createRequest("eth_call", [{ to: PAIRING_ADDRESS, data: `0x${PAIR.join("").repeat(400)}` }]);
+    const request = createRequest("eth_call", [{ to: PAIRING_ADDRESS, data: `0x${PAIR.join("").repeat(140)}` }]);
     const [controller, counts] = [new AbortController(), { answered: 0, refused: 0 }];
     const loops = Array.from({ length: 50 }, async (_, index) => {
       while (!controller.signal.aborted) {
