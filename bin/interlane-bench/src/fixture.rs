@@ -49,7 +49,7 @@ pub fn create_payment(time_ms: i64) -> OperationRecord {
 /// Gives `entry` a receipt for 7 gas, and one message per outcome after `latency_ms`. A return takes 500 ms more.
 pub fn resolve_operation(mut entry: OperationRecord, latency_ms: i64, outcomes: &[DeliveryOutcome]) -> OperationRecord {
     let time_us = entry.operation.time_us + latency_ms * 1000;
-    entry.gas_price = 1;
+    entry.gas_price = 3;
     entry.receipt = Some(Receipt { time_us: entry.operation.time_us, block_number: 1, gas_used: 7, is_success: true });
     entry.messages = Vec::from_iter(outcomes.iter().map(|&outcome| MessageRecord {
         id: Hash::ZERO,

@@ -46,6 +46,17 @@ async fn runs_a_workload_with_faults_and_audits_it() {
 }
 
 #[tokio::test]
+async fn checks_balances_while_prices_rise() {
+    let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
+    let fees = "--set=fees={min_base_fee=1000, target_gas_per_second=4000000}";
+    let arguments = ["run", WORKLOAD, "--report=report.json", "--node-program", PROGRAM, fees];
+    assert_exit_code(&run_program(directory.path(), &arguments).await, 0);
+
+    let report: Value = files::read_json(&directory.path().join("report.json")).unwrap();
+    assert_eq!(report["audit"]["skipped_value_count"], 0);
+}
+
+#[tokio::test]
 async fn partitions_a_leader_and_an_operator_while_wallets_poll() {
     let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
     let faults = "--set=faults=[\

@@ -28,6 +28,7 @@ pub fn derive_spec(workload: &Workload) -> LocalSpec {
         rollup_loads: workload.rollups.list_shares(),
         dedicated_rollups: topology.dedicated_rollups.iter().copied().map(usize::from).collect(),
         asset_count: workload.assets.count.into(),
+        fees: workload.fees,
         has_fault_key: true,
         ..LocalSpec::default()
     }

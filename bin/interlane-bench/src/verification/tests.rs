@@ -114,7 +114,7 @@ fn expected_balances_follow_the_value_along_its_route() {
                 state[2][&StateKey::Storage { contract, slot: 0 }],
             ]
         };
-        let after_gas = i128::from(workload.wallets.initial_balance) + FEE_ALLOWANCE as i128 - 7;
+        let after_gas = i128::from(workload.wallets.initial_balance) + FEE_ALLOWANCE as i128 - 7 * 3;
         assert_eq!(compute_values(&[Executed, Executed]), [after_gas - 100, 0, 100, 1].map(Some));
         assert_eq!(compute_values(&[Executed, Reverted]), [after_gas - 100, 100, 0, 0].map(Some));
         assert_eq!(compute_values(&[Expired]), [after_gas, 0, 0, 0].map(Some));

@@ -34,6 +34,9 @@ pub struct Workload {
     #[serde(default)]
     pub network: NetworkConditions,
     pub base_layer: BaseLayer,
+    /// Of every chain.
+    #[serde(default)]
+    pub fees: interlane_node::topology::FeeSettings,
     pub rollups: Rollups,
     pub wallets: Wallets,
     pub assets: Assets,
