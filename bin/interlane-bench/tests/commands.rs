@@ -48,11 +48,12 @@ async fn runs_a_workload_with_faults_and_audits_it() {
 #[tokio::test]
 async fn checks_balances_while_prices_rise() {
     let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
-    let fees = "--set=fees={min_base_fee=1000, target_gas_per_second=4000000}";
+    let fees = "--set=fees={min_base_fee=1000, target_gas_per_second=2000000}";
     let arguments = ["run", WORKLOAD, "--report=report.json", "--node-program", PROGRAM, fees];
     assert_exit_code(&run_program(directory.path(), &arguments).await, 0);
 
     let report: Value = files::read_json(&directory.path().join("report.json")).unwrap();
+    assert!(report["max_gas_price"].as_u64() > Some(1000), "{}", report["max_gas_price"]);
     assert_eq!(report["audit"]["skipped_value_count"], 0);
 }
 
