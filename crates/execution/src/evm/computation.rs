@@ -1,9 +1,9 @@
 //! Meters the gas that a block spends on computation, which its drain time counts a second time.
 //!
-//! The interpreter runs at about the default target, and everything else at twice that or more. Counted once, a flood of
+//! Many instructions and precompiles run at about the default target, and all else at twice that. Counted once, a flood of
 //! computation would fill a chain without raising its price. Charging it twice would break wallets that estimate locally.
 
-use revm::bytecode::opcode::{JUMPDEST, SLOAD, SSTORE};
+use revm::bytecode::opcode::{SLOAD, SSTORE};
 use revm::handler::instructions::EthInstructions;
 use revm::interpreter::instructions::host::{sload, sstore};
 use revm::interpreter::interpreter::EthInterpreter;
@@ -13,9 +13,6 @@ use super::EvmContext;
 
 type Context<'a> = InstructionContext<'a, EvmContext, EthInterpreter>;
 type Outcome = Result<(), InstructionResult>;
-
-/// `JUMPDEST` takes as long as the instructions that cost twice as much.
-const JUMPDEST_EXTRA_GAS: u64 = 2;
 
 #[derive(Default)]
 pub struct ComputationMeter {
@@ -35,10 +32,6 @@ pub fn insert_metered_instructions(instructions: &mut EthInstructions<EthInterpr
     let table = instructions.instruction_table_mut();
     table[usize::from(SLOAD)] = Instruction::new(|context| meter_storage(context, sload));
     table[usize::from(SSTORE)] = Instruction::new(|context| meter_storage(context, sstore));
-    table[usize::from(JUMPDEST)] = Instruction::new(|context| {
-        context.host.chain.computation.call_gas += JUMPDEST_EXTRA_GAS;
-        Ok(())
-    });
 }
 
 fn meter_storage(Context { interpreter, host }: Context<'_>, instruction: impl Fn(Context<'_>) -> Outcome) -> Outcome {

@@ -109,6 +109,13 @@ fn a_precompile_costs_a_multiple_of_ethereums_gas_and_refuses_work_beyond_it() {
 }
 
 #[test]
+fn a_hash_of_two_words_has_one_price_whether_or_not_its_memory_exists() {
+    let mut network = Network::new();
+    let [first, both] = [1, 2].map(|count| measure_code(&mut network, &hex!("6040 5f 20").repeat(count)));
+    assert_eq!((first, both - first), (5 + 360 + 6, 5 + 360));
+}
+
+#[test]
 fn governors_price_each_new_key_and_each_byte_of_code_and_logs() {
     let raised = FeeParameters { new_key_gas: 120_000, code_byte_gas: 1_200, log_byte_gas: 108, ..Default::default() };
     for (code, expected_increase) in [

@@ -16,9 +16,6 @@ use revm::interpreter::interpreter::EthInterpreter;
 use revm::interpreter::interpreter_types::{Jumps, LoopControl};
 use revm::interpreter::{GasTable, Host, InputsImpl, Interpreter, InterpreterAction, STACK_LIMIT};
 
-/// `KECCAK256` costs this for each word of input, on top of its entry in the gas table.
-const KECCAK_WORD_GAS: u64 = 6;
-
 /// The words 0 to 255. The stack is read 16 bytes at a time, which stalls after a store of 8, and a copy from here
 /// stores 16.
 static SMALL_WORDS: [U256; 256] = {
@@ -54,13 +51,14 @@ pub fn run_interpreter<H: Host>(
     instructions: &EthInstructions<EthInterpreter, H>,
     host: &mut H,
 ) -> InterpreterAction {
+    let hash_gas = host.gas_params().keccak256_cost(64);
     let (mut credit, mut remaining_steps) = (MAX_ENTRY_CREDIT, 0);
     let result = loop {
         if remaining_steps > 0 {
             remaining_steps -= 1;
         } else {
             let initial_gas = interpreter.gas.remaining();
-            run_simple_instructions(interpreter, instructions.gas_table());
+            run_simple_instructions(interpreter, instructions.gas_table(), hash_gas);
             let earned = credit + (initial_gas - interpreter.gas.remaining()).min(MAX_ENTRY_CREDIT);
             credit = earned.saturating_sub(ENTRY_COST).min(MAX_ENTRY_CREDIT);
             remaining_steps = if earned < ENTRY_COST { FALLBACK_STEP_COUNT } else { 0 };
@@ -76,7 +74,7 @@ pub fn run_interpreter<H: Host>(
 }
 
 #[inline(never)]
-fn run_simple_instructions(interpreter: &mut Interpreter, gas_table: &GasTable) {
+fn run_simple_instructions(interpreter: &mut Interpreter, gas_table: &GasTable, hash_gas: u64) {
     let Interpreter { bytecode, gas, stack, memory, input, return_data, .. } = interpreter;
     let Some(jump_table) = bytecode.legacy_jump_table() else { return };
     // A known capacity lets the compiler remove the reallocation from every push.
@@ -92,6 +90,7 @@ fn run_simple_instructions(interpreter: &mut Interpreter, gas_table: &GasTable) 
         return_data_length: return_data.0.len(),
         jump_table,
         gas_table,
+        hash_gas,
         input,
     };
     while registers.run_instruction().is_some() {}
@@ -111,6 +110,8 @@ struct Registers<'a> {
     return_data_length: usize,
     jump_table: &'a JumpTable,
     gas_table: &'a GasTable,
+    /// What a `KECCAK256` of 64 bytes costs on top of its entry in `gas_table`.
+    hash_gas: u64,
     input: &'a InputsImpl,
 }
 
@@ -140,7 +141,7 @@ impl Registers<'_> {
             ISZERO => return self.apply_flag(is_zero(*self.stack.last()?), 1, gas),
             NOT => self.stack.last_mut().map(|top| *top = !*top),
             KECCAK256 => {
-                gas = gas.checked_sub(2 * KECCAK_WORD_GAS)?;
+                gas = gas.checked_sub(self.hash_gas)?;
                 self.hash_two_words()
             }
             ADDRESS => self.push_word(self.input.target_address.into_word().into()),
