@@ -34,6 +34,10 @@ interface IGateway {
     error PayloadTooLarge(uint256 size, uint256 maximum);
     error GasLimitTooHigh(uint256 gasLimit, uint256 maximum);
     error GasLimitTooLow(uint256 gasLimit, uint256 minimum);
+    /// @notice The destination's `fee` is charged as gas. Raise the gas limit, or the gas price so that less is needed.
+    error InsufficientGasForFee(uint256 fee, uint256 requiredGas, uint256 availableGas);
+    /// @notice This chain has sent more than the destination can execute. The channel accepts more within seconds.
+    error ChannelRateExceeded(uint64 chainId);
     error WithdrawalWithCall();
     error InvalidRecipient(address recipient);
     error InvalidInteroperableAddress(bytes recipient);
@@ -50,6 +54,7 @@ interface IGateway {
     error ERC20InsufficientBalance(address sender, uint256 balance, uint256 needed);
 
     /// @notice Sends `amount` of `asset` from the caller. It needs no approval.
+    /// The destination's fee is charged as gas, not taken from `msg.value`.
     /// @param destination A rollup's chain id, or the base ledger's for a withdrawal.
     /// @param asset A registered token with `msg.value == 0`, or zero for the native asset with `msg.value == amount`.
     /// @param deadlineMs Unix time in milliseconds at which the message expires. 0 means never.

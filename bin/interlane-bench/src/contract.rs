@@ -1,7 +1,7 @@
 //! Addresses, payloads, gas limits and storage layout of `contracts/WorkloadTarget.sol`.
 
 use alloy_primitives::{hex, keccak256};
-use interlane_execution::gas::SEND_GAS;
+use interlane_execution::gas::{FEE_HEADROOM_FACTOR, QUEUE_GAS, compute_message_gas};
 use interlane_primitives::{Address, Bytes, ChainId};
 use rand::{RngCore, SeedableRng};
 
@@ -17,8 +17,8 @@ const FORWARD_COMMAND: u8 = 2;
 const CALL_GAS: u64 = 10_000;
 /// Reading an empty slot and making it non-zero, with the hash that picks it.
 const WRITE_GAS: u64 = 23_000;
-/// The callback, the record of the original sender, and two calls to the gateway.
-const FORWARD_GAS: u64 = 80_000 + WRITE_GAS + 25_000 + SEND_GAS;
+/// The callback, the keys of the original sender and of the awaited return, and two calls to the gateway.
+const FORWARD_GAS: u64 = 80_000 + 2 * WRITE_GAS + 25_000 + QUEUE_GAS;
 const FORWARD_BYTE_GAS: u64 = 10;
 
 alloy_sol_types::sol! {
@@ -66,10 +66,13 @@ impl Payload {
 
     /// Returns the command that forwards the received value, with this payload, to `destination`.
     pub fn wrap_in_forward(self, destination: ChainId, deadline_ms: u64, original_sender: Address) -> Self {
+        // Headroom on every hop would make the first hop's gas limit exponential in their count.
+        let headroom_factor = if self.bytes[0] == FORWARD_COMMAND { 1 } else { FEE_HEADROOM_FACTOR };
+        let fee_gas = headroom_factor * compute_message_gas(self.gas_limit, self.bytes.len());
         let mut bytes = vec![FORWARD_COMMAND];
         bytes.extend([destination.0, deadline_ms, self.gas_limit].map(u64::to_be_bytes).as_flattened());
         bytes.extend(original_sender.as_slice());
         bytes.extend(&self.bytes);
-        Self { gas_limit: self.gas_limit * 64 / 63 + FORWARD_GAS + FORWARD_BYTE_GAS * bytes.len() as u64, bytes }
+        Self { gas_limit: fee_gas * 64 / 63 + FORWARD_GAS + FORWARD_BYTE_GAS * bytes.len() as u64, bytes }
     }
 }

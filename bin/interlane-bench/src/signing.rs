@@ -6,7 +6,7 @@ use alloy_primitives::{Bytes, U256, address, keccak256};
 use alloy_sol_types::SolCall;
 use interlane_api::NetworkFile;
 use interlane_execution::abi::{IERC20, IGateway};
-use interlane_execution::gas::{SEND_GAS, TOKEN_WRITE_GAS, compute_precompile_gas_limit};
+use interlane_execution::gas::{MAX_TRANSACTION_GAS, TOKEN_WRITE_GAS, compute_precompile_gas_limit, compute_send_gas};
 use interlane_execution::{UnsignedTransaction, Wallet};
 use interlane_primitives::{Address, AssetIndex, ChainId, ChainIndex, Hash, Message};
 use rayon::prelude::*;
@@ -173,7 +173,8 @@ impl Signer<'_> {
     }
 
     fn build_send(&self, message: Message) -> UnsignedTransaction {
-        let amount = U256::from(message.amount);
+        let (amount, send_gas) =
+            (U256::from(message.amount), compute_send_gas(message.gas_limit, message.payload.len()));
         let call = IGateway::sendCall {
             destination: message.destination.0,
             recipient: message.recipient,
@@ -184,7 +185,7 @@ impl Signer<'_> {
             payload: message.payload.into(),
         };
         let value = if message.asset == AssetIndex::NATIVE { amount } else { U256::ZERO };
-        build_call(self.network.gateway, value, call.abi_encode(), SEND_GAS + message.gas_limit)
+        build_call(self.network.gateway, value, call.abi_encode(), send_gas)
     }
 }
 
@@ -194,7 +195,7 @@ fn build_transfer(recipient: Address, value: U256) -> UnsignedTransaction {
 
 /// Returns a call, without chain and nonce, whose execution may use `execution_gas`.
 pub fn build_call(to: Address, value: U256, input: Vec<u8>, execution_gas: u64) -> UnsignedTransaction {
-    let gas_limit = compute_precompile_gas_limit(input.len(), execution_gas);
+    let gas_limit = compute_precompile_gas_limit(input.len(), execution_gas).min(MAX_TRANSACTION_GAS);
     UnsignedTransaction { gas_limit, input: input.into(), ..build_transfer(to, value) }
 }
 

@@ -5,11 +5,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use anyhow::{Context, ensure};
 use interlane_client::{
     Client, ClientOptions, MessageStatus, NetworkFile, Status,
-    parse::{parse_chain, parse_hash},
+    parse::{parse_address, parse_chain, parse_hash},
 };
 use interlane_network::Network;
 use interlane_node::{ProcessSettings, listen_for_termination, monitoring};
-use interlane_primitives::{ChainId, Hash};
+use interlane_primitives::{Address, ChainId, Hash};
 use interlane_relayer::ClearingReport;
 use interlane_runtime::{ExitRequest, Runtime};
 
@@ -28,6 +28,9 @@ pub struct Args {
     /// Likewise for one message, by its id or its transaction's hash. Earlier messages of its channel go first
     #[arg(long, value_name = "HASH", conflicts_with = "channel", value_parser = parse_hash)]
     message: Option<Hash>,
+    /// The account that receives the relayer's share of each message's fee, on the message's destination
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address, conflicts_with_all = ["channel", "message"])]
+    payee: Option<Address>,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -41,7 +44,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if let Some(hash) = args.message {
         return clear_messages(&network, &Client::new(file)?, hash).await;
     }
-    let relayer = interlane_relayer::start(&network, Arc::new(file.genesis), interlane_relayer::Config::default())?;
+    let config = interlane_relayer::Config { payee: args.payee, ..interlane_relayer::Config::default() };
+    let relayer = interlane_relayer::start(&network, Arc::new(file.genesis), config)?;
     tokio::select! {
         () = listen_for_termination()? => Ok(()),
         () = log_status_changes(&relayer) => Ok(()),

@@ -14,8 +14,8 @@ use crate::DeliveryError;
 /// Upper bound on the bytes of a delivery apart from its entries: the records with their paths, and the range proof.
 const MAX_PROOF_BYTES: u64 = 1280 + 2 * MAX_LEAF_COUNT.ilog2() as u64 * 32;
 
-/// Upper bound on the bytes of a release proof, apart from the nodes between its leaves.
-const MAX_RELEASE_PROOF_BYTES: u64 = 64 + 2 * MAX_LEAF_COUNT.ilog2() as u64 * 32;
+/// Upper bound on the bytes of a payee and a release proof, apart from the nodes between its leaves.
+const MAX_RELEASE_PROOF_BYTES: u64 = 96 + 2 * MAX_LEAF_COUNT.ilog2() as u64 * 32;
 
 /// The concatenation of a chain's [`crate::QueueAppend`]s.
 pub trait OutboxStore {
@@ -90,6 +90,7 @@ pub fn build_delivery<S: OutboxStore>(
         entries,
         range_proof: range_proof.map_err(DeliveryError::RangeProof)?,
         release_proof: None,
+        payee: None,
     })
 }
 
@@ -99,6 +100,14 @@ pub fn get_entry_gas(entries: &QueueEntries, offset: usize) -> u64 {
         QueueEntries::Messages(messages) => messages[offset].gas_limit,
         QueueEntries::Returns(returns) => returns[offset].callback_gas_limit,
     })
+}
+
+/// Returns how many entries from `first_offset` declare at most `gas`, or 1 if the first alone declares more.
+pub fn count_entries_within(entries: &QueueEntries, first_offset: usize, gas: u64) -> usize {
+    let subtract_entry = |remaining_gas: &mut u64, offset| {
+        remaining_gas.checked_sub(get_entry_gas(entries, offset)).map(|difference| *remaining_gas = difference)
+    };
+    (first_offset..entries.len()).scan(gas, subtract_entry).count().max(1)
 }
 
 /// Returns how many entries from `first_offset` fit in a delivery within `budget`, whatever the size of its proof.

@@ -12,6 +12,7 @@
 mod channels;
 mod construction;
 mod error;
+mod gas_window;
 mod memory_store;
 mod pool;
 mod releases;
@@ -21,6 +22,7 @@ mod verification;
 pub use channels::*;
 pub use construction::*;
 pub use error::*;
+pub use gas_window::GasWindow;
 pub use memory_store::*;
 pub use pool::*;
 pub use releases::append_releases;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use interlane_primitives::{BlockRef, ChainId, Delivery, QueueId, Usage, codec};
 
 use crate::construction::count_fitting_entries;
-use crate::{DeliveryError, ProvenDelivery};
+use crate::{DeliveryError, GasWindow, ProvenDelivery, count_entries_within};
 
 /// Waiting deliveries of one queue.
 const MAX_WAITING_PER_QUEUE: usize = 128;
@@ -176,7 +176,7 @@ impl DeliveryPool {
         }
     }
 
-    /// Removes deliveries for `consumer` within `budget`, round-robin among its queues, trimmed to new entries.
+    /// Removes deliveries for `consumer` within `budget` and `window`, round-robin among its queues, trimmed to new entries.
     ///
     /// They must execute in the returned order, and after those of earlier calls. Deliveries whose header fails
     /// `is_usable` keep waiting.
@@ -184,20 +184,26 @@ impl DeliveryPool {
         &mut self,
         consumer: ChainId,
         mut budget: Usage,
+        mut window: GasWindow,
         now_ms: u64,
         is_usable: impl Fn(BlockRef) -> bool,
     ) -> Vec<Arc<Delivery>> {
         let Some(ConsumerQueues { queues, rotation }) = self.consumers.get_mut(&consumer) else { return Vec::new() };
         let (mut taken, mut next_rotation) = (Vec::new(), VecDeque::new());
+        let has_waiting = |queue: &&QueueId| queues.get(queue).is_some_and(|active| !active.waiting.is_empty());
+        rotation.iter().filter(has_waiting).for_each(|&queue| window.record_gas(queue, 0));
         while let Some(queue) = rotation.pop_front() {
             let Some(active) = queues.get_mut(&queue).filter(|active| !active.waiting.is_empty()) else { continue };
-            let selected = self.consumed_counts.get(&queue).and_then(|&count| active.select(count, budget, &is_usable));
+            let allowed_gas = window.get_allowance(queue);
+            let selected = (self.consumed_counts.get(&queue).filter(|_| allowed_gas > 0))
+                .and_then(|&count| active.select(count, budget, allowed_gas, &is_usable));
             let Some(delivery) = selected else {
                 next_rotation.push_back(queue);
                 continue;
             };
-            let bytes = codec::get_encoded_length(&delivery) as u64;
-            budget = budget.saturating_sub(Usage { bytes, gas: delivery.compute_declared_gas() });
+            let (bytes, gas) = (codec::get_encoded_length(&delivery) as u64, delivery.compute_declared_gas());
+            budget = budget.saturating_sub(Usage { bytes, gas });
+            window.record_gas(queue, gas);
             self.waiting_bytes -= active.remove_waiting(|waiting| waiting.end() <= delivery.end());
             active.in_flight.truncate(MAX_IN_FLIGHT_PER_QUEUE - 1);
             active.in_flight.push(InFlightRange { end: delivery.end(), header: delivery.header, taken_at_ms: now_ms });
@@ -226,11 +232,14 @@ impl ActiveQueue {
         self.waiting.iter().map(|waiting| waiting.byte_count).sum()
     }
 
-    /// Returns the longest usable range from the next index, cut to `budget`.
+    /// Returns the longest usable range from the next index, cut to `budget` and `allowed_gas`.
+    ///
+    /// A single entry may exceed the latter.
     fn select(
         &self,
         consumed_count: u64,
         budget: Usage,
+        allowed_gas: u64,
         is_usable: impl Fn(BlockRef) -> bool,
     ) -> Option<Arc<Delivery>> {
         let start = self.get_next_index(consumed_count);
@@ -238,7 +247,12 @@ impl ActiveQueue {
             .filter(|proven| proven.delivery().start <= start && is_usable(proven.delivery().header))
             .max_by_key(|proven| proven.delivery().end())?;
         let first_offset = (start - proven.delivery().start) as usize;
-        let entry_count = count_fitting_entries(&proven.delivery().entries, first_offset, budget);
+        let entries = &proven.delivery().entries;
+        let entry_count = count_fitting_entries(entries, first_offset, budget).min(count_entries_within(
+            entries,
+            first_offset,
+            allowed_gas,
+        ));
         proven.trim(start..start + entry_count as u64).ok()
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use interlane_merkle::{ProofError, compute_index_root, narrow_range_proof, verify_inclusion, verify_range};
 use interlane_primitives::limits::{MAX_DELIVERY_BYTES, MAX_DELIVERY_ENTRIES, MAX_DELIVERY_GAS};
-use interlane_primitives::{Delivery, Hash, Hashable, Height, MessageId, NetworkId, QueueEntries, codec};
+use interlane_primitives::{Address, Delivery, Hash, Hashable, Height, MessageId, NetworkId, QueueEntries, codec};
 
 use crate::DeliveryError;
 use crate::construction::slice_entries;
@@ -47,7 +47,10 @@ impl ProvenDelivery {
     /// Like [`Self::new`] without the releases, for a client that asks what was queued. The result cannot be consumed.
     pub fn from_entry_proof(network_id: NetworkId, delivery: Arc<Delivery>) -> Result<Self, DeliveryError> {
         check_limit("entries", MAX_DELIVERY_ENTRIES as u64, delivery.entries.len() as u64)?;
-        check_limit("bytes", MAX_DELIVERY_BYTES as u64, codec::get_encoded_length(&delivery) as u64)?;
+        // Validity ignores the payee, so that anyone can add or replace it.
+        let has_payee = delivery.payee.is_some() && delivery.entries.iter_release_indexes().next().is_some();
+        let byte_count = codec::get_encoded_length(&delivery) - usize::from(has_payee) * Address::len_bytes();
+        check_limit("bytes", MAX_DELIVERY_BYTES as u64, byte_count as u64)?;
         check_limit("units of gas", MAX_DELIVERY_GAS, delivery.compute_declared_gas())?;
         let (message_ids, leaves) = hash_entries(network_id, &delivery.entries);
         let head = delivery.channel.record.get_head(delivery.entries.kind());
@@ -102,7 +105,7 @@ impl ProvenDelivery {
 
     /// Returns the delivery of only the queue indexes in `range`, with a valid proof.
     pub fn trim(&self, range: Range<u64>) -> Result<Arc<Delivery>, DeliveryError> {
-        let Delivery { header, chain, channel, start, entries, range_proof, .. } = &*self.delivery;
+        let Delivery { header, chain, channel, start, entries, range_proof, payee, .. } = &*self.delivery;
         if range == (*start..self.delivery.end()) {
             return Ok(self.delivery.clone());
         }
@@ -120,6 +123,7 @@ impl ProvenDelivery {
             entries,
             range_proof,
             release_proof,
+            payee: *payee,
         }))
     }
 }

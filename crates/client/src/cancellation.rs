@@ -73,7 +73,7 @@ impl Client {
                 nonce,
                 gas_limit,
                 fee_cap,
-                priority_fee: 0,
+                priority_fee: self.options.priority_fee.into(),
                 to,
                 value,
                 input,

@@ -28,13 +28,16 @@ pub struct ClientOptions {
     pub timeout: Duration,
     /// How far the header of a balance proof may lag the local clock. An old proof of a spent balance is still valid.
     pub max_proof_age: Duration,
+    /// Paid for each unit of gas on top of the base fee. It puts a transaction ahead of others on a busy chain, and
+    /// lets a message's fee fit the gas limit when its destination's price is far above its source's.
+    pub priority_fee: u64,
 }
 
 impl ClientOptions {
     /// Returns the defaults for a network with `parameters`.
     pub fn new(parameters: &Parameters) -> Self {
         let add_waits = |wait_count| Duration::from_secs(60) + parameters.finality_wait() * wait_count;
-        Self { trusts_nodes: false, timeout: add_waits(10), max_proof_age: add_waits(2) }
+        Self { trusts_nodes: false, timeout: add_waits(10), max_proof_age: add_waits(2), priority_fee: 0 }
     }
 }
 

@@ -63,8 +63,13 @@ fn select_median<T: Copy + Ord>(mut values: Vec<T>) -> T {
 impl Client {
     /// Returns a sufficient gas limit for `request`, or the reason why it would revert.
     pub async fn estimate_gas(&self, sender: Address, request: &TransactionRequest) -> Result<u64, ClientError> {
-        let call =
+        let mut call =
             json!({ "from": sender, "to": request.to, "value": U256::from(request.value), "input": request.input });
+        // The gas of a message's fee depends on the gas price. Without these fields, a node assumes the base fee.
+        if self.options.priority_fee > 0 {
+            call["maxFeePerGas"] = json!(U256::from(self.fetch_fee_cap(request.chain).await?));
+            call["maxPriorityFeePerGas"] = json!(U256::from(self.options.priority_fee));
+        }
         let call = &call;
         let estimates = self.get_endpoints(request.chain)?.fetch_votes(|rpc| async move {
             Ok(rpc.request::<U64, _>("eth_estimateGas", (call, "pending")).await?.to::<u64>())
@@ -72,13 +77,14 @@ impl Client {
         Ok(select_median(estimates.await?).min(MAX_TRANSACTION_GAS))
     }
 
-    /// Returns a fee cap for `chain` that outlasts half a minute of a flood. A transaction pays only its block's base fee.
+    /// Returns a fee cap for `chain` that outlasts half a minute of a flood. A transaction pays only its block's base fee
+    /// and [`crate::ClientOptions::priority_fee`].
     pub async fn fetch_fee_cap(&self, chain: ChainId) -> Result<Amount, ClientError> {
         let prices = self.get_endpoints(chain)?.fetch_votes(|rpc| async move {
             Ok(rpc.request::<U64, _>("eth_gasPrice", jsonrpsee::rpc_params![]).await?.to::<Amount>())
         });
         let price = select_median(prices.await?);
-        Ok(price + price / 2)
+        Ok(price + price / 2 + Amount::from(self.options.priority_fee))
     }
 
     /// Signs `request` with the wallet's next nonce and an estimated gas limit. No two calls return the same bytes.
@@ -154,7 +160,7 @@ impl Client {
             nonce,
             gas_limit,
             fee_cap,
-            priority_fee: 0,
+            priority_fee: self.options.priority_fee.into(),
             to,
             value: U256::from(value),
             input,

@@ -79,7 +79,12 @@ pub fn describe_revert(data: &[u8]) -> Option<String> {
     // The derived form is `Name(Name { fields })`.
     let strip_variant = |text: String| Some(text.split_once('(')?.1.strip_suffix(')')?.to_owned());
     if let Ok(error) = IGateway::IGatewayErrors::abi_decode(data) {
-        strip_variant(format!("{error:?}"))
+        let advice = match error {
+            IGateway::IGatewayErrors::InsufficientGasForFee(_) => "; raise the gas limit or the priority fee",
+            IGateway::IGatewayErrors::ChannelRateExceeded(_) => "; send again in a few seconds",
+            _ => "",
+        };
+        Some(strip_variant(format!("{error:?}"))? + advice)
     } else if let Ok(error) = IERC20::IERC20Errors::abi_decode(data) {
         strip_variant(format!("{error:?}"))
     } else {

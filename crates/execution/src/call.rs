@@ -1,9 +1,11 @@
 //! Simulated calls, which change no state.
 
+use std::sync::Arc;
+
 use alloy_consensus::TxType;
 use alloy_eips::eip2930::AccessList;
 use alloy_primitives::U256;
-use interlane_primitives::{Address, Bytes, Height, Registry, RulesVersion};
+use interlane_primitives::{Address, Bytes, ChainIndex, Height, Registry, RulesVersion};
 use revm::context::TxEnv;
 use revm::context::result::{EVMError, HaltReason};
 use revm::primitives::eip3860::MAX_INITCODE_SIZE;
@@ -42,6 +44,8 @@ pub struct CallRequest {
     pub block: CallBlock,
     /// The call runs at the later of this and the state's timestamp. An idle chain's last block can be old.
     pub timestamp_ms: u64,
+    /// The list of the newest finalized base header, which prices the call's messages.
+    pub drain_times_ms: Arc<[(ChainIndex, u64)]>,
 }
 
 /// Why a simulated call failed. Each message starts as go-ethereum's does, because wallet libraries match on it.
@@ -123,6 +127,7 @@ impl ChainState {
         let view = self.get_registry_view(registry, RegistryPrefix::from_registry(registry, anchor_height));
         let mut machine = Machine::new(self, view, request.timestamp_ms.max(header.timestamp_ms));
         machine.gateway().frozen_chains = registry.get_frozen_chains();
+        machine.gateway().drain_times_ms = request.drain_times_ms.clone();
         match request.block {
             CallBlock::Own => machine.use_parent_block(header),
             CallBlock::Next => drop(machine.issue_new_assets(self)),

@@ -5,14 +5,15 @@ use alloy_sol_types::{SolCall, SolError};
 use interlane_channel::{Consumed, ProvenDelivery, check_proof_window};
 use interlane_primitives::limits::{DELIVERY_ENTRY_GAS, MAX_MESSAGE_GAS, MAX_PAYLOAD_BYTES};
 use interlane_primitives::{
-    Address, Amount, AssetIndex, ChainId, GATEWAY_ADDRESS, Hash, Message, MessageId, QueueEntries, Return,
-    ReturnReason, RulesVersion,
+    Address, Amount, AssetIndex, ChainId, GATEWAY_ADDRESS, Hash, InputContent, Message, MessageId, QueueEntries,
+    Return, ReturnReason, RulesVersion,
 };
 
 use crate::abi::IRecipient::receiveMessageCall;
 use crate::abi::{IERC20, IGateway, IReturnCallback, encode_interoperable_address};
 use crate::evm::{CallOutcome, encode_log};
 use crate::executor::BlockExecutor;
+use crate::incoming_fee::IncomingFee;
 use crate::prefetch::PREFETCH_ITEM_COUNT;
 use crate::supply::Flow;
 use crate::{ExecutionError, Origin, Receipt, compute_return_hash};
@@ -37,6 +38,9 @@ impl BlockExecutor<'_> {
             return Ok(());
         }
         let Ok(first_offset) = self.machine.gateway().channels.find_next_offset(verified) else { return Ok(()) };
+        // Forcing is free and bypasses the sequencers, so it earns nothing unless it is the chain's only route.
+        let is_rewarded = self.parent.is_ledger() || matches!(self.input.content, InputContent::Batches(_));
+        let payee = delivery.payee.filter(|_| is_rewarded);
         for index in delivery.start + first_offset as u64..delivery.end() {
             if !self.has_release_capacity() {
                 break;
@@ -54,9 +58,11 @@ impl BlockExecutor<'_> {
                     if return_reason.is_some() {
                         self.machine.gateway().channels.return_reverted(verified, id, message);
                     }
+                    self.settle_fee(message, &outcome, payee);
                     self.push_message_receipt(id, message, return_reason, outcome);
                 }
                 Consumed::Expired { id, message } => {
+                    self.settle_fee(message, &CallOutcome::default(), payee);
                     self.push_message_receipt(id, message, Some(ReturnReason::Expired), CallOutcome::default());
                 }
                 Consumed::Returned(entry) => self.execute_return(delivery.queue().producer, index, entry)?,
@@ -128,12 +134,32 @@ impl BlockExecutor<'_> {
         let sender = encode_interoperable_address(source, sender);
         let input = receiveMessageCall { receiveId: id, sender, payload: message.payload.clone().into() }.abi_encode();
         let expected_output = Hash::right_padding_from(&receiveMessageCall::SELECTOR);
-        let outcome = self.machine.run_gateway_call(recipient, value, input, gas_limit, Some(expected_output))?;
+        let gas_price = IncomingFee::new(message).compute_gas_price();
+        let outcome =
+            self.machine.run_gateway_call(recipient, value, input, gas_limit, gas_price, Some(expected_output))?;
         self.machine.gateway().current_message = None;
         if !outcome.is_success {
             self.machine.undo_credit(asset, holder, amount);
         }
         Ok(outcome)
+    }
+
+    /// Pays out the fee of a consumed message, less the fees that the messages of its `outcome` carry on.
+    fn settle_fee(&mut self, message: &Message, outcome: &CallOutcome, payee: Option<Address>) {
+        let (fee, gateway) = (IncomingFee::new(message), self.machine.gateway());
+        if fee.amount == 0 {
+            return;
+        }
+        self.load_gas += fee.compute_load_gas(gateway.base_fee, outcome.computation_gas);
+        gateway.flows.record_flow(Flow::Received, AssetIndex::NATIVE, fee.amount, false);
+        // The call spends at most its gas limit at the message's price, which the reward excludes.
+        let mut kept_amount = fee.amount - outcome.sent_fees.amount;
+        if let Some(payee) = payee.filter(|&payee| !gateway.registry.is_precompile(payee)) {
+            let reward = fee.compute_reward(gateway.registry.fees.relayer_share_percent);
+            self.machine.credit_balance(Address::ZERO, payee, reward);
+            kept_amount -= reward;
+        }
+        self.machine.credit_balance(Address::ZERO, self.parent.0.context.fee_account, kept_amount);
     }
 
     fn push_message_receipt(
@@ -143,11 +169,7 @@ impl BlockExecutor<'_> {
         return_reason: Option<ReturnReason>,
         mut outcome: CallOutcome,
     ) {
-        let (source, nonce, fee) = (message.source.0, message.nonce, message.get_fee());
-        if fee > 0 {
-            self.machine.credit_balance(Address::ZERO, self.parent.0.context.fee_account, fee);
-            self.machine.gateway().flows.record_flow(Flow::Received, AssetIndex::NATIVE, fee, false);
-        }
+        let (source, nonce) = (message.source.0, message.nonce);
         outcome.logs.push(if return_reason == Some(ReturnReason::Expired) {
             encode_log(GATEWAY_ADDRESS, &IGateway::MessageExpired { messageId: id, source, nonce })
         } else {
@@ -155,12 +177,13 @@ impl BlockExecutor<'_> {
             encode_log(GATEWAY_ADDRESS, &event)
         });
         outcome.gas_used += DELIVERY_ENTRY_GAS;
-        self.load_gas += outcome.gas_used;
         let origin = Origin::Message { id, message: Box::new(message.clone()), return_reason };
         self.receipts.push(outcome.into_receipt(id, origin));
     }
 
     /// Pays the sender, and only then runs its callback, whose failure changes nothing.
+    ///
+    /// It does not raise this chain's price: the send has counted the callback, and a lying destination can repeat it.
     fn execute_return(&mut self, destination: ChainId, index: u64, entry: &Return) -> Result<(), ExecutionError> {
         let &Return { message_id, nonce, sender, amount, .. } = entry;
         // Only a destination whose verifier quorum lies can name an asset that this chain never sent.
@@ -183,10 +206,9 @@ impl BlockExecutor<'_> {
                 amount: U256::from(amount),
                 expired,
             };
-            outcome = self.machine.run_gateway_call(sender, 0, call.abi_encode(), entry.callback_gas_limit, None)?;
+            outcome = self.machine.run_gateway_call(sender, 0, call.abi_encode(), entry.callback_gas_limit, 0, None)?;
         }
         outcome.gas_used += DELIVERY_ENTRY_GAS;
-        self.load_gas += outcome.gas_used;
         prepend_credit_log(&mut outcome, asset, sender, amount);
         outcome.logs.push(if expired {
             let event = IGateway::MessageRefunded { messageId: message_id, destination: destination.0, nonce };

@@ -4,7 +4,7 @@ use interlane_primitives::Registry;
 use revm::context::result::HaltReason;
 
 use crate::call::run_call;
-use crate::gas::{MAX_TRANSACTION_GAS, TRANSFER_GAS};
+use crate::gas::{FEE_HEADROOM_FACTOR, MAX_TRANSACTION_GAS, TRANSFER_GAS};
 use crate::{CallError, CallRequest, ChainState, TransactionError};
 
 /// An estimate that has simulated this much gas tries no further scenario.
@@ -29,6 +29,8 @@ const LATER_SCENARIOS: [Scenario; 4] = [
 impl ChainState {
     /// Returns a gas limit with which `request` succeeds now, within 2% of the lowest, and raises it for each of a few
     /// later situations in which `request` needs more. A gas limit of at least 21,000 in `request` bounds the result.
+    ///
+    /// The gas that pays for messages' fees gets headroom, because their destinations' prices can rise.
     pub fn estimate_gas(&self, request: &CallRequest, registry: &Registry) -> Result<u64, CallError> {
         let affordable_gas = self.validate_call(request)?;
         if affordable_gas < TRANSFER_GAS {
@@ -36,13 +38,13 @@ impl ChainState {
         }
         let requested_gas = request.gas_limit.filter(|&limit| limit >= TRANSFER_GAS).unwrap_or(u64::MAX);
         let allowance = requested_gas.min(affordable_gas).min(MAX_TRANSACTION_GAS);
-        let mut estimator = Estimator { state: self, request, registry, allowance, simulated_gas: 0 };
+        let mut estimator = Estimator { state: self, request, registry, allowance, simulated_gas: 0, fee_gas: 0 };
         let mut estimate = estimator.find_gas_limit(Scenario::default(), 0).map_err(|error| match error {
             CallError::Halted(HaltReason::OutOfGas(_))
             | CallError::Invalid(TransactionError::GasLimitTooLow { .. }) => CallError::ExceedsAllowance(allowance),
             error => error,
         })?;
-        // The gas of a transfer, and of the gateway and the tokens, depends only on the input.
+        // The gas of a transfer, and of the gateway and the tokens, depends only on the input and the prices.
         if request.to.is_none_or(|to| self.get_account(to).has_code) {
             for scenario in LATER_SCENARIOS {
                 if estimator.simulated_gas < MAX_SIMULATED_GAS && estimator.run_scenario(scenario, estimate).is_err() {
@@ -51,7 +53,7 @@ impl ChainState {
                 }
             }
         }
-        Ok(estimate)
+        Ok(allowance.min(estimate + (FEE_HEADROOM_FACTOR - 1) * estimator.fee_gas))
     }
 }
 
@@ -62,6 +64,8 @@ struct Estimator<'a> {
     /// The highest gas limit to try.
     allowance: u64,
     simulated_gas: u64,
+    /// The most gas that a run has paid for messages' fees.
+    fee_gas: u64,
 }
 
 impl Estimator<'_> {
@@ -90,7 +94,10 @@ impl Estimator<'_> {
     fn run_scenario(&mut self, scenario: Scenario, gas_limit: u64) -> Result<u64, CallError> {
         let mut machine = self.state.start_simulation(self.request, self.registry);
         let mut run_counted = |machine: &mut _, gas_limit| {
-            let result = run_call(machine, self.request, gas_limit).map(|outcome| outcome.gas_used);
+            let result = run_call(machine, self.request, gas_limit).map(|outcome| {
+                self.fee_gas = self.fee_gas.max(outcome.sent_fees.gas);
+                outcome.gas_used
+            });
             self.simulated_gas += result.as_ref().copied().unwrap_or(gas_limit);
             result
         };

@@ -118,6 +118,7 @@ impl<'a> BlockExecutor<'a> {
         let proof_window = anchor.rules.limits.map_or(base.get_proof_window(), |limits| limits.proof_window);
         let mut machine = Machine::new(parent, registry, input.timestamp_ms);
         machine.gateway().frozen_chains = anchor.rules.frozen_chains.clone();
+        machine.gateway().drain_times_ms = anchor.rules.drain_times_ms[..].into();
         let has_open_escrow = anchor.rules.has_open_escrow;
         if anchor.rules.version >= RulesVersion::V2 && !has_open_escrow {
             machine.gateway().channels.void_old_entries();
@@ -191,7 +192,8 @@ impl<'a> BlockExecutor<'a> {
         };
         match result {
             Ok(outcome) => {
-                self.load_gas += outcome.gas_used.max(LOAD_GAS_PER_BYTE * transaction.raw.len() as u64);
+                let own_gas = outcome.gas_used - outcome.sent_fees.gas;
+                self.load_gas += own_gas.max(LOAD_GAS_PER_BYTE * transaction.raw.len() as u64);
                 self.receipts.push(outcome.into_receipt(transaction.hash, Origin::Transaction(transaction)));
             }
             Err(error) => self.skipped.push(SkippedTransaction { transaction, error }),

@@ -30,8 +30,22 @@ pub const PRECOMPILE_CALL_GAS: u64 = 2_100;
 pub const PRECOMPILE_BYTE_GAS: u64 = 8;
 /// An asset's `transfer` or `approve`. A `transferFrom` costs twice this.
 pub const TOKEN_WRITE_GAS: u64 = 12_000;
-/// Queueing a message and consuming it on the destination, without its call and its callback.
-pub const SEND_GAS: u64 = 12_000 + DELIVERY_ENTRY_GAS;
+/// The source's own work for a send.
+pub const QUEUE_GAS: u64 = 12_000;
+/// Each byte of a payload, on the destination.
+pub const PAYLOAD_BYTE_GAS: u64 = 16;
+/// How many times the gas of messages' fees a gas limit allows for, so that it holds until the price ratio has doubled.
+pub const FEE_HEADROOM_FACTOR: u64 = 2;
+
+/// Returns the gas for which a message pays its destination.
+pub const fn compute_message_gas(gas_limit: u64, payload_length: usize) -> u64 {
+    gas_limit.saturating_add(DELIVERY_ENTRY_GAS + PAYLOAD_BYTE_GAS * payload_length as u64)
+}
+
+/// Returns the operation gas of a send without a callback between chains with equal prices, with headroom for its fee.
+pub const fn compute_send_gas(gas_limit: u64, payload_length: usize) -> u64 {
+    QUEUE_GAS + FEE_HEADROOM_FACTOR * compute_message_gas(gas_limit, payload_length)
+}
 
 /// Returns the gas of a `forceInclude` or `forceTransaction` whose item declares `declared_gas`.
 pub const fn compute_forced_inclusion_gas(declared_gas: u64) -> u64 {
@@ -40,7 +54,7 @@ pub const fn compute_forced_inclusion_gas(declared_gas: u64) -> u64 {
 }
 
 /// Returns a sufficient gas limit for a transaction that calls a precompile with `input_length` bytes, if the operation
-/// costs `operation_gas`. For a send that is [`SEND_GAS`] plus the gas limits of the message and its callback.
+/// costs `operation_gas`.
 pub const fn compute_precompile_gas_limit(input_length: usize, operation_gas: u64) -> u64 {
     // 40 gas for each byte is the floor of EIP-7623. It exceeds the call data cost plus `PRECOMPILE_BYTE_GAS`.
     21_000 + 40 * input_length as u64 + PRECOMPILE_CALL_GAS + operation_gas

@@ -22,6 +22,7 @@ mod executor;
 mod flows;
 mod forced;
 pub mod gas;
+mod incoming_fee;
 mod layered_trie;
 mod layout;
 mod ledger;

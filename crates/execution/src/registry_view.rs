@@ -51,7 +51,6 @@ pub(crate) struct RegistryView {
     /// Those of this chain.
     pub fees: FeeParameters,
     /// Those of every chain, by index.
-    #[allow(dead_code, reason = "message fees read it")]
     pub chain_fees: Vec<FeeParameters>,
     pub assets: Vec<AssetSpec>,
     /// How much of each asset came into being on this chain.

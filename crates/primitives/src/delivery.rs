@@ -2,10 +2,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::extension::FlagCarrier;
 use crate::limits::{DELIVERY_ENTRY_GAS, INDEX_TREE_DEPTH};
 use crate::{
-    BlockRef, ChainId, ChainIndex, ChainRecord, Hash, Hashable, Message, QueueId, QueueKind, Release, ReleaseProof,
-    Return,
+    Address, BlockRef, ChainId, ChainIndex, ChainRecord, Hash, Hashable, Message, QueueId, QueueKind, Release,
+    ReleaseProof, Return,
 };
 
 /// The path from a leaf of an index tree to its root.
@@ -162,22 +163,32 @@ pub struct Delivery {
     pub range_proof: Vec<Hash>,
     /// A chain consumes the delivery only if this is present exactly when an entry has a release.
     pub release_proof: Option<ReleaseProof>,
+    /// Receives the relayer's share of the fee of each message that this delivery consumes. No proof covers it.
+    pub payee: Option<Address>,
 }
 
-// `release_proof` is encoded only if an entry has a release, so a delivery of rules version 1 keeps its bytes.
+// The last two fields are encoded only if an entry has a release, so a delivery of rules version 1 keeps its bytes.
+// Every message with a fee has a release.
 impl BorshSerialize for Delivery {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
         (self.header, &self.chain, &self.channel, self.start, &self.entries, &self.range_proof).serialize(writer)?;
-        if self.entries.iter_release_indexes().next().is_some() { self.release_proof.serialize(writer) } else { Ok(()) }
+        if self.entries.iter_release_indexes().next().is_none() {
+            return Ok(());
+        }
+        self.release_proof.serialize_with_flag(self.payee.is_some(), writer)?;
+        self.payee.iter().try_for_each(|payee| payee.serialize(writer))
     }
 }
 
 impl BorshDeserialize for Delivery {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let (header, chain, channel, start, entries, range_proof) = BorshDeserialize::deserialize_reader(reader)?;
-        let mut delivery = Self { header, chain, channel, start, entries, range_proof, release_proof: None };
+        let mut delivery =
+            Self { header, chain, channel, start, entries, range_proof, release_proof: None, payee: None };
         if delivery.entries.iter_release_indexes().next().is_some() {
-            delivery.release_proof = BorshDeserialize::deserialize_reader(reader)?;
+            let has_payee;
+            (delivery.release_proof, has_payee) = FlagCarrier::deserialize_with_flag(reader)?;
+            delivery.payee = has_payee.then(|| Address::deserialize_reader(reader)).transpose()?;
         }
         Ok(delivery)
     }

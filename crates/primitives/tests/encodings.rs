@@ -43,6 +43,9 @@ fn generate_item() -> impl Strategy<Value = Item> {
                     .iter()
                     .find_map(Message::get_release_index)
                     .map(|leaf_count| ReleaseProof { leaf_count, ..ReleaseProof::default() }),
+                payee: (messages.iter().find_map(Message::get_release_index))
+                    .filter(|_| start % 2 == 0)
+                    .map(|index| Address::with_last_byte(index as u8)),
                 entries: QueueEntries::Messages(messages),
                 range_proof: nodes.into_iter().map(Hash::new).collect(),
             }

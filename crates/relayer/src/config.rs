@@ -1,7 +1,7 @@
 //! A relayer's settings.
 
 use interlane_primitives::limits::MAX_CHAINS;
-use interlane_primitives::{ChainId, ChainIndex, QueueId, QueueKind};
+use interlane_primitives::{Address, ChainId, ChainIndex, QueueId, QueueKind};
 use interlane_wire::base::ChainFilter;
 use serde::{Deserialize, Serialize};
 
@@ -17,11 +17,13 @@ pub struct Config {
     pub producers: Vec<ChainId>,
     /// If set, only this source and destination's messages, and their returns, are relayed.
     pub channel: Option<(ChainId, ChainId)>,
+    /// Receives the relayer's share of each delivered message's fee, on that message's destination.
+    pub payee: Option<Address>,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { index: 0, count: 1, producers: Vec::new(), channel: None }
+        Self { index: 0, count: 1, producers: Vec::new(), channel: None, payee: None }
     }
 }
 

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use interlane_channel::count_entries_within;
 use interlane_follower::BaseView;
-use interlane_primitives::limits::MAX_DELIVERY_ENTRIES;
+use interlane_primitives::limits::{MAX_DELIVERY_ENTRIES, MAX_MESSAGE_GAS};
 use interlane_primitives::{BlockRef, Delivery, Header, Height, NodeId};
 
 /// Unconsumed deliveries of one queue under finalized headers and any one unfinalized header.
@@ -21,6 +22,8 @@ pub(crate) enum Route {
 
 struct SubmittedRange {
     range: Range<u64>,
+    /// How many entries are expected in one timeout. A busy consumer shares its execution among its queues.
+    expected_count: u64,
     header: BlockRef,
 }
 
@@ -153,7 +156,8 @@ impl OpenQueue {
         let is_next = !self.is_paused && range.contains(&self.get_next_index());
         if is_next {
             self.is_route_new = false;
-            self.submitted.push_back(SubmittedRange { range, header: delivery.header });
+            let expected_count = count_entries_within(&delivery.entries, 0, MAX_MESSAGE_GAS) as u64;
+            self.submitted.push_back(SubmittedRange { range, expected_count, header: delivery.header });
         }
         is_next
     }
@@ -219,9 +223,10 @@ impl OpenQueue {
         let has_leader_changed =
             head.epoch.number != deadline.epoch_number || head.epoch.last_active_height < head.height;
         let timeout_count = 1 + u64::from(has_leader_changed) + u64::from(self.route_offset > 0);
-        // Of a backlog only one delivery is expected in time.
+        // Of a backlog only the start is expected in time.
         if let Some(first) = self.submitted.front() {
-            deadline.consumed_count = deadline.consumed_count.min(first.range.end);
+            let expected_end = self.consumed_count.max(first.range.start).saturating_add(first.expected_count);
+            deadline.consumed_count = deadline.consumed_count.min(first.range.end).min(expected_end);
         }
         let is_missed = view.finalized().header.height >= deadline.start_height + timeout_count * timeout_blocks
             && *deadline

@@ -8,7 +8,7 @@ use futures::future::select_ok;
 use interlane_channel::ProvenDelivery;
 use interlane_follower::ViewWatch;
 use interlane_network::{Encoded, Network, NetworkError};
-use interlane_primitives::{BlockRef, Delivery, NodeId, codec};
+use interlane_primitives::{Address, BlockRef, Delivery, NodeId, codec};
 use interlane_wire::base::PostDeliveries;
 use interlane_wire::rollup::{GetDeliveries, QueueRange};
 use interlane_wire::sequencer::SubmitDeliveries;
@@ -31,6 +31,7 @@ pub(crate) struct Transfers {
     pub validators: Arc<[NodeId]>,
     /// The timeout of a request, apart from the time for its bytes.
     pub timeout: Duration,
+    pub payee: Option<Address>,
 }
 
 impl Transfers {
@@ -65,7 +66,9 @@ impl Transfers {
         let answers = self.network.call(node, request, self.compute_timeout(0) + FETCH_TRANSFER_TIME).await;
         let answers = answers.inspect_err(|error| debug!(%node, %error, "cannot fetch deliveries")).unwrap_or_default();
         let deliveries = answers.into_iter().zip(&request.ranges).filter_map(|(answer, range)| {
-            let delivery = answer.inspect_err(|error| debug!(%node, queue = %range.queue, %error, "no proof")).ok()?;
+            let mut delivery =
+                answer.inspect_err(|error| debug!(%node, queue = %range.queue, %error, "no proof")).ok()?;
+            Arc::make_mut(&mut delivery).payee = self.payee;
             ((delivery.queue(), delivery.start) == (range.queue, range.start)).then_some(delivery)
         });
         deliveries.filter_map(|delivery| ProvenDelivery::new(self.network.network_id(), delivery).ok()).collect()

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use interlane_channel::DeliveryPool;
+use interlane_channel::{DeliveryPool, GasWindow};
 use interlane_follower::BaseView;
-use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_BATCH_GAS};
+use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_BATCH_GAS, MAX_DELIVERY_GAS};
 use interlane_primitives::{BlockRef, ChainId, Height, Item, NodeId, Parameters, QueueId, Usage};
 use interlane_runtime::Instant;
 use interlane_wire::Refusal;
@@ -16,6 +16,7 @@ use crate::transaction_queue::{MAX_QUEUED, TransactionQueue};
 
 /// What the items of one batch may use. The rest is left to the batch's own framing and to item tags.
 const BATCH_BUDGET: Usage = Usage { bytes: MAX_BATCH_BYTES as u64 - 4096, gas: MAX_BATCH_GAS };
+const MIN_BATCHES_PER_WINDOW: u64 = 4;
 /// A range is accepted again if it is unconsumed this long after three finality waits. A timeout that is too early
 /// leaves a gap, which stops the queue until finality has caught up, while a lost range has other routes.
 const DELIVERY_RETRY_MARGIN_MS: u64 = 2_000;
@@ -47,16 +48,13 @@ pub(crate) struct Batcher {
 
 impl Batcher {
     pub fn new(parameters: Parameters, config: &Config) -> Self {
-        // The timeout also confirms consumed ranges, which must happen while their headers are usable.
-        let retry_timeout_ms = (3 * parameters.finality_wait().as_millis() as u64 + DELIVERY_RETRY_MARGIN_MS)
-            .min(parameters.proof_window.saturating_mul(parameters.block_time_ms) / 3);
         Self {
             parameters,
             upload_before_finality: config.upload_before_finality,
             transactions: BTreeMap::new(),
             duplicates: DuplicateFilter::default(),
             first_arrival: None,
-            deliveries: DeliveryPool::new(config.delivery_pool_bytes, retry_timeout_ms),
+            deliveries: DeliveryPool::new(config.delivery_pool_bytes, compute_retry_timeout_ms(&parameters)),
             awaited_headers: BTreeMap::new(),
             upload_errors: BTreeMap::new(),
         }
@@ -106,16 +104,23 @@ impl Batcher {
         self.transactions.values().any(|queue| !queue.is_empty())
     }
 
-    /// Cuts, for each chain that passes `has_capacity`, one batch for each header that its deliveries wait for.
-    pub fn cut_deliveries(&mut self, view: &BaseView, has_capacity: impl Fn(ChainId) -> bool) -> Vec<CutBatch> {
+    /// Cuts, for each chain that has a window, one batch for each header that its deliveries wait for.
+    pub fn cut_deliveries(
+        &mut self,
+        view: &BaseView,
+        find_window: impl Fn(ChainId) -> Option<GasWindow>,
+    ) -> Vec<CutBatch> {
         let usable_height = if self.upload_before_finality { view.head() } else { view.finalized() }.header.height;
         let is_usable = |header: BlockRef| header.height <= usable_height && view.get_chains_root(header).is_some();
         let now_ms = get_finalized_time_ms(view, &self.parameters);
         let finalized = view.finalized().to_ref();
         self.awaited_headers.retain(|_, header| *header > finalized && view.get_chains_root(*header).is_some());
         let mut batches = BTreeMap::new();
-        for chain in self.deliveries.list_consumers().into_iter().filter(|&chain| has_capacity(chain)) {
-            for delivery in self.deliveries.take(chain, BATCH_BUDGET, now_ms, is_usable) {
+        for chain in self.deliveries.list_consumers() {
+            let Some(window) = find_window(chain) else { continue };
+            // Each block is committed as a whole, so a chain executes without pauses only if the window holds several.
+            let gas = (window.size() / MIN_BATCHES_PER_WINDOW).clamp(MAX_DELIVERY_GAS, BATCH_BUDGET.gas);
+            for delivery in self.deliveries.take(chain, Usage { gas, ..BATCH_BUDGET }, window, now_ms, is_usable) {
                 // A delivery must not overtake its predecessor, whose range it continues.
                 let awaited = self.awaited_headers.entry(delivery.queue()).or_insert(finalized);
                 *awaited = delivery.header.max(*awaited);
@@ -128,6 +133,13 @@ impl Batcher {
         }
         batches.into_values().collect()
     }
+}
+
+/// Returns the time after which a range that was cut counts as lost.
+pub(crate) fn compute_retry_timeout_ms(parameters: &Parameters) -> u64 {
+    // The timeout also confirms consumed ranges, which must happen while their headers are usable.
+    (3 * parameters.finality_wait().as_millis() as u64 + DELIVERY_RETRY_MARGIN_MS)
+        .min(parameters.proof_window.saturating_mul(parameters.block_time_ms) / 3)
 }
 
 /// The clock of the delivery pool. It stops while finality stalls, so that ranges which wait for it do not time out.

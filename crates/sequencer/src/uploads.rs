@@ -17,6 +17,7 @@ use tracing::warn;
 
 use crate::batcher::CutBatch;
 use crate::certificates::Origin;
+use crate::fair_shares::holds_deliveries;
 use crate::{Sequencer, peers};
 
 /// Memory of the uploads to one storage group that have no certificate yet.
@@ -74,7 +75,7 @@ pub(crate) async fn run_uploads(sequencer: Arc<Sequencer>) {
 fn cut_batches(sequencer: &Sequencer) -> (Arc<BaseView>, Vec<CutBatch>) {
     let (order_book, mut batcher) = (sequencer.order_book.lock(), sequencer.batcher.lock());
     let view = sequencer.base.get_view();
-    let mut batches = batcher.cut_deliveries(&view, |chain| order_book.has_delivery_capacity(chain));
+    let mut batches = batcher.cut_deliveries(&view, |chain| order_book.find_delivery_window(chain));
     batches.extend(batcher.cut_transactions(|chain| order_book.has_transaction_capacity(chain)));
     if let Some(first_arrival) = batcher.first_arrival.take() {
         sequencer.record_stage("batch", first_arrival);
@@ -101,7 +102,11 @@ fn pack_uploads(sequencer: &Sequencer, view: &BaseView, batches: Vec<CutBatch>) 
             (UploadBatches { manifest, batches: Vec::new() }, 0)
         });
         let (usage, byte_count) = (Usage { bytes: batch.0.len() as u64, gas }, byte_count + batch.0.len());
-        upload.manifest.batches.push(BatchInfo { chain, digest: batch.compute_hash(), usage, min_anchor });
+        let info = BatchInfo { chain, digest: batch.compute_hash(), usage, min_anchor };
+        if holds_deliveries(&info) {
+            sequencer.order_book.lock().record_deliveries(&info, &items);
+        }
+        upload.manifest.batches.push(info);
         upload.batches.push(batch);
         uploads.push((upload, byte_count));
     }

@@ -21,6 +21,8 @@ export const gatewayAbi = parseAbi([
   "error DeadlinePassed(uint64 deadlineMs, uint64 timestampMs)",
   "error PayloadTooLarge(uint256 size, uint256 maximum)",
   "error GasLimitTooHigh(uint256 gasLimit, uint256 maximum)",
+  "error InsufficientGasForFee(uint256 fee, uint256 requiredGas, uint256 availableGas)",
+  "error ChannelRateExceeded(uint64 chainId)",
   "error WithdrawalWithCall()",
   "error InvalidRecipient(address recipient)",
   "error InvalidForcedItem()",

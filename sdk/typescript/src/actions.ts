@@ -34,10 +34,12 @@ export interface SendParameters {
   gasLimit?: bigint;
   /** Unix time after which the message is refunded; 0 means never. Default: in 1 hour plus 100 finality waits. */
   deadlineMs?: number | bigint;
+  /** Paid for each unit of gas on top of the base fee, to be served first or to reach a costly destination. */
+  priorityFee?: bigint;
 }
 
 export interface MessageQuote {
-  /** Gas of the sending transaction, which also pays for the delivery. */
+  /** Gas of the sending transaction, which also pays the destination's fee, with headroom for twice its price. */
   gas: bigint;
   /** The whole cost besides the amount, in the native asset. */
   fee: bigint;
@@ -75,7 +77,12 @@ export function interlaneActions(network: NetworkFile, options?: ClientOptions) 
     const deadlineMs = BigInt(optional.deadlineMs ?? Date.now() + HOUR_MS + 100 * finalityWaitMs);
     const gasLimit = optional.gasLimit ?? (payload === "0x" ? 0n : DEFAULT_CALL_GAS);
     const args = [destinationId, recipient, asset, amount, deadlineMs, gasLimit, payload] as const;
-    return { functionName: "send", args, value: asset === zeroAddress ? amount : 0n };
+    return {
+      functionName: "send",
+      args,
+      value: asset === zeroAddress ? amount : 0n,
+      priorityFee: optional.priorityFee,
+    };
   }
 
   return (client: Client<Transport, Chain, Account>) => {

@@ -52,9 +52,10 @@ export interface SendOptions extends WaitOptions {
   force?: boolean;
 }
 
-export type GatewayCall =
+export type GatewayCall = { priorityFee?: bigint } & (
   | { functionName: "send"; args: readonly [bigint, Address, Address, bigint, bigint, bigint, Hex]; value: bigint }
-  | { functionName: "forceTransaction"; args: readonly [bigint, Hex, ...undefined[]]; value: bigint };
+  | { functionName: "forceTransaction"; args: readonly [bigint, Hex, ...undefined[]]; value: bigint }
+);
 
 /** A transaction without its nonce. */
 interface PreparedCall {
@@ -98,11 +99,13 @@ export class PaymentSender {
   }
 
   /** Adds the salt, the gas and the fees to `call`, and throws the gateway's error if it would revert. */
-  async prepareCall(call: GatewayCall): Promise<PreparedCall> {
+  async prepareCall({ priorityFee, ...call }: GatewayCall): Promise<PreparedCall> {
     const [salt, contractCall] = [createSalt(), { ...call, abi: gatewayAbi, address: gatewayAddress } as any];
+    // The gas of a message's fee depends on the gas price. Without the fees, a node assumes the base fee.
+    const customFees = priorityFee || this.#chain.fees ? await this.#fetchFees(priorityFee) : undefined;
     const [gas, fees] = await Promise.all([
-      estimateContractGas(this.#reader, { ...contractCall, account: this.#address, dataSuffix: salt }),
-      this.#fetchFees(),
+      estimateContractGas(this.#reader, { ...contractCall, ...customFees, account: this.#address, dataSuffix: salt }),
+      customFees ?? this.#fetchFees(),
     ]);
     return {
       to: gatewayAddress,
@@ -199,10 +202,13 @@ export class PaymentSender {
     return this.#createLedgerSender().sendCall(call, { timeoutMs, signal });
   }
 
-  async #fetchFees(): Promise<Pick<PreparedCall, "maxFeePerGas" | "maxPriorityFeePerGas">> {
-    if (this.#chain.fees) return estimateFeesPerGas(this.#reader, { chain: this.#chain });
-    // The cap outlasts half a minute of a flood. The transaction pays only its block's base fee.
-    return { maxFeePerGas: ((await getGasPrice(this.#reader)) * 3n) / 2n, maxPriorityFeePerGas: 0n };
+  async #fetchFees(priorityFee = 0n): Promise<Pick<PreparedCall, "maxFeePerGas" | "maxPriorityFeePerGas">> {
+    if (this.#chain.fees && !priorityFee) return estimateFeesPerGas(this.#reader, { chain: this.#chain });
+    // The cap outlasts half a minute of a flood. The transaction pays only its block's base fee and `priorityFee`.
+    return {
+      maxFeePerGas: ((await getGasPrice(this.#reader)) * 3n) / 2n + priorityFee,
+      maxPriorityFeePerGas: priorityFee,
+    };
   }
 
   /**

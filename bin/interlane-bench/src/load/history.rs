@@ -11,9 +11,9 @@ use futures::future::try_join_all;
 use interlane_api::{DeliveryProof, Encoded, InterlaneApiClient, SubmittedDelivery};
 use interlane_channel::ProvenDelivery;
 use interlane_execution::UnsignedTransaction;
-use interlane_execution::gas::SEND_GAS;
+use interlane_execution::gas::{QUEUE_GAS, compute_message_gas, compute_send_gas};
 use interlane_follower::LightClient;
-use interlane_primitives::{Address, ChainIndex, Delivery, Hash, QueueId, QueueKind};
+use interlane_primitives::{Address, ChainIndex, Delivery, Hash, QueueId, QueueKind, Registry};
 use jsonrpsee::core::client::ClientT;
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
@@ -32,9 +32,11 @@ use crate::workload::{Arrival, Workload};
 
 /// Receives one unit of the native asset with each payment of the history.
 pub const HISTORY_RECIPIENT: Address = address!("0x0000000000000000000000000000000001d01d00");
-const PAYMENTS_PER_TRANSACTION: u64 = 250;
+const PAYMENTS_PER_TRANSACTION: u64 = 200;
 /// The gateway's charge, and the contract's call with value.
-const PAYMENT_GAS: u64 = SEND_GAS + 16_000;
+const PAYMENT_GAS: u64 = compute_send_gas(0, 0) + 16_000;
+/// What a payment uses on its source, apart from its fee.
+const SOURCE_LOAD_GAS: u64 = QUEUE_GAS + 12_000;
 /// Transactions of one source whose payments are not all executed.
 const MAX_UNSETTLED_TRANSACTIONS: usize = 600;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -63,7 +65,22 @@ impl HistoryPlan {
         let routes: Vec<_> =
             self.0.iter().map(|(&(source, destination), &count)| (source, destination, count)).collect();
         let sources = routes.chunk_by(|left, right| left.0 == right.0);
-        try_join_all(sources.map(|routes| preload_source(routes, chains, signer))).await.map(drop)
+        let duration = self.compute_duration(&signer.network.genesis.registry);
+        try_join_all(sources.map(|routes| preload_source(routes, duration, chains, signer))).await.map(drop)
+    }
+
+    /// Returns the shortest time in which the payments exceed no chain's gas target, and so leave its price unchanged.
+    fn compute_duration(&self, registry: &Registry) -> Duration {
+        let mut chain_gas = BTreeMap::<ChainIndex, u64>::new();
+        for (&(source, destination), &count) in &self.0 {
+            *chain_gas.entry(source).or_default() += count * SOURCE_LOAD_GAS;
+            *chain_gas.entry(destination).or_default() += count * compute_message_gas(0, 0);
+        }
+        let compute_seconds = |(chain, gas): (ChainIndex, u64)| {
+            let fees = registry.rules.get_fee_parameters(registry.chains[usize::from(chain.0)].id);
+            Duration::from_secs_f64(gas as f64 / fees.target_gas_per_second as f64)
+        };
+        chain_gas.into_iter().map(compute_seconds).max().unwrap_or_default()
     }
 
     /// Sends the workload's proof queries and replays during the measured load.
@@ -137,37 +154,45 @@ async fn fetch_verified_delivery(
     Ok(proven.delivery().clone())
 }
 
-/// Sends the payments of `routes`, which share a source, within a window of unsettled transactions.
+/// Sends the payments of `routes`, which share a source, evenly over `duration` and within a window of unsettled transactions.
 async fn preload_source(
     routes: &[(ChainIndex, ChainIndex, u64)],
+    duration: Duration,
     chains: &[Arc<ChainEndpoints>],
     signer: &Signer<'_>,
 ) -> Result<()> {
     let source = &chains[usize::from(routes[0].0.0)];
     let wallet_index = signer.wallets.layout.get_reserved_index(ReservedWallet::History);
     let total_count: u64 = routes.iter().map(|route| route.2).sum();
+    let mut sends = Vec::new();
+    for &(_, destination, route_count) in routes {
+        for start in (0..route_count).step_by(PAYMENTS_PER_TRANSACTION as usize) {
+            let delay = duration.mul_f64(start as f64 / route_count as f64);
+            sends.push((delay, destination, PAYMENTS_PER_TRANSACTION.min(route_count - start)));
+        }
+    }
+    sends.sort_unstable();
     // Each transaction with the number of payments up to and including it.
     let mut transactions = Vec::new();
     let mut payment_count = 0;
-    for &(_, destination, route_count) in routes {
-        let input = sendPaymentsCall { destination: signer.get_chain_id(destination).0, recipient: HISTORY_RECIPIENT }
-            .abi_encode();
-        for start in (0..route_count).step_by(PAYMENTS_PER_TRANSACTION as usize) {
-            let count = PAYMENTS_PER_TRANSACTION.min(route_count - start);
-            let call = build_call(get_contract_address(0), U256::from(count), input.clone(), (count + 1) * PAYMENT_GAS);
-            let call = UnsignedTransaction { chain: source.chain_id, nonce: transactions.len() as u64, ..call };
-            payment_count += count;
-            transactions.push((signer.sign_transaction(source.chain, wallet_index, call).bytes, payment_count));
-        }
+    for &(_, destination, count) in &sends {
+        let input = sendPaymentsCall { destination: signer.get_chain_id(destination).0, recipient: HISTORY_RECIPIENT };
+        let call =
+            build_call(get_contract_address(0), U256::from(count), input.abi_encode(), (count + 1) * PAYMENT_GAS);
+        let call = UnsignedTransaction { chain: source.chain_id, nonce: transactions.len() as u64, ..call };
+        payment_count += count;
+        transactions.push((signer.sign_transaction(source.chain, wallet_index, call).bytes, payment_count));
     }
 
     let stall_timeout = Duration::from_secs(60) + signer.network.genesis.parameters.finality_wait() * 10;
     let (mut sent_count, mut executed_count) = (0, 0);
     let (mut last_advance, mut last_progress_line) = (Instant::now(), Instant::now());
-    let mut last_refusal = None;
+    let (start_time, mut last_refusal) = (Instant::now(), None);
     while executed_count < total_count {
         let settled_count = transactions.partition_point(|&(_, payment_count)| payment_count <= executed_count);
-        for (transaction, _) in transactions.iter().take(settled_count + MAX_UNSETTLED_TRANSACTIONS).skip(sent_count) {
+        let due_count = sends.partition_point(|&(delay, ..)| delay <= start_time.elapsed());
+        let end = due_count.min(settled_count + MAX_UNSETTLED_TRANSACTIONS);
+        for (transaction, _) in transactions.iter().take(end).skip(sent_count) {
             match source
                 .call(|client| async move { client.request::<Hash, _>("eth_sendRawTransaction", [transaction]).await })
                 .await
@@ -187,10 +212,10 @@ async fn preload_source(
             .iter()
             .map(|route| chains[usize::from(route.1.0)].call(|client| async move { client.get_channels().await }));
         let counters = try_join_all(counters).await.unwrap_or_default().into_iter().flatten();
-        let count =
+        let count: u64 =
             counters.filter(|channel| channel.peer == source.chain_id).map(|channel| channel.consumed_messages).sum();
-        if count > executed_count {
-            (executed_count, last_advance) = (count, Instant::now());
+        if count > executed_count || settled_count == due_count {
+            (executed_count, last_advance) = (count.max(executed_count), Instant::now());
         }
         ensure!(
             last_advance.elapsed() < stall_timeout,

@@ -74,10 +74,14 @@ struct CommonArgs {
 
 impl CommonArgs {
     fn create_client(&self) -> Result<PersistentClient> {
+        self.create_paying_client(0)
+    }
+
+    fn create_paying_client(&self, priority_fee: u64) -> Result<PersistentClient> {
         let network = self.network.read_file()?;
         let defaults = ClientOptions::new(&network.genesis.parameters);
         let timeout = self.timeout.unwrap_or(defaults.timeout);
-        let options = ClientOptions { trusts_nodes: self.no_verify, timeout, ..defaults };
+        let options = ClientOptions { trusts_nodes: self.no_verify, timeout, priority_fee, ..defaults };
         Ok(PersistentClient::new(Client::with_options(network, options)?))
     }
 

@@ -69,6 +69,9 @@ struct TransferArgs {
     /// When the message expires and is refunded: a duration, a UTC time or "never" [default: 1h, or 100 finality waits]
     #[arg(long, value_parser = parse::parse_deadline)]
     deadline: Option<Deadline>,
+    /// Pay this much for each unit of gas on top of the base fee, to be served first or to reach a costly destination
+    #[arg(long, value_name = "WEI", value_parser = parse::parse_count, default_value = "0")]
+    priority_fee: u64,
     /// Show the fee and the expected duration, and send nothing
     #[arg(long)]
     quote: bool,
@@ -101,7 +104,7 @@ async fn run_transfer(
     destination: Option<&str>,
     request: SendRequest,
 ) -> Result<()> {
-    let client = args.common.create_client()?;
+    let client = args.common.create_paying_client(args.priority_fee)?;
     let network = client.network();
     let resolve_chain =
         |text: Option<&str>| text.map_or(Ok(network.base.chain_id), |text| parse::parse_chain(text, network));

@@ -65,9 +65,11 @@ impl LyingNode {
                 let fixed = context.1.lock().unwrap().iter().find(|answer| answer.0 == method).cloned();
                 match fixed {
                     Some((_, answer)) => answer,
-                    None => {
-                        context.0.request(method, parameters.parse::<Vec<Value>>().unwrap()).await.unwrap_or_default()
-                    }
+                    None => context
+                        .0
+                        .request(method, parameters.parse::<Option<Vec<Value>>>().unwrap().unwrap_or_default())
+                        .await
+                        .unwrap_or_default(),
                 }
             });
             registration.unwrap();

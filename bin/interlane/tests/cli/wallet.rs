@@ -84,7 +84,8 @@ async fn commands_report_outcomes_and_name_the_cause_of_errors() {
     }
     let balances = &network.run_json::<Value>("balance 5 --chain rollup-0").await["balances"];
     let [native, token] = [0, 1].map(|index| balances[index]["amount"].as_str().unwrap().parse::<u128>().unwrap());
-    assert!(native < 10_000 && token == 0, "{balances}");
+    // The unused headroom of the message's fee stays behind.
+    assert!(native < 21_000 + 10_000 && token == 0, "{balances}");
 }
 
 #[tokio::test]
@@ -98,7 +99,7 @@ async fn f16_funds_move_with_every_sequencer_operator_and_relayer_dead() {
     assert_eq!(expiring.status, Status::Sent);
     tokio::time::sleep(std::time::Duration::from_secs(7)).await;
     assert_eq!(network.run_json::<Value>("channels").await[0]["backlog"], 1);
-    assert_eq!(network.run_json::<Value>("supply").await[0]["escrow"], "3000000000000000000");
+    assert_eq!(network.run_json::<Value>("supply").await[0]["escrow"], "3000000000000021000");
 
     assert_eq!(network.run_json::<MessageStatus>(&format!("{send} --relay")).await.status, Status::Executed);
     let [refunded]: [MessageStatus; 1] = network.run_json(&format!("status {} --relay", expiring.id)).await;

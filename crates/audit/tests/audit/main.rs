@@ -70,9 +70,11 @@ fn correct_history_passes_with_any_page_size() {
         let report = replayer.compute_report().unwrap();
         assert_eq!(report.messages, MessageCounts { sent: 7, executed: 4, returned: 1, refunded: 1, open: 1 });
         assert_eq!((report.block_count, report.transaction_count), (11, 7));
-        let (supply, deposits) = (&report.assets[0], 2 * GENESIS_BALANCE as i128 + 1_000);
-        assert_eq!((supply.deposits, supply.withdrawals, supply.escrow), (deposits, 300, 7));
-        assert_eq!(supply.rollup_balances, deposits - 307);
+        // The deposit, the withdrawal and the open payment each carry a fee.
+        let fee = 21_000;
+        let (supply, deposits) = (&report.assets[0], 2 * GENESIS_BALANCE as i128 + 1_000 + fee);
+        assert_eq!((supply.deposits, supply.withdrawals, supply.escrow), (deposits, 300 + fee, 7 + fee));
+        assert_eq!(supply.rollup_balances, deposits - 307 - 2 * fee);
         assert_eq!(replayer.checker().check_resolved().unwrap_err().promise, Promise::OneOutcome);
     }
 }

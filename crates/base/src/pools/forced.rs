@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
-use interlane_channel::DeliveryPool;
+use interlane_channel::{DeliveryPool, GasWindow};
 use interlane_execution::{ForcedItem, TransactionError, UnrecoveredTransaction};
-use interlane_primitives::limits::{MAX_BODY_BYTES, MAX_FORCED_BYTES, MAX_FORCED_GAS};
+use interlane_primitives::limits::{
+    DELIVERY_ENTRY_GAS, MAX_BODY_BYTES, MAX_FORCED_BYTES, MAX_FORCED_GAS, MAX_MESSAGE_GAS,
+};
 use interlane_primitives::{
     Address, BlockRef, Bytes, ChainId, ChainIndex, ForcedBatch, Height, Item, NodeId, Usage, codec,
 };
@@ -162,8 +164,9 @@ impl ForcedPool {
             let capacity = selection.get_capacity(consumer);
             // Each item has a tag byte that the pool does not count, and a delivery is longer than 512 bytes.
             let bytes = (capacity.bytes - capacity.bytes / 512).min(DELIVERY_BUDGET.bytes);
-            let budget = Usage { bytes, gas: capacity.gas.min(DELIVERY_BUDGET.gas) };
-            for delivery in deliveries.take(consumer, budget, 0, is_usable) {
+            let (window_gas, max_gas) = compute_delivery_gas(&parent.settlement, consumer);
+            let budget = Usage { bytes, gas: capacity.gas.min(max_gas) };
+            for delivery in deliveries.take(consumer, budget, GasWindow::new(window_gas), 0, is_usable) {
                 let gas = delivery.compute_declared_gas();
                 selection.add_item(consumer, Item::Delivery(delivery), gas);
             }
@@ -233,6 +236,19 @@ impl ForcedPool {
             !is_removed
         });
     }
+}
+
+/// Returns the gas of deliveries that `consumer` can execute soon, and the most by which single entries may raise it.
+///
+/// A chain that is full with other input still takes a quarter of its target.
+fn compute_delivery_gas(settlement: &Settlement, consumer: ChainId) -> (u64, u64) {
+    let (parameters, fees) = (settlement.parameters(), settlement.registry().rules.get_fee_parameters(consumer));
+    let record = settlement.find_chain(consumer).and_then(|index| settlement.get_record(index));
+    let uncommitted_gas = record.map_or(0, |record| record.uncommitted.gas);
+    let reserved_gas = fees.target_gas_per_second.saturating_mul(parameters.block_time_ms).div_ceil(4 * 1000);
+    let gas = GasWindow::compute_size(parameters, &fees).saturating_sub(uncommitted_gas).max(reserved_gas);
+    let max_gas = if uncommitted_gas == 0 { u64::MAX } else { gas.max(MAX_MESSAGE_GAS + DELIVERY_ENTRY_GAS) };
+    (gas.min(DELIVERY_BUDGET.gas), max_gas.min(DELIVERY_BUDGET.gas))
 }
 
 fn consume_ranges(deliveries: &mut DeliveryPool, items: &PostedItems) {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use interlane_channel::{DeliveryError, DeliveryPool};
+use interlane_channel::{DeliveryError, DeliveryPool, GasWindow};
 use interlane_primitives::limits::DELIVERY_ENTRY_GAS;
 use interlane_primitives::*;
 
@@ -34,7 +34,7 @@ impl PoolTest {
     /// Returns the producer, start and end of each taken delivery.
     fn take_ranges(&mut self, max_entries: u64) -> Vec<(ChainId, u64, u64)> {
         let budget = Usage { bytes: u64::MAX, gas: max_entries * DELIVERY_ENTRY_GAS };
-        let deliveries = self.pool.take(CHAIN_B, budget, 0, |_| true);
+        let deliveries = self.pool.take(CHAIN_B, budget, GasWindow::new(u64::MAX), 0, |_| true);
         assert!(deliveries.iter().all(|delivery| prove_delivery((**delivery).clone()).is_ok()));
         deliveries.iter().map(|delivery| (delivery.queue().producer, delivery.start, delivery.end())).collect()
     }
@@ -49,6 +49,30 @@ fn f29_overlapping_submissions_use_block_space_once() {
     assert_eq!(test.take_ranges(999), [(CHAIN_A, 0, 100), (CHAIN_A, 100, 150)]);
     assert!(test.pool.is_duplicate(&test.network.build_delivery(A_TO_B, 20..150).unwrap()));
     assert_eq!((test.pool.waiting_bytes(), test.pool.list_consumers()), (0, vec![]));
+}
+
+#[test]
+fn a_queue_gets_its_share_of_a_window_that_another_has_filled() {
+    let mut test = PoolTest::new(usize::MAX);
+    let mut take_window = |queues: &[QueueId], pending_counts: &[(QueueId, u64)]| {
+        queues.iter().for_each(|&queue| test.submit_range(queue, 0..400).unwrap());
+        let mut window = GasWindow::new(100 * DELIVERY_ENTRY_GAS);
+        pending_counts.iter().for_each(|&(queue, count)| window.record_gas(queue, count * DELIVERY_ENTRY_GAS));
+        let deliveries = test.pool.take(CHAIN_B, limits::MAX_BATCH_USAGE, window, 0, |_| true);
+        Vec::from_iter(deliveries.iter().map(|delivery| (delivery.queue().producer, delivery.entries.len())))
+    };
+    assert_eq!(take_window(&[A_TO_B], &[]), [(CHAIN_A, 100)]);
+    assert_eq!(take_window(&[], &[(A_TO_B, 100)]), []);
+    assert_eq!(take_window(&[C_TO_B], &[(A_TO_B, 100)]), [(CHAIN_C, 50)]);
+    assert_eq!(take_window(&[], &[(C_TO_B, 20)]), [(CHAIN_A, 50), (CHAIN_C, 30)]);
+}
+
+#[test]
+fn an_entry_above_the_window_passes_alone() {
+    let mut test = PoolTest::new(usize::MAX);
+    test.submit_range(A_TO_B, 0..10).unwrap();
+    let deliveries = test.pool.take(CHAIN_B, limits::MAX_BATCH_USAGE, GasWindow::new(1), 0, |_| true);
+    assert_eq!(Vec::from_iter(deliveries.iter().map(|delivery| delivery.end())), [1]);
 }
 
 #[test]
@@ -97,7 +121,7 @@ fn taken_deliveries_fit_the_byte_budget() {
     for bytes in (0..12_000).step_by(250) {
         let mut test = PoolTest::new(usize::MAX);
         test.submit_range(A_TO_B, 0..400).unwrap();
-        let deliveries = test.pool.take(CHAIN_B, Usage { bytes, gas: u64::MAX }, 0, |_| true);
+        let deliveries = test.pool.take(CHAIN_B, Usage { bytes, gas: u64::MAX }, GasWindow::new(u64::MAX), 0, |_| true);
         assert!(deliveries.iter().map(codec::get_encoded_length).sum::<usize>() as u64 <= bytes);
         taken_count += deliveries.len();
     }

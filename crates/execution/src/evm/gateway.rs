@@ -3,11 +3,13 @@
 use alloy_primitives::{Bytes, U256};
 use alloy_sol_types::{SolCall, SolInterface, SolValue};
 use interlane_channel::{SendError, validate_message};
-use interlane_primitives::{Address, ChainId, ChainIndex, GATEWAY_ADDRESS, Message, MessageId};
+use interlane_primitives::limits::DELIVERY_ENTRY_GAS;
+use interlane_primitives::{Address, ChainId, ChainIndex, GATEWAY_ADDRESS, Message, MessageId, RulesVersion};
 use revm::context::JournalTr;
 
 use super::StateJournal;
 use super::balances::{debit_balance, read_slot, replace_slot};
+use super::message_fee::{PaidFee, charge_message_fee};
 use super::precompile::{Failure, PrecompileCall, is_ethereum_precompile};
 use crate::ForcedItem;
 use crate::abi::IAttributes::IAttributesCalls;
@@ -15,7 +17,7 @@ use crate::abi::IGateway::{self, IGatewayCalls};
 use crate::abi::{
     DEFAULT_MESSAGE_GAS, IERC20, decode_interoperable_address, encode_interoperable_address, is_asset_address,
 };
-use crate::gas::{SEND_GAS, compute_forced_inclusion_gas};
+use crate::gas::{QUEUE_GAS, compute_forced_inclusion_gas};
 
 pub fn run_gateway_call(call: &mut PrecompileCall) -> Result<Vec<u8>, Failure> {
     let function = call.decode_input()?;
@@ -54,6 +56,11 @@ pub enum MessageState {
     Resendable = 1,
     /// It was sent with a callback or a resend flag, and no return has used them.
     AwaitsReturn = 2,
+}
+
+/// Returns whether a send of `message` stores [`MessageState::AwaitsReturn`], from rules version 2 on.
+pub fn needs_return_key(message: &Message) -> bool {
+    message.is_resendable || message.callback_gas_limit > 0
 }
 
 pub fn has_message_state(journal: &mut StateJournal, id: MessageId, state: MessageState) -> bool {
@@ -178,7 +185,11 @@ fn send_message(
         return Err(IGateway::InvalidRecipient { recipient: message.recipient }.into());
     }
     call.require_value(if asset.is_zero() { amount } else { U256::ZERO })?;
-    call.charge_write(SEND_GAS + message.gas_limit + message.callback_gas_limit)?;
+    // A message without a fee still costs the gas of its delivery, at this chain's price.
+    let delivery_gas = if call.gateway.fee_gas_price == 0 { DELIVERY_ENTRY_GAS + message.gas_limit } else { 0 };
+    let has_fees = call.gateway.registry.rules_version >= RulesVersion::V2;
+    let key_gas = if has_fees && needs_return_key(&message) { call.gateway.registry.fees.new_key_gas } else { 0 };
+    call.charge_write(QUEUE_GAS + delivery_gas + key_gas + message.callback_gas_limit)?;
 
     if asset.is_zero() {
         debit_balance(call.journal, asset, GATEWAY_ADDRESS, amount)?;
@@ -186,9 +197,12 @@ fn send_message(
         debit_balance(call.journal, asset, call.caller, amount)?;
         call.emit_event(asset, &IERC20::Transfer { from: call.caller, to: Address::ZERO, value: amount });
     }
+    // A return does not raise this chain's price, so the callback counts now, as if all of it were computation.
+    call.gateway.computation.call_gas += message.callback_gas_limit;
     // The amount was part of a balance, so it fits.
     message.amount = amount.saturating_to();
-    Ok(call.gateway.queue_message(call.journal, destination, message))
+    let fee = if has_fees { charge_message_fee(call, destination, &message)? } else { PaidFee::default() };
+    Ok(call.gateway.queue_message(call.journal, destination, message, fee))
 }
 
 /// Returns `false` if this chain knows that nobody could spend a plain payment to `recipient` on `destination`.

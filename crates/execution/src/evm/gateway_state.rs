@@ -6,13 +6,14 @@ use alloy_primitives::{Log, U256};
 use alloy_sol_types::SolEvent;
 use interlane_channel::ChannelsUpdater;
 use interlane_primitives::{
-    Address, AssetIndex, ChainId, ChainIndex, ChainSet, GATEWAY_ADDRESS, Message, MessageId, MessageTerms, NetworkId,
-    RulesVersion,
+    Address, Amount, AssetIndex, ChainId, ChainIndex, ChainSet, GATEWAY_ADDRESS, Message, MessageId, MessageTerms,
+    NetworkId, RulesVersion,
 };
 use revm::context::JournalTr;
 
 use super::computation::ComputationMeter;
-use super::gateway::{MessageState, replace_message_state};
+use super::gateway::{MessageState, needs_return_key, replace_message_state};
+use super::message_fee::PaidFee;
 use super::{StateJournal, encode_log};
 use crate::abi::IGateway;
 use crate::registry_view::RegistryView;
@@ -35,6 +36,10 @@ pub struct GatewayState {
     pub refusal_rules: RulesVersion,
     /// The rollups that take no sends.
     pub frozen_chains: ChainSet,
+    /// The anchor's list, from which the other chains' base fees follow.
+    pub drain_times_ms: Arc<[(ChainIndex, u64)]>,
+    /// What each unit of the running call's gas has paid, and so buys of a message's fee. With 0, sends carry no fee.
+    pub fee_gas_price: Amount,
     pub channels: ChannelsUpdater,
     /// What the block has added to the totals of `parent`.
     pub flows: BlockFlows,
@@ -43,7 +48,7 @@ pub struct GatewayState {
     /// The message whose recipient is running. Its amount is credited, but not yet in `flows`.
     pub current_message: Option<IGateway::getCurrentMessageReturn>,
     /// They reach `channels` and `flows`, which cannot be rolled back, only when the transaction ends.
-    pending_sends: Vec<(ChainIndex, Message)>,
+    pending_sends: Vec<(ChainIndex, Message, PaidFee)>,
 }
 
 impl GatewayState {
@@ -57,6 +62,8 @@ impl GatewayState {
             refusal_rules: registry.rules_version,
             registry,
             frozen_chains: ChainSet::default(),
+            drain_times_ms: Arc::default(),
+            fee_gas_price: 0,
             channels: ChannelsUpdater::new(parent.channels().clone(), timestamp_ms)
                 .with_release_count(parent.get_release_count()),
             flows: BlockFlows::default(),
@@ -73,38 +80,57 @@ impl GatewayState {
         journal: &mut StateJournal,
         destination: ChainIndex,
         mut message: Message,
+        fee: PaidFee,
     ) -> MessageId {
         self.drop_reverted_sends(journal);
-        let pending_count = self.pending_sends.iter().filter(|(index, _)| *index == destination).count();
+        let pending_count = self.pending_sends.iter().filter(|(index, ..)| *index == destination).count();
         message.nonce = self.channels.get_next_nonce(destination) + pending_count as u64;
         let id = message.compute_id(self.network_id);
         let event = IGateway::MessageQueued { messageId: id, destination: message.destination.0, nonce: message.nonce };
         journal.log(encode_log(GATEWAY_ADDRESS, &event));
-        if self.registry.rules_version >= RulesVersion::V2 && (message.is_resendable || message.callback_gas_limit > 0)
-        {
+        if self.registry.rules_version >= RulesVersion::V2 && needs_return_key(&message) {
             replace_message_state(journal, id, MessageState::AwaitsReturn);
         }
-        self.pending_sends.push((destination, message));
+        self.pending_sends.push((destination, message, fee));
         journal.tstore(GATEWAY_ADDRESS, SEND_COUNT_SLOT, U256::from(self.pending_sends.len()));
         id
     }
 
+    /// Returns the fees of the running transaction's sends that are not reverted.
+    pub fn sum_pending_fees(&mut self, journal: &mut StateJournal) -> PaidFee {
+        if !self.pending_sends.is_empty() {
+            self.drop_reverted_sends(journal);
+        }
+        self.sum_fees()
+    }
+
+    fn sum_fees(&self) -> PaidFee {
+        let add_fee = |sum: PaidFee, fee: PaidFee| PaidFee { amount: sum.amount + fee.amount, gas: sum.gas + fee.gas };
+        self.pending_sends.iter().map(|&(.., fee)| fee).fold(PaidFee::default(), add_fee)
+    }
+
     /// Appends to the outbox the sends of a finished transaction whose `MessageQueued` is among its `logs`.
-    pub fn commit_sends(&mut self, logs: &[Log]) -> Vec<IdentifiedMessage> {
+    ///
+    /// Returns them with the sum of their fees.
+    pub fn commit_sends(&mut self, logs: &[Log]) -> (Vec<IdentifiedMessage>, PaidFee) {
         if self.pending_sends.is_empty() {
-            return Vec::new();
+            return Default::default();
         }
         let is_send =
             |log: &&Log| log.address == GATEWAY_ADDRESS && log.topics()[0] == IGateway::MessageQueued::SIGNATURE_HASH;
         self.pending_sends.truncate(logs.iter().filter(is_send).count());
-        let commit_send = |(destination, mut message): (ChainIndex, Message)| {
-            let terms = MessageTerms { fee: 0, release_index: self.channels.release_count() };
+        let fees = self.sum_fees();
+        if fees.amount > 0 {
+            self.flows.record_flow(Flow::Sent, AssetIndex::NATIVE, fees.amount, false);
+        }
+        let commit_send = |(destination, mut message, fee): (ChainIndex, Message, PaidFee)| {
+            let terms = MessageTerms { fee: fee.amount, release_index: self.channels.release_count() };
             message.terms = (self.registry.rules_version >= RulesVersion::V2).then_some(terms);
             self.flows.record_flow(Flow::Sent, message.asset, message.amount, message.terms.is_none());
             let id = self.channels.send(destination, message.clone()).expect("the gateway validated the message");
             IdentifiedMessage { id, message }
         };
-        self.pending_sends.drain(..).map(commit_send).collect()
+        (self.pending_sends.drain(..).map(commit_send).collect(), fees)
     }
 
     /// Returns the sum of the token's balances on this chain at this point of the transaction.
@@ -115,9 +141,9 @@ impl GatewayState {
             find_totals(&self.flows.totals, asset).compute_supply(self.parent.get_totals(asset).compute_supply(issued));
         let incoming =
             self.current_message.iter().filter(|message| message.asset == token).map(|message| message.amount);
-        let outgoing = self.pending_sends.iter().filter(|(_, message)| message.asset == asset);
+        let outgoing = self.pending_sends.iter().filter(|(_, message, _)| message.asset == asset);
         U256::from(settled) + incoming.sum::<U256>()
-            - outgoing.map(|(_, message)| U256::from(message.amount)).sum::<U256>()
+            - outgoing.map(|(_, message, _)| U256::from(message.amount)).sum::<U256>()
     }
 
     fn drop_reverted_sends(&mut self, journal: &mut StateJournal) {

@@ -4,8 +4,8 @@ use alloy_primitives::U256;
 use alloy_sol_types::SolError;
 use interlane_primitives::Hash;
 use revm::context::result::HaltReason;
-use revm::context::{JournalTr, Transaction};
-use revm::handler::{EvmTr, FrameResult, Handler, ItemOrResult};
+use revm::context::{Cfg, JournalTr, Transaction};
+use revm::handler::{EvmTr, FrameResult, Handler, ItemOrResult, post_execution};
 use revm::interpreter::InstructionResult;
 use revm::interpreter::interpreter_action::FrameInit;
 
@@ -40,11 +40,24 @@ impl Handler for ChainHandler {
         Ok(frame_result)
     }
 
-    /// Pays the whole fee, the base fee included, to the fee account.
+    /// The gas of messages' fees does not raise the cap on refunds, so what the sender pays always covers those fees.
+    fn refund(&self, evm: &mut ChainEvm, result: &mut FrameResult, eip7702_refund: i64) -> Result<(), EvmError> {
+        let fee_gas = evm.ctx.chain.sum_pending_fees(&mut evm.ctx.journaled_state).gas;
+        let gas = result.gas_mut();
+        gas.erase_cost(fee_gas);
+        post_execution::refund(evm.ctx.cfg.gas_params(), gas, eip7702_refund);
+        let is_charged = gas.record_regular_cost(fee_gas);
+        debug_assert!(is_charged, "the gas was just erased");
+        Ok(())
+    }
+
+    /// Pays the fee account all that the sender pays, the base fee included, apart from the fees that messages carry.
     fn reward_beneficiary(&self, evm: &mut ChainEvm, result: &mut FrameResult) -> Result<(), EvmError> {
         let context = &mut evm.ctx;
         let gas_price = context.tx.effective_gas_price(context.block.basefee.into());
-        let fee = U256::from(gas_price) * U256::from(result.gas().used());
+        let message_fees = context.chain.sum_pending_fees(&mut context.journaled_state).amount;
+        // It saturates only in a simulation with a gas price of 0.
+        let fee = (U256::from(gas_price) * U256::from(result.gas().used())).saturating_sub(U256::from(message_fees));
         Ok(context.journaled_state.balance_incr(context.block.beneficiary, fee)?)
     }
 }

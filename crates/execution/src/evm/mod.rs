@@ -7,6 +7,7 @@ mod gateway;
 mod gateway_state;
 mod handler;
 mod interpreter;
+mod message_fee;
 mod precompile;
 mod prices;
 mod self_destruct;
@@ -19,7 +20,7 @@ use alloy_primitives::{Log, U256};
 use alloy_sol_types::{Revert, SolError, SolEvent};
 use interlane_primitives::{Address, Amount, AssetIndex, Bytes, GATEWAY_ADDRESS, Hash, MessageId, RulesVersion};
 use revm::context::result::{EVMError, ExecutionResult, HaltReason};
-use revm::context::{BlockEnv, CfgEnv, Context, Evm, FrameStack, Journal, JournalTr, TxEnv};
+use revm::context::{BlockEnv, CfgEnv, Context, Evm, FrameStack, Journal, JournalTr, Transaction, TxEnv};
 use revm::handler::instructions::EthInstructions;
 use revm::handler::{EthFrame, Handler};
 use revm::interpreter::interpreter::EthInterpreter;
@@ -29,6 +30,7 @@ use self::database::StateDatabase;
 use self::gateway::MessageState;
 use self::gateway_state::GatewayState;
 use self::handler::ChainHandler;
+use self::message_fee::PaidFee;
 use self::precompile::Precompiles;
 pub use self::precompile::is_ethereum_precompile;
 use self::prices::build_gas_parameters;
@@ -56,6 +58,10 @@ pub struct CallOutcome {
     pub output: Bytes,
     pub halt_reason: Option<HaltReason>,
     pub sent_messages: Vec<IdentifiedMessage>,
+    /// What those messages carry, and the part of `gas_used` that paid for it.
+    pub sent_fees: PaidFee,
+    /// Of a call from the gateway, which the block's own meter omits because nobody may have paid for it.
+    pub computation_gas: u64,
 }
 
 impl CallOutcome {
@@ -64,7 +70,7 @@ impl CallOutcome {
     }
 
     pub fn into_receipt(self, hash: Hash, origin: Origin) -> Receipt {
-        let Self { is_success, gas_used, logs, output, halt_reason, sent_messages } = self;
+        let Self { is_success, gas_used, logs, output, halt_reason, sent_messages, .. } = self;
         let revert_data = match halt_reason {
             _ if is_success => Bytes::new(),
             Some(reason) => Revert { reason: reason.to_string() }.abi_encode().into(),
@@ -184,28 +190,39 @@ impl Machine {
     }
 
     pub fn run_transaction(&mut self, transaction: TxEnv) -> Result<CallOutcome, EvmError> {
-        self.0.ctx.tx = transaction;
+        let context = &mut self.0.ctx;
+        // A simulation that pays no fee uses as much gas as it would at the base fee.
+        let gas_price =
+            transaction.effective_gas_price(context.block.basefee.into()).max(context.chain.base_fee.into());
+        context.chain.fee_gas_price =
+            if context.chain.registry.rules_version >= RulesVersion::V2 { gas_price } else { 0 };
+        context.tx = transaction;
         let result = ChainHandler { expected_output: None }.run(&mut self.0)?;
         Ok(self.finish_call(result))
     }
 
     /// Calls `target` from the gateway with all of `gas_limit`. The call is reverted unless its output starts with
-    /// `expected_output`.
+    /// `expected_output`. Its sends pay their fees with gas at `fee_gas_price`, which the caller must cover.
     pub fn run_gateway_call(
         &mut self,
         target: Address,
         value: Amount,
         input: Vec<u8>,
         gas_limit: u64,
+        fee_gas_price: Amount,
         expected_output: Option<Hash>,
     ) -> Result<CallOutcome, ExecutionError> {
+        self.gateway().fee_gas_price = fee_gas_price;
         let (kind, value, data) = (target.into(), U256::from(value), input.into());
         self.0.ctx.tx = TxEnv { caller: GATEWAY_ADDRESS, kind, value, data, gas_limit, ..TxEnv::default() };
         // revm transfers a system call's value from an account that it assumes is loaded.
         let Ok(_) = self.0.ctx.journaled_state.load_account(GATEWAY_ADDRESS);
         let mut handler = ChainHandler { expected_output };
+        let block_meter = std::mem::take(&mut self.gateway().computation);
         let result = handler.load_accounts(&mut self.0).and_then(|()| handler.run_system_call(&mut self.0));
-        Ok(self.finish_call(result.map_err(|error| ExecutionError::Evm(error.to_string()))?))
+        let computation_gas = std::mem::replace(&mut self.gateway().computation, block_meter).get_gas();
+        let outcome = self.finish_call(result.map_err(|error| ExecutionError::Evm(error.to_string()))?);
+        Ok(CallOutcome { computation_gas, ..outcome })
     }
 
     pub fn has_code(&mut self, address: Address) -> bool {
@@ -262,7 +279,7 @@ impl Machine {
             ExecutionResult::Revert { output, .. } => outcome.output = output.0,
             ExecutionResult::Halt { reason, .. } => outcome.halt_reason = Some(reason),
         }
-        outcome.sent_messages = self.gateway().commit_sends(&outcome.logs);
+        (outcome.sent_messages, outcome.sent_fees) = self.gateway().commit_sends(&outcome.logs);
         let journal = &mut self.0.ctx.journaled_state;
         journal.database.release_excess_code(&mut journal.inner.state);
         outcome

@@ -47,6 +47,10 @@ impl PrecompileCall<'_> {
         if self.gas.record_regular_cost(amount) { Ok(()) } else { Err(Failure::Halt(InstructionResult::OutOfGas)) }
     }
 
+    pub fn get_remaining_gas(&self) -> u64 {
+        self.gas.remaining()
+    }
+
     /// Charges for an operation that changes state, and refuses it under `STATICCALL`.
     pub fn charge_write(&mut self, amount: u64) -> Result<(), Failure> {
         if self.is_static {

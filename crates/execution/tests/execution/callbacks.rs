@@ -55,7 +55,9 @@ fn f10_refund_of_a_second_hop_goes_to_that_hops_sender() {
         let runner = network.deploy_runner(B);
         let second_hop = IGateway::sendCall { deadlineMs: network.timestamp_ms + 1, ..create_payment(C, asset, 70) };
         let forward = create_step(Action::Call, GATEWAY_ADDRESS, value, second_hop.abi_encode());
-        network.send_message(A, attach_script(create_payment(B, asset, 70), runner, &[forward]));
+        let first_hop = attach_script(create_payment(B, asset, 70), runner, &[forward]);
+        let first_fee = Amount::from(gas::compute_message_gas(first_hop.gasLimit, first_hop.payload.len()));
+        network.send_message(A, first_hop);
         network.relay_messages(A, B);
         network.send_message(B, IGateway::sendCall { amount: U256::from(9), ..second_hop });
         network.timestamp_ms += 1;
@@ -65,6 +67,7 @@ fn f10_refund_of_a_second_hop_goes_to_that_hops_sender() {
         let wallet_balance = network.get_balance(B, asset, holders[1]);
         network.relay_returns(C, B);
         assert_eq!(holders.map(|holder| network.get_balance(B, asset, holder)), [1_070, wallet_balance + 9, 0, 0]);
-        assert_eq!(network.states[&B].get_totals(asset), AssetTotals { asset, sent: 79, received: 70, returned: 79 });
+        let [sent, received] = if asset == NATIVE { [79 + 2 * 21_000, 70 + first_fee] } else { [79, 70] };
+        assert_eq!(network.states[&B].get_totals(asset), AssetTotals { asset, sent, received, returned: 79 });
     }
 }

@@ -156,6 +156,48 @@ fn messages_that_no_gateway_would_send_are_consumed_and_pay_their_fee() {
 }
 
 #[test]
+fn entries_raise_the_price_only_by_what_they_have_paid() {
+    let mut network = Network::new();
+    let recipient = network.deploy_runner(A);
+    let payload = Bytes::from(vec![create_step(Action::Loop, Address::ZERO, 0, vec![])].abi_encode());
+    let sent = network.execute_call(A, GATEWAY_ADDRESS, 0, create_payment(C, TOKEN, 0)).sent_messages.remove(0).message;
+    let drain_time = network.states[&A].header().drain_time();
+    assert_eq!(deliver_funded(&mut network, QueueEntries::Returns(vec![create_return(&sent); 100])).len(), 100);
+    let create_call = |nonce| {
+        let terms = MessageTerms { fee: if nonce == 0 { 5 } else { 0 }, release_index: 0 };
+        Message {
+            nonce,
+            recipient,
+            gas_limit: 1_000_000,
+            payload: payload.clone(),
+            terms: Some(terms),
+            ..create_message(0)
+        }
+    };
+    assert_eq!(deliver_funded(&mut network, QueueEntries::Messages((0..20).map(create_call).collect())).len(), 20);
+    // At the default target, a unit of gas is a nanosecond. The loop's computation counts on top of the paid gas.
+    let load_gas = network.states[&A].header().drain_time().0 - drain_time.0;
+    assert!((6..=15).contains(&load_gas), "load_gas is {load_gas}");
+}
+
+#[test]
+fn a_call_forwards_no_more_than_its_message_has_paid() {
+    for fee in [0, 1, 2_000_000, 3_000_000, 1 << 100] {
+        let mut network = Network::new();
+        let recipient = network.deploy_runner(A);
+        let send = IGateway::sendCall { gasLimit: 200_000, ..create_payment(C, TOKEN, 0) };
+        let payload = vec![create_call_step(GATEWAY_ADDRESS, send); 12].abi_encode().into();
+        let terms = Some(MessageTerms { fee, release_index: 0 });
+        let message = Message { recipient, gas_limit: 2_000_000, payload, terms, ..create_message(0) };
+        let balance = network.get_balance(A, NATIVE, FEE_ACCOUNT);
+        let receipt = deliver_funded(&mut network, QueueEntries::Messages(vec![message])).remove(0);
+        let forwarded: Amount = receipt.sent_messages.iter().map(|sent| sent.message.get_fee()).sum();
+        assert!(!receipt.sent_messages.is_empty() && (forwarded > 0) == (fee >= 3_000_000), "the fee is {fee}");
+        assert_eq!(network.get_balance(A, NATIVE, FEE_ACCOUNT) - balance + forwarded, fee);
+    }
+}
+
+#[test]
 fn a_return_of_a_message_that_was_not_sent_to_its_producer_is_void() {
     let mut network = Network::new();
     let runner = deploy_callback_counter(&mut network);

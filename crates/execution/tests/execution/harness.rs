@@ -54,6 +54,8 @@ pub struct Network {
     pub has_corrupt_chain: bool,
     outbox: MemoryOutboxStore,
     escrow: BTreeMap<MessageId, (AssetIndex, Amount)>,
+    /// The fees of the messages that are sent and not consumed.
+    open_fees: Amount,
 }
 
 impl BaseView for Network {
@@ -114,6 +116,7 @@ impl Network {
             has_corrupt_chain: false,
             outbox,
             escrow,
+            open_fees: 0,
         };
         network.finalize_header();
         network
@@ -140,7 +143,11 @@ impl Network {
         let height = self.headers.len() as Height;
         let (chain_count, asset_count) = (self.registry.chains.len() as u16, self.registry.assets.len() as u16);
         let fee_change_count = self.registry.rules.fee_changes.len() as u32;
-        let rules = Rules { fee_change_count, ..Rules::new(self.registry.rules.get_current_version()) };
+        let get_drain_time =
+            |(&chain, state): (_, &ChainState)| (self.get_index(chain), state.header().drain_time().to_ms());
+        let drain_times_ms =
+            self.states.iter().map(get_drain_time).filter(|entry| entry.1 > self.timestamp_ms).collect();
+        let rules = Rules { fee_change_count, drain_times_ms, ..Rules::new(self.registry.rules.get_current_version()) };
         self.headers.insert(
             height,
             Arc::new(Header { height, chains_root: tree.root(), chain_count, asset_count, rules, ..Header::default() }),
@@ -216,6 +223,10 @@ impl Network {
         for receipt in &block.receipts {
             self.escrow
                 .extend(receipt.sent_messages.iter().map(|sent| (sent.id, (sent.message.asset, sent.message.amount))));
+            self.open_fees += receipt.sent_messages.iter().map(|sent| sent.message.get_fee()).sum::<Amount>();
+            if let Origin::Message { message, .. } = &receipt.origin {
+                self.open_fees -= message.get_fee();
+            }
             let paid_id = match &receipt.origin {
                 Origin::Message { id, return_reason: None, .. } => id,
                 Origin::Return { entry, .. } => &entry.message_id,
@@ -226,7 +237,8 @@ impl Network {
         for asset in [NATIVE, TOKEN, OTHER_TOKEN] {
             let balances: Amount = self.states.values().map(|state| state.sum_balances()[&asset]).sum();
             let escrow: Amount = self.escrow.values().filter(|entry| entry.0 == asset).map(|entry| entry.1).sum();
-            assert_eq!(balances + escrow, 8 * INITIAL_BALANCE, "supply of asset {asset}");
+            let fees = if asset == NATIVE { self.open_fees } else { 0 };
+            assert_eq!(balances + escrow + fees, 8 * INITIAL_BALANCE, "supply of asset {asset}");
         }
     }
 

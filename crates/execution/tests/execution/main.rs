@@ -8,6 +8,7 @@ mod corrupt_peer;
 mod deliveries;
 mod harness;
 mod ledger;
+mod message_fees;
 mod prices;
 mod rules;
 mod sends;

@@ -218,7 +218,9 @@ fn estimate_is_sufficient_and_close() {
             ..CallRequest::default()
         };
         let gas_limit = network.states[&A].estimate_gas(&request, &network.registry).unwrap();
-        let starved = CallRequest { gas_limit: Some(gas_limit * 98 / 100), ..request };
+        let headroom =
+            if to == GATEWAY_ADDRESS { gas::compute_message_gas(send.gasLimit, send.payload.len()) } else { 0 };
+        let starved = CallRequest { gas_limit: Some((gas_limit - headroom) * 98 / 100), ..request };
         assert!(network.states[&A].call(&starved, &network.registry).is_err());
         let transaction = UnsignedTransaction { gas_limit, ..network.create_transaction(A, Some(to), 0, &input) };
         assert!(network.execute_transaction(transaction).is_success);

@@ -5,6 +5,7 @@ mod catching_up;
 mod client_views;
 mod clock_steps;
 mod harness;
+mod message_fees;
 mod ordering;
 mod outbox;
 mod recovery;

@@ -76,6 +76,7 @@ impl Chain {
         let state = self.find_state(Some(block)).await?;
         let base_time_ms = self.node().get_base_progress().head_timestamp_ms;
         (call.block, call.timestamp_ms) = select_environment(block, state.header().timestamp_ms, base_time_ms);
+        call.drain_times_ms = self.node().rollup.get_base_finalized().header.rules.drain_times_ms[..].into();
         Ok((state, call))
     }
 }

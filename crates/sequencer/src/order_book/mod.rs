@@ -5,6 +5,7 @@
 //! reached this sequencer may be ordered twice, which account and channel nonces make harmless.
 //! Nothing here performs I/O.
 
+mod deliveries;
 mod selection;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -19,6 +20,7 @@ use interlane_primitives::{
 };
 use interlane_runtime::Instant;
 
+use self::deliveries::PendingDeliveries;
 pub(crate) use self::selection::Selection;
 use crate::certificates::{CertificatePool, Origin, PooledCertificate};
 
@@ -64,6 +66,7 @@ pub(crate) struct OrderBook {
     chain: BTreeMap<u64, Arc<KnownSlot>>,
     /// The number and hash of the last slot of each gap in `chain`.
     gaps: BTreeMap<u64, Hash>,
+    pending_deliveries: PendingDeliveries,
 }
 
 impl OrderBook {
@@ -86,6 +89,7 @@ impl OrderBook {
             chain,
             gaps,
             finalized_tips,
+            pending_deliveries: PendingDeliveries::default(),
         }
     }
 
@@ -213,7 +217,10 @@ impl OrderBook {
         (self.view, self.view_received_at) = (view, now);
 
         for known in self.chain.split_off(&(common_number + 1)).into_values() {
-            known.batches.iter().for_each(|(pooled, index)| self.certificates.mark_unordered(pooled, *index));
+            for (pooled, index) in &known.batches {
+                self.certificates.mark_unordered(pooled, *index);
+                self.pending_deliveries.set_slot(pooled.get_batch(*index), None);
+            }
         }
         self.gaps.split_off(&(common_number + 1));
         let view = self.view.clone();
@@ -222,6 +229,7 @@ impl OrderBook {
         }
         self.extend_chain();
         self.remove_obsolete();
+        self.remove_committed_deliveries();
     }
 
     fn remove_obsolete(&mut self) {
@@ -274,7 +282,10 @@ impl OrderBook {
 
     fn apply_slot(&mut self, known: Arc<KnownSlot>) {
         self.chain.entry(known.tip.number).or_insert_with(|| {
-            known.batches.iter().for_each(|(pooled, index)| self.certificates.mark_ordered(pooled, *index));
+            for (pooled, index) in &known.batches {
+                self.certificates.mark_ordered(pooled, *index);
+                self.pending_deliveries.set_slot(pooled.get_batch(*index), Some(known.tip.number));
+            }
             known
         });
     }

@@ -97,7 +97,7 @@ impl OrderBook {
     }
 
     /// Returns whether another batch of deliveries for `chain` may be cut. Until then the pool shares among channels.
-    pub fn has_delivery_capacity(&self, chain: ChainId) -> bool {
+    pub(super) fn has_delivery_capacity(&self, chain: ChainId) -> bool {
         !self.is_finality_stalled()
             && !self.is_frozen(chain)
             && self.sum_unordered(chain, true).fits_within(self.get_cap_quarters(2))

@@ -92,6 +92,6 @@ impl HashedOutbox {
             nodes: prove_leaves(leaf_count, &indexes, |position| self.release_nodes.get(position as usize).copied())
                 .unwrap_or_default(),
         });
-        Some(Delivery { header, chain, channel, start, entries, range_proof, release_proof })
+        Some(Delivery { header, chain, channel, start, entries, range_proof, release_proof, payee: None })
     }
 }
