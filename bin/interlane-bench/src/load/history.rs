@@ -35,8 +35,8 @@ pub const HISTORY_RECIPIENT: Address = address!("0x00000000000000000000000000000
 const PAYMENTS_PER_TRANSACTION: u64 = 200;
 /// The gateway's charge, and the contract's call with value.
 const PAYMENT_GAS: u64 = compute_send_gas(0, 0) + 16_000;
-/// What a payment uses on its source, apart from its fee.
-const SOURCE_LOAD_GAS: u64 = QUEUE_GAS + 12_000;
+/// What a payment adds to the load of its source, where the contract's computation counts twice.
+const SOURCE_LOAD_GAS: u64 = QUEUE_GAS + 21_000;
 /// Transactions of one source whose payments are not all executed.
 const MAX_UNSETTLED_TRANSACTIONS: usize = 600;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
