@@ -162,7 +162,7 @@ export function checkRecord(entries: Entry[]) {
     if (action === "timeout") report("resolution", `timed out waiting for ${subject}`);
     if (action === "exit") report("resolution", `${subject} exited by itself`);
   }
-  const model = new Model(setup, exchanges, report);
+  const model = new Model(setup, exchanges, upgradeMs > 0, report);
   const freshness = new Freshness(exchanges, events);
   for (const exchange of exchanges) {
     new AnswerCheck(exchange, model, setup.assets, freshness, (check, detail) =>

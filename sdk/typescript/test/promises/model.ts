@@ -9,6 +9,7 @@ import {
   keccak256,
   parseEventLogs,
   parseTransaction,
+  size,
   toFunctionSelector,
   zeroAddress,
   type Hex,
@@ -47,6 +48,7 @@ export type Message = Content & {
   source: number;
   destination: number;
   nonce: number;
+  fee: bigint;
   queued: Step;
   delivered?: Step;
   returned?: Step;
@@ -132,11 +134,13 @@ export class Model {
   constructor(
     setup: Setup,
     exchanges: Exchange[],
+    isUpgraded: boolean,
     private readonly report: Report,
   ) {
     this.chains = new Map(setup.chainIds.map((chainId) => [chainId, new ChainModel(chainId)]));
     this.collectInputs(exchanges);
     for (const chain of this.chains.values()) this.indexBlocks(chain);
+    if (isUpgraded) for (const chainId of this.chains.keys()) this.removeOldFees(chainId, exchanges);
     for (const chain of this.chains.values()) {
       chain.blocks.forEach(({ header, receipts }, number) => {
         for (const receipt of header ? (receipts ?? []) : []) {
@@ -212,7 +216,7 @@ export class Model {
       );
     }
     if (expectedCount === 0) return;
-    const [destination, recipient, asset, amount, deadlineMs, gasLimit] = decodeFunctionData({
+    const [destination, recipient, asset, amount, deadlineMs, gasLimit, payload] = decodeFunctionData({
       abi: GATEWAY_ABI,
       data: data!,
     }).args;
@@ -229,8 +233,27 @@ export class Model {
       amount,
       deadlineMs: Number(deadlineMs),
       isCall: gasLimit > 0n,
+      // Every base fee of a run is 1, and its relayers name no payee.
+      fee: 21_000n + gasLimit + 16n * BigInt(size(payload)),
       queued: { status: "sent", blockNumber: Number(receipt.blockNumber), transactionHash },
     });
+  }
+
+  /** A message from before the activation has no fee. Only the chain's final total shows where that ends. */
+  private removeOldFees(chainId: number, exchanges: Exchange[]) {
+    const messages = [...this.messages.values()].filter(({ source }) => source === chainId);
+    const supplies = exchanges.filter(
+      (exchange) => exchange.chainId === chainId && exchange.method === "interlane_getSupply" && exchange.result,
+    );
+    const sent = supplies.reduce(
+      (sent, { result }) => (BigInt(result[0].sent) > sent ? BigInt(result[0].sent) : sent),
+      0n,
+    );
+    let feeTotal = messages.reduce((total, { asset, amount }) => total - (asset === zeroAddress ? amount : 0n), sent);
+    for (const message of messages.reverse()) {
+      if (feeTotal <= 0n) message.fee = 0n;
+      feeTotal -= message.fee;
+    }
   }
 
   private applyTransaction(chain: ChainModel, number: number, receipt: any) {
@@ -277,7 +300,10 @@ export class Model {
     if (message?.source !== source || message.destination !== destination || message.nonce !== Number(nonce)) {
       return this.report("origin", `${subject} is ${status}, but no final transaction sent it`);
     }
-    const { sender, recipient, asset, amount, isCall } = message;
+    const { sender, recipient, asset, amount, fee, isCall } = message;
+    const feeAccount = chain.blocks[blockNumber].header.miner;
+    if (status === "sent" || isDelivery)
+      chain.addBalance(feeAccount, zeroAddress, blockNumber, isDelivery ? fee : -fee);
     if (status === "sent") return chain.addBalance(sender, asset, blockNumber, -amount);
     const stepName = isDelivery ? "delivered" : "returned";
     if (message[stepName]) this.report("once", `${subject} is ${message[stepName].status} and again ${status}`);

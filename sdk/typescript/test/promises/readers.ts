@@ -76,7 +76,7 @@ export class ChainReader {
 
   /** Reads every block, receipt, log and status again, from every endpoint. */
   async readHistory() {
-    const requests: Request[] = [];
+    const requests: Request[] = [["interlane_getSupply"]];
     for (let number = 1; number <= this.recordedNumber; number++) {
       requests.push(...createBlockRequests(number));
       if (number % 20 === 1) requests.push(createLogRequest(number, Math.min(number + 19, this.recordedNumber)));
