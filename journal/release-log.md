@@ -44,5 +44,5 @@ plain hashes, so only a test with real processes noticed.
 
 ## What is not checked
 
-The fee and the drain time are carried, bound and settled, but no gateway sets them. Two corrupt rollups together are not
+Two corrupt rollups together are not
 model-checked. The radix tree has not been timed by itself.
