@@ -21,33 +21,32 @@ The power of two is a Taylor series in 62-bit fixed point. It is monotonic, and 
 ## What gas costs
 
 `cargo bench -p interlane-execution --bench gas`: one thread, execution and hashing, best of 12 blocks of 16 million gas, without
-link-time optimization. The machine had a load of 20 to 80 on 32 vCPUs, and two runs differed by up to 1.7 times, so the factors come
-from the faster run. All figures are million gas a second; the target is 1,000.
+link-time optimization. The machine had a load of 18 on 32 vCPUs; at a load of 80, some figures were up to 1.7 times lower. All are
+million gas a second, and the target is 1,000.
 
-| Operation | Ethereum's prices, two runs | Repriced | Counted in the load |
+| Operation | Ethereum's prices | Repriced | Counted in the load |
 |---|---|---|---|
-| `ADD`, `MUL`, `SAR` | 741 to 1,186 | unchanged | 1,839 to 2,241 |
-| `MSTORE` | 755, 827 | unchanged | 1,550 |
-| `JUMPDEST` | 466, 473 | unchanged | 1,772 |
-| `DIV`, `MOD`, `ADDMOD`, `MULMOD` | 175 to 335 | 910 to 1,295 | 1,817 to 2,588 |
-| `KECCAK256` of 4 KiB | 86, 90 | 917 | 1,830 |
-| Warm `CALL` | 426, 443 | 1,025 | 2,056 |
-| `ECRECOVER` | 85, 91 | 998 | 1,993 |
-| `MODEXP`, worst shape | 112, 164 | 765 | 1,528 |
-| BN254 addition, multiplication, pairing | 48 to 109 | 648 to 966 | 1,295 to 1,928 |
-| `BLAKE2F` | 58, 64 | 934 | 1,865 |
-| KZG | 28, 43 | 723 | 1,443 |
-| BLS12-381 | 70 to 180 | 791 to 1,050 | 1,579 to 2,096 |
-| `P256VERIFY` | 27, 29 | 967 | 1,930 |
-| Cold `SLOAD` | 1,754, 2,734 | unchanged | 1,833 |
-| A new slot | 9,190, 9,298 | unchanged | 10,036 |
-| A new token holder | 4,349, 4,841 | 6,960 | 7,078 |
-| Deploying 24 KiB | 37,763, 40,732 | unchanged | 83,575 |
-| Logging 4 KiB | 11,204, 11,809 | unchanged | 22,842 |
+| `JUMPDEST`, `ADD`, `MUL`, `MSTORE` | 992 to 1,626 | unchanged | 1,992 to 3,102 |
+| `GAS`, `PUSH5`, `SAR`, `CALLDATALOAD` | SLOWOPS | unchanged | SLOWLOAD |
+| `DIV`, `MOD`, their signed forms, `ADDMOD`, `MULMOD` | 218 to 317 | 980 to 1,144 | 1,955 to 2,283 |
+| `KECCAK256` of 64 bytes; of 4 KiB | 208; 88 | 1,064; 1,145 | 2,124; 2,283 |
+| Warm `CALL` | 445 | 1,090 | 2,179 |
+| `ECRECOVER` | 89 | 1,043 | 2,082 |
+| `MODEXP`, the worst of six shapes | 166 | 1,126 | 2,248 |
+| BN254 addition, multiplication, pairing | 82 to 109 | 998 to 1,130 | 1,992 to 2,257 |
+| `BLAKE2F` | 63 | 1,019 | 2,034 |
+| KZG | 43 | 1,039 | 2,074 |
+| BLS12-381 | 105 to 175 | 1,117 to 1,492 | 2,231 to 2,977 |
+| `P256VERIFY` | 28 | 986 | 1,968 |
+| Cold `SLOAD` | 1,903 | unchanged | 2,135 |
+| A new slot | 8,004 | unchanged | 8,065 |
+| A new token holder | 4,304 | 6,897 | 7,014 |
+| Deploying 24 KiB | 43,021 | unchanged | 78,699 |
+| Logging 4 KiB | 11,947 | unchanged | 23,391 |
 
 Two guesses were wrong.
 
-- **That new keys, code and logs were too cheap.** A slot takes 2.4 µs and costs 22 µs of the target. On a devnet, with every
+- **That new keys, code and logs were too cheap.** A slot takes 2.8 µs and costs 22 µs of the target. On a devnet, with every
   disk write, floods of keys and of logs still raised the price two to three times as fast as the goal asks. So the defaults are
   Ethereum's. What they lacked was a price for gas, and a way for governors to charge for keeping data, which no benchmark can measure.
   The one cheaper key, a token balance or allowance that a contract creates, went from 12,000 to 20,000. A transaction's own call is
