@@ -53,6 +53,7 @@ impl LyingNode {
             SUBMIT,
             "eth_getTransactionCount",
             "eth_estimateGas",
+            "eth_gasPrice",
             "eth_getTransactionByHash",
             "eth_getTransactionReceipt",
             "interlane_getChannels",

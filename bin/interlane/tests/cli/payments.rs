@@ -86,6 +86,8 @@ async fn one_false_endpoint_changes_no_result() {
         vec![("eth_getTransactionCount", json!("0x0")), (BALANCE, stale_account)],
         vec![("eth_estimateGas", json!("0x7000"))],
         vec![("eth_estimateGas", json!("0xffffffffffffffff"))],
+        vec![("eth_gasPrice", json!("0x0"))],
+        vec![("eth_gasPrice", json!("0xffffffffffffffff"))],
         vec![(SUBMIT, json!("not a hash"))],
         hidden_receipts.to_vec(),
     ];
