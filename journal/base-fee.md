@@ -27,7 +27,7 @@ million gas a second, and the target is 1,000.
 | Operation | Ethereum's prices | Repriced | Counted in the load |
 |---|---|---|---|
 | `JUMPDEST`, `ADD`, `MUL`, `MSTORE` | 992 to 1,626 | unchanged | 1,992 to 3,102 |
-| `GAS`, `PUSH5`, `SAR`, `CALLDATALOAD` | SLOWOPS | unchanged | SLOWLOAD |
+| `GAS`, `PUSH5`, `SAR`, `CALLDATALOAD` | 418 to 829 | unchanged | 851 to 1,644 |
 | `DIV`, `MOD`, their signed forms, `ADDMOD`, `MULMOD` | 218 to 317 | 980 to 1,144 | 1,955 to 2,283 |
 | `KECCAK256` of 64 bytes; of 4 KiB | 208; 88 | 1,064; 1,145 | 2,124; 2,283 |
 | Warm `CALL` | 445 | 1,090 | 2,179 |
@@ -78,4 +78,27 @@ has risen. Sorting the pool again at each price would cost more than a send.
 
 ## Floods
 
-FLOOD_RESULTS
+The goal was 500 times the minimum after ten minutes at capacity, which is 0.9 doublings a minute. In simulated block time, ten
+minutes at twice the target give exactly 1,024 times, and leave another chain at its minimum (`tests/execution/prices.rs`).
+
+Whether a real flood reaches twice the target depends on the machine. `npm run time-floods` kept one rollup of a devnet saturated for 8 to
+10 s with each kind, at the default target, beside other work and without link-time optimization. No ten-minute run was made.
+
+| Flood | Doublings a minute, with CPU priority | Two runs without, at a load of 80 | Slowest transfer with a priority fee (ms), likewise |
+|---|---|---|---|
+| New keys | | 3.40, 3.62 | 1,148, 772 |
+| Logs | | 2.55, 2.90 | 750, 815 |
+| BLAKE2 | 0.84 | 0.76, −0.32 | 706; 696, 1,923 |
+| `KECCAK256` | 0.49 | | 799 |
+| Pairings | 0.48 | 0.05, 0.36 | 704; 1,296, 1,124 |
+| `GAS`, `ADD`, `POP` | 0.03 | 0.50, 0.03 | 800; 856, 1,002 |
+
+The other rollups stayed at their minimum. One more run, which hashed a constant input at a load of 86, had a transfer of 3,506 ms.
+
+So the goal is **missed for computation** at the default target on this machine: ten minutes would give 1.2 to 340 times. The worst case
+is an instruction of 2 or 3 gas that the interpreter's fast loop lacks. Such a flood holds the chain at about its target, so only
+priority fees get others through. A target of 400 million would meet the goal for every measured operation, but is below the load of `rush`.
+Counting the loop's exits in the load was rejected, because it would make consensus depend on an optimization. The remaining options are to add
+those instructions to the loop, or to raise their gas.
+
+Floods of transfers, of call data and of unused gas limits were not measured. The last raises no price, because only used gas counts.

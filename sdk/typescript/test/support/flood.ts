@@ -1,8 +1,7 @@
 /** Keeps a rollup busy with transactions that each use one resource. */
 
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
-import { type Hex, encodeFunctionData, zeroAddress } from "viem";
-import { gatewayAbi } from "../../src/index.js";
+import type { Hex } from "viem";
 import type { DevnetFile } from "./devnet.js";
 import { PAIR, PAIRING_ADDRESS } from "./pairing.js";
 import { getResult } from "./rpc.js";
@@ -16,7 +15,8 @@ const GAS = 16_000_000n;
 const FLOOD_ACCOUNT_INDEX = 9;
 const LOOP_BODIES: Record<string, string> = {
   arithmetic: "5a5a0150".repeat(32),
-  keccak: "60405f2050".repeat(8),
+  // Hashes the remaining gas, so that no cache helps.
+  keccak: "5a5f5260405f2050".repeat(8),
   // 10,000 rounds.
   blake2: "61271060e01b5f525f5f60d55f60095afa50",
   // Counts in slot 0, and writes the slot of that number.
@@ -26,13 +26,12 @@ const LOOP_BODIES: Record<string, string> = {
     .join("")
     .concat("6108005fa0"),
 };
-export const FLOOD_KINDS = [...Object.keys(LOOP_BODIES), "pairing", "messages"];
+export const FLOOD_KINDS = [...Object.keys(LOOP_BODIES), "pairing"];
 
 /** Deploys a contract that repeats `body` while more than 500,000 gas remains. */
 async function deployLoop(network: DevnetFile, rollup: Rollup, body: string): Promise<Hex> {
   const wallet = createWallet(network, rollup, FLOOD_ACCOUNT_INDEX);
-  // It ends by returning the selector that a message's recipient must.
-  const code = `5b${body}6207a1205a115f57` + "5f357fffffffff" + "00".repeat(28) + "165f5260205ff3";
+  const code = `5b${body}6207a1205a115f57`;
   const receipt = await waitForSuccess(
     wallet,
     await wallet.sendTransaction({ data: `0x600b380380600b5f395ff3${code}` }),
@@ -40,13 +39,10 @@ async function deployLoop(network: DevnetFile, rollup: Rollup, body: string): Pr
   return receipt.contractAddress!;
 }
 
-/** Returns the call that floods `target` with `kind`. For `messages`, it must be sent to another rollup. */
+/** Returns the call that floods `target` with `kind`. */
 export async function prepareFlood(network: DevnetFile, target: Rollup, kind: string): Promise<FloodCall> {
   if (kind === "pairing") return { to: PAIRING_ADDRESS, data: `0x${PAIR.join("").repeat(40)}`, gas: GAS };
-  if (kind !== "messages") return { to: await deployLoop(network, target, LOOP_BODIES[kind]), data: "0x", gas: GAS };
-  const recipient = await deployLoop(network, target, LOOP_BODIES.blake2);
-  const args = [BigInt(target.chainId), recipient, zeroAddress, 0n, 0n, 8_000_000n, "0x01"] as const;
-  return { to: network.gateway, data: encodeFunctionData({ abi: gatewayAbi, functionName: "send", args }), gas: GAS };
+  return { to: await deployLoop(network, target, LOOP_BODIES[kind]), data: "0x", gas: GAS };
 }
 
 /** Sends `call` at up to `rate` a second, with at most `windowSize` unexecuted, until the returned function is called. */

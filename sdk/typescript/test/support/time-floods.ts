@@ -23,7 +23,7 @@ const fetchBaseFee = async ({ rpcUrls }: typeof target) => Number(await getResul
 
 for (const kind of kinds.length > 0 ? kinds : FLOOD_KINDS) {
   const call = await prepareFlood(network, target, kind);
-  const stopFlood = startFlood(network, kind === "messages" ? other : target, call, 1000, WINDOW_SIZE);
+  const stopFlood = startFlood(network, target, call, 1000, WINDOW_SIZE);
   await sleep(WARM_UP_MS);
   const [startMs, firstFee, latencies] = [performance.now(), await fetchBaseFee(target), [] as number[]];
   while (performance.now() < startMs + 1000 * Number(seconds)) {
