@@ -22,6 +22,9 @@ const ERROR_TAG: u8 = 2;
 const CHECKS_PER_TIMEOUT: u32 = 8;
 /// The answers to failed requests still occupy the link, so repeated false timeouts would congest it without end.
 const SLOW_PEER_TIMEOUT_FACTOR: u32 = 8;
+/// A false timeout repeats every open request, so a peer gets one timeout for this many of them, up to the maximum.
+const REQUESTS_PER_TIMEOUT: usize = 4;
+const MAX_BULK_TIMEOUT_FACTOR: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PeerStatus {
@@ -41,6 +44,14 @@ struct PeerRequests {
 }
 
 impl PeerRequests {
+    fn get_timeout_factor(&self) -> u32 {
+        match self.status {
+            PeerStatus::Responsive => (self.ids.len() / REQUESTS_PER_TIMEOUT).clamp(1, MAX_BULK_TIMEOUT_FACTOR) as u32,
+            PeerStatus::Silent => 1,
+            PeerStatus::Slow => SLOW_PEER_TIMEOUT_FACTOR,
+        }
+    }
+
     fn record_progress(&mut self, now: Instant) {
         self.last_progress_at = now;
         if self.status == PeerStatus::Silent {
@@ -134,7 +145,7 @@ impl BackfillRequests {
             if std::mem::replace(&mut requests.chunk_count, chunk_count) < chunk_count {
                 requests.record_progress(now);
             }
-            let factor = if requests.status == PeerStatus::Slow { SLOW_PEER_TIMEOUT_FACTOR } else { 1 };
+            let factor = requests.get_timeout_factor();
             (!requests.ids.is_empty() && now - requests.last_progress_at >= idle_timeout * factor).then(|| {
                 requests.status = PeerStatus::Silent;
                 (peer, std::mem::take(&mut requests.ids))

@@ -157,7 +157,9 @@ mod tests {
 
     #[test]
     fn timeouts_on_a_narrow_link_do_not_congest_it() {
-        assert_eq!(run_seed(10_000_065, &[]).err().map(|error| format!("{error:#}")), None);
+        for seed in [10_000_065, 10_001_017] {
+            assert_eq!(run_seed(seed, &[]).err().map(|error| format!("{error:#}")), None, "seed {seed}");
+        }
     }
 
     #[test]
