@@ -33,6 +33,32 @@ entries, which breaks the proof. So no correctly proved gap ever reached executi
 that check. Lying sequencers now put such ranges into their own batches. In the same attempt an unrelated alarm failed one seed,
 which the script would have counted as a find; it now runs the unpatched build first.
 
+### With a corrupt committee
+
+Failing seeds among 20 from 20,000,000 at 47be05d. Without a patch all 20 pass.
+
+| Bug | Seeds | Reported as |
+|---|---|---|
+| A release does not debit its producer | 7 | `overspending`: more than the rollup's funds |
+| A release to another chain is accepted | 13 | `overspending`: no release |
+| An unknown asset makes the destination wait | 20 | `interference`, in 19 of them |
+| A return may carry a message to a third chain | 20 | `impersonation` |
+
+Nine candidates were first built into one program, each behind an environment variable, and run on 8 seeds:
+
+| Removed check | Found | |
+|---|---|---|
+| Overdrafts | 8 | Only as an overflow, a panic or a halt |
+| The root of a release proof | 1 | As a halt |
+| The consumer of a release | 0 | |
+| The asset of a release exists | 0 | Probably harmless alone: an unknown asset has no balance to release |
+| Old entries are void; a message's source; a callback's key; a return's route; an unknown asset reverts | 8, 7, 8, 8, 8 | |
+
+**No candidate was reported as `overspending`.** The check compared only sums, and the rollup's unspent supply hid every small
+theft. It now also requires a finalized release for each consumed value, and the committee also tries to spend all its funds again.
+
+`verifier-counted-twice.patch` had stopped applying, unnoticed. The script now checks every patch first, and counts only the failure that a patch names.
+
 ## What it found
 
 | Finding | Frequency | Outcome |
