@@ -58,6 +58,7 @@ Nine candidates were first built into one program, each behind an environment va
 theft. It now also requires a finalized release for each consumed value, and the committee also tries to spend all its funds again.
 
 `verifier-counted-twice.patch` had stopped applying, unnoticed. The script now checks every patch first, and counts only the failure that a patch names.
+At 47be05d the five older bugs, in the order of the first table, fail 4, 4, 11, 11 and 35 of the first 60 seeds.
 
 ## What it found
 
