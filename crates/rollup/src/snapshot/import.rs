@@ -20,6 +20,8 @@ use crate::consumption::list_queues;
 /// Time for a peer to make a snapshot, and then to send each further chunk.
 const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+/// A third of the default duration of the replay that a snapshot saves at least.
+const CONSUMER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One attempt to replace a chain's finalized block by a snapshot.
 pub(crate) struct SnapshotImport<'a> {
@@ -82,13 +84,8 @@ impl SnapshotService {
             }
             let Some(source) = sources.pop() else {
                 let Some((_, verified)) = unproved else { break None };
-                if import.accepts_unproved {
-                    break Some(verified);
-                }
-                // A consumer that was being rebuilt as well can have become ready.
-                self.node.runtime.sleep(MAX_CHAIN_LAG).await;
-                let entry_count = self.count_unproved_entries(&verified.snapshot, self.node.runtime.now()).await;
-                break (entry_count == 0).then_some(verified);
+                let is_usable = import.accepts_unproved || self.wait_for_consumers(&verified.snapshot).await;
+                break is_usable.then_some(verified);
             };
             match self.fetch_snapshot(source, import).await {
                 Ok(verified) => match self.count_unproved_entries(&verified.snapshot, started_at).await {
@@ -106,6 +103,19 @@ impl SnapshotService {
         let Some(verified) = verified else { return Ok(false) };
         let result = self.install_snapshot(verified).await;
         Ok(result.inspect_err(|error| warn!(chain = %self.chain.id(), %error, "failed to store a snapshot")).is_ok())
+    }
+
+    /// Returns whether consumers that are being rebuilt as well prove in time that they have consumed what `snapshot` omits.
+    async fn wait_for_consumers(&self, snapshot: &Snapshot) -> bool {
+        let runtime = &self.node.runtime;
+        let deadline = runtime.now() + CONSUMER_TIMEOUT;
+        while runtime.now() < deadline {
+            runtime.sleep(MAX_CHAIN_LAG).await;
+            if self.count_unproved_entries(snapshot, runtime.now()).await == 0 {
+                return true;
+            }
+        }
+        false
     }
 
     /// Returns, in random order, the chain's other nodes that respond to an empty request within `timeout`. The first
