@@ -32,9 +32,24 @@ ways, and expect the right promise at the right height. Verifiers that all attes
 number, are planted in the log itself. `simulation.md` has the other half: real defects compiled into every node and into
 the audit's own replay, which only the model can see.
 
+## Speed
+
+The busiest rollup has half of the transactions, and its signatures, execution and hashing took turns. Now a page's senders are recovered, for
+all chains together, while the previous page is replayed, and one commitment is hashed while the next is executed. A height checks only the
+assets that changed. The parts were measured only together, on the log of 35 s of `lanvale.toml` (1,050,660 transactions), alternately,
+without link-time optimization and beside other work:
+
+| | Before | After |
+|---|---|---|
+| Replay (s) | 10.4, 10.1 | 6.2, 6.0 |
+| Building the genesis of 12 million wallets (s) | 1.8, 1.4 | 1.1, 1.2; unchanged code |
+
+Timers in a replay of 5.3 s showed what is left: 3.8 s of executing the busiest rollup, beside 2.3 s of recovery, 2.5 s of fetching and 1.8 s of
+hashing. So an audit is about as fast as one thread executes that rollup.
+
 ## Limits
 
 - The audit starts at the genesis, so it needs the allocation files, and a validator and storage node without retention.
 - It stops at the first violation.
 - It checks sums, not that the right account was credited. The benchmark and the simulation check that from the clients' side.
-- It has no signer hints, which are not stored, so it pays for plain recovery.
+- It has no signer hints, which are not stored, so it recovers every sender.
