@@ -29,7 +29,10 @@ A delivery also had only its first 64 messages prefetched, and now has all. That
 
 ## What remains
 
-A lookup beyond the older receipts still decodes a block. The same collapse follows any backlog of one busy rollup that lasts long enough:
+On an idle machine 60,000 a second now has a p90 of 781 ms, but a p99 of 2,210 ms. That is about one retry interval more; the cause was not found.
+45,000 has a p99 of 785 ms.
+
+A lookup beyond the older receipts still decodes a block. That may be why a long backlog of one busy rollup still collapses:
 `one-rollup.toml` at 100,000 a second, on a contended machine, fell to 23,000. Reading one receipt without its block needs another stored format.
 
 Token transfers take about 7.5 µs each on the executing thread of a running node, against 4 alone. No function has more than a tenth of that, and
