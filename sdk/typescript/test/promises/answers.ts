@@ -1,7 +1,8 @@
 /** Compares one recorded reply with the replay. */
 
 import { isDeepStrictEqual } from "node:util";
-import { isHex, keccak256, parseTransaction, type Hex } from "viem";
+import { isHex, keccak256, parseTransaction, zeroAddress, type Hex } from "viem";
+import type { FeeCheck } from "./fees.js";
 import type { Freshness } from "./freshness.js";
 import {
   getEventStatus,
@@ -29,6 +30,7 @@ export class AnswerCheck {
     private readonly model: Model,
     private readonly assets: Hex[],
     freshness: Freshness,
+    private readonly fees: FeeCheck,
     private readonly report: Report,
   ) {
     this.chain = model.chains.get(exchange.chainId)!;
@@ -67,7 +69,7 @@ export class AnswerCheck {
       case "eth_coinbase":
         return this.checkEquality(result, chain.blocks[1].header.miner);
       case "eth_baseFee":
-        return this.checkEquality(result, "0x1");
+        return this.checkNextBaseFee(Number(result));
       case "eth_subscribe":
         return this.checkReceiptItem(result, params[0].fromBlock);
       case "eth_getBlockReceipts":
@@ -134,6 +136,12 @@ export class AnswerCheck {
       this.report("freshness", `the latest block is ${number}, expected at least ${this.minimumNumber}`);
   }
 
+  private checkNextBaseFee(actual: number) {
+    const [minimum, maximum] = this.fees.getNextBaseFeeRange(this.chain, this.minimumNumber);
+    if (!(actual >= minimum && actual <= maximum))
+      this.report("price", `the next base fee is ${actual}, expected ${minimum} to ${maximum}`);
+  }
+
   private checkHeader(actual: any, number: number) {
     if (!actual) return this.checkAbsence("the header", number);
     const fields = Object.entries(this.chain.blocks[number]?.header ?? {});
@@ -151,6 +159,11 @@ export class AnswerCheck {
     const [first, last] = isHex(block) ? [Number(block), Number(block)] : [this.minimumNumber, this.maximumNumber];
     const expected = this.chain.getValues(key, first, last);
     if (expected.includes(actual)) return;
+    // A node can fail between its answers for the fee account and for the payee.
+    if (isHex(block) && key === `${this.chain.blocks[first]?.header?.miner}/${zeroAddress}`) {
+      const difference = expected[0] - actual;
+      if (difference > 0n && difference <= this.fees.getUnreadRewards(this.chain, first)) return;
+    }
     const isStale = !isHex(block) && this.chain.getValues(key, 0, first).includes(actual);
     this.report(
       isStale ? "freshness" : "balance",
@@ -224,6 +237,7 @@ export class AnswerCheck {
     const { header, receipts, outcomes } = this.chain.blocks[item.number];
     if (item !== outcomes) return this.checkEquality(item, outcomes);
     if (!header || !receipts) return;
+    this.checkEquality(item.baseFee, Number(header.baseFeePerGas));
     const events = parseGatewayEvents(receipts.flatMap(({ logs }) => logs));
     this.checkEquality(
       [item.hash, Math.floor(item.timestampMs / 1000), item.messages.map(({ id, status }: any) => [id, status])],

@@ -8,6 +8,7 @@ import { promisify } from "node:util";
 import { interlaneBinary } from "../support/devnet.js";
 import type { Cluster, Node } from "./cluster.js";
 import type { Random } from "./random.js";
+import { TARGET_GAS_PER_SECOND } from "./record.js";
 
 const getMetricsPort = ({ metricsUrl }: Node) => Number(new URL(metricsUrl).port);
 
@@ -61,6 +62,12 @@ export async function activateRules(cluster: Cluster, injectFault: () => Promise
     await injectFault();
     return !(await cluster.waitUntilReady()) || (await countActivations()) > count;
   });
+}
+
+/** A higher target applies at once. A node that applies it at another block computes another drain time and hash. */
+export async function raiseGasTarget(cluster: Cluster) {
+  const changeCount = (await readRegistry(cluster)).rules.feeChanges?.length ?? 0;
+  await applyChange(cluster, `set-fees --target-gas-per-second ${TARGET_GAS_PER_SECOND + 100 * (changeCount + 1)}`);
 }
 
 /** Freezes a rollup while `runTask` runs. */

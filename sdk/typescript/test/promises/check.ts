@@ -3,6 +3,7 @@
 import { keccak256 } from "viem";
 import { AdmissionCheck, isPossibleAdmission } from "./admissions.js";
 import { AnswerCheck } from "./answers.js";
+import { FeeCheck } from "./fees.js";
 import { Freshness } from "./freshness.js";
 import { Model, parseStateRead, type CHECKS, type Report } from "./model.js";
 import {
@@ -118,13 +119,15 @@ function checkRebuilds(events: RunEvent[], report: Report) {
   }
 }
 
-/** Drops the requests that release 0.4.0 does not know, and gives its empty blocks the root that they have today. */
+/** Drops the requests that release 0.4.0 does not know, and gives its empty blocks and its outcomes their form of today. */
 function convertOldAnswers(exchanges: Exchange[], upgradeMs: number): Exchange[] {
   const emptyRoot = exchanges.find(({ result }) => result?.transactions?.length === 0)?.result.transactionsRoot;
   return exchanges.flatMap((exchange) => {
-    const { startMs, result, error } = exchange;
+    const { method, startMs, result, error } = exchange;
     if (startMs >= upgradeMs) return exchange;
     if (error?.code === ERROR_CODES.methodNotFound) return [];
+    if (method === "interlane_subscribeOutcomes" && result)
+      return { ...exchange, result: result.map((item: any) => ({ baseFee: 1, ...item })) };
     if (!emptyRoot || result?.transactionsRoot !== emptyRoot) return exchange;
     return { ...exchange, result: { ...result, transactionsRoot: EMPTY_TRIE_ROOT, receiptsRoot: EMPTY_TRIE_ROOT } };
   });
@@ -163,9 +166,10 @@ export function checkRecord(entries: Entry[]) {
     if (action === "exit") report("resolution", `${subject} exited by itself`);
   }
   const model = new Model(setup, exchanges, upgradeMs > 0, report);
+  const fees = new FeeCheck(setup, model, exchanges, finalReadMs, report);
   const freshness = new Freshness(exchanges, events);
   for (const exchange of exchanges) {
-    new AnswerCheck(exchange, model, setup.assets, freshness, (check, detail) =>
+    new AnswerCheck(exchange, model, setup.assets, freshness, fees, (check, detail) =>
       report(check, detail, exchange),
     ).checkReply();
   }
@@ -177,6 +181,9 @@ export function checkRecord(entries: Entry[]) {
   const splitBatches = checkPriorities(model, exchanges, report);
   if (splitBatches === 0 && events.some(({ action }) => action === "pool-full"))
     report("coverage", "no batch for a nearly full pool had both an admission and a refusal for priority");
+  if (setup.hasPayee && fees.counts.paidRewards === 0) report("coverage", "the payee earned no reward");
+  const hasPriceRise = setup.minBaseFee > 1 && events.some(({ action }) => action === "price-rise");
+  if (hasPriceRise && fees.counts.raisedMessageFees === 0) report("coverage", "no message paid a raised price");
 
   const droppedStatuses = exchanges.filter(({ result }) => result?.status === "dropped").length;
   const counts = { exchanges: exchanges.length, ...countOutcomes(setup, model), droppedStatuses };
@@ -203,9 +210,11 @@ export function checkRecord(entries: Entry[]) {
     clockSteps: countEvents("clock-step"),
     splitBatches,
     orderedBatches: countEvents("ordered"),
+    underpricedRefusals: exchanges.filter(({ error }) => error?.message?.includes("less than block base fee")).length,
+    underpricedDrops: exchanges.filter(({ result }) => result?.reason === "underpriced").length,
     overloadRefusals: exchanges.filter(
       ({ method, error }) => method === "eth_sendRawTransaction" && error?.code === ERROR_CODES.overloaded,
     ).length,
   };
-  return { violations, counts: { ...counts, ...faultCounts } };
+  return { violations, counts: { ...counts, ...fees.counts, ...faultCounts } };
 }

@@ -1,11 +1,19 @@
 /** The fault schedule: every scenario in a seeded order, repeated until the time is over. */
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { activateRules, addRollup, freezeRollup, moveRollup, replaceNode, upgradeNodes } from "./changes.js";
+import {
+  activateRules,
+  addRollup,
+  freezeRollup,
+  moveRollup,
+  raiseGasTarget,
+  replaceNode,
+  upgradeNodes,
+} from "./changes.js";
 import { runWithClockOffset } from "./clocks.js";
 import { isReady, type Cluster, type Disk, type Node } from "./cluster.js";
 import { damageFile, refuseDescriptors } from "./damage.js";
-import { EXPENSIVE_CALL, STORAGE_CALL, type Load } from "./load.js";
+import { EXPENSIVE_CALL, GAS_BURNING_CALL, STORAGE_CALL, type Load } from "./load.js";
 import type { Random } from "./random.js";
 import { getTimeMs } from "./record.js";
 
@@ -46,6 +54,13 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
     // A chain counts as overloaded for about 2 s longer, and meanwhile answers batches at admission.
     await sleep(3_000);
   };
+  /** Adds 48 s of the gas target to the backlog of a rollup, and meanwhile runs `runTask`. */
+  const runDuringPriceRise = (runTask: () => Promise<unknown>) =>
+    runDuringOverload(async (chainId) => {
+      cluster.recorder.addEvent("price-rise", `chain ${chainId}`);
+      const overloadChain = () => load.overloadChain(chainId, GAS_BURNING_CALL, random.forkStream());
+      await Promise.all([overloadChain(), overloadChain(), sleep(6_000).then(runTask)]);
+    }, GAS_BURNING_CALL);
   const pickRollupNodes = () => ["operator", "verifier"].map(pickNode);
   const waitForReadiness = (node: Node) => cluster.recorder.waitUntil(`readiness of ${node.name}`, () => isReady(node));
   /** Lets each node run for 10 to 60 ms between pauses of up to `maxPauseMs`, until `task` is done. */
@@ -309,6 +324,10 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
         await restartNodes(pickOnePerRole(), "empty");
         await cluster.waitUntilReady();
       }),
+    "wipe-one-per-role-during-price-rise": () => runDuringPriceRise(() => restartNodes(pickOnePerRole(), "empty")),
+    "kill-all-during-price-rise": () => runDuringPriceRise(() => restartNodes(cluster.network.nodes)),
+    "restore-one-per-role-during-fee-change": () =>
+      runDuringPriceRise(() => raiseGasTarget(cluster).then(() => restartNodes(pickOnePerRole(), "old"))),
   };
 }
 

@@ -22,10 +22,15 @@ const SENDERS_PER_CHAIN = 6;
 const SCENARIO_ACCOUNT_INDEX = SENDERS_PER_CHAIN + 1;
 const RESIGNING_ACCOUNT_INDEX = SENDERS_PER_CHAIN + 2;
 const FIRST_BIDDER_INDEX = SENDERS_PER_CHAIN + 3;
+const LOW_BIDDER_INDEX = FIRST_BIDDER_INDEX + 4;
+/** The regular fee cap, as a multiple of the minimum base fee. No scenario raises a price that far. */
+const FEE_CAP_FACTOR = 16n;
 /** A batch that is accepted within this time is ordered, unless the chain is overloaded (`docs/rpc.md`). */
 const BATCH_TIMEOUT_MS = 250;
 /** Creation code of 3 kB that hashes until it is out of gas, so a few hundred transactions overload a chain. */
 export const EXPENSIVE_CALL: Call = { data: `0x5b60205f20505f56${"00".repeat(3_000)}`, gas: 5_000_000n };
+/** Uses all of its gas at once, so it raises the price of a chain without slowing it. */
+export const GAS_BURNING_CALL: Call = { data: "0xfe", gas: 16_000_000n };
 /** Creation code of 40 kB that fails at once. */
 const LARGE_CALL: Call = { data: `0xfe${"00".repeat(40_000)}`, gas: 1_000_000n };
 // Both recipients increment storage slot 0. The first then returns the call's selector, and the second reverts.
@@ -39,15 +44,6 @@ export const STORAGE_CALL: Call = { data: createInitCode(RECIPIENT_CODES[0]), ga
 type Call = { to?: Hex; value?: bigint; data?: Hex; gas?: bigint; maxPriorityFeePerGas?: bigint };
 /** The transactions that compete for one nonce, and the pool that accepted the first of them. */
 type Submission = { variants: Hex[]; acceptor?: { endpoint: Endpoint; poolLossCount: number }; isOrdered?: boolean };
-
-const signCall = (account: PrivateKeyAccount, chainId: number, nonce: number, call: Call) =>
-  account.signTransaction({
-    chainId,
-    nonce,
-    gas: 300_000n,
-    maxFeePerGas: 1n + (call.maxPriorityFeePerGas ?? 0n),
-    ...call,
-  });
 
 export class Load {
   isStopping = false;
@@ -69,6 +65,7 @@ export class Load {
     private readonly cluster: Cluster,
     private readonly recorder: Recorder,
     private readonly seed: number,
+    private readonly minBaseFee: bigint,
   ) {
     this.wallets = cluster.network.accounts.map(({ address }) => address);
     const from = this.wallets[SENDERS_PER_CHAIN];
@@ -83,13 +80,7 @@ export class Load {
     const account = privateKeyToAccount(this.cluster.network.accounts[SENDERS_PER_CHAIN].privateKey);
     const deployments = this.cluster.chainIds.slice(1).flatMap((chainId) =>
       RECIPIENT_CODES.map(async (code, nonce) => {
-        const raw = await account.signTransaction({
-          chainId,
-          nonce,
-          gas: 12_000_000n,
-          maxFeePerGas: 1n,
-          data: createInitCode(code),
-        });
+        const raw = await this.signCall(account, chainId, nonce, { gas: 12_000_000n, data: createInitCode(code) });
         await this.waitForReceipt(chainId, { variants: [raw] }, new Random(`${this.seed}/deploy`));
       }),
     );
@@ -102,7 +93,8 @@ export class Load {
       Array.from({ length: SENDERS_PER_CHAIN }, (_, index) => this.runSender(chainId, index)),
     );
     const resigningSenders = this.cluster.chainIds.map((chainId) => this.runResigningSender(chainId));
-    await Promise.all([...senders, ...resigningSenders, this.repeatDeliveries()]);
+    const lowBidders = this.cluster.chainIds.map((chainId) => this.runLowBidder(chainId));
+    await Promise.all([...senders, ...resigningSenders, ...lowBidders, this.repeatDeliveries()]);
   }
 
   /** Calls `injectFault` as soon as a batch is answered. If the answer means that it is ordered, it is never resent. */
@@ -170,12 +162,17 @@ export class Load {
     const transactions: Hex[] = [];
     for (let index = 0; index < 300 && usedNonceCount > 0; index++) {
       const call = { to: account.address, value: BigInt(index), maxPriorityFeePerGas: random.pickItem([0n, 1n, 2n]) };
-      transactions.push(await signCall(account, endpoint.chainId, random.drawInteger(0, usedNonceCount), call));
+      transactions.push(await this.signCall(account, endpoint.chainId, random.drawInteger(0, usedNonceCount), call));
     }
     for (let batchIndex = 0; batchIndex < 80 && usedNonceCount > 0; batchIndex++, await sleep(100)) {
       const copies = Array.from({ length: 100 }, () => ({ variants: [random.pickItem(transactions)] }));
       void this.submitBatch(endpoint, copies);
     }
+  }
+
+  private signCall(account: PrivateKeyAccount, chainId: number, nonce: number, call: Call): Promise<Hex> {
+    const maxFeePerGas = FEE_CAP_FACTOR * this.minBaseFee;
+    return account.signTransaction({ chainId, nonce, gas: 300_000n, maxFeePerGas, ...call });
   }
 
   private signScenarioCalls(
@@ -188,7 +185,9 @@ export class Load {
     const firstNonce = this.scenarioNonces.get(key) ?? 0;
     this.scenarioNonces.set(key, firstNonce + calls.length);
     return Promise.all(
-      calls.map(async (call, index) => ({ variants: [await signCall(account, chainId, firstNonce + index, call)] })),
+      calls.map(async (call, index) => ({
+        variants: [await this.signCall(account, chainId, firstNonce + index, call)],
+      })),
     );
   }
 
@@ -231,7 +230,7 @@ export class Load {
     const pickEndpoint = () => random.pickItem(this.cluster.getEndpoints(chainId));
     const sendCopy = (raw: Hex) => void this.recorder.sendRequest(pickEndpoint(), "eth_sendRawTransaction", raw);
     const signNonce = (nonce: number) =>
-      signCall(account, chainId, nonce, {
+      this.signCall(account, chainId, nonce, {
         ...this.createCall(chainId, random),
         maxPriorityFeePerGas: random.pickItem([0n, 0n, 1n, 2n]),
       });
@@ -272,7 +271,7 @@ export class Load {
       const submission: Submission = { variants: [] };
       // Error 6 must leave nothing in the pool that executes once the gap closes.
       for (let offset = random.drawBoolean(10) ? 1 : 0; ; offset = 0, await sleep(300)) {
-        const raw = await signCall(account, chainId, nonce + offset, this.createTransfer(random));
+        const raw = await this.signCall(account, chainId, nonce + offset, this.createTransfer(random));
         const endpoint = random.pickItem(this.cluster.getEndpoints(chainId));
         const acceptor = { endpoint, poolLossCount: this.cluster.countPoolLosses(endpoint) };
         const request: Request =
@@ -286,6 +285,41 @@ export class Load {
       }
       submission.variants = this.getResignedVariants(chainId, nonce);
       await this.waitForReceipt(chainId, submission, random);
+    }
+  }
+
+  /**
+   * Sends each transfer once, with a fee cap within 5% of the base fee, so that some are refused or dropped. Its last
+   * ones have the regular cap, so that nothing of it stays in a pool.
+   */
+  private async runLowBidder(chainId: number) {
+    const random = new Random(`${this.seed}/low-bidder/${chainId}`);
+    const account = privateKeyToAccount(this.cluster.network.accounts[LOW_BIDDER_INDEX].privateKey);
+    for (let signedNonce = -1; ;) {
+      const endpoint = random.pickItem(this.cluster.getEndpoints(chainId));
+      const [{ result: count }, { result: baseFee }] = await this.recorder.sendBatch(endpoint, [
+        ["eth_getTransactionCount", account.address.toLowerCase(), "latest"],
+        ["eth_baseFee"],
+      ]);
+      if (this.isStopping && Number(count) > signedNonce) return;
+      if (!count || !baseFee) {
+        await sleep(500);
+        continue;
+      }
+      signedNonce = Math.max(signedNonce, Number(count));
+      const feeCap = this.isStopping
+        ? FEE_CAP_FACTOR * this.minBaseFee
+        : (BigInt(baseFee) * BigInt(random.drawInteger(990, 1_050))) / 1_000n;
+      const { to, value } = this.createTransfer(random);
+      const raw = await account.signTransaction({
+        ...{ chainId, nonce: Number(count), gas: 21_000n, to, value },
+        ...(random.drawBoolean(30) && !this.isStopping
+          ? { gasPrice: feeCap || 1n }
+          : { maxFeePerGas: feeCap || 1n, maxPriorityFeePerGas: random.pickItem([0n, 1n]) }),
+      });
+      await this.recorder.sendRequest(endpoint, "eth_sendRawTransaction", raw);
+      await sleep(random.drawInteger(200, 1_000));
+      await this.recorder.sendRequest(endpoint, "interlane_getTransactionStatus", keccak256(raw));
     }
   }
 

@@ -1,7 +1,7 @@
 /** A black-box check of the promises under load and faults. `docs/promises.md` describes its options. */
 
 import { randomInt } from "node:crypto";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { parseArgs } from "node:util";
@@ -15,11 +15,13 @@ import { CHECKS, getEventStatus, parseGatewayEvents } from "./model.js";
 import { checkMutations } from "./mutations.js";
 import { Random } from "./random.js";
 import { ChainReader } from "./readers.js";
-import { getTimeMs, readRecord, type Setup } from "./record.js";
+import { getTimeMs, PAYEE, readRecord, type Setup } from "./record.js";
 import { Recorder } from "./recorder.js";
 
 /** The final read starts once no chain has made a block for this long. */
 const IDLE_PERIOD_MS = 3_000;
+/** A backlog of 87 ms raises this base fee by 1. */
+const MIN_BASE_FEE = 1_000;
 
 const { values: options } = parseArgs({
   options: {
@@ -66,27 +68,32 @@ async function recordRun(seed: number, schedule: Schedule, outputDirectory: stri
   const recordPath = join(outputDirectory, "record.jsonl");
   const recorder = new Recorder(recordPath);
   const basePort = process.env.INTERLANE_BASE_PORT ?? String(await findBasePort());
-  const settings = options.settings ? ["--settings", resolve(options.settings)] : [];
-  const hasRetention = options.settings !== undefined && /^retention_ms/m.test(readFileSync(options.settings, "utf8"));
+  const settings = options.settings ? readFileSync(options.settings, "utf8") : "";
+  const hasRetention = /^retention_ms/m.test(settings);
   const oldBinary = options["upgrade-from"] && resolve(options["upgrade-from"]);
+  // Release 0.4.0 knows neither fee parameters nor payees.
+  const [minBaseFee, hasPayee] = oldBinary ? [1, false] : [MIN_BASE_FEE, true];
+  const feeOptions = oldBinary ? [] : ["--min-base-fee", String(minBaseFee)];
+  const settingsPath = join(outputDirectory, "settings.toml");
+  writeFileSync(settingsPath, hasPayee ? `${settings}\n[relayer]\npayee = "${PAYEE}"\n` : settings);
   if (options.scenario?.some((name) => name.startsWith("step-clocks")) ?? true) enableClockSteps(outputDirectory);
   const cluster = await Cluster.startDevnet(
-    [oldBinary ?? interlaneBinary, "devnet", "--base-port", basePort, ...settings],
+    [oldBinary ?? interlaneBinary, "devnet", "--base-port", basePort, "--settings", settingsPath, ...feeOptions],
     outputDirectory,
     recorder,
   );
   const { chainIds, network } = cluster;
-  const load = new Load(cluster, recorder, seed);
+  const load = new Load(cluster, recorder, seed, BigInt(minBaseFee));
   const genesisBlocks = await Promise.all(
     chainIds.map((chainId) =>
       recorder.sendRequest(cluster.getEndpoints(chainId)[0], "eth_getBlockByNumber", "latest", false),
     ),
   );
   const holders = [
-    ...new Set([...load.wallets, ...load.contracts, ...genesisBlocks.map(({ result }) => result.miner)]),
+    ...new Set([...load.wallets, ...load.contracts, PAYEE, ...genesisBlocks.map(({ result }) => result.miner)]),
   ];
   const assets = network.assets.map(({ address }) => address);
-  const setup: Setup = { type: "setup", seed, chainIds, assets, holders, hasRetention };
+  const setup: Setup = { type: "setup", seed, chainIds, assets, holders, hasRetention, minBaseFee, hasPayee };
   recorder.addEntry(setup);
   const readers = chainIds.map((chainId) => new ChainReader(chainId, cluster, recorder, setup, load));
   await Promise.all(readers.map((reader) => reader.readBalances()));

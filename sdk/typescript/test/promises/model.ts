@@ -14,6 +14,7 @@ import {
   zeroAddress,
   type Hex,
 } from "viem";
+import { computeFeeGas } from "./fees.js";
 import { FILLED_SLOT_COUNT, GATEWAY, GATEWAY_ABI, isSend, type Exchange, type Setup } from "./record.js";
 
 export const MAX_CLOCK_SKEW_MS = 500;
@@ -37,6 +38,9 @@ export const CHECKS = {
   status: "a transaction's status is true, and a node that admitted it has one",
   damage: "a node sets data aside only if it was damaged",
   priority: "a nearly full pool prefers higher priority fees, and admits no nonce above a refused one",
+  price: "a base fee follows from its chain's load, and a message pays its destination's",
+  fee: "a sender pays the effective gas price within its cap, and a message's fee as gas",
+  reward: "a relayer earns a message's share exactly or not at all, and at most once",
   coverage: "the run exercised every outcome and endpoint",
 };
 export type Report = (check: keyof typeof CHECKS, detail: string, exchange?: Exchange) => void;
@@ -48,6 +52,11 @@ export type Message = Content & {
   source: number;
   destination: number;
   nonce: number;
+  gasLimit: bigint;
+  /** The gas for which the message pays its destination. */
+  gas: bigint;
+  /** The gas of the sending transaction that paid `fee`. */
+  feeGas: bigint;
   fee: bigint;
   queued: Step;
   delivered?: Step;
@@ -113,6 +122,23 @@ export class ChainModel {
     return previous.value;
   }
 
+  /** Adds `amount` to the value of `key` from `blockNumber` on, also if later blocks are replayed already. */
+  insertChange(key: string, blockNumber: number, amount: bigint) {
+    const versions = this.versions.get(key) ?? [{ blockNumber: 0, value: 0n }];
+    let index = versions.filter((version) => version.blockNumber <= blockNumber).length - 1;
+    if (versions[index].blockNumber < blockNumber)
+      versions.splice(++index, 0, { blockNumber, value: versions[index - 1].value });
+    for (const version of versions.slice(index)) version.value += amount;
+    this.versions.set(key, versions);
+  }
+
+  /** A header has seconds. The subscription adds the milliseconds. */
+  getTimeRange(number: number): [earliestMs: number, latestMs: number] {
+    const { header, outcomes } = this.blocks[number];
+    const headerMs = Number(header.timestamp) * 1000;
+    return [outcomes?.timestampMs ?? headerMs, outcomes?.timestampMs ?? headerMs + 999];
+  }
+
   addBalance(holder: string, asset: string, blockNumber: number, amount: bigint) {
     for (const owner of [holder, "supply"]) this.addValue(`${owner}/${asset}`.toLowerCase(), blockNumber, amount);
   }
@@ -129,12 +155,14 @@ export class ChainModel {
 export class Model {
   readonly chains: Map<number, ChainModel>;
   readonly messages = new Map<Hex, Message>();
-  readonly transactions = new Map<Hex, ReturnType<typeof parseTransaction>>();
+  /** The same messages, by the hash of the sending transaction. */
+  readonly sentMessages = new Map<Hex, Message>();
+  readonly transactions = new Map<Hex, ReturnType<typeof parseTransaction> & { raw: Hex }>();
 
   constructor(
     setup: Setup,
     exchanges: Exchange[],
-    isUpgraded: boolean,
+    readonly isUpgraded: boolean,
     private readonly report: Report,
   ) {
     this.chains = new Map(setup.chainIds.map((chainId) => [chainId, new ChainModel(chainId)]));
@@ -163,7 +191,8 @@ export class Model {
       const { chainId, method, params, result, endMs } = exchange;
       const chain = this.chains.get(chainId)!;
       const getBlock = (number: unknown) => (chain.blocks[Number(number)] ??= { firstSeenMs: endMs });
-      if (isSend(exchange)) this.transactions.set(keccak256(params[0]), parseTransaction(params[0]));
+      if (isSend(exchange))
+        this.transactions.set(keccak256(params[0]), { ...parseTransaction(params[0]), raw: params[0] });
       if (!result) continue;
       if (method === "eth_getBlockByNumber") getBlock(result.number).header ??= result;
       if (method === "eth_getBlockReceipts") getBlock(params[0]).receipts ??= result;
@@ -222,7 +251,8 @@ export class Model {
     }).args;
     const { id, nonce } = events[0].args;
     if (this.messages.has(id)) this.report("once", `two messages have the id ${id}`);
-    this.messages.set(id, {
+    const [gas, feeGas] = [21_000n + gasLimit + 16n * BigInt(size(payload)), computeFeeGas(data!, receipt.gasUsed)];
+    const message: Message = {
       id,
       source,
       destination: Number(destination),
@@ -233,10 +263,15 @@ export class Model {
       amount,
       deadlineMs: Number(deadlineMs),
       isCall: gasLimit > 0n,
-      // Every base fee of a run is 1, and its relayers name no payee.
-      fee: 21_000n + gasLimit + 16n * BigInt(size(payload)),
+      gasLimit,
+      gas,
+      feeGas,
+      // Every gas price of a run is below `gas`, so at most one multiple of `gas` rounds up to `feeGas`.
+      fee: gas * ((feeGas * BigInt(receipt.effectiveGasPrice)) / gas),
       queued: { status: "sent", blockNumber: Number(receipt.blockNumber), transactionHash },
-    });
+    };
+    this.messages.set(id, message);
+    this.sentMessages.set(transactionHash, message);
   }
 
   /** A message from before the activation has no fee. Only the chain's final total shows where that ends. */
@@ -261,7 +296,7 @@ export class Model {
     const transaction = this.transactions.get(hash);
     if (transaction?.chainId !== chain.chainId)
       return this.report("origin", `no wallet signed ${hash} for chain ${chain.chainId}`);
-    const { nonce = 0, to, value = 0n, data, maxPriorityFeePerGas = 0n } = transaction;
+    const { nonce = 0, to, value = 0n, data, gas, gasPrice, maxFeePerGas, maxPriorityFeePerGas = 0n } = transaction;
     const expectedNonce = Number(chain.addValue(`${from}/nonce`, number, 1n));
     if (nonce !== expectedNonce)
       this.report("order", `transaction ${hash} has nonce ${nonce}, expected ${expectedNonce}`);
@@ -269,11 +304,15 @@ export class Model {
       chain.addBalance(from, asset, number, -amount);
       chain.addBalance(recipient, asset, number, amount);
     };
-    transferValue(
-      chain.blocks[number].header.miner,
-      zeroAddress,
-      BigInt(receipt.gasUsed) * (1n + maxPriorityFeePerGas),
-    );
+    const { miner, baseFeePerGas } = chain.blocks[number].header;
+    const [baseFee, feeCap, gasUsed] = [BigInt(baseFeePerGas), (gasPrice ?? maxFeePerGas)!, BigInt(receipt.gasUsed)];
+    const price = gasPrice || baseFee + maxPriorityFeePerGas > feeCap ? feeCap : baseFee + maxPriorityFeePerGas;
+    if (feeCap < baseFee) this.report("fee", `transaction ${hash} has fee cap ${feeCap}, below base fee ${baseFee}`);
+    if (BigInt(receipt.effectiveGasPrice) !== price)
+      this.report("fee", `transaction ${hash} has gas price ${BigInt(receipt.effectiveGasPrice)}, expected ${price}`);
+    if (gasUsed > gas! || (!data && gasUsed !== 21_000n))
+      this.report("fee", `transaction ${hash} used ${gasUsed} gas, expected ${data ? `at most ${gas}` : 21_000}`);
+    transferValue(miner, zeroAddress, gasUsed * price);
     if (receipt.status !== "0x1" || to === GATEWAY) return;
     if (!to) {
       chain.acceptingContract ??= receipt.contractAddress;
@@ -309,7 +348,7 @@ export class Model {
     if (message[stepName]) this.report("once", `${subject} is ${message[stepName].status} and again ${status}`);
     message[stepName] = { status, blockNumber, transactionHash: event.transactionHash };
     if (!isDelivery) return chain.addBalance(sender, asset, blockNumber, amount);
-    this.checkDeadline(message, chain.blocks[blockNumber], status);
+    this.checkDeadline(message, chain, blockNumber, status);
     const expectedStatus = isCall && recipient !== chain.acceptingContract ? "reverted" : "executed";
     if (status !== "expired" && status !== expectedStatus)
       this.report("outcome", `${subject} is ${status}, expected ${expectedStatus}`);
@@ -318,15 +357,17 @@ export class Model {
     if (isCall) chain.addValue(`${recipient}/slot-0`, blockNumber, 1n);
   }
 
-  private checkDeadline({ id, deadlineMs, source, queued }: Message, block: Block, status: string) {
-    // A header has seconds. The subscription adds the milliseconds.
-    const getTimeRange = ({ header, outcomes }: Block): number[] =>
-      [0, 999].map((offsetMs) => outcomes?.timestampMs ?? Number(header.timestamp) * 1000 + offsetMs);
-    const [earliestMs, latestMs] = getTimeRange(block);
-    const [sentMs] = getTimeRange(this.chains.get(source)!.blocks[queued.blockNumber]);
+  private checkDeadline(
+    { id, deadlineMs, source, queued }: Message,
+    chain: ChainModel,
+    number: number,
+    status: string,
+  ) {
+    const [earliestMs, latestMs] = chain.getTimeRange(number);
+    const [sentMs] = this.chains.get(source)!.getTimeRange(queued.blockNumber);
     const isAllowed =
       status === "expired"
-        ? deadlineMs !== 0 && Math.min(latestMs, block.firstSeenMs + MAX_CLOCK_SKEW_MS) >= deadlineMs
+        ? deadlineMs !== 0 && Math.min(latestMs, chain.blocks[number].firstSeenMs + MAX_CLOCK_SKEW_MS) >= deadlineMs
         : deadlineMs === 0 || earliestMs < deadlineMs;
     if (!isAllowed || latestMs < sentMs) {
       this.report(

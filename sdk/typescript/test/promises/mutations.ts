@@ -2,7 +2,7 @@
 
 import { encodeEventTopics, pad, parseTransaction, toHex, zeroHash } from "viem";
 import { checkRecord, type Violation } from "./check.js";
-import { ERROR_CODES, GATEWAY_ABI, PRIORITY_REFUSAL, type Entry, type Exchange } from "./record.js";
+import { ERROR_CODES, GATEWAY, GATEWAY_ABI, PAYEE, PRIORITY_REFUSAL, type Entry, type Exchange } from "./record.js";
 
 type EventName = Extract<(typeof GATEWAY_ABI)[number], { type: "event" }>["name"];
 const getTopic = (eventName: EventName) => encodeEventTopics({ abi: GATEWAY_ABI, eventName })[0];
@@ -50,6 +50,20 @@ class RecordCopy {
     return this.selectExchanges(method, ({ startMs }) => startMs >= event.timeMs);
   }
 
+  /** Selects every recorded receipt with a log of `eventName`. */
+  selectReceipts(eventName: EventName): any[] {
+    const topic = getTopic(eventName);
+    const isMatch = ({ logs }: any) => logs.some((log: any) => log.address === GATEWAY && log.topics[0] === topic);
+    const exchanges = this.selectExchanges("eth_getBlockReceipts", ({ result }) => result.some(isMatch));
+    return exchanges.flatMap(({ result }) => result.filter(isMatch));
+  }
+
+  /** Replaces every answer for the native balance of `holder`. */
+  changeBalances(holder: string, changeBalance: (balance: bigint) => bigint) {
+    for (const exchange of this.selectExchanges("eth_getBalance", ({ params }) => params[0] === holder))
+      exchange.result = toHex(changeBalance(BigInt(exchange.result)));
+  }
+
   shiftTimestamps(offsetMs: number) {
     for (const { result } of this.selectExchanges("interlane_subscribeOutcomes"))
       for (const item of result) item.timestampMs += offsetMs;
@@ -57,6 +71,7 @@ class RecordCopy {
 }
 
 const incrementResult = (exchange: Exchange) => (exchange.result = toHex(BigInt(exchange.result) + 1n));
+const addToField = (object: any, name: string, amount: bigint) => (object[name] = toHex(BigInt(object[name]) + amount));
 
 const MUTATIONS: [Violation["check"], string, (record: RecordCopy) => unknown][] = [
   ["resolution", "a refund is missing", (record) => record.selectLog("MessageRefunded").logs.splice(0)],
@@ -160,6 +175,44 @@ const MUTATIONS: [Violation["check"], string, (record: RecordCopy) => unknown][]
       record
         .selectExchanges("interlane_getTransactionStatus", ({ result }) => result.status === "pending")
         .forEach(({ result }) => Object.assign(result, { status: "dropped", reason: "nonceUsed" })),
+  ],
+  [
+    "fee",
+    "a sender pays 1 wei more for each gas",
+    (record) => addToField(record.selectReceipts("MessageQueued")[0], "effectiveGasPrice", 1n),
+  ],
+  ["fee", "a send costs 1 gas more", (record) => addToField(record.selectReceipts("MessageQueued")[0], "gasUsed", 1n)],
+  [
+    "price",
+    "a message pays more than its destination's price",
+    (record) => addToField(record.selectReceipts("MessageQueued")[0], "gasUsed", 21_000n),
+  ],
+  [
+    "price",
+    "a message pays less than the minimum",
+    (record) => addToField(record.selectReceipts("MessageQueued")[0], "gasUsed", -2_100n),
+  ],
+  [
+    "price",
+    "base fees are 1 wei higher",
+    (record) =>
+      record.selectExchanges("eth_getBlockByNumber").forEach(({ result }) => addToField(result, "baseFeePerGas", 1n)),
+  ],
+  [
+    "price",
+    "the next base fee is too high",
+    (record) => addToField(record.selectLast("eth_baseFee"), "result", 16_000n),
+  ],
+  ["reward", "each reward is paid twice", (record) => record.changeBalances(PAYEE, (balance) => 2n * balance)],
+  ["reward", "the share is 9%", (record) => record.changeBalances(PAYEE, (balance) => (9n * balance) / 10n)],
+  ["balance", "the rewards go to nobody", (record) => record.changeBalances(PAYEE, () => 0n)],
+  [
+    "balance",
+    "a supply counts a fee in flight",
+    (record) => {
+      const [native] = record.selectLast("interlane_getSupply").result;
+      native.supply = String(BigInt(native.supply) + 21_000_000n);
+    },
   ],
   [
     "damage",

@@ -11,6 +11,7 @@ import {
   FILLED_SLOT_COUNT,
   GATEWAY,
   getTimeMs,
+  PAYEE,
   type Endpoint,
   type Exchange,
   type Setup,
@@ -125,7 +126,10 @@ export class ChainReader {
       const length = Math.min(latestNumber - this.recordedNumber, BATCH_SIZE / 2);
       if (length <= 0) continue;
       const numbers = Array.from({ length }, (_, index) => this.recordedNumber + 1 + index);
-      const exchanges = await this.recorder.sendBatch(endpoint, numbers.flatMap(createBlockRequests));
+      const exchanges = await this.recorder.sendBatch(endpoint, [
+        ...numbers.flatMap(createBlockRequests),
+        createBalanceRequest(PAYEE, zeroAddress, toHex(latestNumber)),
+      ]);
       for (const [index, number] of numbers.entries()) {
         const receipts = exchanges[2 * index + 1].result;
         if (number !== this.recordedNumber + 1 || !exchanges[2 * index].result || !receipts) continue;

@@ -32,6 +32,9 @@ export const ERROR_CODES = {
 export const PRIORITY_REFUSAL = "or that pay more";
 /** Only the senders that try a full pool pay this priority fee, so it is above that of every waiting transaction. */
 export const HIGHEST_PRIORITY_FEE = 3n;
+/** The relayers of a new network name this address. */
+export const PAYEE = "0x00000000000000000000000000000000000a11ce";
+export const TARGET_GAS_PER_SECOND = 1_000_000_000;
 /** A recipient's constructor sets the storage slots from 1 to this one to their own numbers. Slot 0 counts calls. */
 export const FILLED_SLOT_COUNT = 512;
 
@@ -59,6 +62,8 @@ export type Setup = {
   assets: Hex[];
   holders: Hex[];
   hasRetention: boolean;
+  minBaseFee: number;
+  hasPayee: boolean;
 };
 
 /**
@@ -85,6 +90,7 @@ export type Action =
   | "timeout"
   | "ordered"
   | "pool-full"
+  | "price-rise"
   | "final-read";
 export type RunEvent = { type: "event"; action: Action; subject: string; timeMs: number };
 /** Shows which mechanisms a rollup node has used. `scratchReadCount` covers only its last process. */
