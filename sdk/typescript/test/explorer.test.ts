@@ -84,7 +84,7 @@ test("a stuck message shows in the heat map, the escrow and its timeline, until 
     await page.hover(`.level-1[data-channel="${source.chain.id}-${shopWallet.chain.id}"]`);
     await waitForText("#heat-detail", /rollup-0 → rollup-1: 1 sent, 1 undelivered, .* oldest \d/);
     // The escrow holds the message's fee too.
-    await waitForText("#supply tr:nth-child(2) td:nth-child(3)", /^1\.50{11}\d+$/);
+    await waitForText("#supply tr:nth-child(2) td:nth-child(3)", /^1\.500000000000021$/);
     await waitForText("#nodes .unready", "relayer-0: no answer");
     await page.check("[value=age]");
     await page.locator("rect:is(.level-2, .level-3, .level-4)").waitFor();

@@ -55,7 +55,7 @@ function checkDurability({ hasRetention }: Setup, model: Model, finalExchanges: 
   }
   const chainIds = new Map(finalExchanges.map(({ node, chainId }) => [`${node}/${chainId}`, chainId]));
   for (const [endpoint, chainId] of chainIds) {
-    for (let number = 1; number < model.chains.get(chainId)!.blocks.length; number++) {
+    for (let number = 1; number <= model.chains.get(chainId)!.getLastNumber(model.finalReadMs); number++) {
       if (!served.has(`${endpoint}/${number}`))
         report("durability", `${endpoint} lacks the receipts of block ${number}`);
     }
@@ -165,8 +165,8 @@ export function checkRecord(entries: Entry[]) {
     if (action === "timeout") report("resolution", `timed out waiting for ${subject}`);
     if (action === "exit") report("resolution", `${subject} exited by itself`);
   }
-  const model = new Model(setup, exchanges, upgradeMs > 0, report);
-  const fees = new FeeCheck(setup, model, exchanges, finalReadMs, report);
+  const model = new Model(setup, exchanges, upgradeMs > 0, finalReadMs, report);
+  const fees = new FeeCheck(setup, model, exchanges, report);
   const freshness = new Freshness(exchanges, events);
   for (const exchange of exchanges) {
     new AnswerCheck(exchange, model, setup.assets, freshness, fees, (check, detail) =>

@@ -54,12 +54,12 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
     // A chain counts as overloaded for about 2 s longer, and meanwhile answers batches at admission.
     await sleep(3_000);
   };
-  /** Adds 48 s of the gas target to the backlog of a rollup, and meanwhile runs `runTask`. */
+  /** Adds 32 s of the gas target to the backlog of a rollup, and meanwhile runs `runTask`. */
   const runDuringPriceRise = (runTask: () => Promise<unknown>) =>
     runDuringOverload(async (chainId) => {
       cluster.recorder.addEvent("price-rise", `chain ${chainId}`);
       const overloadChain = () => load.overloadChain(chainId, GAS_BURNING_CALL, random.forkStream());
-      await Promise.all([overloadChain(), overloadChain(), sleep(6_000).then(runTask)]);
+      await Promise.all([overloadChain(), overloadChain(), overloadChain(), sleep(6_000).then(runTask)]);
     }, GAS_BURNING_CALL);
   const pickRollupNodes = () => ["operator", "verifier"].map(pickNode);
   const waitForReadiness = (node: Node) => cluster.recorder.waitUntil(`readiness of ${node.name}`, () => isReady(node));

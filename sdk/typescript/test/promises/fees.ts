@@ -7,6 +7,7 @@ import { GATEWAY, isSend, PAYEE, TARGET_GAS_PER_SECOND, type Exchange, type Setu
 const DOUBLING_MS = 60_000;
 const RELAYER_SHARE_PERCENT = 10n;
 const LOAD_GAS_PER_BYTE = 64;
+const MAX_INSTRUCTION_GAS = 1_000;
 /** Covers the rounding of a drain time to milliseconds, and the small changes of the target. */
 const ROUNDING_MS = 2;
 /** A block's anchor includes every commitment that a client saw this long before it sent the block's transaction. */
@@ -41,7 +42,6 @@ export class FeeCheck {
     private readonly setup: Setup,
     private readonly model: Model,
     exchanges: Exchange[],
-    finalReadMs: number,
     private readonly report: Report,
   ) {
     const sendTimes = new Map<Hex, number>();
@@ -49,7 +49,7 @@ export class FeeCheck {
       sendTimes.set(params[0], Math.min(startMs, sendTimes.get(params[0]) ?? Infinity));
     for (const chain of model.chains.values()) {
       this.checkBaseFees(chain);
-      this.applyRewards(chain, exchanges, finalReadMs);
+      this.applyRewards(chain, exchanges);
     }
     for (const message of model.messages.values())
       this.checkMessageFee(message, sendTimes.get(model.transactions.get(message.queued.transactionHash)!.raw)!);
@@ -108,10 +108,11 @@ export class FeeCheck {
     const gasUsed = Number(receipt.gasUsed);
     const feeGas = this.model.sentMessages.get(receipt.transactionHash)?.feeGas ?? 0n;
     const load = Math.max(gasUsed - Number(feeGas), LOAD_GAS_PER_BYTE * size(raw));
-    if (to) return [load, load];
-    // The creations that fail use no storage, so all of their gas after the intrinsic part is computation.
+    // The gas that an invalid instruction forfeits is no computation.
+    if (to || data.startsWith("0xfe")) return [load, load];
+    // The other creations that fail use no storage, and run until their remaining gas pays for no instruction.
     const computationGas = gasUsed - (53_000 + computeCalldataGas(data) + 2 * Math.ceil(size(data) / 32));
-    return [receipt.status === "0x1" ? load : load + computationGas, load + computationGas];
+    return [receipt.status === "0x1" ? load : load + computationGas - MAX_INSTRUCTION_GAS, load + computationGas];
   }
 
   /** The replay has derived the fee from the sender's receipt, and the balances show that the destination got it. */
@@ -138,11 +139,16 @@ export class FeeCheck {
    * No answer shows which delivery consumed a message. So between two reads, the payee must have gained the exact
    * rewards of some of the messages that were consumed, each once. The replay takes that gain from the fee account.
    */
-  private applyRewards(chain: ChainModel, exchanges: Exchange[], finalReadMs: number) {
+  private applyRewards(chain: ChainModel, exchanges: Exchange[]) {
+    const { finalReadMs } = this.model;
     const balances = new Map<number, bigint>();
     for (const { chainId, method, params, result, startMs } of exchanges) {
       if (chainId !== chain.chainId || method !== "eth_getBalance" || params[0] !== PAYEE || !result) continue;
-      const number = isHex(params[1]) ? Number(params[1]) : startMs >= finalReadMs ? chain.blocks.length - 1 : 0;
+      const number = isHex(params[1])
+        ? Number(params[1])
+        : startMs >= finalReadMs
+          ? chain.getLastNumber(finalReadMs)
+          : 0;
       if (!balances.has(number)) balances.set(number, BigInt(result));
     }
     const unreadRewards = [0n];

@@ -132,6 +132,15 @@ export class ChainModel {
     this.versions.set(key, versions);
   }
 
+  /** Returns the last block's number, apart from empty blocks that only a subscription saw after `finalReadMs`. */
+  getLastNumber(finalReadMs: number): number {
+    const isLate = ({ header, outcomes, firstSeenMs }: Block) =>
+      !header && firstSeenMs >= finalReadMs && outcomes?.transactions.length === 0 && outcomes.messages.length === 0;
+    let number = this.blocks.length - 1;
+    while (this.blocks[number] && isLate(this.blocks[number])) number--;
+    return number;
+  }
+
   /** A header has seconds. The subscription adds the milliseconds. */
   getTimeRange(number: number): [earliestMs: number, latestMs: number] {
     const { header, outcomes } = this.blocks[number];
@@ -163,6 +172,7 @@ export class Model {
     setup: Setup,
     exchanges: Exchange[],
     readonly isUpgraded: boolean,
+    readonly finalReadMs: number,
     private readonly report: Report,
   ) {
     this.chains = new Map(setup.chainIds.map((chainId) => [chainId, new ChainModel(chainId)]));
@@ -204,7 +214,7 @@ export class Model {
   }
 
   private indexBlocks(chain: ChainModel) {
-    for (let number = 1; number < chain.blocks.length; number++) {
+    for (let number = 1; number <= chain.getLastNumber(this.finalReadMs); number++) {
       const { header, receipts } = chain.blocks[number] ?? {};
       const subject = `block ${number} of chain ${chain.chainId}`;
       if (!header || !receipts) {

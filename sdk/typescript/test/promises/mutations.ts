@@ -208,6 +208,11 @@ const MUTATIONS: [Violation["check"], string, (record: RecordCopy) => unknown][]
   ["balance", "the rewards go to nobody", (record) => record.changeBalances(PAYEE, () => 0n)],
   [
     "balance",
+    "a fee account lacks 1 wei",
+    (record) => record.changeBalances(record.selectLast("eth_coinbase").result, (balance) => balance && balance - 1n),
+  ],
+  [
+    "balance",
     "a supply counts a fee in flight",
     (record) => {
       const [native] = record.selectLast("interlane_getSupply").result;
