@@ -194,6 +194,12 @@ impl ChainHandle {
         self.pool().lock().find_dropped(self.id(), hash)
     }
 
+    /// Like [`Self::find_dropped_transaction`], for a transaction whose nonce a finalized block has used. The pool
+    /// can still hold that, because it is pruned after finality is published.
+    pub fn find_superseded_transaction(&self, hash: &Hash) -> Option<DroppedTransaction> {
+        self.pool().lock().find_superseded(self.id(), hash)
+    }
+
     /// Admits signed transactions, and returns the hash or the refusal of each.
     ///
     /// The node resubmits an admitted transaction until its nonce is finalized, but does not store it on disk.

@@ -208,6 +208,14 @@ impl Mempool {
         self.shared.drops.lock().find_drop(chain, hash).filter(|_| !self.by_hash.contains_key(hash))
     }
 
+    /// Returns the record that a pooled or dropped transaction of `chain` has once another one has used its nonce.
+    pub fn find_superseded(&self, chain: ChainId, hash: &Hash) -> Option<DroppedTransaction> {
+        let Some(transaction) = self.by_hash.get(hash) else { return self.find_dropped(chain, hash) };
+        let (sender, nonce) = (transaction.sender, transaction.nonce);
+        let first_block = self.senders.get(&sender)?.first_block;
+        Some(DroppedTransaction { sender, nonce, cause: DropCause::NonceUsed, first_block })
+    }
+
     /// Records that `transaction` was forced into the finalized block `number`, and had no effect.
     pub fn record_skipped(&self, transaction: &Transaction, number: u64) {
         self.shared.drops.lock().record_drop(transaction, DropCause::Skipped, number);

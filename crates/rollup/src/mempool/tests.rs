@@ -217,9 +217,11 @@ fn records_why_each_unexecuted_transaction_left() {
     let hash = create_transaction(3, 1).hash;
     let expected = DroppedTransaction { sender: SENDER, nonce: 3, cause: Expired, first_block: 5 };
     assert_eq!([1, 2].map(|chain| pool.find_dropped(chain.into(), &hash)), [Some(expected), None]);
+    assert_eq!(pool.find_superseded(1.into(), &hash), Some(expected));
 
     insert_nonces(&mut pool, [3]).unwrap();
     assert_eq!(find_cause(&pool, 3, 1), None);
+    assert_eq!(pool.find_superseded(1.into(), &hash), Some(DroppedTransaction { cause: NonceUsed, ..expected }));
     pool.clear();
     assert_eq!(find_cause(&pool, 3, 1), Some(ChainStopped));
 }

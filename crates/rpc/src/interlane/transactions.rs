@@ -37,6 +37,10 @@ impl View {
         }
         let Some(pooled) = pooled else { return self.confirm_lookup(hash, self.find_dropped_status(hash)) };
         let (sender, nonce) = (pooled.sender, pooled.nonce);
+        if nonce < self.state.get_account(sender).nonce {
+            let record = self.handle.find_superseded_transaction(&hash);
+            return self.confirm_lookup(hash, record.and_then(|record| self.describe_drop(hash, record)));
+        }
         Ok(Some(match self.handle.get_pending_nonce(sender)? {
             next_nonce if next_nonce < nonce => TransactionStatus {
                 message: Some(format!("it waits for nonce {next_nonce} of its sender")),
@@ -55,7 +59,11 @@ impl View {
 
     /// The caller has found no receipt for `hash`.
     fn find_dropped_status(&self, hash: Hash) -> Option<TransactionStatus> {
-        let DroppedTransaction { sender, nonce, cause, first_block } = self.handle.find_dropped_transaction(&hash)?;
+        self.describe_drop(hash, self.handle.find_dropped_transaction(&hash)?)
+    }
+
+    fn describe_drop(&self, hash: Hash, record: DroppedTransaction) -> Option<TransactionStatus> {
+        let DroppedTransaction { sender, nonce, cause, first_block } = record;
         let reason = match cause {
             // A dropped transaction can execute through another node, so every block since its admission must be known.
             _ if nonce < self.state.get_account(sender).nonce => {
