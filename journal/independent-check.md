@@ -366,14 +366,106 @@ This is a model's review of the changes since `4762a75`.
 | Execution harness | Skips its supply check for a corrupt chain | As strict: off by default |
 | Simulation driver | Moved, with scenarios for new seeds | As strict: the same timeouts and checks |
 
+## The check of fees
+
+A model instance that wrote none of the product added 3 scenarios, 3 checks and 11 mutations. Before, every price of a run
+was 1 and no relayer had a payee, so the check could not tell a price from a constant.
+
+| Promise of `fees.md` | How it is verified | Check |
+|---|---|---|
+| A base fee follows from its chain's own load | The check computes each drain time from the receipts, as a range because no answer shows a call's computation | `price` |
+| A sender pays its gas times the effective price, within its cap | The price comes from the signed bytes and the header. One wallet on each chain bids within 5% of the base fee, also with legacy transactions | `fee`, `balance` |
+| A message pays its destination's price at the send, as gas | No answer shows the fee. At a minimum of 1,000, one multiple of the message's gas fits the sender's `gasUsed`. Its price must lie between the destination's drain times of 15 s before the send and of the send | `fee`, `price` |
+| The destination keeps that fee on any outcome, and the supply excludes it while in flight | Fee accounts and supplies equal the replay | `balance`, `supply` |
+| A reward is the share, at most once | The payee is read at nearly every block. Its gain must be a sum of exact rewards of that block's messages, and the fee account must lack exactly that | `reward`, `balance` |
+
+The scenarios raise one rollup's price by about a quarter while nodes are wiped, killed or restored, and one changes the target meanwhile.
+Trial runs on `c1ece82`'s code, at a load average of about 80 on 32 cores:
+
+| Seeds | Result |
+|---|---|
+| 591 | **Failed** `price`, for a wrong guess of the check: it counted the gas that an invalid instruction forfeits as computation. The record passes with that corrected |
+| 593 | **Failed** `durability`: an empty block came 5.7 s after the last one, during the final read, so no reader asked for it. What it held was not identified. Such a block is now exempt, if it has no transaction and no event |
+| 592, 594 to 597 | Passed |
+| 598, 599 | **Failed** `resolution`: the validators made about 11 views a second, so a notice of 1,200 blocks outlasted the 90 s timeout, as with seed 523. Seed 598 also had finding 20 |
+
+| | Finding |
+|---|---|
+| 20 | A transaction was `submitted` on a node that had already finalized another one with its nonce. The status trusted the pool, which is pruned after finality is published |
+
+Reading the fee code found no fault in conservation, overflow, determinism or version 1. A corrupt source cannot overflow a
+block's load, because `MAX_DELIVERY_GAS` bounds a message's gas limit.
+
+### Runs
+
+A further model instance, which wrote none of the product, ran these on `00a7038`, each on its own 8-core virtual machine.
+Seeds 601 to 604 together ran each of the 52 scenarios once, and so did 608 to 611. No run was repeated.
+
+| Seed | Settings | Scenarios | Replies | Restarts | Blocks with a raised price | Result |
+|---|---|---|---|---|---|---|
+| 601 | default | `--shard 1/4` | 683,631 | 295 | 76 | **Failed** `omission` once: finding 21 |
+| 602 | snapshots | `--shard 2/4` | 626,362 | 82 | 478 | Passed |
+| 603 | state on disk | `--shard 3/4` | 851,006 | 58 | 487 | Passed |
+| 604 | default | `--shard 4/4` | 735,641 | 64 | 618 | Passed |
+| 605 | retention | 11 | 821,505 | 84 | 1,267 | Passed |
+| 606 | default, from 0.4.0 | 9 | 870,507 | 94 | 0 | Passed |
+| 607 | small pool, `--mutate` | The full pool, twice | 91,866 | 4 | 0 | Passed, 40 of 40 detected |
+| 608 | default | `--shard 1/4` | 672,989 | 290 | 58 | Passed |
+| 609 | snapshots | `--shard 2/4` | 582,394 | 82 | 558 | Passed |
+| 610 | state on disk | `--shard 3/4` | 826,308 | 58 | 553 | Passed |
+| 611 | default | `--shard 4/4` | 759,071 | 64 | 621 | Passed |
+
+| | Finding |
+|---|---|
+| 21 | `interlane_getMessagesByTransaction` answered `[]` for a final transaction that had sent a message. It found the receipt, and silently left out each message whose status it did not find |
+| 22 | From reading: if a snapshot skips the block of a transaction that is still in the node's pool, its status and receipt are null instead of error 4444, until the pool's timer removes it. `confirm_lookup` trusts the pool although the nonce is used. Ten attempts with a paused verifier did not reach this state |
+
+The search cache of `fdd0cb2` lets a receipt be found without its message, in two ways. Both were reproduced on a devnet.
+
+| Cause | Reproduction |
+|---|---|
+| A search that found nothing stays valid until `earliestBlock` falls, but a backfill makes blocks readable before that. In seed 601, a wiped verifier was asked for the message, and 9 s later for its transaction | Wipe a verifier, ask it for 300 old messages, and then for their transactions: 54 to 58 answers were `[]` in each of 3 runs. Without the first queries, none was in 3 runs |
+| A cached receipt stays valid after its block is pruned, but its message's entry does not | Poll one transaction with `retention.toml` and 50 MB of call data. Its block was pruned after 33 s, and the answer was `[]` from 64 s to the end of the run |
+
+The check cannot reach the second: receipts are pruned in segments of 32 MiB, and in seed 605 no error named a pruned block,
+only blocks that a snapshot had skipped.
+
+### Review of two fixes
+
+This is a model's review, by reading.
+
+| Commit | Verdict |
+|---|---|
+| `00a7038`, for finding 20 | It cannot report an executed transaction as `dropped`. The nonce and the missing receipt come from one finalized view, the history is appended before that view is published, and every block since the admission must be retained. Otherwise the answer is null, which is finding 22. Its two new assertions cover the pool, and not the branch in the RPC server. It changes no existing assertion, and no other test changed since `67e4e6a` |
+| `92cfa09`, the wait for a rebuilding consumer | Safe: it accepts a snapshot on the same condition, that no omitted entry is unproved, and changes no test. If a consumer stays down, the fallback starts about 4 s later |
+
+### Changes to existing tests
+
+This is a model's review of the changes since `56ce594`, and of `6576dd7` and `bed34a9`.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The explorer's stuck message | Accepted any fee below 1,000,000 wei | **Weaker**, restored: it expects exactly 21,000 |
+| The replay after `--upgrade-from` | Took the first message with a fee from a node's total | **Weaker**, restored in part: each message's gas must also match the rules on its side of that boundary |
+| `a_rollup_loses_a_key_...` | Submits a transfer to the frozen rollup, instead of a `send_message`, which now retries | As strict for the node's refusal. No test shows what `send_message` finally reports from a frozen rollup |
+| `commands_report_outcomes_...` | `--amount max` may leave 21,000 wei more | As strict for the new rule: the bound grew by exactly the fee's headroom |
+| `estimate_is_sufficient_and_close` | Subtracts a send's headroom | As strict: still within 2% |
+| The audit's totals, `f10_`, `f16_`, the execution harness, the runner's balances | Include fees, or a price of 3 | As strict: still equalities |
+| The upgrade's recorded answers | Expect the ledger's issuance | As strict: the added blocks must be empty, and the supply exact |
+| Proof and rules vectors | Recorded again | As strict: the vectors of version 1 and the archives are unchanged |
+| `tools.test.ts`, the query threads' priority, the delivery pool's tests | Moved, or new arguments | No assertion changed |
+| `lying_node.rs`, `encodings.rs`, `docs.rs`, recovery's kernels | New cases | Stricter |
+
 ## Not covered
 
+- Of fees: a changed minimum or share, a price above 1.3 times the minimum, `ChannelRateExceeded`, sends by contracts, a second payee,
+  eviction, and that a forced delivery earns nothing. No run has dropped a transaction as `underpriced`.
 - Read replicas, `interlane_waitForOutcome`, a revoked key under faults, and the order in which a backlog executes.
 - Lies, reorgs, partitions and power loss. SIGKILL keeps unsynced writes.
 - Scale. The load is closed-loop, about 50 transactions per second on 3 rollups, on a busy machine. No latency is judged.
 - The finality of a root at the moment of delivery. The check sees that the source's final chain has the message.
 - That a gap delays no other channel, and progress during most faults. Resolution is required only after the faults.
-- That retention keeps a block for its whole period. Traffic on an added rollup, added assets, moved nodes, return callbacks and messages that contracts send.
+- That retention keeps a block for its whole period, and answers after receipts are pruned. Traffic on an added rollup, added assets, moved nodes, return callbacks and messages that contracts send.
 - That an overloaded chain refuses only the excess, and the order of its refusals across batches.
 - `interlane_getBalancesProof`, `rpc.max_buffered_bytes`, full disks and the forced rejoin.
 - The command line, the SDKs and the explorer. The check speaks plain JSON-RPC, and their own tests use lying endpoints.
