@@ -50,9 +50,10 @@ pub struct WalletProcesses {
 }
 
 impl WalletProcesses {
-    /// Starts one process for every four cores, and equally many for each replica of the rollup that has the most.
+    /// Starts one process for every two cores, and equally many for each replica of the rollup that has the most.
+    /// With half as many, the process of the busiest wallet needs more than its one core at the reference load.
     pub fn start(replica_urls: ReplicaUrls) -> Result<Self> {
-        let process_count = (std::thread::available_parallelism().map_or(1, usize::from) / 4).clamp(2, 16);
+        let process_count = (std::thread::available_parallelism().map_or(1, usize::from) / 2).clamp(2, 32);
         let process_count = process_count.next_multiple_of(replica_urls.values().map(Vec::len).fold(1, usize::max));
         let (mut children, mut sockets) = (Vec::new(), Vec::new());
         for _ in 0..process_count {
