@@ -4,7 +4,7 @@ use alloy_primitives::{Bytes, U64};
 use interlane_api::ErrorCode;
 use interlane_execution::{CallError, TransactionError};
 use interlane_history::HistoryError;
-use interlane_primitives::Hash;
+use interlane_primitives::{Hash, MessageId};
 use interlane_rollup::{AdmissionError, NotReady};
 use interlane_wire::Refusal;
 use jsonrpsee::types::ErrorObjectOwned;
@@ -32,6 +32,11 @@ impl RpcError {
     /// Returns the error by which a query asks for a thread that may block. No client sees it.
     pub fn describe_blocking() -> Self {
         Self(ErrorObjectOwned::borrowed(BLOCKING_CODE, "the query needs the disk", None))
+    }
+
+    /// Returns the error for a message that exists, and that no block of this node holds.
+    pub fn describe_pruned_message(id: MessageId) -> Self {
+        Self::new(ErrorCode::PrunedHistory, format!("pruned history unavailable: message {id}"))
     }
 
     pub fn requires_blocking(&self) -> bool {

@@ -104,7 +104,7 @@ impl View {
         let earliest = self.history.get_earliest_number();
         if result.is_some()
             || earliest == 1
-            || self.find_pending_transaction(hash).is_some()
+            || self.has_unused_nonce(hash)
             || self.find_pending_receipt(hash).is_some()
             || self.find_all(hash)?.message.is_some()
         {

@@ -1,7 +1,8 @@
-//! The answers of a node that has loaded a snapshot, and so lacks every block.
+//! The answers of a node that lacks blocks, because it has loaded a snapshot or pruned them.
 
 use std::time::Duration;
 
+use alloy_primitives::{Bytes, keccak256};
 use interlane_api::{ErrorCode, InterlaneApiClient, Role};
 use interlane_client::{Client, ClientError, ClientOptions, Route, SendRequest, Status, TransactionRequest, Wallet};
 use interlane_node::local::LocalSpec;
@@ -187,4 +188,40 @@ async fn a_taken_nonce_is_established_by_a_node_without_old_blocks() {
     other_client.send_transaction(&wallet, &transfer, Route::Sequencer, |_| {}).await.unwrap();
     let result = client.execute_transaction(&loser).await;
     assert!(matches!(result, Err(ClientError::NonceTaken { nonce: 1, .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_pruned_transaction_never_has_an_empty_list_of_messages() {
+    let mut spec = LocalSpec::default();
+    spec.settings.retention_ms = Some(20_000);
+    let devnet = TestDevnet::start_with_spec(spec).await;
+    let network = devnet.devnet.network_file.clone();
+    let client = Client::new(network.clone()).unwrap();
+    let wallet = Wallet::from_private_key(network.accounts[0].private_key).unwrap();
+    let (source, destination) = (network.rollups[0].chain_id, network.rollups[1].chain_id);
+    let payment = SendRequest { source, destination, recipient: wallet.address(), ..SendRequest::default() };
+    let id = client.send_message(&wallet, &payment).await.unwrap();
+    let hash = client.wait_for_outcome(source, id).await.unwrap().queued.unwrap().transaction_hash;
+    let url = &network.rollups[0].rpc_urls[1];
+    while call_method(url, "eth_getTransactionReceipt", json!([hash])).await.unwrap().is_null() {}
+
+    // Incompressible inputs fill the first file of the history, so that it can be pruned. The receipt's summary then
+    // stays in memory for longer than the message's status.
+    let input: Vec<u8> = (0..3_000_u32).flat_map(|index| keccak256(index.to_le_bytes()).0).collect();
+    let large = TransactionRequest { chain: source, to: Some(wallet.address()), value: 0, input: input.into() };
+    let small = TransactionRequest { input: Bytes::new(), ..large.clone() };
+    let send_transaction = |request| client.send_transaction(&wallet, request, Route::Sequencer, |_| {});
+    let start = std::time::Instant::now();
+    let mut sent_count = 0;
+    let error = loop {
+        match call_method(url, "interlane_getMessagesByTransaction", json!([hash])).await {
+            Ok(messages) => assert_eq!(messages[0]["id"], json!(id), "{messages}"),
+            Err(error) => break error,
+        }
+        assert!(start.elapsed() < 3 * TIMEOUT, "the block was not pruned");
+        let request = if sent_count < 500 { &large } else { &small };
+        sent_count += 10;
+        futures::future::try_join_all((0..10).map(|_| send_transaction(request))).await.unwrap();
+    };
+    assert!(error.has_code(ErrorCode::PrunedHistory), "{error}");
 }

@@ -69,9 +69,8 @@ impl Chain {
 
     /// Returns the status of this chain's finalized message with `id`, once it is terminal or at `deadline`.
     async fn wait_for_last_step(&self, id: MessageId, deadline: Instant) -> Result<MessageStatus> {
-        let describe_absence =
-            move || RpcError::new(ErrorCode::PrunedHistory, format!("pruned history unavailable: message {id}"));
-        let find_sent = move |view: &View| view.find_local_status(id)?.ok_or_else(describe_absence);
+        let find_sent =
+            move |view: &View| view.find_local_status(id)?.ok_or_else(|| RpcError::describe_pruned_message(id));
         let MessageStatus { destination, nonce, .. } = self.query_while_waiting(find_sent).await?;
         let hosted = self.node().find_chain(destination);
         let remote = hosted.is_none().then(|| self.watch_remote_channel(destination));
@@ -81,7 +80,7 @@ impl Chain {
             let decided = remote.as_ref().map(|channel| channel.waiters.register(nonce));
             // Read before the local status, so that this covers every return that these outcomes lack.
             let outcomes = remote.as_ref().and_then(|channel| channel.get_outcomes());
-            let result = self.query_while_waiting(move |view| view.find_status(id)?.ok_or_else(describe_absence)).await;
+            let result = self.query_while_waiting(move |view| view.get_status(id)).await;
             let result =
                 result.map(|status| outcomes.iter().fold(status, |status, outcomes| outcomes.apply_to(status)));
             let is_terminal = result.as_ref().is_ok_and(|message| message.status.is_terminal());

@@ -200,6 +200,12 @@ impl View {
         status.map(|status| self.add_peer_steps(status)).transpose()
     }
 
+    /// Like [`Self::find_status`], for a message that is known to exist. During pruning or a backfill, a lookup can
+    /// find a receipt without its messages.
+    pub(super) fn get_status(&self, id: MessageId) -> Result<MessageStatus> {
+        self.find_status(id)?.ok_or_else(|| RpcError::describe_pruned_message(id))
+    }
+
     /// Returns the status of a message that is in the outbox, although this node lacks the block that queued it.
     fn find_pruned_status(&self, id: MessageId) -> Result<Option<MessageStatus>> {
         self.check_blocking()?;
@@ -235,8 +241,7 @@ impl View {
                 self.check_blocking()?;
             }
             return (summary.sent_ids.iter())
-                .filter_map(|&id| self.find_status(id).transpose())
-                .map(|status| self.check_earlier_steps(status?))
+                .map(|&id| self.check_earlier_steps(self.get_status(id)?))
                 .collect::<Result<_>>()
                 .map(Some);
         }
@@ -271,7 +276,11 @@ impl View {
                     let next_cursor = Some(PageCursor { block_number, event_index: event_index + 1 });
                     return Ok(MessagePage { messages, earliest_block, next_cursor });
                 }
-                messages.extend(self.find_status(step.id)?);
+                // A page promises to be complete only from `earliest_block` on.
+                match block_number < earliest_block {
+                    true => messages.extend(self.find_status(step.id)?),
+                    false => messages.push(self.get_status(step.id)?),
+                }
             }
         }
         let next_cursor = (numbers.len() == limit + 2).then(|| PageCursor { block_number: numbers[0], event_index: 0 });
