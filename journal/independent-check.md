@@ -420,6 +420,7 @@ Seeds 601 to 604 together ran each of the 52 scenarios once, and so did 608 to 6
 | 21 | `interlane_getMessagesByTransaction` answered `[]` for a final transaction that had sent a message. It found the receipt, and silently left out each message whose status it did not find |
 | 22 | From reading: if a snapshot skips the block of a transaction that is still in the node's pool, its status and receipt are null instead of error 4444, until the pool's timer removes it. `confirm_lookup` trusts the pool although the nonce is used. Ten attempts with a paused verifier did not reach this state |
 
+`545645c` fixes both; see [its check](#the-check-of-the-fix-for-findings-21-and-22).
 The search cache of `fdd0cb2` lets a receipt be found without its message, in two ways. Both were reproduced on a devnet.
 
 | Cause | Reproduction |
@@ -456,6 +457,42 @@ This is a model's review of the changes since `56ce594`, and of `6576dd7` and `b
 | `tools.test.ts`, the query threads' priority, the delivery pool's tests | Moved, or new arguments | No assertion changed |
 | `lying_node.rs`, `encodings.rs`, `docs.rs`, recovery's kernels | New cases | Stricter |
 
+## The check of the fix for findings 21 and 22
+
+A model instance that wrote none of the product ran these on `545645c`, each on its own 8-core virtual machine.
+
+| Seed | Settings | Scenarios | Replies | Restarts | Result |
+|---|---|---|---|---|---|
+| 601 | default | `--shard 1/4` | 689,918 | 295 | Passed |
+| 612 | default | `--shard 1/4` | 693,454 | 270 | Passed |
+| 613 | snapshots | `--shard 2/4`, ended after 3 of 13 | 205,264 | 31 | **Failed** `resolution` and `durability`: a port conflict that the check caused |
+| 613 | snapshots, base port 12,000 | `--shard 2/4` | 590,223 | 82 | Passed |
+| 614 | state on disk | `--shard 3/4` | 790,071 | 58 | Passed |
+| 615 | default | `--shard 4/4` | 749,966 | 64 | Passed |
+| 616 | retention | 15 | 672,254 | 271 | Passed |
+| 617 | default, from 0.4.0 | 16 | 912,322 | 337 | Passed |
+| 618 | snapshots, base port 12,000 | `--shard 2/4` | 641,905 | 82 | Passed |
+
+In the failed run, a restarted validator exited because its metrics port, 30,938, was in use. All 238 violations name that validator.
+`findBasePort` drew from 28,000 to 32,000, and these machines' ephemeral ports are 16,384 to 32,767, so an outgoing connection
+can take the port of a stopped node. The socket itself was not observed. The seed was run once more with `INTERLANE_BASE_PORT`
+below that range and nothing else changed, beside the new seed 618.
+
+Seed 601 depends on timing, so the two reproductions of finding 21 are the stronger evidence. Each ran 3 times.
+
+| Reproduction | Before | With the fix |
+|---|---|---|
+| Backfill | 54 to 58 of 300 answers were `[]` | None: 144 to 152 had the message, and the others were error 4444 |
+| Pruning | `[]` from 64 s on | Never `[]`: the message until 63 s, then error 4444 |
+
+A model's review, by reading, found that the fix adds no wrong answer, and no error on a node with complete history: every search
+there covers all blocks, and `confirm_lookup` returns before the changed condition. It changes no existing assertion. The search cache is
+unchanged, so a message that was asked for during a backfill stays error 4444 until the backfill ends. The fix of finding 22 was only read.
+
+| | Finding |
+|---|---|
+| 23 | From reading `545645c`: in the state of finding 22, `eth_getTransactionByHash` still returns the pool's copy with a null block, so an executed transaction appears pending. It passes that copy to `confirm_lookup` as a result, so the nonce is not checked |
+
 ## Not covered
 
 - Of fees: a changed minimum or share, a price above 1.3 times the minimum, `ChannelRateExceeded`, sends by contracts, a second payee,
@@ -465,7 +502,8 @@ This is a model's review of the changes since `56ce594`, and of `6576dd7` and `b
 - Scale. The load is closed-loop, about 50 transactions per second on 3 rollups, on a busy machine. No latency is judged.
 - The finality of a root at the moment of delivery. The check sees that the source's final chain has the message.
 - That a gap delays no other channel, and progress during most faults. Resolution is required only after the faults.
-- That retention keeps a block for its whole period, and answers after receipts are pruned. Traffic on an added rollup, added assets, moved nodes, return callbacks and messages that contracts send.
+- Answers after receipts are pruned. A Rust test in `missing_history.rs` covers that case of finding 21. The fix adds no test of the backfill case or of finding 22.
+- That retention keeps a block for its whole period. Traffic on an added rollup, added assets, moved nodes, return callbacks and messages that contracts send.
 - That an overloaded chain refuses only the excess, and the order of its refusals across batches.
 - `interlane_getBalancesProof`, `rpc.max_buffered_bytes`, full disks and the forced rejoin.
 - The command line, the SDKs and the explorer. The check speaks plain JSON-RPC, and their own tests use lying endpoints.
