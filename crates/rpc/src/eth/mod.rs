@@ -165,7 +165,11 @@ impl EthApiServer for Chain {
         let pending = self.get_view()?.find_pending_transaction(hash);
         let find_transaction = move |view: &View| match view.find_receipt(hash)? {
             Some((block, index)) => Ok(Some(format_transaction(&block, index))),
-            None => view.confirm_lookup(hash, pending.map(|pending| format_signed_transaction(&pending, None))),
+            None => {
+                // The pool can still hold a transaction whose block a snapshot has skipped.
+                let pending = pending.filter(|pending| pending.nonce >= view.state.get_account(pending.sender).nonce);
+                view.confirm_lookup(hash, pending.map(|pending| format_signed_transaction(&pending, None)))
+            }
         };
         Ok(self.query(find_transaction).await?)
     }
