@@ -49,8 +49,10 @@ function isPortFree(port: number): Promise<boolean> {
 
 /** Returns the first of `PORT_COUNT` free ports, below the range that outgoing connections use. */
 export async function findBasePort(): Promise<number> {
+  const firstEphemeralPort = parseInt(readFileSync("/proc/sys/net/ipv4/ip_local_port_range", "utf8"), 10);
+  const endPort = Math.min(Math.max(firstEphemeralPort, 8_000), 32_500) - PORT_COUNT;
   return waitUntil("a free port range", async () => {
-    const basePort = randomInt(28_000, 32_000);
+    const basePort = randomInt(endPort - 4_000, endPort);
     const results = await Promise.all(Array.from({ length: PORT_COUNT }, (_, offset) => isPortFree(basePort + offset)));
     return results.every(Boolean) ? basePort : null;
   });
