@@ -11,7 +11,9 @@ cargo fmt --all --check
 cargo clippy --release --workspace --all-targets --locked -- --deny warnings
 # scripts/check-packaging.sh also builds the archives, which fails if a crate includes a file from outside itself.
 cargo package --workspace --locked --no-verify --exclude-lockfile --allow-dirty --quiet
-if git grep --extended-regexp '(include_str|include_bytes|sol)!\(.*"\.\./\.\./' -- '*/src/*.rs'; then exit 1; fi
+parent_include='(include_str|include_bytes|sol)!\(.*"\.\./\.\./'
+if git grep --extended-regexp "$parent_include" -- ':(glob)**/src/*.rs'; then exit 1; fi
+if git grep --extended-regexp "$parent_include\.\./" -- '*/src/*.rs'; then exit 1; fi
 npm --prefix contracts install --ignore-scripts --no-audit
 npm --prefix contracts run build
 git diff --exit-code --stat -- contracts/artifacts bin/interlane-bench/contracts
