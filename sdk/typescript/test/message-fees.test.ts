@@ -13,8 +13,12 @@ const DESTINATION_PRICE = 100_000n;
 const PAYEE = "0x00000000000000000000000000000000000a11ce";
 const packageRoot = join(repositoryRoot, "sdk/typescript");
 const { directory, network, networkPath } = await startDevnet(
-  ...["--min-base-fee", String(DESTINATION_PRICE), "--target-gas-per-second", "1000000"],
-  ...["--settings", join(packageRoot, "test/support/relayer-payee.toml")],
+  "--min-base-fee",
+  String(DESTINATION_PRICE),
+  "--target-gas-per-second",
+  "1000000",
+  "--settings",
+  join(packageRoot, "test/support/relayer-payee.toml"),
 );
 const [source, destination, cheapSource] = network.rollups;
 const [sourceWallet, destinationWallet, cheapWallet] = network.rollups.map((rollup) => createWallet(network, rollup));
@@ -67,8 +71,16 @@ test("viem, ethers and cast pay ten times their own price, and the relayer earns
   const abi = JSON.stringify(readArtifact("IGateway").abi);
   const gateway = new Contract(network.gateway, abi, new Wallet(network.accounts[1].privateKey, provider));
   const castArguments = [
-    ...["send", network.gateway, "--value", "9", "--json", "--private-key", network.accounts[2].privateKey],
-    ...["--rpc-url", source.rpcUrls[0], encodeFunctionData(paymentCall)],
+    "send",
+    network.gateway,
+    "--value",
+    "9",
+    "--json",
+    "--private-key",
+    network.accounts[2].privateKey,
+    "--rpc-url",
+    source.rpcUrls[0],
+    encodeFunctionData(paymentCall),
   ];
   const runCast = () => runProgram(join(packageRoot, "node_modules/.bin/cast"), castArguments);
   for (const send of [

@@ -312,7 +312,11 @@ export class Load {
         : (BigInt(baseFee) * BigInt(random.drawInteger(990, 1_050))) / 1_000n;
       const { to, value } = this.createTransfer(random);
       const raw = await account.signTransaction({
-        ...{ chainId, nonce: Number(count), gas: 21_000n, to, value },
+        chainId,
+        nonce: Number(count),
+        gas: 21_000n,
+        to,
+        value,
         ...(random.drawBoolean(30) && !this.isStopping
           ? { gasPrice: feeCap || 1n }
           : { maxFeePerGas: feeCap || 1n, maxPriorityFeePerGas: random.pickItem([0n, 1n]) }),
