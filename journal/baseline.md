@@ -108,3 +108,27 @@ another machine. A snapshot load now builds the genesis state again, but we did 
 
 `61b796a` has since replaced the figures of the four workloads and of 78,000 tx/s. Their own seeds, 8901 and 8902 ran on a fresh machine; 8902 to 8904 and
 8911 to 8914 on the development machine. The plot and the tables are from 8914. With one genesis instead of two, the wiped verifier needs 6 to 8 s again.
+
+## Release 0.3.0 against the `baseline` tag
+
+Three alternating runs of `lanvale.toml`, not audited, with a seed for each pair.
+
+| Measure | `baseline` | Release 0.3.0 |
+|---|---|---|
+| p50 (ms) | 542, 535, 529 | 547, 546, 544 |
+| p99 (ms) | 629, 688, 573 | 720, 577, 573 |
+| Cores | 23.1, 22.2, 22.1 | 12.3, 12.1, 11.2 |
+| Peak GiB | 20.7, 20.3, 20.4 | 18.7, 18.5, 18.6 |
+
+The host was contended during the first two pairs.
+
+## With rules version 2
+
+`545645c` ran on the development machine, with IFMA: `lanvale` (seed 9201), `failover` (9203), `long-stall` (9204), `status-flood` (9205),
+`many-tokens` (9206), `swaps` (9207), `reorg` (9208), `many-rollups` (9209) and `launch` (9210). `00a7038` ran `flood` (9122). All passed.
+`rush-margin.md` and `wallet-requests.md` have the runs that did not. Release 0.4.0 had 577 and 574 ms for `lanvale`, 595 and 586 for `launch`,
+and 645 over the sequencer faults. The host withheld 0.7 cores during `launch`, whose setup now takes 412 s, because its history is sent at the gas targets.
+
+For the log's bytes, `lanvale` (9201, and 9211 at 5 tx/s) got 1,000 more rollups with a share of 0. For the assets, both runs had
+`assets.zipf_exponent=6`, so that the added 5,000 stay idle. The 5% at the reference load follows the number of rollup blocks, 63,237 against 58,338.
+The idle rollups make none (346 against 356 blocks at 5 tx/s). The added rollups change the placement, and the host was busier in the first run; we did not separate those.

@@ -83,3 +83,34 @@ threads waited longer than they ran. At 25,500 payments/s, beside other work:
 
 Twelve threads without batches only waited more. Not tried: an HTTP parser of our own in place of hyper and the CORS layer, which take about a
 fifth of a request, and profile-guided optimization.
+
+## The margin
+
+With the design above, a full run held 600 ms for 55 s and then collapsed. These are full runs of `lanvale.toml` in wallet mode, in the order
+in which they ran, on 32 vCPUs with IFMA and no other work.
+
+| Seed | `execution_niceness` | Wallet processes; their nice value | Result |
+|---|---|---|---|
+| 9111 | 10 | 8; 10 | A tenth of the payments stalls from the start, and all do after 35 s |
+| 9112 | 0 | 8; 10 | p50 stays at 560 ms, but a tenth of the payments waits for up to 40 s |
+| 9112 | 10 | 16; 10 | Collapses after 20 s |
+| 9112 | 0 | 16; 0 | **Passes**, p99 687 ms |
+| 9112 | 5 | 16; 0 | **Passes**, p99 642 ms |
+| 9112 | 10 | 16; 0 | Collapses within 10 s |
+| 9113 | 10, operators 5 | 16; 0 | Likewise |
+| 9113 | 0 | 16; 0 | Likewise |
+| 9114 | 10 | 16; 0 | Likewise |
+| 9114 | 10, huge pages for the heap | 16; 0 | Collapses after 16 s |
+
+**The generator was one cause.** In the second run 22% of the machine was idle, while the process of the busiest wallet used its whole core and the
+others half of theirs. There is now one process for every two cores.
+
+**Wrong guess:** that the wallets' retries take the CPU from nodes of a lower priority. Lowering the wallets' priority did not help, and was removed.
+
+**Not established:** that the nodes' nice value is the other cause. The eighth run repeats the settings of the fourth as a control, and failed. `rush.toml` also
+needed 7% more cores in that period, so the host had become slower, and the last five runs cannot be compared with the first five. The
+default stays 10, because it has a measured gain beside validators (`scaling-out.md`), and the only passing run of `rush.toml` among four settings had it (`rush-margin.md`).
+
+What limits the rate is that overload sustains itself. A healthy run opens 1.7 million connections, and a collapsed one 4.3 million,
+with 4.4 million retries, and finalizes about 8,000 payments a second. Two ways are open: a cheaper request, and refusing `eth_fillTransaction`
+early while a node is behind, so that no further payment starts.
