@@ -476,7 +476,7 @@ A model instance that wrote none of the product ran these on `545645c`, each on 
 In the failed run, a restarted validator exited because its metrics port, 30,938, was in use. All 238 violations name that validator.
 `findBasePort` drew from 28,000 to 32,000, and these machines' ephemeral ports are 16,384 to 32,767, so an outgoing connection
 can take the port of a stopped node. The socket itself was not observed. The seed was run once more with `INTERLANE_BASE_PORT`
-below that range and nothing else changed, beside the new seed 618.
+below that range and nothing else changed, beside the new seed 618. Since `2175ff7`, `findBasePort` reads the kernel's range.
 
 Seed 601 depends on timing, so the two reproductions of finding 21 are the stronger evidence. Each ran 3 times.
 
@@ -491,7 +491,32 @@ unchanged, so a message that was asked for during a backfill stays error 4444 un
 
 | | Finding |
 |---|---|
-| 23 | From reading `545645c`: in the state of finding 22, `eth_getTransactionByHash` still returns the pool's copy with a null block, so an executed transaction appears pending. It passes that copy to `confirm_lookup` as a result, so the nonce is not checked |
+| 23 | From reading `545645c`: in the state of finding 22, `eth_getTransactionByHash` still returns the pool's copy with a null block, so an executed transaction appears pending. It passes that copy to `confirm_lookup` as a result, so the nonce is not checked. Fixed in `426de4c` |
+
+## The check of the fix for finding 23
+
+A model instance that wrote none of the product ran these on `3e1ddb4`, built without link-time optimization, each on its own
+8-core virtual machine. No run was repeated, and none set `INTERLANE_BASE_PORT`. Seeds 620 to 623 together ran each of the 52 scenarios once.
+
+| Seed | Settings | Scenarios | Replies | Restarts | Result |
+|---|---|---|---|---|---|
+| 620 | default | `--shard 1/4` | 700,150 | 295 | Passed |
+| 621 | snapshots | `--shard 2/4` | 681,189 | 82 | Passed |
+| 622 | state on disk | `--shard 3/4` | 837,210 | 58 | Passed |
+| 623 | default | `--shard 4/4` | 756,093 | 64 | Passed |
+| 624 | retention | 14 | 673,651 | 68 | Passed |
+| 625 | default, from 0.4.0 | 12 | 737,708 | 391 | Passed |
+
+The simulator passed all 1,400 seeds: 200 each from 10,100,000, 10,101,000 and 10,102,000, and 800 from 900,000. The longest recovery took 13,160 ms.
+
+No run is known to have reached the state of finding 23, and the fix adds no test, so the evidence for it is a model's review, by reading.
+
+| Commit | Verdict |
+|---|---|
+| `426de4c` | No wrong answer found. It drops the pending copy only if the view's finalized state has used its nonce. Finalization and a snapshot's import both update the history before they publish the state. So an executed transaction is either found or error 4444, and null with complete history means that another transaction used the nonce |
+| `2175ff7` | As strict: only the ports change. With Linux's default ephemeral range they are the same as before. They can still overlap a range that starts below 8,000 |
+| `18c91e3` | The lint still rejects every include that it matched and that leaves its crate. It now accepts `../../` in a subdirectory of `src`, where that path stays inside the crate |
+| `3e1ddb4` | As strict: the arguments and fields are the same, in the same order |
 
 ## Not covered
 
@@ -502,7 +527,7 @@ unchanged, so a message that was asked for during a backfill stays error 4444 un
 - Scale. The load is closed-loop, about 50 transactions per second on 3 rollups, on a busy machine. No latency is judged.
 - The finality of a root at the moment of delivery. The check sees that the source's final chain has the message.
 - That a gap delays no other channel, and progress during most faults. Resolution is required only after the faults.
-- Answers after receipts are pruned. A Rust test in `missing_history.rs` covers that case of finding 21. The fix adds no test of the backfill case or of finding 22.
+- Answers after receipts are pruned. A Rust test in `missing_history.rs` covers that case of finding 21. The fixes add no test of the backfill case or of findings 22 and 23.
 - That retention keeps a block for its whole period. Traffic on an added rollup, added assets, moved nodes, return callbacks and messages that contracts send.
 - That an overloaded chain refuses only the excess, and the order of its refusals across batches.
 - `interlane_getBalancesProof`, `rpc.max_buffered_bytes`, full disks and the forced rejoin.
