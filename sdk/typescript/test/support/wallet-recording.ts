@@ -22,6 +22,9 @@ import { postJson } from "./rpc.js";
 
 export const recordingPath = join(repositoryRoot, "bin/interlane-bench/src/load/wallet/viem-recording.json");
 
+/** Longer than a payment. With viem's default, the number of `eth_blockNumber` polls depends on the machine's speed. */
+const POLLING_INTERVAL_MS = 60_000;
+
 export interface Exchange {
   rollup: number;
   method: string;
@@ -54,7 +57,8 @@ export async function recordWallet(network: DevnetFile) {
   const createClient = (rollup: number) => {
     const transport = http(`http://127.0.0.1:${(proxy.address() as AddressInfo).port}/${rollup}`);
     const chain = getChain(network, network.rollups[rollup].chainId);
-    return createWalletClient({ account, chain, transport }).extend(publicActions);
+    const client = createWalletClient({ account, chain, transport, pollingInterval: POLLING_INTERVAL_MS });
+    return client.extend(publicActions);
   };
   async function recordPayment(
     request: { to: Address; value?: bigint; data?: Hex; gas?: bigint },
