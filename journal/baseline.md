@@ -130,5 +130,18 @@ The host was contended during the first two pairs.
 and 645 over the sequencer faults. The host withheld 0.7 cores during `launch`, whose setup now takes 412 s, because its history is sent at the gas targets.
 
 For the log's bytes, `lanvale` (9201, and 9211 at 5 tx/s) got 1,000 more rollups with a share of 0. For the assets, both runs had
-`assets.zipf_exponent=6`, so that the added 5,000 stay idle. The 5% at the reference load follows the number of rollup blocks, 63,237 against 58,338.
-The idle rollups make none (346 against 356 blocks at 5 tx/s). The added rollups change the placement, and the host was busier in the first run; we did not separate those.
+`assets.zipf_exponent=6`, so that the added 5,000 stay idle.
+
+At the reference load the added rollups seemed to cost 5% (627 against 597 kB/s), with 8% more rollup blocks. At 5 tx/s they cost nothing.
+We guessed placement or a busy host, and both guesses were wrong: `multi_hop` draws its intermediate rollup uniformly, whatever its
+traffic share. So about 4,000 calls in each run went through the added rollups, and each needs a block and a commitment there.
+Moving that share to `cross_call` on both sides removes the difference. The runs alternated, in a build without link-time optimization.
+
+| Mix (seeds) | Rollups | Log (kB/s) | Rollup blocks | Cross-rollup p99 (ms) | Peak GiB |
+|---|---|---|---|---|---|
+| With multi-hop calls, 60 s (9301 to 9303) | 40 | 595.2, 595.5, 597.1 | 59,614; 59,638; 59,413 | 573, 573, 574 | 13.9 |
+| | 1,040 | 631.4, 672.0, 638.5 | 63,483; 71,527; 63,545 | 574, 804, 614 | 21.4 |
+| Without, 30 s (9311 to 9313) | 40 | 596.3, 591.9, 590.9 | 29,426; 29,473; 30,114 | 597, 572, 570 | 13.2 |
+| | 1,040 | 588.5, 589.0, 587.7 | 29,282; 29,998; 30,150 | 574, 570, 570 | 20.3 |
+
+In the run with 804 ms, every role used more CPU (14.4 cores against 11.6). We did not establish why.
