@@ -6,7 +6,7 @@ use std::sync::Arc;
 use interlane_api::ErrorCode;
 use interlane_execution::{ChainBlock, ChainState, Origin, Transaction};
 use interlane_history::{ChainHistory, HistoryError};
-use interlane_primitives::{ChainId, Hash};
+use interlane_primitives::{Address, ChainId, Hash};
 use interlane_rollup::ChainHandle;
 use parking_lot::{Mutex, RwLock};
 
@@ -115,10 +115,15 @@ impl View {
         Err(RpcError::new(ErrorCode::PrunedHistory, message))
     }
 
+    /// Returns whether a finalized block has used `nonce` of `sender`.
+    pub fn is_nonce_used(&self, sender: Address, nonce: u64) -> bool {
+        nonce < self.state.get_account(sender).nonce
+    }
+
     /// Returns whether the pool holds the transaction with `hash`, and no finalized block has used its nonce.
     pub fn has_unused_nonce(&self, hash: Hash) -> bool {
         let pooled = self.handle.get_pool_transaction(&hash);
-        pooled.is_some_and(|transaction| transaction.nonce >= self.state.get_account(transaction.sender).nonce)
+        pooled.is_some_and(|transaction| !self.is_nonce_used(transaction.sender, transaction.nonce))
     }
 
     /// Returns whether the receipt with `hash` needs only ordering and finality, and no lower nonce.

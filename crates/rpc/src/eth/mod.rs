@@ -167,7 +167,7 @@ impl EthApiServer for Chain {
             Some((block, index)) => Ok(Some(format_transaction(&block, index))),
             None => {
                 // The pool can still hold a transaction whose block a snapshot has skipped.
-                let pending = pending.filter(|pending| pending.nonce >= view.state.get_account(pending.sender).nonce);
+                let pending = pending.filter(|pending| !view.is_nonce_used(pending.sender, pending.nonce));
                 view.confirm_lookup(hash, pending.map(|pending| format_signed_transaction(&pending, None)))
             }
         };

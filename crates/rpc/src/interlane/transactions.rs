@@ -37,7 +37,7 @@ impl View {
         }
         let Some(pooled) = pooled else { return self.confirm_lookup(hash, self.find_dropped_status(hash)) };
         let (sender, nonce) = (pooled.sender, pooled.nonce);
-        if nonce < self.state.get_account(sender).nonce {
+        if self.is_nonce_used(sender, nonce) {
             let record = self.handle.find_superseded_transaction(&hash);
             return self.confirm_lookup(hash, record.and_then(|record| self.describe_drop(hash, record)));
         }
@@ -66,7 +66,7 @@ impl View {
         let DroppedTransaction { sender, nonce, cause, first_block } = record;
         let reason = match cause {
             // A dropped transaction can execute through another node, so every block since its admission must be known.
-            _ if nonce < self.state.get_account(sender).nonce => {
+            _ if self.is_nonce_used(sender, nonce) => {
                 self.history.check_retained(first_block).ok().map(|()| DropReason::NonceUsed)?
             }
             // The block that has used the nonce is newer than this view, and may be this transaction's own.
