@@ -145,3 +145,26 @@ Moving that share to `cross_call` on both sides removes the difference. The runs
 | | 1,040 | 588.5, 589.0, 587.7 | 29,282; 29,998; 30,150 | 574, 570, 570 | 20.3 |
 
 In the run with 804 ms, every role used more CPU (14.4 cores against 11.6). We did not establish why.
+
+## The token workloads and a long history, with fees
+
+These ran once each on the development machine, with IFMA and no other work. The required p99 of `many-tokens` is 750 ms, over the last 20 s.
+
+| Workload (seeds 9321 to 9323) | p99 of the last 20 s (ms) | Cores |
+|---|---|---|
+| `many-tokens` | **2,365, failed**; 724; 614 | 17.5, 14.8, 14.9 |
+| `more-tokens` | 608; **1,725, failed**; 697 | 14.9, 17.6, 15.2 |
+
+We suspected fees, because `many-tokens` had needed 13.2 cores before them. Alternating runs on a separate 32-core machine without IFMA
+(seeds 9331 to 9333) all passed, at equal CPU. The newer commit also has the AVX2 kernel, which may hide a cost of fees.
+
+| Commit | p99 of the last 20 s (ms) | Cores | Wait of the vCPUs for their host (s) |
+|---|---|---|---|
+| `56ce594`, before fees | 613, 589, 601 | 16.1, 16.2, 15.6 | 3, 21, 2 |
+| `1aec981` | 620, 609, 682 | 15.9, 15.5, 15.8 | 6, 3, 30 |
+
+Both failed runs used about 18% more CPU for the same load. That fits a contended host, but its steal time was not recorded for each run,
+so the cause is not established. The next steps are to record it, and to profile the cost of a small block.
+
+`launch` with `history.message_count=30000000` and longer timeouts for its setup and audit (seed 9324) passed every required check. The setup took
+1,010 s, and the audit 164 s. The launch's p99 was 692 ms, and that of old proofs 117 ms, against a goal of 10.

@@ -53,7 +53,8 @@ On a devnet with two rollups, on an overloaded machine, one run each. One paymen
 | 0.4.0 | 240 | None in 210 s. Each verifier dropped its replay for a snapshot of block 0 | Unresolved |
 | Now, unoptimized | 200 | 62 at 35 s, 124 at 73 s, 186 at 114 s, all at 123 s | Delivered at 120 s. The second had been ordered before its deadline |
 
-The variant with 790 messages was not run, nor was a refund.
+Under rules version 2, where a pairing costs ten times the gas, 790 messages of 8 million gas each had all executed after 17 and 12 s, in two runs.
+A failing message behind them was refunded by then. The second run also checked that a payment behind them had arrived.
 
 ## Siblings searched
 
