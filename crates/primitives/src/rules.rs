@@ -31,8 +31,10 @@ impl RulesVersion {
     pub const V1: Self = Self(1);
     /// The rules that `docs/protocol.md` lists as version 2.
     pub const V2: Self = Self(2);
+    /// The rules that `docs/protocol.md` lists as version 3.
+    pub const V3: Self = Self(3);
     /// The newest version that this program implements. It also implements every earlier one.
-    pub const NEWEST: Self = Self::V2;
+    pub const NEWEST: Self = Self::V3;
 
     /// Checks that this program implements the version.
     pub fn check_supported(self) -> Result<(), UnsupportedRules> {
@@ -98,7 +100,7 @@ pub struct Rules {
     pub drain_times_ms: Vec<(ChainIndex, u64)>,
     /// How many of [`RulesSchedule::fee_changes`] are in effect.
     pub fee_change_count: u32,
-    /// The encoding of the header fields that later versions add; empty up to version 2. A program that lacks those
+    /// The encoding of the header fields that later versions add; empty up to version 3. A program that lacks those
     /// versions can therefore still authenticate their headers, and report which version it needs.
     pub added_fields: Bytes,
 }
