@@ -1,23 +1,25 @@
 //! A temporary devnet, and commands against it.
 
 use std::process::Output;
+use std::sync::LazyLock;
 
 use interlane_api::{NetworkFile, Role};
 use interlane_node::local::{Devnet, LocalSpec, PortReservation};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 use tokio::process::Command;
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_interlane");
 
-/// Held while a network runs, so that the tests pass on two cores.
-pub static NETWORK_LOCK: Mutex<()> = Mutex::const_new(());
+/// One network runs for every eight cores, so that the tests pass on two.
+pub static NETWORK_PERMITS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(8)));
 
 pub struct TestDevnet {
     pub devnet: Devnet,
     pub directory: TempDir,
-    reservations: (PortReservation, MutexGuard<'static, ()>),
+    reservations: (PortReservation, SemaphorePermit<'static>),
 }
 
 impl TestDevnet {
@@ -26,7 +28,7 @@ impl TestDevnet {
     }
 
     pub async fn start_with_spec(spec: LocalSpec) -> Self {
-        let guard = NETWORK_LOCK.lock().await;
+        let guard = NETWORK_PERMITS.acquire().await.unwrap();
         let (directory, ports) = (TempDir::new().unwrap(), PortReservation::new().unwrap());
         let spec = LocalSpec { base_port: ports.base_port(), ..spec };
         let devnet = Devnet::start(PROGRAM.as_ref(), directory.path(), &spec, None).await.unwrap();

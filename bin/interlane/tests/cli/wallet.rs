@@ -11,7 +11,7 @@ const RECIPIENT: &str = "0x00000000000000000000000000000000000b0b00";
 
 #[tokio::test]
 async fn demo_shows_every_scenario() {
-    let _guard = NETWORK_LOCK.lock().await;
+    let _guard = NETWORK_PERMITS.acquire().await.unwrap();
     let output = expect_success(tokio::process::Command::new(PROGRAM).arg("demo").output().await.unwrap());
     assert!(output.contains("5 sent, 4 executed, 0 returned, 1 refunded, 0 open"), "{output}");
 }

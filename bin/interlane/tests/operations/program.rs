@@ -3,18 +3,20 @@
 use std::{
     path::PathBuf,
     process::{Child, Command, ExitStatus, Output},
+    sync::LazyLock,
     time::{Duration, Instant},
 };
 
 use interlane_node::local::PortReservation;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-/// One network runs at a time, so that the tests pass on two cores.
-static NETWORK_LOCK: Mutex<()> = Mutex::const_new(());
+/// One network runs for every eight cores, so that the tests pass on two.
+static NETWORK_PERMITS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(8)));
 
 /// Repeats `check` until it succeeds, and panics with its last error after the timeout.
 pub async fn wait_until<T, E: std::fmt::Debug>(check: impl AsyncFn() -> Result<T, E>) -> T {
@@ -55,12 +57,12 @@ pub struct Workspace {
     directory: TempDir,
     pub ports: PortReservation,
     pub program: PathBuf,
-    _guard: MutexGuard<'static, ()>,
+    _guard: SemaphorePermit<'static>,
 }
 
 impl Workspace {
     pub async fn new() -> Self {
-        let guard = NETWORK_LOCK.lock().await;
+        let guard = NETWORK_PERMITS.acquire().await.unwrap();
         let (directory, ports) = (tempfile::tempdir().unwrap(), PortReservation::new().unwrap());
         Self { directory, ports, program: env!("CARGO_BIN_EXE_interlane").into(), _guard: guard }
     }

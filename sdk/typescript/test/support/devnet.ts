@@ -5,7 +5,7 @@ import { execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { createServer } from "node:net";
+import { createServer, type Server } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after } from "node:test";
@@ -40,21 +40,30 @@ export async function waitUntil<T>(subject: string, read: () => T | Promise<T>):
   assert.fail(`timed out waiting for ${subject}`);
 }
 
-function isPortFree(port: number): Promise<boolean> {
+function bindPort(port: number): Promise<Server | undefined> {
   return new Promise((resolve) => {
-    const server = createServer().on("error", () => resolve(false));
-    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+    const server = createServer().on("error", () => resolve(undefined));
+    server.listen(port, "127.0.0.1", () => resolve(server.unref()));
   });
 }
 
-/** Returns the first of `PORT_COUNT` free ports, below the range that outgoing connections use. */
+/**
+ * Reserves `PORT_COUNT` free ports, below the range that outgoing connections use, and returns the first.
+ * A listener on the port after them marks the reservation until this process exits.
+ */
 export async function findBasePort(): Promise<number> {
   const firstEphemeralPort = parseInt(readFileSync("/proc/sys/net/ipv4/ip_local_port_range", "utf8"), 10);
-  const endPort = Math.min(Math.max(firstEphemeralPort, 8_000), 32_500) - PORT_COUNT;
+  const blockSize = PORT_COUNT + 1;
+  const endBlock = Math.floor(Math.min(Math.max(firstEphemeralPort, 16_000), 28_000) / blockSize);
   return waitUntil("a free port range", async () => {
-    const basePort = randomInt(endPort - 4_000, endPort);
-    const results = await Promise.all(Array.from({ length: PORT_COUNT }, (_, offset) => isPortFree(basePort + offset)));
-    return results.every(Boolean) ? basePort : null;
+    const basePort = randomInt(Math.ceil(endBlock / 3), endBlock) * blockSize;
+    const marker = await bindPort(basePort + PORT_COUNT);
+    if (!marker) return null;
+    const probes = await Promise.all(Array.from({ length: PORT_COUNT }, (_, offset) => bindPort(basePort + offset)));
+    await Promise.all(probes.map((probe) => probe && once(probe.close(), "close")));
+    if (probes.every(Boolean)) return basePort;
+    marker.close();
+    return null;
   });
 }
 
