@@ -10,8 +10,15 @@ import {payAsset} from "./Payments.sol";
 /// @notice To buy, `send` the price with `abi.encode(orderId)` as the payload and 500,000 gas. A refused purchase
 /// reverts, so the buyer gets the payment back. A cashback that comes back can be withdrawn here.
 contract Shop is MessageRecipient, IReturnCallback {
+    /// @dev One storage slot, which `isAllocated` keeps nonzero while the balance is 0.
+    struct Account {
+        uint248 balance;
+        bool isAllocated;
+    }
+
     uint64 private constant REWARDS_GAS = 100_000;
-    uint64 private constant CALLBACK_GAS = 60_000;
+    /// @dev Suffices at the highest gas costs that governors can set, because the callback adds no storage slot.
+    uint64 private constant CALLBACK_GAS = 80_000;
     uint256 private constant CASHBACK_LIFETIME = 1 hours;
 
     address public immutable merchant = msg.sender;
@@ -21,8 +28,7 @@ contract Shop is MessageRecipient, IReturnCallback {
     address public immutable rewards;
 
     mapping(uint256 orderId => address buyer) public buyers;
-    /// @notice What the merchant and the buyers can withdraw.
-    mapping(address account => uint256 amount) public balances;
+    mapping(address holder => Account account) private accounts;
     mapping(bytes32 messageId => address buyer) private cashbackOwners;
 
     event Purchased(uint256 indexed orderId, uint64 source, address indexed buyer, bytes32 cashbackMessageId);
@@ -37,14 +43,19 @@ contract Shop is MessageRecipient, IReturnCallback {
 
     function onMessageReturned(bytes32 messageId, uint64, address, uint256 amount, bool expired) external onlyGateway {
         address buyer = cashbackOwners[messageId];
-        balances[buyer] += amount;
+        accounts[buyer].balance += uint248(amount);
         emit CashbackReturned(buyer, amount, expired);
     }
 
     function withdrawBalance() external {
-        uint256 amount = balances[msg.sender];
-        balances[msg.sender] = 0;
+        uint256 amount = accounts[msg.sender].balance;
+        accounts[msg.sender].balance = 0;
         payAsset(asset, msg.sender, amount);
+    }
+
+    /// @notice Returns what the merchant or a buyer can withdraw.
+    function balances(address account) external view returns (uint256 amount) {
+        return accounts[account].balance;
     }
 
     function _handleMessage(Message memory message, bytes calldata payload) internal override {
@@ -54,7 +65,7 @@ contract Shop is MessageRecipient, IReturnCallback {
         buyers[orderId] = message.sender;
 
         uint256 cashback = price / 100;
-        balances[merchant] += price - cashback;
+        accounts[merchant].balance += uint248(price - cashback);
         emit Purchased(orderId, message.source, message.sender, _sendCashback(message.sender, cashback));
     }
 
@@ -64,5 +75,6 @@ contract Shop is MessageRecipient, IReturnCallback {
             rewardsChain, rewards, asset, amount, deadlineMs, REWARDS_GAS, abi.encode(buyer), CALLBACK_GAS
         );
         cashbackOwners[messageId] = buyer;
+        accounts[buyer].isAllocated = true;
     }
 }

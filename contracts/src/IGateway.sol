@@ -31,6 +31,7 @@ interface IGateway {
     error PayloadWithoutGas();
     error ValueMismatch(uint256 expected, uint256 actual);
     error DeadlinePassed(uint64 deadlineMs, uint64 timestampMs);
+    error DeadlineWithoutCallback();
     error PayloadTooLarge(uint256 size, uint256 maximum);
     error GasLimitTooHigh(uint256 gasLimit, uint256 maximum);
     error GasLimitTooLow(uint256 gasLimit, uint256 minimum);
@@ -85,6 +86,7 @@ interface IGateway {
     /// @notice ERC-7786. Without attributes the message has no deadline and 500,000 gas.
     /// @param recipient An ERC-7930 address.
     /// @param attributes `deliverBefore(uint256)` in seconds, `minGasLimit(uint256)` and `callbackGasLimit(uint256)`.
+    /// A contract that sets a deadline must also ask for a callback, because an expired message cannot be resent.
     function sendMessage(bytes calldata recipient, bytes calldata payload, bytes[] calldata attributes)
         external
         payable

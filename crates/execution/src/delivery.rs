@@ -11,7 +11,7 @@ use interlane_primitives::{
 
 use crate::abi::IRecipient::receiveMessageCall;
 use crate::abi::{IERC20, IGateway, IReturnCallback, encode_interoperable_address};
-use crate::evm::{CallOutcome, encode_log};
+use crate::evm::{CallOutcome, GasCosts, Machine, encode_log};
 use crate::executor::BlockExecutor;
 use crate::incoming_fee::IncomingFee;
 use crate::prefetch::PREFETCH_ITEM_COUNT;
@@ -135,13 +135,26 @@ impl BlockExecutor<'_> {
         let input = receiveMessageCall { receiveId: id, sender, payload: message.payload.clone().into() }.abi_encode();
         let expected_output = Hash::right_padding_from(&receiveMessageCall::SELECTOR);
         let gas_price = IncomingFee::new(message).compute_gas_price();
-        let outcome =
-            self.machine.run_gateway_call(recipient, value, input, gas_limit, gas_price, Some(expected_output))?;
+        let costs = message.terms.and(self.machine.gateway().gas_costs);
+        let outcome = self.run_with_send_costs(costs, |machine| {
+            machine.run_gateway_call(recipient, value, input, gas_limit, gas_price, Some(expected_output))
+        })?;
         self.machine.gateway().current_message = None;
         if !outcome.is_success {
             self.machine.undo_credit(asset, holder, amount);
         }
         Ok(outcome)
+    }
+
+    /// From rules version 3 on, gives `run` the `costs` for which its gas limit was chosen, instead of the block's.
+    fn run_with_send_costs<T>(&mut self, costs: Option<GasCosts>, run: impl FnOnce(&mut Machine) -> T) -> T {
+        if self.machine.gateway().registry.rules_version < RulesVersion::V3 {
+            return run(&mut self.machine);
+        }
+        let block_costs = self.machine.replace_gas_costs(costs);
+        let result = run(&mut self.machine);
+        self.machine.replace_gas_costs(block_costs);
+        result
     }
 
     /// Pays out the fee of a consumed message, less the fees that the messages of its `outcome` carry on.
@@ -193,6 +206,8 @@ impl BlockExecutor<'_> {
         self.machine.gateway().flows.record_flow(Flow::Returned, entry.asset, amount, entry.terms.is_none());
         // A lying destination can repeat a return, or invent a message at a used nonce. It pays for those itself.
         let has_effects = entry.is_resendable || entry.callback_gas_limit > 0;
+        let has_costs = entry.terms.is_some() && entry.callback_gas_limit > 0;
+        let callback_costs = has_costs.then(|| self.machine.get_callback_costs(message_id));
         let is_authorized = entry.terms.is_none() || (has_effects && self.machine.claim_return(message_id));
         if is_authorized && entry.is_resendable && !expired {
             self.machine.allow_resend(message_id);
@@ -206,7 +221,9 @@ impl BlockExecutor<'_> {
                 amount: U256::from(amount),
                 expired,
             };
-            outcome = self.machine.run_gateway_call(sender, 0, call.abi_encode(), entry.callback_gas_limit, 0, None)?;
+            outcome = self.run_with_send_costs(callback_costs, |machine| {
+                machine.run_gateway_call(sender, 0, call.abi_encode(), entry.callback_gas_limit, 0, None)
+            })?;
         }
         outcome.gas_used += DELIVERY_ENTRY_GAS;
         prepend_credit_log(&mut outcome, asset, sender, amount);

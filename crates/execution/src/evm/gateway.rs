@@ -7,15 +7,16 @@ use interlane_primitives::limits::DELIVERY_ENTRY_GAS;
 use interlane_primitives::{Address, ChainId, ChainIndex, GATEWAY_ADDRESS, Message, MessageId, RulesVersion};
 use revm::context::JournalTr;
 
-use super::StateJournal;
-use super::balances::{debit_balance, read_slot, replace_slot};
+use super::balances::debit_balance;
 use super::message_fee::{PaidFee, charge_message_fee};
+use super::message_state::{MessageState, has_message_state, needs_return_key, replace_message_state};
 use super::precompile::{Failure, PrecompileCall, is_ethereum_precompile};
 use crate::ForcedItem;
 use crate::abi::IAttributes::IAttributesCalls;
 use crate::abi::IGateway::{self, IGatewayCalls};
 use crate::abi::{
-    DEFAULT_MESSAGE_GAS, IERC20, decode_interoperable_address, encode_interoperable_address, is_asset_address,
+    DEFAULT_MESSAGE_GAS, IERC20, decode_bridge_recipient, decode_interoperable_address, encode_interoperable_address,
+    is_asset_address,
 };
 use crate::gas::{QUEUE_GAS, compute_forced_inclusion_gas};
 
@@ -49,28 +50,6 @@ pub fn run_gateway_call(call: &mut PrecompileCall) -> Result<Vec<u8>, Failure> {
     })
 }
 
-/// The value in the gateway's storage slot at the id of a message of this chain.
-#[derive(Clone, Copy)]
-pub enum MessageState {
-    None = 0,
-    Resendable = 1,
-    /// It was sent with a callback or a resend flag, and no return has used them.
-    AwaitsReturn = 2,
-}
-
-/// Returns whether a send of `message` stores [`MessageState::AwaitsReturn`], from rules version 2 on.
-pub fn needs_return_key(message: &Message) -> bool {
-    message.is_resendable || message.callback_gas_limit > 0
-}
-
-pub fn has_message_state(journal: &mut StateJournal, id: MessageId, state: MessageState) -> bool {
-    read_slot(journal, GATEWAY_ADDRESS, id.into()) == U256::from(state as u8)
-}
-
-pub fn replace_message_state(journal: &mut StateJournal, id: MessageId, state: MessageState) {
-    replace_slot(journal, GATEWAY_ADDRESS, id.into(), U256::from(state as u8));
-}
-
 fn send_asset(call: &mut PrecompileCall, arguments: IGateway::sendWithCallbackCall) -> Result<MessageId, Failure> {
     let message = Message {
         source: call.gateway.chain,
@@ -101,6 +80,9 @@ fn send_erc7786_message(call: &mut PrecompileCall, arguments: IGateway::sendMess
         ..Message::default()
     };
     apply_attributes(&mut message, &attributes)?;
+    if call.gateway.refusal_rules >= RulesVersion::V3 {
+        check_recoverable(call, &message)?;
+    }
     let value = call.value;
     message.is_resendable = value.is_zero() && message.callback_gas_limit == 0;
     let id = send_message(call, message, Address::ZERO, value)?;
@@ -108,6 +90,19 @@ fn send_erc7786_message(call: &mut PrecompileCall, arguments: IGateway::sendMess
     let event = IGateway::MessageSent { sendId: id, sender, recipient, payload, value, attributes };
     call.emit_event(GATEWAY_ADDRESS, &event);
     Ok(id)
+}
+
+/// Refuses a `message` that could fail for good without its sender learning of it. A token has burned its amount by now.
+fn check_recoverable(call: &PrecompileCall, message: &Message) -> Result<(), Failure> {
+    if call.is_direct || message.callback_gas_limit > 0 {
+        Ok(())
+    } else if message.deadline_ms > 0 {
+        Err(IGateway::DeadlineWithoutCallback.into())
+    } else if decode_bridge_recipient(message.source, &message.payload) == Some(Address::ZERO) {
+        Err(IGateway::InvalidRecipient { recipient: Address::ZERO }.into())
+    } else {
+        Ok(())
+    }
 }
 
 fn apply_attributes(message: &mut Message, attributes: &[Bytes]) -> Result<(), Failure> {
@@ -188,7 +183,7 @@ fn send_message(
     // A message without a fee still costs the gas of its delivery, at this chain's price.
     let delivery_gas = if call.gateway.fee_gas_price == 0 { DELIVERY_ENTRY_GAS + message.gas_limit } else { 0 };
     let has_fees = call.gateway.registry.rules_version >= RulesVersion::V2;
-    let key_gas = if has_fees && needs_return_key(&message) { call.gateway.registry.fees.new_key_gas } else { 0 };
+    let key_gas = call.gateway.gas_costs.filter(|_| needs_return_key(&message)).map_or(0, |costs| costs.new_key_gas);
     call.charge_write(QUEUE_GAS + delivery_gas + key_gas + message.callback_gas_limit)?;
 
     if asset.is_zero() {

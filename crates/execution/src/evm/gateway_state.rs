@@ -12,8 +12,9 @@ use interlane_primitives::{
 use revm::context::JournalTr;
 
 use super::computation::ComputationMeter;
-use super::gateway::{MessageState, needs_return_key, replace_message_state};
 use super::message_fee::PaidFee;
+use super::message_state::{await_return, needs_return_key};
+use super::prices::GasCosts;
 use super::{StateJournal, encode_log};
 use crate::abi::IGateway;
 use crate::registry_view::RegistryView;
@@ -34,6 +35,8 @@ pub struct GatewayState {
     /// The rules by which harmful input is refused. A simulation takes the newest, so that a wallet refuses such input
     /// before the network does.
     pub refusal_rules: RulesVersion,
+    /// Those of the running call. Absent if it pays Ethereum's, as under rules version 1.
+    pub gas_costs: Option<GasCosts>,
     /// The rollups that take no sends.
     pub frozen_chains: ChainSet,
     /// The anchor's list, from which the other chains' base fees follow.
@@ -60,6 +63,7 @@ impl GatewayState {
             timestamp_ms,
             base_fee: registry.fees.compute_base_fee(parent.header().drain_time().to_ms(), timestamp_ms),
             refusal_rules: registry.rules_version,
+            gas_costs: (registry.rules_version >= RulesVersion::V2).then(|| registry.fees.into()),
             registry,
             frozen_chains: ChainSet::default(),
             drain_times_ms: Arc::default(),
@@ -89,7 +93,8 @@ impl GatewayState {
         let event = IGateway::MessageQueued { messageId: id, destination: message.destination.0, nonce: message.nonce };
         journal.log(encode_log(GATEWAY_ADDRESS, &event));
         if self.registry.rules_version >= RulesVersion::V2 && needs_return_key(&message) {
-            replace_message_state(journal, id, MessageState::AwaitsReturn);
+            let has_costs = self.registry.rules_version >= RulesVersion::V3 && message.callback_gas_limit > 0;
+            await_return(journal, id, has_costs.then(|| self.registry.fees.into()));
         }
         self.pending_sends.push((destination, message, fee));
         journal.tstore(GATEWAY_ADDRESS, SEND_COUNT_SLOT, U256::from(self.pending_sends.len()));

@@ -8,6 +8,7 @@ mod gateway_state;
 mod handler;
 mod interpreter;
 mod message_fee;
+mod message_state;
 mod precompile;
 mod prices;
 mod self_destruct;
@@ -27,12 +28,13 @@ use revm::interpreter::interpreter::EthInterpreter;
 
 pub use self::database::PRECOMPILE_CODE;
 use self::database::StateDatabase;
-use self::gateway::MessageState;
 use self::gateway_state::GatewayState;
 use self::handler::ChainHandler;
 use self::message_fee::PaidFee;
+use self::message_state::{MessageState, has_message_state, read_callback_costs, replace_message_state};
 use self::precompile::Precompiles;
 pub use self::precompile::is_ethereum_precompile;
+pub use self::prices::GasCosts;
 use self::prices::build_gas_parameters;
 use self::self_destruct::build_instructions;
 use crate::abi::IERC20;
@@ -100,10 +102,8 @@ impl Machine {
             ..BlockEnv::default()
         };
         let mut cfg = CfgEnv::new_with_spec(SPEC).with_chain_id(parent.header().chain.0);
-        if registry.rules_version >= RulesVersion::V2 {
-            cfg.set_gas_params(build_gas_parameters(&registry.fees));
-        }
-        let instruction = build_instructions(registry.rules_version);
+        cfg.set_gas_params(build_gas_parameters(gateway.gas_costs));
+        let instruction = build_instructions(registry.rules_version, gateway.gas_costs.is_some());
         let database = StateDatabase::new(parent.clone(), registry);
         let context = Context::<BlockEnv, TxEnv, CfgEnv, _, StateJournal>::new(database, SPEC)
             .with_block(block)
@@ -225,6 +225,21 @@ impl Machine {
         Ok(CallOutcome { computation_gas, ..outcome })
     }
 
+    /// Makes the following calls pay `costs`, or without them Ethereum's. Returns the previous ones.
+    pub fn replace_gas_costs(&mut self, costs: Option<GasCosts>) -> Option<GasCosts> {
+        let previous = std::mem::replace(&mut self.gateway().gas_costs, costs);
+        if previous != costs {
+            self.0.ctx.cfg.set_gas_params(build_gas_parameters(costs));
+            self.0.instruction = build_instructions(self.gateway().registry.rules_version, costs.is_some());
+        }
+        previous
+    }
+
+    /// Returns the gas costs at the send of message `id`, which awaits its return, or the present ones where lower.
+    pub fn get_callback_costs(&mut self, id: MessageId) -> GasCosts {
+        read_callback_costs(&mut self.0.ctx.journaled_state, id).compute_minimum(self.gateway().registry.fees.into())
+    }
+
     pub fn has_code(&mut self, address: Address) -> bool {
         let Ok(account) = self.0.ctx.journaled_state.load_account(address);
         let has_code = !account.info.is_empty_code_hash();
@@ -245,16 +260,16 @@ impl Machine {
     }
 
     pub fn allow_resend(&mut self, id: MessageId) {
-        gateway::replace_message_state(&mut self.0.ctx.journaled_state, id, MessageState::Resendable);
+        replace_message_state(&mut self.0.ctx.journaled_state, id, MessageState::Resendable);
         self.0.ctx.journaled_state.commit_tx();
     }
 
     /// Returns whether message `id` was sent with a callback or a resend flag that no return has used, and uses it.
     pub fn claim_return(&mut self, id: MessageId) -> bool {
         let journal = &mut self.0.ctx.journaled_state;
-        let is_awaited = gateway::has_message_state(journal, id, MessageState::AwaitsReturn);
+        let is_awaited = has_message_state(journal, id, MessageState::AwaitsReturn);
         if is_awaited {
-            gateway::replace_message_state(journal, id, MessageState::None);
+            replace_message_state(journal, id, MessageState::None);
         }
         journal.commit_tx();
         is_awaited

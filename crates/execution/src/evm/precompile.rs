@@ -37,7 +37,7 @@ pub struct PrecompileCall<'a> {
     pub value: U256,
     pub input: &'a [u8],
     /// Whether the transaction's sender is the caller.
-    is_direct: bool,
+    pub is_direct: bool,
     is_static: bool,
     gas: Gas,
 }
@@ -62,8 +62,8 @@ impl PrecompileCall<'_> {
     /// Raises the `paid_gas` of a write that adds a key to the price of one. A transaction's own call is exempt, because
     /// its intrinsic gas includes one key, and so its gas does not depend on the state.
     pub fn charge_new_key(&mut self, paid_gas: u64) -> Result<(), Failure> {
-        let is_charged = self.gateway.registry.rules_version >= RulesVersion::V2 && !self.is_direct;
-        self.charge_gas(if is_charged { self.gateway.registry.fees.new_key_gas.saturating_sub(paid_gas) } else { 0 })
+        let costs = self.gateway.gas_costs.filter(|_| !self.is_direct);
+        self.charge_gas(costs.map_or(0, |costs| costs.new_key_gas.saturating_sub(paid_gas)))
     }
 
     /// Returns whether the call refuses the input that rules version 1 accepted by mistake.
@@ -110,7 +110,7 @@ impl Precompiles {
         context: &mut EvmContext,
         inputs: &CallInputs,
     ) -> Result<Option<InterpreterResult>, String> {
-        if context.chain.registry.rules_version < RulesVersion::V2 || !self.0.contains(&inputs.bytecode_address) {
+        if context.chain.gas_costs.is_none() || !self.0.contains(&inputs.bytecode_address) {
             return self.0.run(context, inputs);
         }
         let factor = get_precompile_factor(inputs.bytecode_address);

@@ -26,9 +26,35 @@ pub const INSTRUCTION_GAS: [(u8, u16); 13] = [
     (opcode::STATICCALL, 300),
 ];
 
-/// Returns the variable gas costs under `fees`.
-pub fn build_gas_parameters(fees: &FeeParameters) -> GasParams {
-    let key_surcharge = fees.new_key_gas.saturating_sub(ETHEREUM_NEW_KEY_GAS);
+/// The governed gas costs. A call that has them also pays the other costs of this module.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GasCosts {
+    pub new_key_gas: u64,
+    pub code_byte_gas: u64,
+    pub log_byte_gas: u64,
+}
+
+impl From<FeeParameters> for GasCosts {
+    fn from(FeeParameters { new_key_gas, code_byte_gas, log_byte_gas, .. }: FeeParameters) -> Self {
+        Self { new_key_gas, code_byte_gas, log_byte_gas }
+    }
+}
+
+impl GasCosts {
+    /// Returns the lower of each cost.
+    pub fn compute_minimum(self, other: Self) -> Self {
+        Self {
+            new_key_gas: self.new_key_gas.min(other.new_key_gas),
+            code_byte_gas: self.code_byte_gas.min(other.code_byte_gas),
+            log_byte_gas: self.log_byte_gas.min(other.log_byte_gas),
+        }
+    }
+}
+
+/// Returns the variable gas costs under `costs`, or without them Ethereum's.
+pub fn build_gas_parameters(costs: Option<GasCosts>) -> GasParams {
+    let Some(costs) = costs else { return GAS_PARAMETERS.clone() };
+    let key_surcharge = costs.new_key_gas.saturating_sub(ETHEREUM_NEW_KEY_GAS);
     let add_keys = |id, key_count: u64| (id, GAS_PARAMETERS.get(id) + key_count * key_surcharge);
     let mut parameters = GAS_PARAMETERS.clone();
     parameters.override_gas([
@@ -38,8 +64,8 @@ pub fn build_gas_parameters(fees: &FeeParameters) -> GasParams {
         add_keys(GasId::new_account_cost_for_selfdestruct(), 1),
         // The account and its code hash.
         add_keys(GasId::create(), 2),
-        (GasId::code_deposit_cost(), fees.code_byte_gas),
-        (GasId::logdata(), fees.log_byte_gas),
+        (GasId::code_deposit_cost(), costs.code_byte_gas),
+        (GasId::logdata(), costs.log_byte_gas),
         (GasId::keccak256_per_word(), 80),
         (GasId::exp_byte_gas(), 60),
     ]);

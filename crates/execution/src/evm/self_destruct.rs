@@ -19,12 +19,15 @@ const SELFDESTRUCT_GAS: u16 = 5_000;
 
 type Context<'a> = InstructionContext<'a, EvmContext, EthInterpreter>;
 
-pub fn build_instructions(version: RulesVersion) -> EthInstructions<EthInterpreter, EvmContext> {
+/// Returns the instructions of `version`, at Ethereum's gas costs unless `has_own_costs`.
+pub fn build_instructions(version: RulesVersion, has_own_costs: bool) -> EthInstructions<EthInterpreter, EvmContext> {
     let mut instructions = EthInstructions::new_mainnet_with_spec(SPEC);
     let function = if version >= RulesVersion::V2 { destroy_without_burning } else { send_whole_balance };
     instructions.insert_instruction(SELFDESTRUCT, Instruction::new(function), SELFDESTRUCT_GAS);
-    if version >= RulesVersion::V2 {
+    if has_own_costs {
         INSTRUCTION_GAS.into_iter().for_each(|(opcode, gas)| instructions.insert_gas(opcode, gas));
+    }
+    if version >= RulesVersion::V2 {
         insert_metered_instructions(&mut instructions);
     }
     instructions

@@ -43,6 +43,61 @@ fn shop_settles_purchases_and_handles_a_refunded_cashback() {
 }
 
 #[test]
+fn shop_credits_a_returned_cashback_at_the_highest_gas_costs() {
+    let mut network = Network::new();
+    let rewards = network.deploy_contract(C, Artifact::REWARDS, &[]);
+    let shop = network.deploy_contract(B, Artifact::SHOP, &(Address::ZERO, 500u128, C.0, rewards).abi_encode());
+    let fees = FeeParameters { new_key_gas: 1_000_000, log_byte_gas: 1_000, ..FeeParameters::default() };
+    crate::prices::set_parameters(&mut network, fees);
+    network.wallet = network.other_wallet.clone();
+    let (payload, payment) = (1u64.abi_encode().into(), create_payment(B, NATIVE, 500));
+    network.send_message(A, IGateway::sendCall { recipient: shop, gasLimit: 8_000_000, payload, ..payment });
+    assert!(network.relay_messages(A, B)[0].is_success);
+    assert!(!network.relay_messages(B, C)[0].is_success);
+    network.relay_returns(C, B);
+    let account = network.wallet.address();
+    assert_eq!(network.query_contract(B, shop, Shop::balancesCall { account }), U256::from(5));
+}
+
+#[test]
+fn erc20_crosschain_transfer_that_can_never_be_minted_burns_nothing() {
+    for (version, expected_supply) in [(RulesVersion::V3, 99), (RulesVersion::V2, 96)] {
+        let mut network = Network::with_rules(version);
+        let token = network.deploy_contract(A, Artifact::CROSSCHAIN_TOKEN, &100u128.abi_encode());
+        network.execute_call(A, token, 0, CrosschainToken::linkTokenCall { chainId: B.0, token });
+        let address = encode_interoperable_address(B, RECIPIENT);
+        let chain_prefix = &address[..address.len() - 21];
+        for account in [&[0; 20][..], &[0], Hash::with_last_byte(1).as_slice(), RECIPIENT.as_slice()] {
+            let to = [chain_prefix, &[account.len() as u8], account].concat().into();
+            network.execute_call(A, token, 0, CrosschainToken::crosschainTransferCall { to, amount: U256::ONE });
+        }
+        assert_eq!(network.query_contract(A, token, IERC20::totalSupplyCall), U256::from(expected_supply));
+    }
+}
+
+#[test]
+fn contract_needs_a_callback_for_an_erc7786_deadline() {
+    for (version, is_accepted) in [(RulesVersion::V3, false), (RulesVersion::V2, true)] {
+        let mut network = Network::with_rules(version);
+        let runner = network.deploy_runner(A);
+        let deadline = IAttributes::deliverBeforeCall { timestamp: U256::from(network.timestamp_ms) }.abi_encode();
+        let callback = IAttributes::callbackGasLimitCall { gasLimit: U256::from(9_000) }.abi_encode();
+        let create_call = |attributes: &[&Vec<u8>]| IGateway::sendMessageCall {
+            recipient: encode_interoperable_address(B, RECIPIENT),
+            payload: [1].into(),
+            attributes: attributes.iter().map(|attribute| attribute.to_vec().into()).collect(),
+        };
+        let steps = [(0, &[&deadline][..]), (1, &[&deadline]), (0, &[&deadline, &callback]), (0, &[])].map(
+            |(value, attributes)| {
+                create_step(Action::Call, GATEWAY_ADDRESS, value, create_call(attributes).abi_encode())
+            },
+        );
+        assert_eq!(list_step_results(&network.run_script(A, runner, &steps)), [is_accepted, is_accepted, true, true]);
+        assert!(network.execute_call(A, GATEWAY_ADDRESS, 0, create_call(&[&deadline])).is_success);
+    }
+}
+
+#[test]
 fn erc20_crosschain_transfer_survives_a_revert_by_one_resend() {
     let mut network = Network::new();
     let source_token = network.deploy_contract(A, Artifact::CROSSCHAIN_TOKEN, &100u128.abi_encode());

@@ -147,7 +147,9 @@ impl Network {
             |(&chain, state): (_, &ChainState)| (self.get_index(chain), state.header().drain_time().to_ms());
         let drain_times_ms =
             self.states.iter().map(get_drain_time).filter(|entry| entry.1 > self.timestamp_ms).collect();
-        let rules = Rules { fee_change_count, drain_times_ms, ..Rules::new(self.registry.rules.get_current_version()) };
+        let version = self.registry.rules.get_current_version();
+        let has_open_escrow = version > RulesVersion::V1 && self.registry.rules.get_version_at(0) == RulesVersion::V1;
+        let rules = Rules { fee_change_count, drain_times_ms, has_open_escrow, ..Rules::new(version) };
         self.headers.insert(
             height,
             Arc::new(Header { height, chains_root: tree.root(), chain_count, asset_count, rules, ..Header::default() }),

@@ -14,7 +14,7 @@ fn create_network(parameters: FeeParameters) -> Network {
     network
 }
 
-fn set_parameters(network: &mut Network, parameters: FeeParameters) {
+pub fn set_parameters(network: &mut Network, parameters: FeeParameters) {
     let height = network.headers.len() as Height;
     network.registry.rules.fee_changes.push(FeeChange { height, chain: None, parameters });
     network.finalize_header();

@@ -1,0 +1,78 @@
+//! Calls and callbacks that are in flight while gas costs rise.
+
+use alloy_primitives::hex;
+
+use crate::harness::*;
+use crate::prices::set_parameters;
+
+/// Runs `ECRECOVER`, which costs 3,000 gas under rules version 1 and 36,000 later, and `KECCAK256` of 512 words, which
+/// costs 3,102 and 41,160. It then returns its input's selector.
+const COSTLY_CODE: [u8; 22] = hex!("5f5f5f5f60015afa 6140005f20 60045f5f37 60205ff3");
+
+fn activate_rules(network: &mut Network, version: RulesVersion) {
+    let height = network.get_anchor().height + 1;
+    network.registry.rules.activations.push(RulesActivation { version, height, limits: None });
+    network.finalize_header();
+}
+
+/// Makes a new runner on A send a payment that expires. Its callback has `gas_limit`, and calls a contract with `code`.
+fn send_with_callback(network: &mut Network, code: &[u8], gas_limit: u64) {
+    let (runner, target) = (network.deploy_runner(A), network.deploy_code(A, code));
+    let steps = vec![create_step(Action::Call, target, 0, vec![])];
+    assert!(network.execute_call(A, runner, 0, ScriptRunner::setCallbackScriptCall { steps }).is_success);
+    let send: IGateway::sendWithCallbackCall =
+        (B.0, RECIPIENT, TOKEN_ADDRESS, U256::ONE, network.timestamp_ms + 1, 0, Default::default(), gas_limit).into();
+    assert_eq!(network.run_script(A, runner, &[create_call_step(GATEWAY_ADDRESS, send)]).sent_messages.len(), 1);
+    network.timestamp_ms += 1;
+}
+
+/// Returns whether a call and a callback that were sent under version 1 succeed under `version`, and whether a
+/// transaction with as much gas succeeds after the call in its block.
+fn run_across_activation(version: RulesVersion) -> [bool; 3] {
+    let mut network = Network::with_rules(RulesVersion::V1);
+    let recipient = network.deploy_code(B, &COSTLY_CODE);
+    network.send_message(A, IGateway::sendCall { recipient, gasLimit: 20_000, ..create_payment(B, NATIVE, 1) });
+    send_with_callback(&mut network, &COSTLY_CODE, 70_000);
+    activate_rules(&mut network, version);
+    let transaction =
+        UnsignedTransaction { gas_limit: 41_000, ..network.create_transaction(B, Some(recipient), 0, &[]) };
+    let items = [network.prove_queue(A, B, QueueKind::Messages, 0), network.sign_item(transaction)];
+    let receipts = network.execute_items(B, &items).receipts;
+    [receipts[0].is_success, list_step_results(&network.relay_returns(B, A)[0]) == [true], receipts[2].is_success]
+}
+
+#[test]
+fn messages_of_version_1_keep_their_gas_costs_under_version_3() {
+    assert_eq!(run_across_activation(RulesVersion::V3), [true, true, false]);
+}
+
+#[test]
+fn version_2_still_replays_them_at_its_own_gas_costs() {
+    assert_eq!(run_across_activation(RulesVersion::V2), [false; 3]);
+}
+
+#[test]
+fn callback_pays_the_lower_of_the_gas_costs_at_its_send_and_at_its_return() {
+    let low = FeeParameters::default();
+    // The codes add a storage slot, log 192 bytes, and deploy 96 bytes.
+    for (code, high) in [
+        (&hex!("60015f55")[..], FeeParameters { new_key_gas: 200_000, ..low }),
+        (&hex!("60c05fa0"), FeeParameters { log_byte_gas: 1_000, ..low }),
+        (&hex!("6360605ff35f52 6004601c5ff0 601157 fe5b"), FeeParameters { code_byte_gas: 2_000, ..low }),
+    ] {
+        for (version, at_send, at_return, expected) in [
+            (RulesVersion::V3, low, high, true),
+            (RulesVersion::V3, high, low, true),
+            (RulesVersion::V3, high, high, false),
+            (RulesVersion::V2, low, high, false),
+        ] {
+            let mut network = Network::with_rules(version);
+            set_parameters(&mut network, at_send);
+            send_with_callback(&mut network, code, 160_000);
+            set_parameters(&mut network, at_return);
+            network.relay_messages(A, B);
+            let actual = list_step_results(&network.relay_returns(B, A)[0]) == [true];
+            assert_eq!(actual, expected, "version {version}, {at_send:?}, then {at_return:?}");
+        }
+    }
+}
