@@ -43,6 +43,13 @@ pub struct RecordLocation {
     pub length: u32,
 }
 
+impl RecordLocation {
+    /// Returns the offset after the record.
+    pub fn get_end(&self) -> u64 {
+        u64::from(self.offset) + HEADER_LENGTH as u64 + u64::from(self.length)
+    }
+}
+
 struct Tail {
     segment: u32,
     file: Arc<dyn File>,
@@ -355,6 +362,11 @@ impl SegmentLog {
             return Err(directory.report_damage(&name, format!("expected at least {expected} bytes, actual {actual}")));
         }
         Ok(actual)
+    }
+
+    /// Returns the length of the file of `segment`.
+    pub fn get_segment_length(&self, segment: u32) -> io::Result<u64> {
+        self.open_segment(segment)?.get_length()
     }
 
     /// Returns whether `segment` exists.

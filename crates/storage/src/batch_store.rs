@@ -10,6 +10,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{Batch, ChainId, Hash, Hashable, Height, codec};
 use interlane_runtime::{Keyspace, RecordLocation, Runtime, SegmentLog, Store, WriteBatch};
+use interlane_wire::storage::{BatchList, ListedBatch};
 use parking_lot::Mutex;
 use tracing::warn;
 
@@ -20,11 +21,18 @@ use crate::retention::Progress;
 const FORMAT_VERSION: u8 = 1;
 const LOCATION_PREFIX: &[u8] = b"l";
 const SUMMARY_PREFIX: &[u8] = b"s";
+/// Precedes the number of a segment with a summary. The value is the end of its last indexed record.
+const LENGTH_PREFIX: &[u8] = b"e";
 const PROGRESS_KEY: &[u8] = b"p";
+/// Holds [`Progress::uncommitted`].
+const UNCOMMITTED_KEY: &[u8] = b"u";
 /// The location of the newest record when the progress was written.
 const TAIL_KEY: &[u8] = b"t";
 /// Index entries in one commit. The store is shared with the validator, whose writes wait for a commit.
 const COMMIT_ENTRY_COUNT: usize = 512;
+/// A [`BatchList`] ends at this many batches, or after the segment with which this many bytes have been read.
+const MAX_LISTED_BATCHES: usize = 65_536;
+const MAX_LISTED_BYTES: usize = 16 << 20;
 
 /// Stands for the chain of a batch whose record was corrupt. No chain has this id.
 pub(crate) const UNKNOWN_CHAIN: ChainId = ChainId(0);
@@ -73,9 +81,7 @@ impl BatchStore {
         let batches = Self { log, keyspace, store, recent: Mutex::default(), tail: Mutex::default() };
 
         let mut damaged_segments = BTreeSet::from_iter(batches.log.damaged_segments().iter().copied());
-        for summary in batches.iter_summaries() {
-            damaged_segments.extend(Some(summary?.segment).filter(|&segment| !batches.log.contains_segment(segment)));
-        }
+        damaged_segments.extend(batches.list_incomplete_segments()?);
         if !damaged_segments.is_empty() {
             batches.reset_progress()?;
             damaged_segments.iter().try_for_each(|&segment| batches.remove_index(segment))?;
@@ -90,6 +96,40 @@ impl BatchStore {
         Ok(batches)
     }
 
+    /// Returns the segments whose stored index is newer than their file, as in a file-by-file copy of a running node.
+    fn list_incomplete_segments(&self) -> io::Result<Vec<u32>> {
+        let (mut lengths, mut derived_lengths) = (BTreeMap::<u32, u64>::new(), BTreeMap::new());
+        for summary in self.iter_summaries() {
+            let segment = summary?.segment;
+            match self.keyspace.get(create_length_key(segment))? {
+                Some(length) => lengths.insert(segment, decode_stored(&length)?),
+                None => derived_lengths.insert(segment, 0),
+            };
+        }
+        // Earlier releases stored no lengths.
+        if !derived_lengths.is_empty() {
+            for entry in self.keyspace.scan_prefix(LOCATION_PREFIX) {
+                let location: RecordLocation = decode_stored(&entry?.1)?;
+                derived_lengths.entry(location.segment).and_modify(|length| *length = location.get_end().max(*length));
+            }
+            for (segment, length) in derived_lengths {
+                self.write_value(&create_length_key(segment), &length)?;
+                lengths.insert(segment, length);
+            }
+        }
+        let (last_segment, mut incomplete) = (self.log.list_segments().pop(), Vec::new());
+        for (segment, length) in lengths {
+            // A segment gets its summary only once it has a successor.
+            if Some(segment) == last_segment
+                || !self.log.contains_segment(segment)
+                || self.log.get_segment_length(segment)? < length
+            {
+                incomplete.push(segment);
+            }
+        }
+        Ok(incomplete)
+    }
+
     /// Indexes the intact records of `segment`, which has no summary.
     fn index_segment(&self, segment: u32) -> io::Result<()> {
         let (records, has_corrupt_records) = self.log.read_intact_records(segment)?;
@@ -97,12 +137,8 @@ impl BatchStore {
             self.reset_progress()?;
         }
         for (location, payload) in records {
-            match decode_stored::<BatchRecord>(&payload) {
-                Ok(record) if !has_corrupt_records || record.batch.compute_hash() == record.digest => {
-                    self.index_record(location, &record);
-                }
-                Err(error) if !has_corrupt_records => return Err(error),
-                _ => {}
+            if let Some(record) = decode_record(&payload, has_corrupt_records)? {
+                self.index_record(location, &record);
             }
         }
         // A segment without records gets a summary too, and is then pruned.
@@ -114,6 +150,7 @@ impl BatchStore {
     fn remove_index(&self, segment: u32) -> io::Result<()> {
         let mut writes = WriteBatch::new();
         writes.remove(&self.keyspace, create_summary_key(segment));
+        writes.remove(&self.keyspace, create_length_key(segment));
         for digest in self.list_digests(segment)? {
             writes.remove(&self.keyspace, create_location_key(digest, segment));
         }
@@ -168,14 +205,54 @@ impl BatchStore {
         Ok(reaches_height(&decode_stored::<SegmentSummary>(&summary)?.last_heights))
     }
 
-    /// Returns the batch with `digest`. An unreadable copy counts as absent, and causes a call of `report_corruption`.
+    /// Returns the batch with `digest`. A corrupt copy counts as absent, and causes a call of `report_corruption`.
     pub fn read_batch(&self, digest: Hash, report_corruption: impl FnOnce()) -> io::Result<Option<Batch>> {
         let Some(location) = self.find_location(digest)? else { return Ok(None) };
-        let record = self.log.read(location).and_then(|payload| decode_stored::<BatchRecord>(&payload));
-        if record.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
-            report_corruption();
+        match self.log.read(location).and_then(|payload| decode_stored::<BatchRecord>(&payload)) {
+            Ok(record) if record.digest == digest => return Ok(Some(record.batch)),
+            // The segment has just been pruned.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) if error.kind() != io::ErrorKind::InvalidData => return Err(error),
+            _ => report_corruption(),
         }
-        Ok(record.ok().map(|record| record.batch))
+        Ok(None)
+    }
+
+    /// Returns the page at `cursor` of the intact batches whose last height is at least `min_height`.
+    pub fn list_batches(&self, min_height: Height, cursor: u64) -> io::Result<BatchList> {
+        let to_cursor = |segment: u32, offset: u32| u64::from(segment) << u32::BITS | u64::from(offset);
+        let is_listed =
+            |last_heights: &BTreeMap<ChainId, Height>| last_heights.values().any(|&last| last >= min_height);
+        // An index leaves memory only after its summary is stored, so this order misses no segment.
+        let mut segments = BTreeSet::from_iter(
+            self.recent.lock().iter().filter(|(_, index)| is_listed(&index.last_heights)).map(|(&segment, _)| segment),
+        );
+        for summary in self.iter_summaries() {
+            let SegmentSummary { segment, last_heights } = summary?;
+            segments.extend(is_listed(&last_heights).then_some(segment));
+        }
+        let (mut batches, mut byte_count) = (Vec::new(), 0);
+        for segment in segments.into_iter().filter(|&segment| to_cursor(segment, u32::MAX) >= cursor) {
+            if byte_count >= MAX_LISTED_BYTES {
+                return Ok(BatchList { batches, next_cursor: Some(to_cursor(segment, 0)) });
+            }
+            let (records, has_corrupt_records) = self.log.read_intact_records(segment)?;
+            for (location, payload) in records {
+                let position = to_cursor(segment, location.offset);
+                if batches.len() == MAX_LISTED_BATCHES {
+                    return Ok(BatchList { batches, next_cursor: Some(position) });
+                }
+                byte_count += payload.len();
+                if position >= cursor
+                    && let Some(BatchRecord { chain, digest, last_height, .. }) =
+                        decode_record(&payload, has_corrupt_records)?
+                    && last_height >= min_height
+                {
+                    batches.push(ListedBatch { chain, digest, last_height });
+                }
+            }
+        }
+        Ok(BatchList { batches, next_cursor: None })
     }
 
     fn find_location(&self, digest: Hash) -> io::Result<Option<RecordLocation>> {
@@ -205,6 +282,8 @@ impl BatchStore {
         let full: Vec<_> =
             self.recent.lock().iter().rev().skip(1).map(|(&segment, index)| (segment, index.clone())).collect();
         for (segment, SegmentIndex { last_heights, locations }) in full {
+            let length = locations.values().map(RecordLocation::get_end).max().unwrap_or(0);
+            self.write_value(&create_length_key(segment), &length)?;
             for entries in Vec::from_iter(BTreeMap::from_iter(locations)).chunks(COMMIT_ENTRY_COUNT) {
                 let mut writes = WriteBatch::new();
                 for (digest, location) in entries {
@@ -226,6 +305,7 @@ impl BatchStore {
     pub fn remove_segment(&self, segment: u32) -> io::Result<()> {
         let mut writes = WriteBatch::new();
         writes.remove(&self.keyspace, create_summary_key(segment));
+        writes.remove(&self.keyspace, create_length_key(segment));
         // A corrupt segment must not stop all pruning. Its index entries stay, and lead to no record.
         let records = self.log.read_segment(segment).inspect_err(|error| warn!(%error, "pruning a corrupt segment"));
         for (_, payload) in records.unwrap_or_default() {
@@ -240,12 +320,17 @@ impl BatchStore {
     }
 
     pub fn read_progress(&self) -> io::Result<Progress> {
-        self.keyspace.get(PROGRESS_KEY)?.map_or_else(|| Ok(Progress::default()), |value| decode_stored(&value))
+        Ok(Progress { uncommitted: self.read_value(UNCOMMITTED_KEY)?, ..self.read_value(PROGRESS_KEY)? })
+    }
+
+    fn read_value<T: BorshDeserialize + Default>(&self, key: &[u8]) -> io::Result<T> {
+        self.keyspace.get(key)?.map_or_else(|| Ok(T::default()), |value| decode_stored(&value))
     }
 
     pub fn write_progress(&self, progress: &Progress) -> io::Result<()> {
         let mut writes = WriteBatch::new();
         writes.insert(&self.keyspace, PROGRESS_KEY, encode_stored(progress));
+        writes.insert(&self.keyspace, UNCOMMITTED_KEY, encode_stored(&progress.uncommitted));
         match *self.tail.lock() {
             Some(tail) => writes.insert(&self.keyspace, TAIL_KEY, encode_stored(&tail)),
             None => writes.remove(&self.keyspace, TAIL_KEY),
@@ -260,6 +345,14 @@ impl BatchStore {
     }
 }
 
+/// In a segment that `has_corrupt_records`, `payload` can be part of a batch instead of a record. The result is then `None`.
+fn decode_record(payload: &[u8], has_corrupt_records: bool) -> io::Result<Option<BatchRecord>> {
+    match decode_stored::<BatchRecord>(payload) {
+        record if has_corrupt_records => Ok(record.ok().filter(|record| record.batch.compute_hash() == record.digest)),
+        record => record.map(Some),
+    }
+}
+
 /// Each copy of a batch has its own entry, so deleting a copy with an earlier expiry cannot hide another.
 fn create_location_key(digest: Hash, segment: u32) -> Vec<u8> {
     [LOCATION_PREFIX, digest.as_slice(), &segment.to_be_bytes()].concat()
@@ -267,6 +360,10 @@ fn create_location_key(digest: Hash, segment: u32) -> Vec<u8> {
 
 fn create_summary_key(segment: u32) -> Vec<u8> {
     [SUMMARY_PREFIX, &segment.to_be_bytes()].concat()
+}
+
+fn create_length_key(segment: u32) -> Vec<u8> {
+    [LENGTH_PREFIX, &segment.to_be_bytes()].concat()
 }
 
 pub(crate) fn encode_stored(value: &impl BorshSerialize) -> Vec<u8> {

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -20,8 +21,8 @@ use interlane_wire::storage::{
 use interlane_wire::{Method, Refusal};
 use rand::seq::SliceRandom;
 
-const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Descriptors that are read from one member's list.
 const MAX_LISTED_SNAPSHOTS: usize = 64;
 
@@ -75,19 +76,37 @@ pub async fn certify_batches(
 
 /// Returns the batches with `digests`, in that order. Each member of `group` is tried at most once.
 pub async fn fetch_batches(network: &Network, group: &[NodeId], digests: &[Hash]) -> Result<Vec<Batch>, FetchError> {
-    let batches = vec![OnceLock::new(); digests.len()];
-    query_members::<GetBatches, _, _>(network, group, |member| {
-        fetch_missing_batches(network, member, digests, &batches)
-    })
-    .await;
-    batches
-        .into_iter()
-        .zip(digests)
-        .map(|(batch, &digest)| batch.into_inner().ok_or(FetchError::Batch(digest)))
-        .collect()
+    let (batches, _) = collect_batches(network, group, digests).await;
+    batches.into_iter().zip(digests).map(|(batch, &digest)| batch.ok_or(FetchError::Batch(digest))).collect()
 }
 
-/// Fills the empty cells of `batches` from `member`. Returns `Some` once all are full.
+/// Like [`fetch_batches`], with `None` for a batch that every member of `group` reports as absent.
+pub(crate) async fn fetch_retained_batches(
+    network: &Network,
+    group: &[NodeId],
+    digests: &[Hash],
+) -> Result<Vec<Option<Batch>>, FetchError> {
+    let (batches, answer_count) = collect_batches(network, group, digests).await;
+    match batches.iter().position(Option::is_none) {
+        Some(index) if answer_count < group.len() => Err(FetchError::Batch(digests[index])),
+        _ => Ok(batches),
+    }
+}
+
+/// Returns the batches that `group` has supplied, and how many members have answered for all the others.
+async fn collect_batches(network: &Network, group: &[NodeId], digests: &[Hash]) -> (Vec<Option<Batch>>, usize) {
+    let (batches, answer_count) = (vec![OnceLock::new(); digests.len()], &AtomicUsize::new(0));
+    let cells = &batches;
+    query_members::<GetBatches, _, _>(network, group, |member| async move {
+        fetch_missing_batches(network, member, digests, cells).await?;
+        answer_count.fetch_add(1, Ordering::Relaxed);
+        cells.iter().all(|batch| batch.get().is_some()).then_some(())
+    })
+    .await;
+    (batches.into_iter().map(OnceLock::into_inner).collect(), answer_count.load(Ordering::Relaxed))
+}
+
+/// Fills the empty cells of `batches` from `member`. Returns `Some` once it has answered for all of them.
 async fn fetch_missing_batches(
     network: &Network,
     member: NodeId,
@@ -99,7 +118,7 @@ async fn fetch_missing_batches(
         let missing = (start..digests.len()).filter(|&index| batches[index].get().is_none());
         let indexes: Vec<_> = missing.take(MAX_REQUESTED_BATCHES).collect();
         if indexes.is_empty() {
-            return batches.iter().all(|batch| batch.get().is_some()).then_some(());
+            return Some(());
         }
         let request = GetBatches(indexes.iter().map(|&index| digests[index]).collect());
         let answer = network.call_with_idle_timeout(member, &request, TRANSFER_TIMEOUT).await;
@@ -170,21 +189,45 @@ async fn send_snapshot(
     }
 }
 
-/// Returns the snapshots of `chain` that any member lists, newest first.
-///
-/// Only the signatures are checked. The caller checks the content against a finalized commitment.
-pub async fn list_snapshots(network: &Network, group: &[NodeId], chain: ChainId) -> Vec<Signed<SnapshotDescriptor>> {
+/// The snapshots of one chain that a storage group lists.
+#[derive(Default)]
+pub struct SnapshotListing {
+    /// Newest first.
+    pub snapshots: Vec<ListedSnapshot>,
+    /// Whether a quorum has answered. Otherwise, the group may hold further snapshots.
+    pub has_quorum: bool,
+}
+
+/// A snapshot that at least one member lists. Only its signature is checked, and not who has made it.
+pub struct ListedSnapshot {
+    pub descriptor: Signed<SnapshotDescriptor>,
+    /// Whether f+1 members list it, so that a correct one has stored it for a current or former verifier.
+    pub is_confirmed: bool,
+}
+
+/// Asks every member of `group` for its snapshots of `chain`. The caller checks their content.
+pub async fn fetch_snapshot_listing(network: &Network, group: &[NodeId], chain: ChainId) -> SnapshotListing {
     let calls = group.iter().map(|&member| network.call(member, &ListStoredSnapshots(chain), QUERY_TIMEOUT));
-    let lists = join_all(calls).await.into_iter().flatten();
-    let mut descriptors = Vec::new();
-    for descriptor in lists.flat_map(|list| list.into_iter().take(MAX_LISTED_SNAPSHOTS)) {
-        let is_new = descriptor.value.chain == chain && !descriptors.contains(&descriptor);
+    let mut lists = Vec::from_iter(join_all(calls).await.into_iter().flatten());
+    lists.iter_mut().for_each(|list| list.truncate(MAX_LISTED_SNAPSHOTS));
+    let mut snapshots = Vec::<ListedSnapshot>::new();
+    for descriptor in lists.iter().flatten() {
+        let is_new = descriptor.value.chain == chain && snapshots.iter().all(|listed| listed.descriptor != *descriptor);
         if is_new && descriptor.verify(&network.network_id()).is_ok() {
-            descriptors.push(descriptor);
+            let member_count = lists.iter().filter(|list| list.contains(descriptor)).count();
+            snapshots.push(ListedSnapshot {
+                descriptor: descriptor.clone(),
+                is_confirmed: member_count > get_fault_tolerance(group.len()),
+            });
         }
     }
-    descriptors.sort_by_key(|descriptor| Reverse(descriptor.value.block_number));
-    descriptors
+    snapshots.sort_by_key(|listed| Reverse(listed.descriptor.value.block_number));
+    SnapshotListing { snapshots, has_quorum: lists.len() >= get_quorum(group.len()) }
+}
+
+/// Returns only the descriptors of [`fetch_snapshot_listing`].
+pub async fn list_snapshots(network: &Network, group: &[NodeId], chain: ChainId) -> Vec<Signed<SnapshotDescriptor>> {
+    fetch_snapshot_listing(network, group, chain).await.snapshots.into_iter().map(|listed| listed.descriptor).collect()
 }
 
 /// Returns the chunk with `hash` of a listed snapshot of `chain`.
@@ -208,11 +251,17 @@ pub async fn fetch_rebuild_height(network: &Network, registry: &Registry) -> Hei
     let mut rebuild_height = Height::MAX;
     for (index, group) in (0..).zip(&registry.storage_groups) {
         if registry.chains.iter().skip(1).any(|spec| spec.storage_group == index) {
-            let calls = group.iter().map(|&member| network.call(member, &GetRebuildHeight, QUERY_TIMEOUT));
-            let mut heights: Vec<_> = join_all(calls).await.into_iter().map(|answer| answer.unwrap_or(0)).collect();
-            heights.sort_unstable();
+            let heights = fetch_member_heights(network, group).await;
             rebuild_height = rebuild_height.min(heights[get_fault_tolerance(group.len())]);
         }
     }
     rebuild_height
+}
+
+/// Returns the rebuild heights of the members of `group` in ascending order, with 0 for one that does not answer.
+pub(crate) async fn fetch_member_heights(network: &Network, group: &[NodeId]) -> Vec<Height> {
+    let calls = group.iter().map(|&member| network.call(member, &GetRebuildHeight, QUERY_TIMEOUT));
+    let mut heights: Vec<_> = join_all(calls).await.into_iter().map(|answer| answer.unwrap_or(0)).collect();
+    heights.sort_unstable();
+    heights
 }

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use interlane_primitives::{ChainId, Hash};
@@ -12,8 +13,9 @@ use tracing::warn;
 
 use crate::batch_store::{BatchRecord, UNKNOWN_CHAIN};
 use crate::node::StorageNode;
-use crate::repair::{RepairError, copy_chain_snapshots};
+use crate::repair::RepairError;
 use crate::retention::Progress;
+use crate::snapshot_repair::copy_chain_snapshots;
 use crate::uploads::store_records;
 use crate::{fetch_batches, fetch_snapshot_chunk};
 
@@ -103,8 +105,7 @@ pub(crate) async fn replace_corrupt_data(node: Arc<StorageNode>) {
 
 async fn fetch_replacement(node: &Arc<StorageNode>, corruption: Corruption) -> Result<(), RepairError> {
     let registry = node.get_registry();
-    let groups = registry.storage_groups.iter().filter(|group| group.contains(&node.network.node_id()));
-    let members = Vec::from_iter(BTreeSet::from_iter(groups.flatten().copied()));
+    let members = Vec::from_iter(BTreeSet::from_iter(node.iter_groups().flatten().copied()));
     match corruption {
         Corruption::Batch(digest) => {
             let Ok(Some(batch)) = fetch_batches(&node.network, &members, &[digest]).await.map(|mut found| found.pop())
@@ -112,7 +113,10 @@ async fn fetch_replacement(node: &Arc<StorageNode>, corruption: Corruption) -> R
                 // Only a comparison with the base layer tells whether the batch was ordered and is still needed.
                 let discard_batch = move |node: &StorageNode| {
                     *node.progress.lock() = Progress::default();
-                    node.batches.discard_batch(digest)
+                    node.has_unexpired_batches.store(false, Ordering::SeqCst);
+                    let result = node.batches.discard_batch(digest);
+                    node.discard_signal.notify_one();
+                    result
                 };
                 return Ok(node.access_disk(discard_batch).await?);
             };

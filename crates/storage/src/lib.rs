@@ -11,21 +11,24 @@ mod node;
 mod repair;
 mod retention;
 mod server;
+mod snapshot_repair;
 mod snapshot_store;
+mod unexpired_batches;
 mod upload_quota;
 mod uploads;
 
 use std::sync::Arc;
 
 pub use client::{
-    FetchError, QuorumError, certify_batches, fetch_batches, fetch_rebuild_height, fetch_snapshot_chunk,
-    list_snapshots, upload_snapshot,
+    FetchError, ListedSnapshot, QuorumError, SnapshotListing, certify_batches, fetch_batches, fetch_rebuild_height,
+    fetch_snapshot_chunk, fetch_snapshot_listing, list_snapshots, upload_snapshot,
 };
 use interlane_network::Network;
 use interlane_primitives::Genesis;
 use interlane_runtime::SCAN_INTERVAL;
 use interlane_settlement::ConfigurationError;
 use serde::{Deserialize, Serialize};
+pub use snapshot_store::find_threshold_value;
 use tokio::sync::mpsc;
 
 use crate::node::StorageNode;
@@ -63,8 +66,8 @@ pub enum StartError {
 pub struct Handle(Arc<StorageNode>);
 
 impl Handle {
-    /// Succeeds if the node holds the batches of all but the newest finalized blocks, and knows of no corrupt data.
-    /// It takes uploads regardless.
+    /// Succeeds if the node holds the batches of all but the newest finalized blocks, has copied its group's unordered
+    /// batches and snapshots since its start, and knows of no corrupt data. It takes uploads regardless.
     pub fn get_readiness(&self) -> Result<(), String> {
         self.0.get_readiness()
     }
@@ -78,7 +81,8 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
     let runtime = network.runtime();
     runtime.spawn(uploads::write_batches(node.clone(), write_receiver));
     runtime.spawn(repair::repair_batches(node.clone()));
-    runtime.spawn(repair::repair_snapshots(node.clone()));
+    runtime.spawn(unexpired_batches::restore_unexpired_batches(node.clone()));
+    runtime.spawn(snapshot_repair::repair_snapshots(node.clone()));
     runtime.spawn(corruption::scan_batches(node.clone()));
     runtime.spawn(corruption::scan_chunks(node.clone()));
     runtime.spawn(corruption::replace_corrupt_data(node.clone()));

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use interlane_follower::{BaseClient, ViewWatch};
 use interlane_network::Network;
-use interlane_primitives::{ChainId, ChainIndex, ChainSpec, Genesis, Height, Parameters, Registry};
+use interlane_primitives::{ChainId, ChainIndex, ChainSpec, Genesis, Height, NodeId, Parameters, Registry};
 use interlane_runtime::Runtime;
 use interlane_wire::Refusal;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 
 use crate::batch_store::BatchStore;
 use crate::corruption::Corruption;
@@ -37,6 +38,16 @@ pub(crate) struct StorageNode {
     pub corruptions: Mutex<BTreeSet<Corruption>>,
     /// The head of the base layer, which repair can be far behind. Empty until the validators answer.
     pub base: OnceLock<ViewWatch>,
+    /// The newest finalized registry at the start, which validators also supply while their log is stopped.
+    pub start_registry: OnceLock<Arc<Registry>>,
+    /// Whether the node has copied the batches that it may have certified before its start, and that can still be ordered.
+    pub has_unexpired_batches: AtomicBool,
+    /// Signals that a corrupt batch was discarded without a replacement.
+    pub discard_signal: Notify,
+    /// Whether the node has copied the snapshots that its groups held at its start.
+    pub has_snapshots: AtomicBool,
+    /// Held while a snapshot is copied, because each verifier has only one open offer.
+    pub snapshot_copy_lock: tokio::sync::Mutex<()>,
     genesis_registry: Arc<Registry>,
     disk_requests: Semaphore,
     snapshot_writer: Semaphore,
@@ -63,6 +74,11 @@ impl StorageNode {
             writes,
             quota: Mutex::default(),
             base: OnceLock::new(),
+            start_registry: OnceLock::new(),
+            has_unexpired_batches: AtomicBool::new(false),
+            discard_signal: Notify::new(),
+            has_snapshots: AtomicBool::new(false),
+            snapshot_copy_lock: Default::default(),
             genesis_registry: Arc::new(genesis.registry.clone()),
             disk_requests: Semaphore::new(DISK_REQUEST_COUNT),
             snapshot_writer: Semaphore::new(1),
@@ -79,8 +95,21 @@ impl StorageNode {
         self.base.get().map_or(*genesis, |base| genesis.get_effective(&base.get_view().head().header))
     }
 
+    /// Returns the newest known registry, which is that of the genesis until the validators answer.
     pub fn get_registry(&self) -> Arc<Registry> {
-        self.base.get().map_or_else(|| self.genesis_registry.clone(), |base| base.get_view().registry().clone())
+        self.require_registry().unwrap_or_else(|_| self.genesis_registry.clone())
+    }
+
+    /// Like [`Self::get_registry`], for decisions that an added rollup, a revocation or a freeze would change.
+    pub fn require_registry(&self) -> Result<Arc<Registry>, Refusal> {
+        (self.base.get().map(|base| base.get_view().registry().clone()))
+            .or_else(|| self.start_registry.get().cloned())
+            .ok_or_else(|| Refusal::Unavailable("storage has not received the registry".into()))
+    }
+
+    /// Returns the members of each group that this node is in.
+    pub fn iter_groups(&self) -> impl Iterator<Item = &Vec<NodeId>> {
+        self.genesis_registry.storage_groups.iter().filter(|group| group.contains(&self.network.node_id()))
     }
 
     pub fn get_head_height(&self) -> Height {
@@ -121,10 +150,23 @@ impl StorageNode {
     }
 
     pub fn get_readiness(&self) -> Result<(), String> {
-        let view = self.base.get().ok_or("storage has not reached the head of the base layer")?.get_view();
+        self.check_repair()?;
         if let Some(corruption) = self.corruptions.lock().first() {
             return Err(format!("storage is replacing corrupt data from its group: {corruption:?}"));
         }
+        for (is_copied, subject) in
+            [(&self.has_unexpired_batches, "unordered batches"), (&self.has_snapshots, "snapshots")]
+        {
+            if !is_copied.load(Ordering::SeqCst) {
+                return Err(format!("storage has not yet copied the {subject} of a quorum of its group"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Succeeds if repair has reached the newest finalized blocks.
+    pub fn check_repair(&self) -> Result<(), String> {
+        let view = self.base.get().ok_or("storage has not reached the head of the base layer")?.get_view();
         let (repaired_height, finalized_height) = (self.progress.lock().height, view.finalized().header.height);
         if finalized_height > repaired_height + MAX_READY_LAG_MS.div_ceil(self.parameters().block_time_ms) {
             return Err(format!("storage holds the batches up to height {repaired_height} of {finalized_height}"));

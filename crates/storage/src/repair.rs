@@ -1,4 +1,4 @@
-//! Fetches, from the rest of the group, the finalized batches and the snapshots that this node lacks.
+//! Fetches, from the rest of the group, the finalized batches that this node lacks.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -6,27 +6,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::join_all;
 use interlane_follower::{BaseBlock, BaseEvent, FeedError, FinalizedState};
-use interlane_primitives::{BatchInfo, ChainId, ChainSpec, Height, InputContent, NodeId, Registry, Signed};
+use interlane_primitives::{BatchInfo, ChainId, Height, InputContent, NodeId, get_fault_tolerance};
 use interlane_wire::Refusal;
-use interlane_wire::base::ChainFilter;
-use interlane_wire::storage::SnapshotDescriptor;
-use tracing::{debug, warn};
+use interlane_wire::base::{ChainFilter, GetBaseStatus};
+use tracing::warn;
 
+use crate::FetchError;
 use crate::batch_store::BatchRecord;
+use crate::client::{QUERY_TIMEOUT, fetch_member_heights, fetch_retained_batches};
 use crate::node::StorageNode;
 use crate::retention::Progress;
-use crate::server::check_descriptor;
-use crate::snapshot_store::SnapshotStore;
+use crate::snapshot_repair::copy_snapshots;
 use crate::uploads::store_records;
-use crate::{FetchError, fetch_batches, fetch_snapshot_chunk, list_snapshots};
 
-const RETRY_DELAY: Duration = Duration::from_millis(500);
-/// A node that keeps everything skips the blocks below its snapshots only after this many failures at one height.
-const MAX_FAILURES_BEFORE_SKIP: u32 = 4;
-const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(60);
-/// An unpaced copy fills the link that a validator's votes and new uploads also use (`journal/retention.md`).
-const SNAPSHOT_COPY_BYTES_PER_SECOND: f64 = 25e6;
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Pause between two checks of a condition that holds soon after the start.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Finalized blocks that are compared with the disk in one step.
 const MAX_STEP_BLOCKS: usize = 128;
 /// Batches that are held in memory between their fetch and their write.
@@ -38,6 +35,8 @@ pub(crate) enum RepairError {
     OmittedInputs { chain: ChainId, height: Height },
     #[error("a stored batch was lost, so the comparison starts again")]
     ProgressReset,
+    #[error("too few storage nodes have supplied their snapshots of chain {0}")]
+    MissingSnapshots(ChainId),
     #[error(transparent)]
     Base(#[from] interlane_follower::FetchError),
     #[error(transparent)]
@@ -51,27 +50,21 @@ pub(crate) enum RepairError {
 struct OrderedBatch {
     info: BatchInfo,
     height: Height,
-    /// Whether no stored snapshot replaces the batch.
+    /// Whether the batch is uncommitted, or no stored snapshot replaces it.
     is_required: bool,
 }
 
 pub(crate) async fn repair_batches(node: Arc<StorageNode>) {
-    let base = node.client.watch_latest(ChainFilter::Only(Default::default())).await;
+    let no_chains = ChainFilter::Only(Default::default());
+    let start = node.client.wait_for_state(0, &no_chains).await;
+    node.start_registry.get_or_init(|| start.registry);
+    let base = node.client.watch_latest(no_chains).await;
     node.base.get_or_init(|| base);
-    let (mut failed_height, mut failure_count) = (0, 0);
+    let mut may_skip = node.config.retention_ms.is_some() && node.progress.lock().height == 0;
     loop {
-        let Err(error) = follow_blocks(&node).await;
-        let height = node.progress.lock().height;
-        failure_count = if std::mem::replace(&mut failed_height, height) == height { failure_count + 1 } else { 1 };
-        warn!(%error, "repair of the batch storage was interrupted");
+        let Err(error) = follow_blocks(&node, std::mem::replace(&mut may_skip, true)).await;
+        warn!(%error, "repair of the batch storage was interrupted; check that all validators and storage nodes run");
         node.runtime().sleep(RETRY_DELAY).await;
-        // Peers and validators delete only what a snapshot replaces.
-        copy_snapshots(&node).await;
-        if (node.config.retention_ms.is_some() || failure_count >= MAX_FAILURES_BEFORE_SKIP)
-            && let Ok(latest) = node.client.fetch_latest_state(&create_filter(&node)).await
-        {
-            skip_covered_blocks(&node, &latest);
-        }
     }
 }
 
@@ -80,9 +73,27 @@ fn create_filter(node: &StorageNode) -> ChainFilter {
     ChainFilter::select_with_future_chains(&registry, |spec| node.find_rollup(&registry, spec.id).is_ok())
 }
 
-fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState) {
+/// Returns the height up to which other nodes confirm that repair need not, or cannot, read the base blocks.
+async fn fetch_skippable_height(node: &StorageNode) -> Height {
+    let calls =
+        node.client.validators().iter().map(|&validator| node.network.call(validator, &GetBaseStatus, QUERY_TIMEOUT));
+    let statuses = join_all(calls).await.into_iter();
+    let mut earliest_heights = Vec::from_iter(statuses.map(|status| status.map_or(0, |status| status.earliest_height)));
+    earliest_heights.sort_unstable();
+    if node.config.retention_ms.is_none() {
+        // A validator that does not answer may be the one that keeps everything.
+        return earliest_heights[0];
+    }
+    let find_confirmed = |sorted: &[Height]| sorted[sorted.len() - 1 - get_fault_tolerance(sorted.len())];
+    let groups = join_all(node.iter_groups().map(|group| fetch_member_heights(&node.network, group))).await;
+    groups.iter().map(|heights| find_confirmed(heights)).min().unwrap_or(0).max(find_confirmed(&earliest_heights))
+}
+
+/// Advances the progress over the blocks up to `max_height` whose inputs the stored snapshots replace.
+fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState, max_height: Height) {
     let records = latest.chains.iter().map(|chain| (chain.record.commitment.chain, chain.record.input.number));
-    let mut skipped = Progress { height: latest.header.block().height, block_numbers: records.collect() };
+    let height = latest.header.block().height.min(max_height);
+    let mut skipped = Progress { height, block_numbers: records.collect(), ..Progress::default() };
     for (_, spec) in node.iter_rollups(&latest.registry) {
         let coverage = node.snapshots.get_coverage(spec);
         if skipped.block_numbers.get(&spec.id).is_none_or(|&number| number > coverage.block_number) {
@@ -95,8 +106,19 @@ fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState) {
     }
 }
 
-async fn follow_blocks(node: &Arc<StorageNode>) -> Result<Infallible, RepairError> {
-    let (filter, mut height) = (create_filter(node), node.progress.lock().height);
+async fn follow_blocks(node: &Arc<StorageNode>, may_skip: bool) -> Result<Infallible, RepairError> {
+    let mut skippable_height = 0;
+    if may_skip {
+        // Peers and validators delete only what a snapshot replaces.
+        copy_snapshots(node, |_| true).await;
+        skippable_height = fetch_skippable_height(node).await;
+    }
+    let filter = create_filter(node);
+    let latest = node.client.fetch_latest_state(&filter).await?;
+    skip_covered_blocks(node, &latest, skippable_height);
+    let commitments = latest.chains.iter().map(|chain| chain.record.commitment);
+    let committed_numbers = commitments.map(|commitment| (commitment.chain, commitment.block_number)).collect();
+    let mut height = node.progress.lock().height;
     let mut feed = node.client.follow(node.client.fetch_state_at(height, &filter).await?, filter, true);
     loop {
         let mut blocks = record_ordered_batches(node, feed.next().await?);
@@ -107,7 +129,7 @@ async fn follow_blocks(node: &Arc<StorageNode>) -> Result<Infallible, RepairErro
         }
         let Some(last) = blocks.last() else { continue };
         let block_numbers = collect_block_numbers(&node.progress.lock(), &blocks)?;
-        for (group, ordered) in list_ordered_batches(node, &blocks) {
+        for (group, ordered) in list_ordered_batches(node, &blocks, &committed_numbers) {
             restore_batches(node, &last.registry.storage_groups[usize::from(group)], ordered).await?;
         }
 
@@ -117,6 +139,9 @@ async fn follow_blocks(node: &Arc<StorageNode>) -> Result<Infallible, RepairErro
         }
         height = last.header.height;
         progress.block_numbers.extend(block_numbers);
+        for block in &blocks {
+            block.chains.iter().for_each(|update| progress.record_update(block.header.height, update));
+        }
         progress.height = height;
         metrics::gauge!("interlane_storage_repaired_height").set(progress.height as f64);
     }
@@ -155,15 +180,21 @@ fn collect_block_numbers(
 }
 
 /// Returns, by storage group, the batches of `blocks` that this node must hold.
-fn list_ordered_batches(node: &StorageNode, blocks: &[Arc<BaseBlock>]) -> BTreeMap<u16, Vec<OrderedBatch>> {
+fn list_ordered_batches(
+    node: &StorageNode,
+    blocks: &[Arc<BaseBlock>],
+    committed_numbers: &BTreeMap<ChainId, u64>,
+) -> BTreeMap<u16, Vec<OrderedBatch>> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for block in blocks {
         for (index, spec) in node.iter_rollups(&block.registry) {
             let Some(update) = block.find_chain(index) else { continue };
-            let covered_number = node.snapshots.get_coverage(spec).block_number;
+            let (coverage, height) = (node.snapshots.get_coverage(spec), block.header.height);
+            let committed_number = committed_numbers.get(&spec.id).copied().unwrap_or(0);
             for input in &update.inputs {
                 if let InputContent::Batches(batches) = &input.content {
-                    let (height, is_required) = (block.header.height, input.number > covered_number);
+                    let is_covered = input.number <= coverage.block_number || height <= coverage.base_height;
+                    let is_required = !is_covered || input.number > committed_number;
                     let ordered = batches.iter().map(|&info| OrderedBatch { info, height, is_required });
                     groups.entry(spec.storage_group).or_default().extend(ordered);
                 }
@@ -178,21 +209,17 @@ async fn restore_batches(
     group: &[NodeId],
     mut ordered: Vec<OrderedBatch>,
 ) -> Result<(), RepairError> {
+    ordered.retain(|batch| batch.is_required || node.config.retention_ms.is_none());
     let find_missing = move |node: &StorageNode| {
         ordered.retain(|OrderedBatch { info, height, .. }| {
             !node.batches.retains_batch(info.digest, info.chain, *height).unwrap_or(false)
         });
-        Ok(ordered.into_iter().partition(|batch| batch.is_required))
+        Ok(ordered)
     };
-    let (required, covered): (Vec<_>, Vec<_>) = node.access_disk(find_missing).await?;
-    if node.config.retention_ms.is_none()
-        && let Err(error) = copy_batches(node, group, &covered).await
-    {
-        debug!(%error, "batches below a snapshot were not restored");
-    }
-    copy_batches(node, group, &required).await
+    copy_batches(node, group, &node.access_disk(find_missing).await?).await
 }
 
+/// Leaves out only those batches of `missing` that are not required, and that every member reports as absent.
 async fn copy_batches(node: &StorageNode, group: &[NodeId], mut missing: &[OrderedBatch]) -> Result<(), RepairError> {
     while !missing.is_empty() {
         let mut byte_count = 0;
@@ -201,68 +228,20 @@ async fn copy_batches(node: &StorageNode, group: &[NodeId], mut missing: &[Order
             byte_count <= MAX_FETCHED_BYTES
         });
         let digests: Vec<_> = fitting.map(|batch| batch.info.digest).collect();
-        let batches = fetch_batches(&node.network, group, &digests).await?;
-        let records = missing.iter().zip(batches).map(|(ordered, batch)| BatchRecord {
-            chain: ordered.info.chain,
-            digest: ordered.info.digest,
-            last_height: ordered.height,
-            batch,
-        });
-        store_records(node, records.collect()).await?;
-        metrics::counter!("interlane_storage_repaired_batches_total").increment(digests.len() as u64);
+        let mut records = Vec::new();
+        for (ordered, batch) in missing.iter().zip(fetch_retained_batches(&node.network, group, &digests).await?) {
+            let BatchInfo { chain, digest, .. } = ordered.info;
+            match batch {
+                Some(batch) => records.push(BatchRecord { chain, digest, last_height: ordered.height, batch }),
+                None if ordered.is_required => return Err(FetchError::Batch(digest).into()),
+                None => {}
+            }
+        }
+        if let record_count @ 1.. = records.len() {
+            store_records(node, records).await?;
+            metrics::counter!("interlane_storage_repaired_batches_total").increment(record_count as u64);
+        }
         missing = &missing[digests.len()..];
     }
-    Ok(())
-}
-
-/// A verifier uploads a snapshot once, so a node that was down at that time gets it from its peers.
-pub(crate) async fn repair_snapshots(node: Arc<StorageNode>) {
-    loop {
-        node.runtime().sleep(SNAPSHOT_CHECK_INTERVAL).await;
-        copy_snapshots(&node).await;
-    }
-}
-
-async fn copy_snapshots(node: &Arc<StorageNode>) {
-    let registry = node.get_registry();
-    for (_, spec) in node.iter_rollups(&registry).collect::<Vec<_>>() {
-        if let Err(error) = copy_chain_snapshots(node, &registry, spec).await {
-            debug!(chain = %spec.id, %error, "cannot copy a snapshot");
-        }
-    }
-}
-
-/// Copies the snapshots of the chain `spec` that are newer than this node's. An error is returned only if the
-/// node is left without a snapshot from enough verifiers.
-pub(crate) async fn copy_chain_snapshots(
-    node: &Arc<StorageNode>,
-    registry: &Registry,
-    spec: &ChainSpec,
-) -> Result<(), RepairError> {
-    let (group, mut result) = (&registry.storage_groups[usize::from(spec.storage_group)], Ok(()));
-    for descriptor in list_snapshots(&node.network, group, spec.id).await {
-        if !node.snapshots.is_superseded(&descriptor) {
-            result = result.and(copy_snapshot(node, spec, group, descriptor).await);
-        }
-    }
-    // A faulty member can list a snapshot that nobody holds.
-    result.or_else(|error| if node.snapshots.get_coverage(spec).block_number > 0 { Ok(()) } else { Err(error) })
-}
-
-async fn copy_snapshot(
-    node: &Arc<StorageNode>,
-    spec: &ChainSpec,
-    group: &[NodeId],
-    descriptor: Signed<SnapshotDescriptor>,
-) -> Result<(), RepairError> {
-    check_descriptor(node.network.network_id(), spec, &descriptor)?;
-    let (chain, signer, spec) = (spec.id, descriptor.signature.signer, spec.clone());
-    let offer_snapshot = move |snapshots: &SnapshotStore| snapshots.offer_snapshot(&spec, descriptor);
-    for hash in node.write_snapshots(offer_snapshot.clone()).await? {
-        let chunk = fetch_snapshot_chunk(&node.network, group, chain, hash).await?;
-        node.runtime().sleep(Duration::from_secs_f64(chunk.len() as f64 / SNAPSHOT_COPY_BYTES_PER_SECOND)).await;
-        node.write_snapshots(move |snapshots| snapshots.write_chunk(chain, signer, &chunk)).await?;
-    }
-    node.write_snapshots(offer_snapshot).await?;
     Ok(())
 }

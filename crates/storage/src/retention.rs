@@ -1,12 +1,13 @@
-//! Deletes the segments whose batches are either below a stored snapshot or expired without being ordered.
+//! Deletes the segments whose batches are either committed and below a stored snapshot, or expired without being ordered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{ChainId, Height};
+use interlane_wire::base::ChainUpdate;
 use tracing::warn;
 
 use crate::batch_store::UNKNOWN_CHAIN;
@@ -20,18 +21,54 @@ pub(crate) struct Progress {
     pub height: Height,
     /// For each chain that has input, a block number at or above that of its last input up to `height`.
     pub block_numbers: BTreeMap<ChainId, u64>,
+    /// For each chain, one or two consecutive ranges that hold all its inputs without a commitment at `height`.
+    #[borsh(skip)]
+    pub uncommitted: BTreeMap<ChainId, Vec<InputRange>>,
 }
 
-/// Returns, for each rollup, a finalized height up to which its stored snapshots replace its batches.
+/// Consecutive inputs of one chain.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct InputRange {
+    first_height: Height,
+    last_number: u64,
+}
+
+impl Progress {
+    /// Records the inputs and the commitment of `update`, from the finalized block at `height`.
+    pub fn record_update(&mut self, height: Height, update: &ChainUpdate) {
+        let record = &update.chain.record;
+        let (chain, last_number) = (record.commitment.chain, record.input.number);
+        let ranges = self.uncommitted.entry(chain).or_default();
+        // The first range never grows, so commitments pass it even if they never reach the newest input.
+        match ranges.get_mut(1) {
+            Some(second) => second.last_number = last_number,
+            None if update.inputs.is_empty() => {}
+            None => ranges.push(InputRange { first_height: height, last_number }),
+        }
+        ranges.retain(|range| range.last_number > record.commitment.block_number);
+        if ranges.is_empty() {
+            self.uncommitted.remove(&chain);
+        }
+    }
+}
+
+/// Returns, for each rollup, a finalized height up to which its inputs are committed and its stored snapshots replace
+/// them. Any other rollup of this node's groups has no input up to the highest of these heights.
 pub(crate) fn list_rebuild_heights(node: &StorageNode) -> BTreeMap<ChainId, Height> {
-    let (registry, progress) = (node.get_registry(), node.progress.lock().clone());
+    let Ok(registry) = node.require_registry() else { return BTreeMap::new() };
+    let progress = node.progress.lock().clone();
     let heights = node.iter_rollups(&registry).map(|(_, spec)| {
         let coverage = node.snapshots.get_coverage(spec);
         // The snapshot of an idle rollup stays current, and must not hold back the others.
         let is_current = progress.block_numbers.get(&spec.id).is_none_or(|&number| number <= coverage.block_number);
-        (spec.id, if is_current { progress.height } else { coverage.base_height.min(progress.height) })
+        let uncommitted = progress.uncommitted.get(&spec.id).and_then(|ranges| ranges.first());
+        let committed_height = uncommitted.map_or(progress.height, |range| range.first_height - 1);
+        (spec.id, if is_current { committed_height } else { coverage.base_height.min(committed_height) })
     });
-    heights.collect()
+    // Repair has a feed of its own, which can be ahead of `registry`.
+    let known_chains = BTreeSet::from_iter(registry.chains.iter().map(|spec| spec.id));
+    let unknown_chains = progress.block_numbers.keys().filter(|chain| !known_chains.contains(chain));
+    heights.chain(unknown_chains.map(|&chain| (chain, 0))).collect()
 }
 
 pub(crate) async fn maintain_segments(node: Arc<StorageNode>) {

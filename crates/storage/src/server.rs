@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use interlane_primitives::{Batch, Bytes, ChainSpec, Hash, Hashable, NetworkId, NodeId, SignatureVerifier, Signed};
 use interlane_wire::storage::{
-    GetBatches, GetRebuildHeight, GetStoredSnapshotChunk, ListStoredSnapshots, MAX_REQUESTED_BATCHES,
-    MAX_SNAPSHOT_CHUNK_BYTES, MAX_SNAPSHOT_CHUNKS, OfferSnapshot, SnapshotDescriptor, UploadSnapshotChunk,
+    BatchList, GetBatches, GetRebuildHeight, GetStoredSnapshotChunk, ListStoredSnapshots, ListUnexpiredBatches,
+    MAX_REQUESTED_BATCHES, MAX_SNAPSHOT_CHUNK_BYTES, MAX_SNAPSHOT_CHUNKS, OfferSnapshot, SnapshotDescriptor,
+    UploadSnapshotChunk,
 };
 use interlane_wire::{Method, Refusal};
 
@@ -19,6 +20,7 @@ const BATCH_RESPONSE_BYTES: usize = 4 << 20;
 pub(crate) fn register_handlers(node: &Arc<StorageNode>) {
     register_handler(node, uploads::handle_upload);
     register_handler(node, read_batches);
+    register_handler(node, list_batches);
     register_handler(node, offer_snapshot);
     register_handler(node, write_chunk);
     register_handler(node, read_chunk);
@@ -27,6 +29,7 @@ pub(crate) fn register_handlers(node: &Arc<StorageNode>) {
         |node, _, ListStoredSnapshots(chain)| async move { Ok(node.snapshots.list_descriptors(chain)) },
     );
     register_handler(node, |node, _, GetRebuildHeight| async move {
+        node.require_registry()?;
         Ok(retention::list_rebuild_heights(&node).into_values().min().unwrap_or(0))
     });
 }
@@ -56,12 +59,28 @@ async fn read_batches(node: Arc<StorageNode>, _: NodeId, request: GetBatches) ->
     .await
 }
 
+async fn list_batches(
+    node: Arc<StorageNode>,
+    peer: NodeId,
+    request: ListUnexpiredBatches,
+) -> Result<BatchList, Refusal> {
+    if !node.iter_groups().any(|group| group.contains(&peer)) {
+        return Err(Refusal::Invalid(format!("node {peer} is in none of this node's storage groups")));
+    }
+    node.access_disk(move |node| node.batches.list_batches(request.min_height, request.cursor)).await
+}
+
 async fn offer_snapshot(node: Arc<StorageNode>, peer: NodeId, request: OfferSnapshot) -> Result<Vec<Hash>, Refusal> {
     let OfferSnapshot(descriptor) = request;
     if descriptor.signature.signer != peer {
         return Err(Refusal::Invalid(format!("node {peer} is not the signer of the snapshot")));
     }
-    let spec = node.find_rollup(&node.get_registry(), descriptor.value.chain)?.clone();
+    let registry = node.require_registry()?;
+    let spec = node.find_rollup(&registry, descriptor.value.chain)?.clone();
+    // The keys of its verifiers may be stolen, and an offer deletes the signer's previous snapshot.
+    if registry.rules.find_freeze(spec.id).is_some() {
+        return Err(Refusal::Unavailable(format!("chain {} is frozen", spec.id)));
+    }
     check_descriptor(node.network.network_id(), &spec, &descriptor)?;
     node.write_snapshots(move |snapshots| snapshots.offer_snapshot(&spec, descriptor)).await
 }

@@ -25,6 +25,36 @@ pub(crate) struct Coverage {
     pub block_number: u64,
 }
 
+impl Coverage {
+    /// Returns the highest height and block number that the `descriptors` of `threshold` verifiers reach. Each is ranked
+    /// by itself, so that no verifier can lower one by overstating the other.
+    pub fn from_descriptors(spec: &ChainSpec, descriptors: &[Signed<SnapshotDescriptor>]) -> Self {
+        Self {
+            base_height: find_threshold_value(spec, descriptors, |descriptor| descriptor.base_height).unwrap_or(0),
+            block_number: find_threshold_value(spec, descriptors, |descriptor| descriptor.block_number).unwrap_or(0),
+        }
+    }
+}
+
+/// Returns the highest result of `get_value` that the `descriptors` of a threshold of the verifiers of `spec` reach, of
+/// which at least one is correct. It is `None` if fewer verifiers have a descriptor.
+pub fn find_threshold_value<'a>(
+    spec: &ChainSpec,
+    descriptors: impl IntoIterator<Item = &'a Signed<SnapshotDescriptor>>,
+    get_value: fn(&SnapshotDescriptor) -> u64,
+) -> Option<u64> {
+    let mut maximums = BTreeMap::new();
+    for Signed { value, signature } in
+        descriptors.into_iter().filter(|descriptor| spec.verifiers.contains(&descriptor.signature.signer))
+    {
+        let maximum = maximums.entry(signature.signer).or_default();
+        *maximum = get_value(value).max(*maximum);
+    }
+    let mut values = Vec::from_iter(maximums.into_values());
+    values.sort_unstable();
+    values.into_iter().nth_back(usize::from(spec.threshold) - 1)
+}
+
 pub(crate) struct SnapshotStore {
     directory: Directory,
     complete: Mutex<BTreeMap<ChainId, BTreeMap<NodeId, Signed<SnapshotDescriptor>>>>,
@@ -101,20 +131,9 @@ impl SnapshotStore {
         held.is_some_and(|held| get_position(&held.value) >= get_position(&descriptor.value))
     }
 
-    /// Returns the highest height and block number that the snapshots of `threshold` verifiers reach, of which at least
-    /// one is correct. Each is ranked by itself, so that no verifier can lower one by overstating the other.
+    /// Returns the coverage of the stored snapshots of the chain `spec`.
     pub fn get_coverage(&self, spec: &ChainSpec) -> Coverage {
-        let mut descriptors = self.list_descriptors(spec.id);
-        descriptors.retain(|descriptor| spec.verifiers.contains(&descriptor.signature.signer));
-        let find_threshold_value = |get_value: fn(&SnapshotDescriptor) -> u64| {
-            let mut values = Vec::from_iter(descriptors.iter().map(|descriptor| get_value(&descriptor.value)));
-            values.sort_unstable();
-            values.into_iter().nth_back(usize::from(spec.threshold) - 1).unwrap_or(0)
-        };
-        Coverage {
-            base_height: find_threshold_value(|descriptor| descriptor.base_height),
-            block_number: find_threshold_value(|descriptor| descriptor.block_number),
-        }
+        Coverage::from_descriptors(spec, &self.list_descriptors(spec.id))
     }
 
     /// Returns the missing chunks of an authenticated `descriptor` of the chain `spec`. With none missing, it stores

@@ -13,7 +13,7 @@ const MAX_DEBT_BYTES: u64 = 128 << 20;
 /// A correct sequencer's batches expire too, in an outage of all leaders.
 const FORGIVEN_BYTES_PER_MS: u64 = 256;
 /// What a batch counts beyond its size, for its record and index entries.
-const BATCH_OVERHEAD_BYTES: u64 = 512;
+pub(crate) const BATCH_OVERHEAD_BYTES: u64 = 512;
 
 #[derive(Default)]
 pub(crate) struct UploadQuota {

@@ -35,7 +35,7 @@ pub(crate) async fn handle_upload(
         node.quota.lock().start_upload(peer, &manifest)?;
         let result = store_records(&node, records).await;
         // A node whose repair is behind would learn too late which batches were ordered.
-        let is_charged = result.is_ok() && node.get_readiness().is_ok();
+        let is_charged = result.is_ok() && node.check_repair().is_ok();
         let mut quota = node.quota.lock();
         quota.finish_upload(peer, &manifest, is_charged);
         result?;

@@ -8,6 +8,7 @@ use interlane_primitives::{
 crate::define_methods! {
     200: UploadBatches => NodeSignature,
     201: GetBatches => Vec<Option<Batch>>; max_elements = MAX_REQUESTED_BATCHES,
+    202: ListUnexpiredBatches => BatchList,
     210: OfferSnapshot => Vec<Hash>,
     211: UploadSnapshotChunk => (),
     212: ListStoredSnapshots => Vec<Signed<SnapshotDescriptor>>,
@@ -33,6 +34,31 @@ pub struct UploadBatches {
 /// Call: the batches with these digests. The answer covers as long a prefix as fits one response.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetBatches(pub Vec<Hash>);
+
+/// Call, from storage nodes only: one page of the stored batches that can be ordered at `min_height` or above.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ListUnexpiredBatches {
+    pub min_height: Height,
+    /// The [`BatchList::next_cursor`] of the previous page, or 0.
+    pub cursor: u64,
+}
+
+/// The answer to [`ListUnexpiredBatches`].
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct BatchList {
+    pub batches: Vec<ListedBatch>,
+    /// Absent on the last page.
+    pub next_cursor: Option<u64>,
+}
+
+/// A batch that a storage node holds.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ListedBatch {
+    pub chain: ChainId,
+    pub digest: Hash,
+    /// The highest base height at which the batch can be ordered.
+    pub last_height: Height,
+}
 
 /// Identifies one verifier's snapshot of a rollup. Storage nodes do not interpret the chunks.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -81,5 +107,7 @@ pub struct GetStoredSnapshotChunk {
 }
 
 /// Call: the lowest base height that is needed to rebuild the node's rollups from its snapshots.
+///
+/// The answer is also valid for a rollup that the node does not know yet, which has no input up to that height.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetRebuildHeight;

@@ -4,14 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_follower::{BaseClient, ViewWatch};
+use interlane_merkle::MountainRange;
 use interlane_network::Network;
 use interlane_primitives::{
-    Batch, BatchInfo, Bytes, ChainId, Hashable, Height, Manifest, NodeId, NodeKey, Slot, SlotEntry, Usage,
+    ApprovedChange, Attestation, Batch, BatchInfo, Bytes, ChainId, Commitment, CommitmentReport, FlowReport, Hashable,
+    Height, Manifest, NodeId, NodeKey, RegistryChange, RegistryOperation, Slot, SlotEntry, Usage, hash_flows,
 };
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
 use interlane_storage::{Config, Handle, QuorumError, certify_batches, upload_snapshot};
-use interlane_wire::base::{ChainFilter, PostSlots};
+use interlane_wire::base::{ChainFilter, PostAttestation, PostChange, PostSlots};
 use interlane_wire::storage::{GetBatches, SnapshotDescriptor, UploadBatches};
 
 pub const CHAIN: ChainId = ChainId(TestNetwork::LEDGER.0 + 1);
@@ -23,16 +25,27 @@ pub struct Group {
     pub sequencer: Network,
     pub members: Vec<NodeId>,
     pub config: Config,
+    verifiers: Vec<Network>,
     base: Option<ViewWatch>,
 }
 
 impl Group {
     /// Each segment holds one write, so every test crosses segment boundaries. The second rollup stays idle.
     pub async fn start(simulation: Simulation, retention_ms: Option<u64>) -> Self {
+        Self::start_with_lifetime(simulation, retention_ms, 20).await
+    }
+
+    /// Like [`Self::start`], with certificates that are valid for `certificate_lifetime` blocks.
+    pub async fn start_with_lifetime(
+        simulation: Simulation,
+        retention_ms: Option<u64>,
+        certificate_lifetime: u64,
+    ) -> Self {
         let mut keys = TestNetwork::new(2);
         keys.genesis.parameters.leader_timeout = u64::MAX;
-        keys.genesis.parameters.certificate_lifetime = 20;
-        // No verifier commits here.
+        keys.genesis.parameters.certificate_lifetime = certificate_lifetime;
+        keys.genesis.parameters.verifier_change_delay = 10;
+        // Commitments never delay a batch here.
         keys.genesis.parameters.max_uncommitted.bytes = 256 << 20;
         let mut group = Self {
             sequencer: Network::from_genesis(simulation.runtime(), &keys.genesis, Some(keys.sequencers[0].clone())),
@@ -40,8 +53,10 @@ impl Group {
             simulation,
             keys,
             config: Config { retention_ms, segment_size_bytes: 1, ..Config::default() },
+            verifiers: Vec::new(),
             base: None,
         };
+        group.verifiers = group.keys.verifiers.iter().map(|key| group.connect_as(key)).collect();
         for index in 0..group.members.len() {
             group.start_member(index).await;
         }
@@ -77,14 +92,50 @@ impl Group {
     pub fn create_upload(&self, batch: &Batch) -> UploadBatches {
         let usage = Usage { bytes: batch.0.len() as u64, gas: 1 };
         let batches = vec![BatchInfo { chain: CHAIN, digest: batch.compute_hash(), usage, min_anchor: 0 }];
-        let expiry_height = self.base.as_ref().unwrap().get_view().head().header.height + 20;
+        let expiry_height = self.base.as_ref().unwrap().get_view().head().header.height
+            + self.keys.genesis.parameters.certificate_lifetime;
         UploadBatches { manifest: Manifest { storage_group: 0, expiry_height, batches }, batches: vec![batch.clone()] }
     }
 
-    /// Makes `batch` the next block of [`CHAIN`], and returns the finalized height that holds it.
+    /// Makes `batch` the next block of [`CHAIN`], attests to it, and returns the finalized height that holds it.
     pub async fn order_batch(&self, batch: &Batch) -> Height {
+        let height = self.order_uncommitted_batch(&self.create_upload(batch)).await;
+        let view = self.base.as_ref().unwrap().get_view();
+        let record = view.get_record(view.registry().find_chain(CHAIN).unwrap().0).unwrap();
+        let flows = FlowReport { summary: Default::default(), first_release_index: 0, releases: Vec::new() };
+        let flow_hash = hash_flows(&MountainRange::default().compute_head(), flows.summary.compute_hash(&[]));
+        let commitment = Commitment {
+            block_number: record.input.number,
+            input_hash: record.input.hash,
+            flow_hash,
+            ..record.commitment
+        };
+        for verifier in &self.verifiers {
+            let attestation =
+                verifier.key().sign(self.keys.id(), Attestation { commitment_hashes: vec![commitment.compute_hash()] });
+            let reports = vec![CommitmentReport { commitment, totals: Vec::new(), flows: Some(flows.clone()) }];
+            verifier.broadcast(&self.members, &PostAttestation { attestation: attestation.into(), reports });
+        }
+        height
+    }
+
+    /// Applies the first change of the registry, and waits until it is in effect and finalized.
+    pub async fn change_registry(&self, operation: RegistryOperation) {
+        let change = RegistryChange { sequence: 0, operations: vec![operation] };
+        let signatures =
+            self.keys.governors.iter().map(|key| key.sign_hash(self.keys.id(), change.compute_hash())).collect();
+        self.sequencer.broadcast(&self.members, &PostChange(ApprovedChange { change, signatures }));
+        let is_applied = || {
+            let registry = self.base.as_ref().unwrap().get_view().finalized().registry.clone();
+            registry.change_count == 1 && registry.scheduled.is_empty()
+        };
+        self.simulation.wait_until(TIMEOUT, is_applied).await;
+    }
+
+    /// Makes the batch of `upload` the next block of its chain, and returns the finalized height that holds it.
+    pub async fn order_uncommitted_batch(&self, upload: &UploadBatches) -> Height {
         let (network, base) = (&self.sequencer, self.base.as_ref().unwrap());
-        let certificate = certify_batches(network, &self.members, &self.create_upload(batch)).await.unwrap();
+        let certificate = certify_batches(network, &self.members, upload).await.unwrap();
         let entries = vec![SlotEntry { certificate: Arc::new(certificate), batch_indexes: vec![0] }];
         let head = base.get_view().head().header.clone();
         let slot = Slot::sign(

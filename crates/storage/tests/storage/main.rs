@@ -3,4 +3,5 @@
 mod batches;
 mod corruption;
 mod harness;
+mod rebuilds;
 mod snapshots;

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use interlane_network::Direction;
+use interlane_primitives::{ChainId, ChainSpec, RegistryOperation};
 use interlane_runtime::simulation::Simulation;
 use interlane_storage::{fetch_rebuild_height, fetch_snapshot_chunk, list_snapshots};
+use interlane_wire::base::SubscribeBase;
 use interlane_wire::storage::{SnapshotDescriptor, UploadBatches};
 
 use crate::harness::{CHAIN, Group, TIMEOUT, create_batch, create_chunks};
@@ -105,5 +107,64 @@ fn an_earlier_upload_of_the_same_bytes_does_not_shorten_the_retention_of_a_batch
         simulation.sleep(PRUNING_DELAY).await;
         assert!(!group.has_batch(3, &create_batch(0)).await);
         assert!(group.has_batch(3, &batch).await);
+    });
+}
+
+#[test]
+fn a_restarted_member_releases_no_block_of_a_rollup_that_it_does_not_know_yet() {
+    Simulation::run(5, |simulation| async move {
+        let group = Group::start(simulation.clone(), Some(0)).await;
+        let (registry, id) = (&group.keys.genesis.registry, ChainId(CHAIN.0 + 2));
+        let spec = ChainSpec { id, name: "added".into(), genesis: Default::default(), ..registry.chains[1].clone() };
+        group.change_registry(RegistryOperation::AddChain(spec)).await;
+        let mut upload = group.create_upload(&create_batch(0));
+        upload.manifest.batches[0].chain = id;
+        let input_height = group.order_uncommitted_batch(&upload).await;
+        simulation.sleep(PRUNING_DELAY).await;
+        for index in 0..4 {
+            let start = group.start_prepared_member(index, |network| {
+                network.intercept_responses::<SubscribeBase>(Direction::Incoming, |_, _| None);
+            });
+            start.await;
+        }
+        for _ in 0..100 {
+            simulation.sleep(Duration::from_millis(10)).await;
+            assert!(fetch_rebuild_height(&group.sequencer, registry).await < input_height);
+        }
+    });
+}
+
+#[test]
+fn no_snapshots_replace_an_uncommitted_batch() {
+    Simulation::run(6, |simulation| async move {
+        let group = Group::start(simulation.clone(), Some(0)).await;
+        group.order_batch(&create_batch(0)).await;
+        simulation.sleep(PRUNING_DELAY).await;
+        let input_height = group.order_uncommitted_batch(&group.create_upload(&create_batch(1))).await;
+        group.order_uncommitted_batch(&group.create_upload(&create_batch(2))).await;
+        for key in &group.keys.verifiers {
+            group.upload_snapshot(key, u64::MAX, u64::MAX).await.unwrap();
+        }
+        simulation.sleep(PRUNING_DELAY).await;
+        group.restart_member(2).await;
+        simulation.wipe_disk("base-3");
+        group.restart_member(3).await;
+        simulation.sleep(PRUNING_DELAY).await;
+        for index in 0..4 {
+            assert!(!group.has_batch(index, &create_batch(0)).await, "member {index}");
+            assert!(group.has_batch(index, &create_batch(1)).await, "member {index}");
+        }
+        assert!(fetch_rebuild_height(&group.sequencer, &group.keys.genesis.registry).await < input_height);
+    });
+}
+
+#[test]
+fn the_verifiers_of_a_frozen_rollup_cannot_replace_their_snapshots() {
+    Simulation::run(7, |simulation| async move {
+        let group = Group::start(simulation, Some(0)).await;
+        group.upload_snapshot(&group.keys.verifiers[0], 1, 0).await.unwrap();
+        group.change_registry(RegistryOperation::FreezeChain(CHAIN)).await;
+        let error = group.upload_snapshot(&group.keys.verifiers[0], 2, 0).await.unwrap_err();
+        assert!(error.last_error.contains("is frozen"), "{error}");
     });
 }
