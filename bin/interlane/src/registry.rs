@@ -42,7 +42,8 @@ impl Validators {
     /// Returns the newest finalized header and registry, verified from the genesis.
     pub async fn fetch_state(&self) -> anyhow::Result<FinalizedState> {
         let state =
-            retry_fetch(async || self.client.fetch_latest_state(&ChainFilter::Only(ChainSet::default())).await).await;
+            retry_fetch(async || self.client.fetch_confirmed_state(&ChainFilter::Only(ChainSet::default())).await)
+                .await;
         state.context("cannot fetch the registry from the base validators")
     }
 }

@@ -39,7 +39,7 @@ impl LogSource {
 
     pub fn fetch_finalized_height(&self) -> impl Future<Output = Result<Height, AuditError>> + use<> {
         let (client, no_chains) = (self.client.clone(), ChainFilter::Only(Default::default()));
-        async move { Ok(client.fetch_latest_state(&no_chains).await?.header.block().height) }
+        async move { Ok(client.fetch_confirmed_state(&no_chains).await?.header.block().height) }
     }
 
     /// Returns the next blocks up to `target_height`. The page is empty once that height has been returned.

@@ -72,10 +72,9 @@ impl BaseClient {
     ///
     /// If the network follows rules that this program lacks, it asks the process to exit, and never returns.
     pub async fn wait_for_state(&self, min_height: Height, chains: &ChainFilter) -> FinalizedState {
-        match self
-            .poll_validators(min_height, chains, |error| debug!(%error, "no checkpoint of the base layer yet"))
-            .await
-        {
+        let report_error = |error| debug!(%error, "no checkpoint of the base layer yet");
+        let answer_count = get_fault_tolerance(self.validators().len()) + 1;
+        match self.poll_validators(min_height, chains, answer_count, &mut BTreeMap::new(), report_error).await {
             Ok(state) => state,
             Err(unsupported) => {
                 self.request_upgrade(unsupported);
@@ -91,18 +90,34 @@ impl BaseClient {
 
     /// Returns the newest of f+1 validators' finalized states, so a lying validator cannot pass off an old one.
     pub async fn fetch_latest_state(&self, chains: &ChainFilter) -> Result<FinalizedState, FetchError> {
-        let mut last_error = None;
-        let poll = self.poll_validators(0, chains, |error| last_error = Some(error));
+        let (mut states, mut last_error) = (BTreeMap::new(), None);
+        let answer_count = get_fault_tolerance(self.validators().len()) + 1;
+        let poll = self.poll_validators(0, chains, answer_count, &mut states, |error| last_error = Some(error));
         let result = self.runtime().timeout(CALL_TIMEOUT, poll).await;
         let result = result.map_err(|timed_out| last_error.unwrap_or(NetworkError::from(timed_out).into()))?;
         Ok(result.map_err(VerificationError::from)?)
     }
 
-    /// Repeats the request to each validator on its own, so that an unreachable one delays no other.
+    /// Returns a state that includes whatever was confirmed before the call. The first f+1 validators to answer can all
+    /// trail that, so this waits for every validator, and after a timeout asks again those that answer.
+    pub async fn fetch_confirmed_state(&self, chains: &ChainFilter) -> Result<FinalizedState, FetchError> {
+        let mut states = BTreeMap::new();
+        let poll = self.poll_validators(0, chains, self.validators().len(), &mut states, drop);
+        if let Ok(result) = self.runtime().timeout(CALL_TIMEOUT, poll).await {
+            return Ok(result.map_err(VerificationError::from)?);
+        }
+        let states = states.into_values().chain([self.fetch_latest_state(chains).await?]);
+        Ok(states.max_by_key(|state| state.header.block()).expect("the last state is present"))
+    }
+
+    /// Fills `states` until it has `answer_count`. It repeats the request to each validator on its own, so that an
+    /// unreachable one delays no other.
     async fn poll_validators(
         &self,
         min_height: Height,
         chains: &ChainFilter,
+        answer_count: usize,
+        states: &mut BTreeMap<NodeId, FinalizedState>,
         mut report_error: impl FnMut(FetchError),
     ) -> Result<FinalizedState, UnsupportedRules> {
         let request = &self.light_client().create_checkpoint_request(None, chains);
@@ -114,7 +129,6 @@ impl BaseClient {
         };
         let mut calls: FuturesUnordered<_> =
             self.validators().iter().map(|&validator| call_validator(validator, false)).collect();
-        let mut states = BTreeMap::new();
         loop {
             let (validator, answer) = calls.next().await.expect("a validator is asked again until it has `min_height`");
             match answer.map(|checkpoint| self.light_client().verify_checkpoint(checkpoint, None, chains)) {
@@ -127,7 +141,7 @@ impl BaseClient {
                 Err(error) => report_error(error.into()),
             }
             let is_recent = |state: &&FinalizedState| state.header.block().height >= min_height;
-            if states.len() > get_fault_tolerance(self.validators().len())
+            if states.len() >= answer_count
                 && let Some(newest) = states.values().filter(is_recent).max_by_key(|state| state.header.block())
             {
                 return Ok(newest.clone());

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use interlane_client::parse::parse_amount;
 use interlane_execution::{AccountGroup, Allocation};
 use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, is_reserved_address, parse_checked_address};
 
@@ -18,26 +19,48 @@ fn find_columns(header: &[&str]) -> Option<Vec<usize>> {
     COLUMN_NAMES.iter().map(|name| header.iter().position(|field| field.eq_ignore_ascii_case(name))).collect()
 }
 
+/// Returns whether `text` has as many consecutive hexadecimal digits as an address.
+fn contains_address(text: &str) -> bool {
+    text.split(|character: char| !character.is_ascii_hexdigit()).any(|digits| digits.len() >= 2 * Address::len_bytes())
+}
+
+/// Returns whether `amount` and the `next` field could be one number with an unquoted thousands separator.
+fn is_split_number(amount: &str, next: &str) -> bool {
+    amount.len() <= 3 && next.len() == 3 && [amount, next].iter().all(|group| group.parse::<u16>().is_ok())
+}
+
 /// Parses rows of an address, an asset symbol and an amount in the asset's smallest unit.
 pub(crate) fn parse_balances(input: &[u8], assets: &[AssetSpec]) -> Result<Allocation, String> {
-    let mut builder = csv::ReaderBuilder::new();
-    builder.has_headers(false).flexible(true).trim(csv::Trim::All).delimiter(detect_delimiter(input));
+    let (mut builder, delimiter) = (csv::ReaderBuilder::new(), detect_delimiter(input));
+    builder.has_headers(false).flexible(true).delimiter(delimiter);
     let mut balances: BTreeMap<(Address, AssetIndex), Amount> = BTreeMap::new();
     let (mut columns, mut column_count) = (vec![0, 1, 2], COLUMN_NAMES.len());
     for row in builder.from_reader(input).records() {
         let row = row.map_err(|error| error.to_string())?;
-        let mut fields: Vec<_> = row.iter().collect();
-        while fields.pop_if(|field| field.is_empty()).is_some() {}
-        if let Some(named_columns) = find_columns(&fields) {
-            (columns, column_count) = (named_columns, fields.len());
-            continue;
+        // A cell that starts with a quote runs to the next one, over any number of rows.
+        let mut multiline_cells = row.iter().filter_map(|field| field.split_once(['\r', '\n']));
+        if let Some((cell, _)) = multiline_cells.find(|(_, later_lines)| contains_address(later_lines)) {
+            return Err(format!("the cell {cell:?} has an unmatched quote, or a further line with an address"));
         }
-        if fields.first().is_none_or(|field| field.eq_ignore_ascii_case(COLUMN_NAMES[0])) {
-            continue;
+        let mut fields: Vec<_> = row.iter().map(str::trim).collect();
+        while fields.pop_if(|field| field.is_empty()).is_some() {}
+        if !fields.iter().any(|field| contains_address(field)) {
+            if let Some(named_columns) = find_columns(&fields) {
+                let count_columns = |name: &str| fields.iter().filter(|field| field.eq_ignore_ascii_case(name)).count();
+                if let Some(name) = COLUMN_NAMES.into_iter().find(|name| count_columns(name) > 1) {
+                    return Err(format!("the header has two columns named {name}"));
+                }
+                (columns, column_count) = (named_columns, fields.len());
+                continue;
+            }
+            if fields.first().is_none_or(|field| columns[0] == 0 && field.eq_ignore_ascii_case(COLUMN_NAMES[0])) {
+                continue;
+            }
         }
         let describe_error = |cause: String| format!("row {:?}: {cause}", fields.join(","));
         // An unquoted thousands separator makes a row too long, or else fills the next column with three digits.
-        let is_split = fields.get(columns[2] + 1).is_some_and(|next| next.len() == 3 && next.parse::<u16>().is_ok());
+        let is_split = delimiter == b','
+            && matches!(fields.get(columns[2]..), Some([amount, next, ..]) if is_split_number(amount, next));
         if fields.len() > column_count || is_split {
             let cause = format!("expected {column_count} fields, and an amount without thousands separators");
             return Err(describe_error(cause));
@@ -71,6 +94,15 @@ fn parse_row(fields: &[&str], assets: &[AssetSpec]) -> Result<(Address, AssetInd
     if matches.next().is_some() {
         return Err("several assets have the same symbol, ignoring case".into());
     }
-    let amount = amount.parse().map_err(|_| "the amount is not a whole number of the asset's smallest unit")?;
-    Ok((address, AssetIndex(index), amount))
+    Ok((address, AssetIndex(index), parse_balance(amount)?))
+}
+
+fn parse_balance(text: &str) -> Result<Amount, String> {
+    if text.contains("E+") {
+        return Err("a spreadsheet may have rounded the amount; format its column as text".into());
+    }
+    // Without an exponent, a point may be a thousands separator. A comma may be a decimal mark.
+    let is_ambiguous = text.contains(',') || (text.contains('.') && !text.contains(['e', 'E']));
+    let amount = parse_amount(text, 0).ok().filter(|_| !is_ambiguous);
+    amount.ok_or_else(|| "the amount is not a whole number of the asset's smallest unit".into())
 }

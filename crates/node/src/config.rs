@@ -108,6 +108,22 @@ pub fn has_chains(role: Role) -> bool {
     matches!(role, Role::Base | Role::Operator | Role::Verifier | Role::Replica)
 }
 
+impl Settings {
+    /// Refuses the limits with which a node would report ready, and yet serve no payment.
+    fn check_limits(&self) -> Result<(), NodeError> {
+        let limits = [
+            ("rpc.max_request_bytes", self.rpc.max_request_bytes as usize, 2048),
+            ("rpc.max_response_bytes", self.rpc.max_response_bytes as usize, 65_536),
+            ("rpc.max_queued_queries", self.rpc.max_queued_queries as usize, 1),
+            ("rollup.pool_capacity_bytes", self.rollup.pool_capacity_bytes.unwrap_or(usize::MAX), 65_536),
+        ];
+        for (name, actual, minimum) in limits {
+            require!(actual >= minimum, "{name} is {actual}, expected at least {minimum}");
+        }
+        Ok(())
+    }
+}
+
 impl NodeConfig {
     /// Reads and checks the file at `path`. Relative paths are resolved against its directory.
     pub fn read(path: &Path) -> Result<Self, NodeError> {
@@ -121,6 +137,7 @@ impl NodeConfig {
             *field = files::resolve_path(path, field)?;
         }
         config.settings.replica.has_listener = config.listen.peer.is_some();
+        config.settings.check_limits()?;
         let Self { version, role, listen, key_file, data_directory, .. } = &config;
         require!(
             *version == CONFIG_VERSION,

@@ -78,11 +78,37 @@ impl Identity {
             if self.directory.read_manifest(IDENTITY_MANIFEST)?.as_ref() != Some(&self.fields) {
                 self.directory.write_manifest(IDENTITY_MANIFEST, &self.fields)?;
             }
-            if self.directory.read_file(IDENTITY_FILE)?.as_deref() != Some(self.fields[0].as_bytes()) {
+            if self.directory.read_replaceable_file(IDENTITY_FILE)?.as_deref() != Some(self.fields[0].as_bytes()) {
                 self.directory.write_file(IDENTITY_FILE, self.fields[0].as_bytes())?;
             }
             Ok(())
         };
         write_files().map_err(NodeError::for_path(self.directory.path()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interlane_runtime::simulation::{FileDamage, Simulation};
+    use interlane_settlement::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn either_identity_file_restores_an_unreadable_other_one() {
+        Simulation::run(1, async |simulation| {
+            let keys = TestNetwork::new(1);
+            let start_node = || {
+                let runtime = simulation.start_process("node");
+                let network = Network::from_genesis(&runtime, &keys.genesis, Some(keys.validators[0].clone()));
+                Identity::check_directory(&network, Role::Base).unwrap().claim_directory().unwrap();
+                runtime.open_store().unwrap();
+            };
+            start_node();
+            for path in ["data/identity", "data/identity.v1.manifest", "data/identity"] {
+                simulation.damage_file("node", path, &FileDamage::FailReads { offset: 0 });
+                start_node();
+            }
+        });
     }
 }

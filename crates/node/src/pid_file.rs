@@ -3,7 +3,9 @@
 use std::{
     fs::{File, TryLockError},
     io::Write,
+    os::{fd::AsFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
+    process::Stdio,
     time::{Duration, Instant},
 };
 
@@ -18,7 +20,20 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Holds the lock until it is dropped or the process exits.
 #[derive(Debug)]
 pub(crate) struct PidFile {
-    _file: File,
+    file: File,
+}
+
+/// Returns the standard input if it is `file`, as it is after [`crate::restart`]. That description holds the lock.
+fn find_inherited_file(file: &File) -> Option<File> {
+    let input = File::from(std::io::stdin().as_fd().try_clone_to_owned().ok()?);
+    let get_identity = |file: &File| file.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()));
+    (get_identity(&input)? == get_identity(file)?).then_some(input)
+}
+
+impl From<PidFile> for Stdio {
+    fn from(pid_file: PidFile) -> Self {
+        pid_file.file.into()
+    }
 }
 
 impl PidFile {
@@ -30,6 +45,9 @@ impl PidFile {
     pub fn acquire(path: &Path) -> Result<Self, NodeError> {
         let mut file =
             File::options().write(true).create(true).truncate(false).open(path).map_err(NodeError::for_path(path))?;
+        if let Some(file) = find_inherited_file(&file).filter(|inherited| inherited.try_lock().is_ok()) {
+            return Ok(Self { file });
+        }
         let start = Instant::now();
         while let Err(error) = file.try_lock() {
             if let TryLockError::Error(error) = error {
@@ -46,7 +64,7 @@ impl PidFile {
         file.set_len(0)
             .and_then(|()| file.write_all(std::process::id().to_string().as_bytes()))
             .map_err(NodeError::for_path(path))?;
-        Ok(Self { _file: file })
+        Ok(Self { file })
     }
 
     /// Returns the process that holds the lock. The id in an unlocked file is stale, and may have been reused.

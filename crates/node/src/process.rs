@@ -55,7 +55,7 @@ pub fn run_node_with(
         let _file_size_signal = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
         let key = keys::read_key(&config.key_file)?;
         // The lock must outlast every task, so only the end of the process releases it.
-        std::mem::forget(PidFile::acquire(&PidFile::get_node_path(&config.key_file))?);
+        let pid_file = ManuallyDrop::new(PidFile::acquire(&PidFile::get_node_path(&config.key_file))?);
         let runtime_config = RuntimeConfig {
             data_directory: config.data_directory.clone(),
             key_directory: config.key_file.with_file_name(""),
@@ -72,7 +72,7 @@ pub fn run_node_with(
             request = runtime.wait_for_exit_request() => {
                 shut_down_sockets();
                 Err(match request {
-                    ExitRequest::Restart => restart_thread.restart_process(),
+                    ExitRequest::Restart => restart_thread.restart_process(ManuallyDrop::into_inner(pid_file)),
                     ExitRequest::Error(message) => NodeError::Stopped(message),
                 })
             }

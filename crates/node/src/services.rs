@@ -113,14 +113,15 @@ impl Services {
     }
 }
 
+/// Why an operator that has caught up is not ready.
+pub(crate) const NO_CHAIN_REASON: &str = "the registry assigns no chain";
+
 /// A new verifier runs before the registry names it, and its readiness then says that the change can be submitted.
 fn check_chains_ready(rollup: &RollupHandle, is_verifier: bool) -> Result<(), String> {
     rollup.check_ready().map_err(|reason| reason.to_string())?;
     if !is_verifier && rollup.list_chains().is_empty() {
         let node_id = rollup.network().node_id();
-        return Err(format!(
-            "the registry assigns no chain to key {node_id}; `interlane replica` needs no registration"
-        ));
+        return Err(format!("{NO_CHAIN_REASON} to key {node_id}; `interlane replica` needs no registration"));
     }
     Ok(())
 }

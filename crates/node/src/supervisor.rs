@@ -57,7 +57,8 @@ impl NodeProcess {
         Ok(Self { node: node.clone(), pid: child.id().unwrap_or_default(), command, child })
     }
 
-    /// Waits until the node reports that it is ready. The error says why it is not, or quotes its log if it exited.
+    /// Waits until the node is ready, or is an operator that has caught up and has no rollup. The error says why it is
+    /// not ready, or quotes its log if it exited.
     pub async fn wait_until_ready(&mut self, timeout: Duration) -> Result<(), NodeError> {
         let start = Instant::now();
         let cause = loop {
@@ -67,6 +68,7 @@ impl NodeProcess {
             }
             match readiness {
                 Ok(()) => return Ok(()),
+                Err(reason) if reason.contains(crate::services::NO_CHAIN_REASON) => return Ok(()),
                 Err(reason) if start.elapsed() >= timeout => {
                     break format!("it is not ready after {timeout:?}: {reason}");
                 }

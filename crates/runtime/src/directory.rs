@@ -128,15 +128,26 @@ impl Directory {
         allow_missing(self.location.join(name).run_operation(Access::Read, |path| self.file_system.read_file(path)))
     }
 
+    /// Like [`Self::read_file`], for a file that its owner writes again. An unreadable one counts as missing.
+    pub fn read_replaceable_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        match self.clone().without_damage_reports().read_file(name) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!(%error, "ignoring an unreadable file");
+                Ok(None)
+            }
+            result => result,
+        }
+    }
+
     /// Replaces the file `name` atomically and durably.
     pub fn write_file(&self, name: &str, contents: &[u8]) -> io::Result<()> {
         self.location.join(name).run_operation(Access::Write, |path| self.file_system.write_file(path, contents))
     }
 
-    /// Returns the manifest `name`, a record of what the directory must hold. A corrupt one counts as missing, because
+    /// Returns the manifest `name`, a record of what the directory must hold. A damaged one counts as missing, because
     /// it says nothing about the other files.
     pub fn read_manifest<T: BorshDeserialize>(&self, name: &str) -> io::Result<Option<T>> {
-        let Some(bytes) = self.read_file(&format!("{name}{MANIFEST_SUFFIX}"))? else { return Ok(None) };
+        let Some(bytes) = self.read_replaceable_file(&format!("{name}{MANIFEST_SUFFIX}"))? else { return Ok(None) };
         let manifest = decode_with_checksum(&bytes);
         if manifest.is_none() {
             tracing::warn!(directory = %self.path().display(), name, "ignoring a corrupt manifest");

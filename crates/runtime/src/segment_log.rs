@@ -25,6 +25,7 @@ use crate::{Directory, File};
 const FILE_SUFFIX: &str = ".v1.segment";
 const MANIFEST_NAME: &str = "segments.v1";
 const HEADER_LENGTH: usize = 12;
+const SECTOR_LENGTH: usize = 4096;
 const MAX_OPEN_FILE_COUNT: usize = 64;
 /// Bounds the bytes that are hashed in search of the records after a corrupt one, as a multiple of the segment's length.
 const MAX_SEARCH_FACTOR: usize = 64;
@@ -81,6 +82,23 @@ pub struct SegmentLog(Arc<Inner>);
 
 fn format_file_name(segment: u32) -> String {
     format!("{segment:010}{FILE_SUFFIX}")
+}
+
+/// Returns the first `length` bytes of `file`, with zeros for each unreadable sector, and the offset of the first one.
+fn read_sectors(file: &dyn File, length: u64) -> io::Result<(Bytes, Option<u64>)> {
+    let is_damage = |error: &io::Error| error.kind() == io::ErrorKind::InvalidData;
+    match file.read_at(0, length as usize) {
+        Err(error) if is_damage(&error) => {}
+        result => return Ok((result?, None)),
+    }
+    let (mut contents, mut unreadable_offset) = (vec![0; length as usize], None);
+    for (offset, sector) in (0..).step_by(SECTOR_LENGTH).zip(contents.chunks_mut(SECTOR_LENGTH)) {
+        match file.read_at(offset, sector.len()) {
+            Err(error) if is_damage(&error) => unreadable_offset = unreadable_offset.or(Some(offset)),
+            result => sector.copy_from_slice(&result?),
+        }
+    }
+    Ok((contents.into(), unreadable_offset))
 }
 
 /// Removes one intact record from the front of `bytes` and returns its payload.
@@ -154,7 +172,10 @@ impl SegmentLog {
             file.set_length(synced_length)?;
         }
         let file_length = file.get_length()?;
-        let contents = file.read_at(0, file_length as usize)?;
+        let (contents, unreadable_offset) = read_sectors(&*file, file_length)?;
+        // An unreadable sector is no torn write, so the records after it stay.
+        let synced_length = unreadable_offset.map_or(synced_length, |_| file_length);
+        damage.extend(unreadable_offset.map(|offset| (segment, format!("offset {offset} is unreadable"))));
         let mut remainder = contents.slice(..synced_length as usize);
         while split_record(&mut remainder).is_some() {}
         if !remainder.is_empty() {
@@ -340,7 +361,7 @@ impl SegmentLog {
             let tail = self.0.tail.lock();
             if tail.segment == segment { tail.length } else { file.get_length()? }
         };
-        file.read_at(0, length as usize).map_err(|error| match error.kind() {
+        read_sectors(&*file, length).map(|(contents, _)| contents).map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => self.0.directory.report_damage(&format_file_name(segment), "it has shrunk"),
             _ => error,
         })

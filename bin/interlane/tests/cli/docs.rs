@@ -61,3 +61,34 @@ fn documented_rpc_limits_equal_the_defaults() {
         defaults.as_object().unwrap().iter().filter_map(|(key, value)| Some((key.clone(), value.as_u64()?.into())));
     assert_eq!(actual, numbers.collect());
 }
+
+#[test]
+fn documented_format_versions_equal_the_constants() {
+    let page = read_page("operations.md").to_lowercase();
+    let table = page.split_once("| format | version written |").unwrap().1.split("\n\n").next().unwrap();
+    // Most of the constants are private to their modules.
+    for (format, path, constant) in [
+        ("wire", "crates/wire/src/lib.rs", "WIRE_VERSION"),
+        ("rollup snapshot", "crates/rollup/src/snapshot/format.rs", "SNAPSHOT_VERSION"),
+        ("execution checkpoint", "crates/execution/src/snapshot.rs", "CHECKPOINT_VERSION"),
+        ("vote mark", "crates/log/src/vote_mark.rs", "FORMAT_VERSION"),
+        ("settlement snapshot", "crates/settlement/src/log.rs", "SNAPSHOT_VERSION"),
+        ("rollup state", "crates/rollup/src/persistence.rs", "STATE_VERSION"),
+        ("protocol", "crates/primitives/src/codec.rs", "PROTOCOL_VERSION"),
+        ("block archive", "crates/base/src/archive.rs", "FORMAT_VERSION"),
+        ("batch store", "crates/storage/src/batch_store.rs", "FORMAT_VERSION"),
+        ("history", "crates/history/src/tables.rs", "FORMAT_VERSION"),
+        ("allocation", "crates/execution/src/allocation.rs", "ALLOCATION_VERSION"),
+        ("stored registry", "crates/follower/src/discovery.rs", "FORMAT_VERSION"),
+        ("network.json", "crates/api/src/network.rs", "NETWORK_FILE_VERSION"),
+        ("topology", "crates/node/src/topology/mod.rs", "TOPOLOGY_VERSION"),
+        ("node configuration", "crates/node/src/config.rs", "CONFIG_VERSION"),
+        ("payment record", "bin/interlane/src/wallet/state.rs", "RECORD_VERSION"),
+    ] {
+        let source = read_page(&format!("../{path}"));
+        let declaration = source.split_once(&format!("const {constant}: ")).expect(path).1;
+        let expected = declaration.split(['=', ';']).nth(1).unwrap().trim();
+        let actual = table.lines().find(|row| row.contains(format)).expect(format).split('|').nth(2).unwrap().trim();
+        assert_eq!(actual, expected, "the version of {format}");
+    }
+}

@@ -121,6 +121,30 @@ async fn nodes_rebuild_damaged_files_without_a_supervisor() {
 }
 
 #[tokio::test]
+async fn a_node_keeps_the_lock_of_its_key_while_it_restarts() {
+    let workspace = Workspace::new().await;
+    fs::write(workspace.get_path("settings.toml"), "[rollup]\ncheckpoint_interval_ms = 200").unwrap();
+    let (_devnet, client, payment) = start_devnet(&workspace, "--rollups 2 --settings settings.toml").await;
+    execute_payment(&client, &get_wallet(0), &payment).await;
+    let node = find_node(&client, Role::Operator);
+    let index_path = wait_until(async || find_file(&node.data_dir.join("history/index/0")).ok_or("no index run")).await;
+    stop_node(node, node.pid).await;
+    fs::remove_dir_all(index_path.parent().unwrap()).unwrap();
+
+    let process = workspace.start_daemon(&format!("node --config devnet/config/{}.toml", node.name));
+    let (pid, pid_path) =
+        (process.0.id().to_string(), workspace.get_path(&format!("devnet/keys/{}/node.pid", node.name)));
+    // The damage is found within milliseconds, so this does not sleep.
+    let lock_waiter = std::thread::spawn(move || {
+        while fs::read_to_string(&pid_path)? != pid {}
+        fs::File::open(pid_path)?.lock()
+    });
+    wait_for_metric(node, "interlane_node_ready 1").await;
+    assert!(node.data_dir.join("damaged").exists(), "{} has set nothing aside", node.name);
+    assert!(!lock_waiter.is_finished(), "the restart released the lock");
+}
+
+#[tokio::test]
 async fn two_validators_resume_once_their_writes_succeed_again() {
     let workspace = Workspace::new().await;
     let (_devnet, client, payment) = start_devnet(&workspace, "--rollups 2").await;

@@ -114,3 +114,20 @@ async fn fresh_relayer_resolves_a_message_a_channel_or_everything() {
     assert_eq!(client.wait_for_outcome(withdrawal.source, id).await.unwrap().status, Status::Executed);
     assert!(relayer.terminate().success());
 }
+
+#[tokio::test]
+async fn devnet_resumes_with_an_operator_that_has_no_rollup() {
+    let workspace = Workspace::new().await;
+    let (mut devnet, client, payment) = start_devnet(&workspace, "--rollups 2").await;
+    let operator = client.network().genesis.registry.chains[2].operators[0];
+    for action in [
+        &format!("set-operators --rollup rollup-0 --operators {operator}"),
+        "sign --key devnet/keys/governor.key",
+        "submit",
+    ] {
+        workspace.run_command(&format!("change --network devnet/network.json {action}")).await;
+    }
+    assert!(devnet.terminate().success());
+    let (_devnet, client, _) = start_devnet(&workspace, "").await;
+    execute_payment(&client, &get_wallet(0), &payment).await;
+}

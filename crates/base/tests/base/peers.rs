@@ -6,7 +6,7 @@ use std::time::Duration;
 use interlane_follower::BaseClient;
 use interlane_network::Network;
 use interlane_primitives::{ApprovedChange, Hashable, RegistryChange, RegistryOperation};
-use interlane_runtime::simulation::Simulation;
+use interlane_runtime::simulation::{LinkConfig, Simulation};
 use interlane_wire::base::{ChainFilter, GetHeaders, PostChange};
 
 use crate::cluster::{Cluster, HOSTS, TIMEOUT};
@@ -62,6 +62,29 @@ fn moved_validators_are_found_through_any_one_node_or_the_stored_registry() {
         start_at_new_address(&mut cluster, 0).await;
         cluster.wait_until_ready().await;
     });
+}
+
+#[test]
+fn confirmed_block_is_fetched_although_two_trailing_validators_answer_first() {
+    for is_one_silent in [false, true] {
+        Simulation::run(3, |simulation| async move {
+            let mut cluster = Cluster::start(simulation.clone()).await;
+            let create_link = |ms| LinkConfig { latency: Duration::from_millis(ms), ..LinkConfig::default() };
+            // Validators 0 and 1 learn of each block last, and their answers reach the client first.
+            for near_host in &HOSTS[..2] {
+                HOSTS.iter().for_each(|host| simulation.set_link(host, near_host, create_link(40)));
+            }
+            HOSTS[2..].iter().for_each(|host| simulation.set_link(host, "auditor", create_link(100)));
+            simulation.set_link_blocked(HOSTS[3], "auditor", is_one_silent);
+            let client = start_client(&cluster, "auditor");
+            for _ in 0..10 {
+                cluster.finalize_blocks(100).await;
+                let confirmed_height = cluster.feed.view().finalized().header.height;
+                let height = client.fetch_confirmed_state(&ChainFilter::All).await.unwrap().header.block().height;
+                assert!(height >= confirmed_height, "height is {height}, confirmed_height is {confirmed_height}");
+            }
+        });
+    }
 }
 
 #[test]

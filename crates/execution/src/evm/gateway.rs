@@ -182,10 +182,29 @@ fn send_message(
     call.require_value(if asset.is_zero() { amount } else { U256::ZERO })?;
     // A message without a fee still costs the gas of its delivery, at this chain's price.
     let delivery_gas = if call.gateway.fee_gas_price == 0 { DELIVERY_ENTRY_GAS + message.gas_limit } else { 0 };
-    let has_fees = call.gateway.registry.rules_version >= RulesVersion::V2;
     let key_gas = call.gateway.gas_costs.filter(|_| needs_return_key(&message)).map_or(0, |costs| costs.new_key_gas);
-    call.charge_write(QUEUE_GAS + delivery_gas + key_gas + message.callback_gas_limit)?;
+    let (prepaid_gas, metered_gas) =
+        (delivery_gas + key_gas + message.callback_gas_limit, call.gateway.computation.call_gas);
+    call.charge_write(QUEUE_GAS + prepaid_gas)?;
+    let fee = pay_for_message(call, destination, &message, asset, amount).inspect_err(|_| {
+        if call.gateway.registry.rules_version >= RulesVersion::V3 {
+            call.undo_charge(prepaid_gas);
+            call.gateway.computation.call_gas = metered_gas;
+        }
+    })?;
+    // The amount was part of a balance, so it fits.
+    message.amount = amount.saturating_to();
+    Ok(call.gateway.queue_message(call.journal, destination, message, fee))
+}
 
+/// Debits `amount` of `asset`, and charges the fee of `message`.
+fn pay_for_message(
+    call: &mut PrecompileCall,
+    destination: ChainIndex,
+    message: &Message,
+    asset: Address,
+    amount: U256,
+) -> Result<PaidFee, Failure> {
     if asset.is_zero() {
         debit_balance(call.journal, asset, GATEWAY_ADDRESS, amount)?;
     } else {
@@ -194,10 +213,8 @@ fn send_message(
     }
     // A return does not raise this chain's price, so the callback counts now, as if all of it were computation.
     call.gateway.computation.call_gas += message.callback_gas_limit;
-    // The amount was part of a balance, so it fits.
-    message.amount = amount.saturating_to();
-    let fee = if has_fees { charge_message_fee(call, destination, &message)? } else { PaidFee::default() };
-    Ok(call.gateway.queue_message(call.journal, destination, message, fee))
+    let has_fees = call.gateway.registry.rules_version >= RulesVersion::V2;
+    if has_fees { charge_message_fee(call, destination, message) } else { Ok(PaidFee::default()) }
 }
 
 /// Returns `false` if this chain knows that nobody could spend a plain payment to `recipient` on `destination`.

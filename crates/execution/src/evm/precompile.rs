@@ -47,6 +47,10 @@ impl PrecompileCall<'_> {
         if self.gas.record_regular_cost(amount) { Ok(()) } else { Err(Failure::Halt(InstructionResult::OutOfGas)) }
     }
 
+    pub fn undo_charge(&mut self, amount: u64) {
+        self.gas.erase_cost(amount);
+    }
+
     pub fn get_remaining_gas(&self) -> u64 {
         self.gas.remaining()
     }

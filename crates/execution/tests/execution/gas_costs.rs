@@ -1,4 +1,4 @@
-//! Calls and callbacks that are in flight while gas costs rise.
+//! The gas of sends, calls and callbacks that rules version 3 changes.
 
 use alloy_primitives::hex;
 
@@ -73,6 +73,41 @@ fn callback_pays_the_lower_of_the_gas_costs_at_its_send_and_at_its_return() {
             network.relay_messages(A, B);
             let actual = list_step_results(&network.relay_returns(B, A)[0]) == [true];
             assert_eq!(actual, expected, "version {version}, {at_send:?}, then {at_return:?}");
+        }
+    }
+}
+
+#[test]
+fn storage_refund_of_a_call_is_at_most_a_fifth_of_its_gas() {
+    // The code sets and clears a slot. It spends 22,230 gas, of which 19,900 are refundable.
+    for (version, expected) in [(RulesVersion::V3, 17_784), (RulesVersion::V2, 2_330)] {
+        let mut network = Network::with_rules(version);
+        let recipient = network.deploy_code(B, &hex!("60015f55 5f5f55 60045f5f37 60205ff3"));
+        network.send_message(A, IGateway::sendCall { recipient, gasLimit: 30_000, ..create_payment(B, NATIVE, 1) });
+        assert_eq!(network.relay_messages(A, B)[0].gas_used - limits::DELIVERY_ENTRY_GAS, expected);
+    }
+}
+
+#[test]
+fn refused_send_does_not_pay_for_its_callback() {
+    for (version, is_charged) in [(RulesVersion::V3, false), (RulesVersion::V2, true)] {
+        let mut network = Network::with_rules(version);
+        set_parameters(&mut network, FeeParameters { target_gas_per_second: 1_000_000, ..FeeParameters::default() });
+        network.fee_cap = 1_000;
+        let mut send = |amount: Amount, message_gas: u64, gas_limit: u64| {
+            let call: IGateway::sendWithCallbackCall =
+                (B.0, RECIPIENT, TOKEN_ADDRESS, U256::from(amount), 0, message_gas, Default::default(), 1_000_000)
+                    .into();
+            let transaction = network.create_transaction(A, Some(GATEWAY_ADDRESS), 0, &call.abi_encode());
+            network.execute_transaction(UnsignedTransaction { gas_limit, ..transaction })
+        };
+        assert!(send(1, 8_000_000, 16_000_000).is_success);
+        for (receipt, expected) in [
+            (send(1, 8_000_000, 16_000_000), "ChannelRateExceeded"),
+            (send(1, 500_000, 1_200_000), "InsufficientGasForFee"),
+            (send(2 * INITIAL_BALANCE, 0, 16_000_000), "ERC20InsufficientBalance"),
+        ] {
+            assert_eq!((get_error_name(&receipt).as_str(), receipt.gas_used > 1_000_000), (expected, is_charged));
         }
     }
 }

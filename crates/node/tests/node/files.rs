@@ -27,12 +27,24 @@ fn balances_from_a_spreadsheet_equal_clean_ones_and_bad_rows_are_named() {
         format!("{ADDRESS};ETH;1;\n{ADDRESS};USD;2;\n"),
         format!("{ADDRESS}\tETH\t1\n{ADDRESS}\tUSD\t2\n"),
         format!("Amount,Address,Asset,Note\n1,{ADDRESS},ETH,treasury\n2,{ADDRESS},USD\n"),
+        format!("type,address,asset,amount\nwallet,{ADDRESS},ETH,1\naddress,{ADDRESS},USD,2\n"),
+        format!("Address,Token,Balance\n{ADDRESS},ETH,1e0\n{ADDRESS},USD,0.2E1\n"),
+        format!("address,asset,amount,note\n{ADDRESS},ETH,1,\"two\nlines\"\n{ADDRESS},USD,2,5\" disk\n"),
+        format!("address;asset;amount;branch\n{ADDRESS};ETH;1;100\n{ADDRESS};USD;2;200\n"),
     ] {
         assert_eq!(read_rows(text).unwrap(), clean);
     }
     assert_eq!(clean.compute_genesis().unwrap().supplies, [1, 2]);
+    let numbered = read_rows(format!("address,asset,amount,id\n{ADDRESS},ETH,1000,100\n{ADDRESS},USD,1e6,101"));
+    assert_eq!(numbered.unwrap().compute_genesis().unwrap().supplies, [1_000, 1_000_000]);
+    let quoted = format!("address,asset,amount,name\n{ADDRESS},ETH,1,\"Big Co\n{ADDRESS},USD,2,Other");
     for (text, expected) in [
-        (format!("{ADDRESS},ETH,1E+18"), "not a whole number"),
+        (quoted.clone(), "unmatched quote"),
+        (quoted.replace(',', "\t").replace('\n', "\r") + "\"", "unmatched quote"),
+        (format!("address,asset,amount,amount\n{ADDRESS},ETH,1,2"), "two columns named amount"),
+        (format!("{ADDRESS};ETH;1.000"), "not a whole number"),
+        (format!("{ADDRESS},ETH,1.23457E+18"), "a spreadsheet may have rounded"),
+        (format!("{ADDRESS},ETH,1E+18"), "a spreadsheet may have rounded"),
         (format!("{ADDRESS},ETH,1,000"), "expected 3 fields"),
         (format!("address,asset,amount,note\n{ADDRESS},ETH,1,000"), "without thousands separators"),
         (format!("{ADDRESS},BTC,1"), "unknown asset"),
@@ -110,5 +122,12 @@ fn documented_node_configuration_parses_and_wrong_ones_are_refused() {
         ("retention_ms", "retention", "unknown field `retention`"),
     ] {
         assert_error(read_config(&example.replace(old, new)), expected);
+    }
+    for name in
+        ["rpc.max_request_bytes", "rpc.max_response_bytes", "rpc.max_queued_queries", "rollup.pool_capacity_bytes"]
+    {
+        let settings = toml::from_str(&format!("{name} = 0")).unwrap();
+        let text = toml::to_string(&NodeConfig { settings, ..config.clone() }).unwrap();
+        assert_error(read_config(&text), &format!("{name} is 0, expected at least"));
     }
 }

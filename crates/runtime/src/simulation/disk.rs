@@ -31,10 +31,20 @@ struct FileState {
     synced_length: usize,
     /// The offset and previous bytes of each change below `synced_length` since the last sync.
     undo_records: Vec<(usize, Vec<u8>)>,
+    unreadable_offset: Option<usize>,
 }
 
 impl FileState {
+    fn read_range(&self, range: std::ops::Range<usize>) -> io::Result<&[u8]> {
+        let bytes = self.contents.get(range.clone()).ok_or(io::ErrorKind::UnexpectedEof)?;
+        match self.unreadable_offset {
+            Some(offset) if range.contains(&offset) => Err(io::Error::from_raw_os_error(libc::EIO)),
+            _ => Ok(bytes),
+        }
+    }
+
     fn prepare_change(&mut self, start: usize, end: usize) {
+        self.unreadable_offset.take_if(|offset| (start..end).contains(offset));
         let end = end.min(self.synced_length).min(self.contents.len());
         if start < end {
             self.undo_records.push((start, self.contents[start..end].to_vec()));
@@ -69,6 +79,10 @@ pub enum FileDamage {
         length: usize,
     },
     Truncate {
+        offset: u64,
+    },
+    /// Makes the device fail every read of this byte, until it is written again.
+    FailReads {
         offset: u64,
     },
     Delete,
@@ -177,6 +191,7 @@ impl Disk {
             FileDamage::ZeroBytes { offset, length } => {
                 file.contents[wrap_offset(offset)..].iter_mut().take(length).for_each(|byte| *byte = 0);
             }
+            FileDamage::FailReads { offset } => file.unreadable_offset = Some(wrap_offset(offset)),
             FileDamage::Truncate { offset } => file.contents.truncate(wrap_offset(offset)),
         }
         file.sync();
@@ -271,12 +286,12 @@ impl FileSystem for Disk {
     }
 
     fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
-        self.update_file(path, |file| file.contents.clone())
+        self.update_file(path, |file| file.read_range(0..file.contents.len()).map(Vec::from))?
     }
 
     fn write_file(&self, path: &Path, contents: &[u8]) -> io::Result<()> {
         self.check_free_space(path)?;
-        let file = FileState { contents: contents.to_vec(), synced_length: contents.len(), undo_records: Vec::new() };
+        let file = FileState { contents: contents.to_vec(), synced_length: contents.len(), ..FileState::default() };
         self.0.lock().files.insert(path.to_owned(), file);
         Ok(())
     }
@@ -326,8 +341,7 @@ impl File for SimulatedFile {
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let range = offset as usize..offset as usize + length;
-        let bytes = self.disk.update_file(&self.path, |file| file.contents.get(range).map(Bytes::copy_from_slice))?;
-        bytes.ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
+        self.disk.update_file(&self.path, |file| file.read_range(range).map(Bytes::copy_from_slice))?
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

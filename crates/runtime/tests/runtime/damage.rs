@@ -162,3 +162,35 @@ fn the_records_after_a_corrupt_length_are_recovered() {
         assert_eq!(Vec::from_iter(records.into_iter().map(|(_, payload)| payload)), [&[3; 60][..]]);
     });
 }
+
+#[test]
+fn an_unreadable_sector_loses_only_its_own_records() {
+    Simulation::run(1, async |simulation| {
+        let open_log = || {
+            let directory = simulation.start_process("node").open_directory("log").unwrap();
+            SegmentLog::open(directory.without_damage_reports(), 1 << 20, None).unwrap()
+        };
+        let log = open_log();
+        log.append_all(&[[1; 4084], [2; 4084], [3; 4084]]).and_then(|_| log.sync()).unwrap();
+        simulation.damage_file("node", "data/log/0000000000.v1.segment", &FileDamage::FailReads { offset: 5000 });
+        let log = open_log();
+        assert_eq!(log.damaged_segments(), [0]);
+        let (records, has_corrupt_records) = log.read_intact_records(0).unwrap();
+        assert!(has_corrupt_records);
+        assert_eq!(Vec::from_iter(records.into_iter().map(|(_, payload)| payload[0])), [1, 3]);
+        log.accept_damage().unwrap();
+        assert_eq!(open_log().damaged_segments(), [0; 0]);
+    });
+}
+
+#[test]
+fn an_unreadable_manifest_is_rewritten() {
+    Simulation::run(1, async |simulation| {
+        fill_log(&open_log(&simulation.start_process("node")));
+        simulation.damage_file("node", "data/log/segments.v1.manifest", &FileDamage::FailReads { offset: 0 });
+        let runtime = simulation.start_process("node");
+        assert_eq!(open_log(&runtime).list_segments(), [1, 2, 3]);
+        assert!(runtime.open_directory("log").unwrap().read_file("segments.v1.manifest").unwrap().is_some());
+        assert_eq!(runtime.disk_health().get_damage(), None);
+    });
+}

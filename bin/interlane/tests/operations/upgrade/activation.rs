@@ -1,4 +1,4 @@
-//! A network of release 0.4.0 adopts the newest rules, and closes its old escrow, while payments flow on every channel.
+//! A released network adopts the newest rules, and closes any old escrow, while payments flow on every channel.
 
 use std::path::Path;
 
@@ -10,7 +10,7 @@ use super::{ARCHIVE_DIRECTORY, RECIPIENT, Release, call_method, check_answers, t
 use crate::{load::Load, program::wait_until};
 
 const RAISED_LIMITS: &str = "--max-anchor-lag 100 --proof-window 700 --leader-timeout 30 --certificate-lifetime 1500 \
-    --max-unfinalized-blocks 300 --max-uncommitted-gas 20000000000";
+    --max-uncommitted-gas 20000000000";
 
 impl Release {
     async fn fetch_registry(&self) -> Registry {
@@ -40,7 +40,17 @@ impl Release {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_released_network_activates_the_newest_rules_under_load() {
-    let mut release = Release::unpack(&Path::new(ARCHIVE_DIRECTORY).join("0.4.0.tar.xz")).await;
+    activate_under_load("0.4.0.tar.xz", "--max-unfinalized-blocks 300").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_network_of_rules_version_2_activates_the_newest_rules_under_load() {
+    activate_under_load("8b6a3d3-rules-2.tar.xz", "").await;
+}
+
+async fn activate_under_load(archive_name: &str, options: &str) {
+    let mut release = Release::unpack(&Path::new(ARCHIVE_DIRECTORY).join(archive_name)).await;
+    let is_version_1 = release.network.genesis.registry.rules.get_current_version() == RulesVersion::V1;
     // A wallet's list of messages grows, but blocks, receipts and logs never change.
     release.recording.history_answers.retain(|answer| answer.method.starts_with("eth_"));
     let (network, recording) = (&release.network, &release.recording);
@@ -53,9 +63,9 @@ async fn a_released_network_activates_the_newest_rules_under_load() {
 
     let load = Load::start(network);
     load.wait_for_progress().await;
-    assert!(transfer_from_zero_address(&network.rollups[0]).await);
-    assert!(release.add_rollup(7).await);
-    release.apply_change(&format!("activate-rules {RAISED_LIMITS}")).await;
+    assert_eq!(transfer_from_zero_address(&network.rollups[0]).await, is_version_1);
+    assert_eq!(release.add_rollup(7).await, is_version_1);
+    release.apply_change(&format!("activate-rules {RAISED_LIMITS} {options}")).await;
     let registry = wait_until(async || {
         let registry = release.fetch_registry().await;
         if registry.rules.activations.is_empty() { Err(registry.rules) } else { Ok(registry) }

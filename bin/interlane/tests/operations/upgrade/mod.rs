@@ -16,6 +16,7 @@ use interlane_primitives::{Address, AssetIndex, GATEWAY_ADDRESS, MessageId, deri
 use jsonrpsee::{core::client::ClientT, http_client::HttpClient};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tokio::sync::{Mutex, MutexGuard};
 
 use crate::{
     load::get_wallet,
@@ -25,6 +26,7 @@ use crate::{
 const ARCHIVE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases");
 /// The nodes' addresses are part of the genesis, so a recorded network cannot move to other ports.
 const BASE_PORT: u16 = 7900;
+static PORT_LOCK: Mutex<()> = Mutex::const_new(());
 const LEDGER_PATH: &str = "/42000";
 /// That of the asset that [`recording`] adds, in its smallest unit.
 const ADDED_ASSET_SUPPLY: &str = "10000";
@@ -55,6 +57,7 @@ struct Release {
     workspace: Workspace,
     network: NetworkFile,
     recording: Recording,
+    _port_guard: MutexGuard<'static, ()>,
 }
 
 fn list_archives() -> Vec<PathBuf> {
@@ -63,10 +66,11 @@ fn list_archives() -> Vec<PathBuf> {
     paths
 }
 
-async fn create_workspace() -> Workspace {
+async fn create_workspace() -> (Workspace, MutexGuard<'static, ()>) {
+    let port_guard = PORT_LOCK.lock().await;
     let mut workspace = Workspace::new().await;
     workspace.ports = wait_until(async || PortReservation::from_base_port(BASE_PORT).ok_or("a port is in use")).await;
-    workspace
+    (workspace, port_guard)
 }
 
 fn run_tar(workspace: &Workspace, archive_path: &Path, arguments: &str) {
@@ -178,10 +182,15 @@ async fn transfer_from_zero_address(chain: &ChainEntry) -> bool {
 
 impl Release {
     async fn unpack(archive_path: &Path) -> Self {
-        let workspace = create_workspace().await;
+        let (workspace, _port_guard) = create_workspace().await;
         run_tar(&workspace, archive_path, "--extract");
         let network = NetworkFile::read(&workspace.get_path("devnet/network.json")).unwrap();
-        Self { network, recording: files::read_json(&workspace.get_path("recording.json")).unwrap(), workspace }
+        Self {
+            network,
+            recording: files::read_json(&workspace.get_path("recording.json")).unwrap(),
+            workspace,
+            _port_guard,
+        }
     }
 
     /// Starts nodes from the configuration files that the release wrote.
@@ -228,7 +237,7 @@ async fn nodes_open_the_data_of_every_release() {
 async fn rollups_rebuild_from_the_snapshots_of_every_release() {
     for archive_path in list_archives() {
         let release = Release::unpack(&archive_path).await;
-        let Release { workspace, network, recording } = &release;
+        let Release { workspace, network, recording, .. } = &release;
         for node in network.nodes.iter().filter(|node| matches!(node.role, Role::Operator | Role::Verifier)) {
             std::fs::remove_dir_all(workspace.get_path(&format!("devnet/data/{}", node.name))).unwrap();
         }

@@ -96,15 +96,20 @@ async fn record_release() {
     let archive_path =
         Path::new(ARCHIVE_DIRECTORY).join(std::env::var("RELEASE_NAME").expect("RELEASE_NAME") + ".tar.xz");
     assert!(!archive_path.exists(), "{} already exists", archive_path.display());
-    let mut workspace = create_workspace().await;
+    let (mut workspace, _port_guard) = create_workspace().await;
+    std::fs::write(workspace.get_path("settings.toml"), SETTINGS).unwrap();
+    let command = format!("devnet --data-dir devnet --rollups 2 --base-port {BASE_PORT} --settings settings.toml");
+    let network_path = workspace.get_path("devnet/network.json");
+    if let Some(program) = std::env::var_os("GENESIS_PROGRAM") {
+        let own_program = std::mem::replace(&mut workspace.program, program.into());
+        let _devnet = workspace.start_daemon(&command);
+        wait_until(async || NetworkFile::read(&network_path)).await;
+        workspace.program = own_program;
+    }
     if let Some(program) = std::env::var_os("RELEASE_PROGRAM") {
         workspace.program = program.into();
     }
-    std::fs::write(workspace.get_path("settings.toml"), SETTINGS).unwrap();
-    let mut devnet = workspace.start_daemon(&format!(
-        "devnet --data-dir devnet --rollups 2 --base-port {BASE_PORT} --settings settings.toml"
-    ));
-    let network_path = workspace.get_path("devnet/network.json");
+    let mut devnet = workspace.start_daemon(&command);
     let network = wait_until(async || NetworkFile::read(&network_path)).await;
     let client = Client::new(network.clone()).unwrap();
     let (source, destination) = (network.rollups[0].chain_id, network.rollups[1].chain_id);
