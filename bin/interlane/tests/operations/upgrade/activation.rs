@@ -68,7 +68,7 @@ async fn activate_under_load(archive_name: &str, options: &str) {
     release.apply_change(&format!("activate-rules {RAISED_LIMITS} {options}")).await;
     let registry = wait_until(async || {
         let registry = release.fetch_registry().await;
-        if registry.rules.activations.is_empty() { Err(registry.rules) } else { Ok(registry) }
+        if registry.rules.get_target_limits().is_none() { Err(registry.rules) } else { Ok(registry) }
     })
     .await;
     assert_eq!(registry.rules.get_current_version(), RulesVersion::NEWEST);
