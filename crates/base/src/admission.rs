@@ -3,20 +3,17 @@
 use std::sync::Arc;
 
 use interlane_channel::{DeliveryError, ProvenDelivery, check_proof_window};
-use interlane_primitives::limits::{MAX_CHAINS, MAX_REPORT_RELEASES, MAX_SLOT_BYTES, MAX_V1_ASSETS};
+use interlane_primitives::limits::{MAX_SLOT_BYTES, MAX_V1_ASSETS};
 use interlane_primitives::{
     ApprovedChange, Delivery, EpochVote, FaultRequest, Hashable, NodeId, Signed, Slot, SlotHeader, codec, hash_totals,
 };
-use interlane_settlement::SettlementError;
+use interlane_settlement::{SettlementError, preview_change};
 use interlane_wire::Refusal;
-use interlane_wire::base::{PostAttestation, PostChange, PostFault, PostLedgerTransactions};
+use interlane_wire::base::{CompressedAttestation, PostChange, PostFault, PostLedgerTransactions};
 
 use crate::pools::LedgerTransaction;
 use crate::signatures::{get_signed_hash, iter_slot_signatures};
 use crate::validator::Validator;
-
-/// Commitments under one signature.
-const MAX_ATTESTED_COMMITMENTS: usize = 4 * MAX_CHAINS;
 
 fn refuse_invalid(error: impl ToString) -> Refusal {
     Refusal::Invalid(error.to_string())
@@ -43,17 +40,23 @@ impl Validator {
         conflict.map_or(Ok(()), |conflicting| self.admit_equivocation(Box::new([conflicting, slot.header.clone()])))
     }
 
-    /// Reports of chains that the signer does not verify are skipped, so that a registry change drops no other.
-    pub fn admit_attestation(&self, peer: NodeId, request: PostAttestation) -> Result<(), Refusal> {
-        let PostAttestation { attestation, reports } = request;
-        let (hashes, signer) = (&attestation.value.commitment_hashes, attestation.signature.signer);
-        if hashes.len() != reports.len() || hashes.len() > MAX_ATTESTED_COMMITMENTS {
-            let (hash_count, report_count) = (hashes.len(), reports.len());
-            return Err(refuse_invalid(format!(
-                "{hash_count} hashes and {report_count} reports: expected equal counts up to {MAX_ATTESTED_COMMITMENTS}"
-            )));
+    /// Only a verifier may post its attestation. The signature does not cover the releases, so another node could alter
+    /// them, or replay old attestations to evict the current one.
+    pub fn check_attester(&self, peer: NodeId, request: &CompressedAttestation) -> Result<(), Refusal> {
+        let signer = request.attestation.signature.signer;
+        if signer != peer {
+            return Err(refuse_invalid(format!("the attestation of {signer} was posted by {peer}")));
         }
-        self.authenticate_signer(peer, &attestation)?;
+        let is_verifier =
+            self.get_head().settlement.registry().chains.iter().any(|spec| spec.verifiers.contains(&peer));
+        is_verifier.then_some(()).ok_or_else(|| refuse_invalid(format!("node {peer} is not a verifier")))
+    }
+
+    /// Admits a `request` of `signer` that has passed [`Self::check_attester`]. Reports of frozen chains, and of those
+    /// that the signer does not verify, are skipped, so that a registry change drops no other.
+    pub fn admit_attestation(&self, signer: NodeId, request: CompressedAttestation) -> Result<(), Refusal> {
+        let (reports, attestation) = (request.decode_reports().map_err(refuse_invalid)?, request.attestation);
+        let hashes = &attestation.value.commitment_hashes;
         let head = self.get_head();
         let registry = head.settlement.registry();
         let mut accepted = Vec::new();
@@ -72,10 +75,9 @@ impl Validator {
             if report.totals.len() > registry.assets.len().min(MAX_V1_ASSETS) || is_unbound {
                 return Err(refuse_invalid(SettlementError::MalformedTotals(commitment.chain)));
             }
-            if report.releases().len() > MAX_REPORT_RELEASES {
-                return Err(refuse_invalid(SettlementError::MalformedReleases(commitment.chain)));
+            if registry.rules.find_freeze(commitment.chain).is_none() {
+                accepted.push((index, hash, report));
             }
-            accepted.push((index, hash, report));
         }
         self.signatures.enqueue_signatures((!accepted.is_empty()).then(|| get_signed_hash(&attestation)));
         let (mut pool, now) = (self.pools.attestations.lock(), self.runtime().now());
@@ -142,17 +144,33 @@ impl Validator {
 
     /// Admits the registry's next change, and passes it on to the other validators.
     pub fn admit_change(&self, approved: ApprovedChange) -> Result<(), Refusal> {
-        if self.pools.control.lock().contains_change(&approved) {
+        if self.pools.control.lock().get_change(approved.change.sequence) == Some(&approved) {
             return Ok(());
         }
         self.check_head_is_current().map_err(Refusal::Unavailable)?;
-        let head = self.get_head();
-        let builder = head.settlement.begin_block(head.settlement.get_next_interval_ms(), None, &self.signatures);
-        builder.and_then(|mut builder| builder.add_change(approved.clone())).map_err(refuse_invalid)?;
+        self.check_change(&approved).map_err(refuse_invalid)?;
         if self.pools.control.lock().insert_change(approved.clone())? {
             self.network.broadcast(&self.genesis.validators, &PostChange(approved));
         }
         Ok(())
+    }
+
+    /// Checks that the block after the head could apply `approved`, also by the checks of newer rules.
+    fn check_change(&self, approved: &ApprovedChange) -> Result<(), SettlementError> {
+        let settlement = &self.get_head().settlement;
+        let mut builder = settlement.begin_block(settlement.get_next_interval_ms(), None, &self.signatures)?;
+        builder.add_change(approved.clone())?;
+        preview_change(&self.genesis, settlement.header(), settlement.registry(), &approved.change).map(drop)
+    }
+
+    /// Drops the next change if the head has made it invalid, which frees its sequence number.
+    pub fn evict_invalid_change(&self) {
+        let sequence = self.get_head().settlement.registry().change_count;
+        let Some(approved) = self.pools.control.lock().get_change(sequence).cloned() else { return };
+        if let Err(error) = self.check_change(&approved) {
+            tracing::warn!(sequence, %error, "dropped a registry change that is no longer valid");
+            self.pools.control.lock().remove_changes_from(sequence);
+        }
     }
 
     /// Admits a fault request, and passes it on to the other validators.

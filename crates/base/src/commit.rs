@@ -84,6 +84,7 @@ impl Validator {
         drop(progress);
         self.clock.lock().observe_committed_block(block.header.timestamp_ms);
         self.head_signal.notify_waiters();
+        self.evict_invalid_change();
         self.proposals.lock().retain(|&(index, _), _| index > log_index);
         for registry in finalized.iter().filter_map(|block| block.registry.as_ref()) {
             self.client.learn_addresses(registry);

@@ -3,15 +3,20 @@
 use std::future::ready;
 use std::sync::Arc;
 
+use futures::{FutureExt, TryFutureExt};
 use interlane_primitives::NodeId;
 use interlane_wire::base::{
-    GetBaseStatus, ListSettlementSnapshots, PostChange, PostDeliveries, PostEpochVote, PostEquivocation, PostFault,
-    PostSlots,
+    CompressedAttestation, GetBaseStatus, ListSettlementSnapshots, PostChange, PostDeliveries, PostEpochVote,
+    PostEquivocation, PostFault, PostSlots,
 };
 use interlane_wire::{Method, Refusal};
 
 use crate::admission::apply_to_all;
 use crate::validator::Validator;
+
+const MAX_INLINE_SLOTS: usize = 16;
+const MAX_INLINE_REPORT_BYTES: usize = 64 << 10;
+const MAX_INLINE_EXPANSION_RATIO: usize = 4;
 
 pub(crate) fn register_handlers(validator: &Arc<Validator>) {
     let shared = validator.clone();
@@ -30,43 +35,69 @@ pub(crate) fn register_handlers(validator: &Arc<Validator>) {
     validator.network.serve_calls(move |peer, request| shared.clone().get_snapshot(peer, request));
 
     validator.runtime().spawn(verify_queued_signatures(validator.clone()));
-    serve_inline(validator, |validator, peer, PostSlots(slots)| {
+    serve_method(validator, route_slots, |validator, peer, PostSlots(slots)| {
         apply_to_all(slots, |slot| validator.admit_slot(peer, &slot))
     });
-    serve_inline(validator, Validator::admit_attestation);
+    serve_method(validator, route_attestation, Validator::admit_attestation);
     serve_inline(validator, Validator::admit_ledger_transactions);
     serve_inline(validator, |validator, peer, PostEpochVote(vote)| validator.admit_vote(peer, vote));
-    serve_inline(validator, |validator, _, PostEquivocation(slots)| validator.admit_equivocation(slots));
-    serve_inline(validator, |validator, _, PostChange(change)| validator.admit_change(change));
-    serve_inline(validator, |validator, _, PostFault(request)| validator.admit_fault(request));
+    serve_on_thread(validator, |validator, _, PostEquivocation(slots)| validator.admit_equivocation(slots));
+    serve_on_thread(validator, |validator, _, PostChange(change)| validator.admit_change(change));
+    serve_on_thread(validator, |validator, _, PostFault(request)| validator.admit_fault(request));
     serve_on_thread(validator, |validator, _, PostDeliveries(deliveries)| {
         apply_to_all(deliveries, |delivery| validator.admit_delivery(delivery))
     });
 }
 
-/// Serves `M` on the connection's task, in the order of arrival.
-fn serve_inline<M: Method>(
-    validator: &Arc<Validator>,
-    handler: impl Fn(&Validator, NodeId, M) -> Result<M::Response, Refusal> + Send + Sync + 'static,
-) {
-    let shared = validator.clone();
-    validator.network.serve_calls(move |peer, request| {
-        ready(handler(&shared, peer, request).inspect_err(|refusal| record_refusal::<M>(peer, refusal)))
-    });
+/// Where a request is handled.
+enum Route {
+    /// On the connection's task, in the order of arrival. Consensus shares its threads.
+    Inline,
+    /// On the bounded reader threads, in the peer's turn.
+    Thread,
 }
 
-/// Serves `M`, whose handler reads the disk or hashes much data, on the bounded reader threads.
-fn serve_on_thread<M: Method>(
+type Handler<M> = fn(&Validator, NodeId, M) -> Result<<M as Method>::Response, Refusal>;
+
+/// Another signer's slot needs a check of its signature.
+fn route_slots(_: &Validator, peer: NodeId, PostSlots(slots): &PostSlots) -> Result<Route, Refusal> {
+    let is_cheap = slots.len() <= MAX_INLINE_SLOTS && slots.iter().all(|slot| slot.header.signature.signer == peer);
+    Ok(if is_cheap { Route::Inline } else { Route::Thread })
+}
+
+fn route_attestation(validator: &Validator, peer: NodeId, request: &CompressedAttestation) -> Result<Route, Refusal> {
+    validator.check_attester(peer, request)?;
+    let max_length = MAX_INLINE_REPORT_BYTES.min(MAX_INLINE_EXPANSION_RATIO * request.reports.0.len());
+    Ok(if request.reports.get_uncompressed_length() <= max_length { Route::Inline } else { Route::Thread })
+}
+
+/// Serves `M`, whose handler takes no longer than the transfer of its request, or first authorizes the peer.
+fn serve_inline<M: Method>(validator: &Arc<Validator>, handler: Handler<M>) {
+    serve_method(validator, |_, _, _| Ok(Route::Inline), handler);
+}
+
+/// Serves `M`, whose handler reads the disk, hashes much data, or checks signatures for any peer.
+fn serve_on_thread<M: Method>(validator: &Arc<Validator>, handler: Handler<M>) {
+    serve_method(validator, |_, _, _| Ok(Route::Thread), handler);
+}
+
+fn serve_method<M: Method>(
     validator: &Arc<Validator>,
-    handler: fn(&Validator, NodeId, M) -> Result<M::Response, Refusal>,
+    select_route: fn(&Validator, NodeId, &M) -> Result<Route, Refusal>,
+    handler: Handler<M>,
 ) {
     let shared = validator.clone();
     validator.network.serve_calls(move |peer, request| {
-        let shared = shared.clone();
-        async move {
-            let result = shared.run_query(peer, move |validator| handler(validator, peer, request)).await;
-            result.inspect_err(|refusal| record_refusal::<M>(peer, refusal))
-        }
+        let result = match select_route(&shared, peer, &request) {
+            Err(refusal) => ready(Err(refusal)).left_future(),
+            Ok(Route::Inline) => ready(handler(&shared, peer, request)).left_future(),
+            Ok(Route::Thread) => {
+                let shared = shared.clone();
+                async move { shared.run_query(peer, move |validator| handler(validator, peer, request)).await }
+                    .right_future()
+            }
+        };
+        result.inspect_err(move |refusal| record_refusal::<M>(peer, refusal))
     });
 }
 

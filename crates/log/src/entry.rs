@@ -12,8 +12,8 @@ use interlane_primitives::codec::{self, PROTOCOL_VERSION};
 use interlane_primitives::limits::MAX_BODY_BYTES;
 use interlane_primitives::{Block, Hashable};
 
-/// The largest body with room for its header.
-pub(crate) const MAX_ENTRY_BYTES: usize = MAX_BODY_BYTES + 4096;
+/// The largest body with room for its header, which can have a drain time for every chain.
+pub(crate) const MAX_ENTRY_BYTES: usize = MAX_BODY_BYTES + (64 << 10);
 
 /// A block with its encoding. Its digest is the header's hash, and its consensus height is the header's `log_index`.
 #[derive(Clone, Debug)]
@@ -80,9 +80,19 @@ impl commonware_consensus::Block for Entry {
 #[cfg(test)]
 mod tests {
     use commonware_codec::{DecodeExt, Encode};
-    use interlane_primitives::{Body, EpochEnd, Header};
+    use interlane_primitives::limits::MAX_CHAINS;
+    use interlane_primitives::{Body, ChainIndex, EpochEnd, Header};
 
     use super::*;
+
+    #[test]
+    fn the_largest_header_fits_beside_a_full_body() {
+        let indexes = (0..MAX_CHAINS as u16).map(ChainIndex);
+        let mut header = Header { changed_chains: indexes.clone().collect(), ..Header::default() };
+        header.rules.frozen_chains = indexes.clone().collect();
+        header.rules.drain_times_ms = indexes.map(|index| (index, u64::MAX)).collect();
+        assert!(codec::get_encoded_length(&header) + 1024 < MAX_ENTRY_BYTES - MAX_BODY_BYTES);
+    }
 
     #[test]
     fn refuses_a_body_that_the_header_does_not_commit_to() {

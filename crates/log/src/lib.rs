@@ -15,6 +15,7 @@ mod progress;
 mod received_votes;
 mod rejoin;
 mod slow_leaders;
+mod timeout_backoff;
 mod view_timeouts;
 mod vote_mark;
 

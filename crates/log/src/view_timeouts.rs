@@ -11,6 +11,7 @@ use crate::Config;
 use crate::adapter::Context;
 use crate::progress::Progress;
 use crate::slow_leaders::SlowLeaders;
+use crate::timeout_backoff::TimeoutBackoff;
 use crate::vote_mark::{VoteId, VoteKind};
 
 pub(crate) struct ViewTimeouts {
@@ -26,6 +27,7 @@ pub(crate) struct ViewTimeouts {
     entered_view: u64,
     split_view: u64,
     slow_leaders: SlowLeaders,
+    backoff: TimeoutBackoff,
 }
 
 impl ViewTimeouts {
@@ -39,6 +41,7 @@ impl ViewTimeouts {
         let own_index = validators.iter().position(|&id| id == own).expect("the node is a validator");
         Self {
             slow_leaders: SlowLeaders::new(validators.len(), own_index, config.block_time),
+            backoff: TimeoutBackoff::new(validators.len(), config.block_time + config.timeout_margin),
             nullify_views: vec![0; validators.len()],
             entered_view: 0,
             split_view: 0,
@@ -63,6 +66,8 @@ impl ViewTimeouts {
     /// Records a certificate that simplex has verified. Only a notarization leaves it in `view`, until it has the block.
     pub fn record_certificate(&mut self, view: u64, kind: VoteKind) {
         self.slow_leaders.record_certificate(view, kind != VoteKind::Nullify, self.context.runtime().now());
+        let factor = self.backoff.record_certificate(view, kind == VoteKind::Finalize, self.context.runtime().now());
+        self.context.voter_clock().set_slowdown(factor);
         if kind != VoteKind::Notarize {
             self.enter_view(view + 1);
         }

@@ -104,11 +104,16 @@ impl CommitmentReport {
         self.flows.as_ref().map_or(&[], |flows| &flows.releases)
     }
 
+    /// Returns the releases after the first `committed_count` of the log, unless the report starts after those.
+    pub fn get_releases_from(&self, committed_count: u64) -> Option<&[crate::Release]> {
+        let Some(flows) = &self.flows else { return Some(&[]) };
+        flows.releases.get(usize::try_from(committed_count.checked_sub(flows.first_release_index)?).ok()?..)
+    }
+
     /// Returns the report without the first `committed_count` releases of its log, unless it starts after them.
     pub fn trim_releases(&self, committed_count: u64) -> Option<Self> {
         let Some(flows) = &self.flows else { return Some(self.clone()) };
-        let offset = usize::try_from(committed_count.checked_sub(flows.first_release_index)?).ok()?;
-        let releases = flows.releases.get(offset..)?.to_vec();
+        let releases = self.get_releases_from(committed_count)?.to_vec();
         let flows = Some(FlowReport { first_release_index: committed_count, releases, ..*flows });
         Some(Self { commitment: self.commitment, totals: self.totals.clone(), flows })
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use interlane_primitives::limits::MAX_REPORT_RELEASES;
 use interlane_primitives::{Attestation, CommitmentReport, Hashable, Registry};
-use interlane_wire::base::PostAttestation;
+use interlane_wire::base::{MAX_ATTESTED_COMMITMENTS, PostAttestation};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -17,8 +17,6 @@ const MIN_SIGNING_INTERVAL: Duration = Duration::from_millis(2);
 /// Every validator receives every attestation, so the interval grows with the network. This allows all verifiers
 /// together 5,000 signatures a second. See `journal/busy-rollups.md`.
 const SIGNING_INTERVAL_PER_VERIFIER: Duration = Duration::from_micros(200);
-/// Commitments under one signature. A base block that uses one of them holds the hashes of all.
-const MAX_ATTESTED_COMMITMENTS: usize = 256;
 
 /// The commitments that were computed since the last signature.
 #[derive(Default)]

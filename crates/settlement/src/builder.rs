@@ -104,14 +104,24 @@ impl<'a> BlockBuilder<'a> {
         operation: T,
         apply: impl FnOnce(&mut Self, T) -> Result<(), SettlementError>,
     ) -> Result<(), SettlementError> {
+        self.add_operations(phase, codec::get_encoded_length(&operation), |builder| apply(builder, operation))
+    }
+
+    /// Like [`Self::add_operation`], for operations whose encodings have `byte_count` bytes together.
+    pub(crate) fn add_operations(
+        &mut self,
+        phase: Phase,
+        byte_count: usize,
+        apply: impl FnOnce(&mut Self) -> Result<(), SettlementError>,
+    ) -> Result<(), SettlementError> {
         if phase < self.phase {
             return Err(SettlementError::OperationOrder);
         }
-        let body_bytes = self.body_bytes + codec::get_encoded_length(&operation);
+        let body_bytes = self.body_bytes + byte_count;
         if body_bytes > MAX_BODY_BYTES {
             return Err(SettlementError::TooLarge { subject: "block body", limit: MAX_BODY_BYTES, actual: body_bytes });
         }
-        apply(self, operation)?;
+        apply(self)?;
         (self.phase, self.body_bytes) = (phase, body_bytes);
         Ok(())
     }

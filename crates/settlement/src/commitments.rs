@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use interlane_primitives::{
-    Amount, AssetIndex, Attestation, ChainIndex, ChainRecord, Commitment, CommitmentReport, Hashable, Signed,
+    Amount, AssetIndex, Attestation, ChainIndex, ChainRecord, Commitment, CommitmentReport, Hashable, Signed, codec,
 };
 
 use crate::builder::Phase;
@@ -30,25 +30,37 @@ impl BlockBuilder<'_> {
     pub fn add_attestation(&mut self, attestation: Arc<Signed<Attestation>>) -> Result<(), SettlementError> {
         self.add_operation(Phase::Commitments, attestation, |builder, attestation| {
             attestation.verify(builder.verifier)?;
-            for &hash in &attestation.value.commitment_hashes {
-                builder.attesters.entry(hash).or_default().push(attestation.signature.signer);
-            }
-            builder.body.attestations.push(attestation);
+            builder.record_attestation(attestation);
             Ok(())
         })
     }
 
-    /// Checks everything about `report` but its attestations, so that a proposer adds only those that it needs.
-    pub fn check_commitment(&self, report: &CommitmentReport) -> Result<(), SettlementError> {
-        self.compute_commitment_effects(report).map(drop)
+    fn record_attestation(&mut self, attestation: Arc<Signed<Attestation>>) {
+        for &hash in &attestation.value.commitment_hashes {
+            self.attesters.entry(hash).or_default().push(attestation.signature.signer);
+        }
+        self.body.attestations.push(attestation);
     }
 
     /// Makes `report` its chain's latest commitment.
     pub fn add_commitment(&mut self, report: CommitmentReport) -> Result<(), SettlementError> {
-        self.add_operation(Phase::Commitments, report, |builder, report| {
-            let effects = builder.compute_commitment_effects(&report)?;
-            builder.check_validity_evidence(effects.index, &report.commitment)?;
+        self.add_attested_commitment(report, &[])
+    }
 
+    /// Adds `report` together with those of its `attestations` that the block lacks, or neither.
+    pub fn add_attested_commitment(
+        &mut self,
+        report: CommitmentReport,
+        attestations: &[Arc<Signed<Attestation>>],
+    ) -> Result<(), SettlementError> {
+        let byte_count =
+            codec::get_encoded_length(&report) + attestations.iter().map(codec::get_encoded_length).sum::<usize>();
+        self.add_operations(Phase::Commitments, byte_count, |builder| {
+            attestations.iter().try_for_each(|attestation| attestation.verify(builder.verifier).map(drop))?;
+            let effects = builder.compute_commitment_effects(&report)?;
+            builder.check_validity_evidence(effects.index, &report.commitment, attestations)?;
+
+            attestations.iter().for_each(|attestation| builder.record_attestation(attestation.clone()));
             let chain = builder.state.get_chain_mut(effects.index);
             for (_, usage) in chain.uncommitted_inputs.drain(..effects.covered_input_count) {
                 chain.record.uncommitted = chain.record.uncommitted.saturating_sub(usage);
@@ -68,9 +80,17 @@ impl BlockBuilder<'_> {
     }
 
     /// The stand-in for a validity proof's verifier: `threshold` distinct verifiers attested to the commitment.
-    fn check_validity_evidence(&self, index: ChainIndex, commitment: &Commitment) -> Result<(), SettlementError> {
-        let spec = self.state.get_spec(index);
-        let signers = self.attesters.get(&commitment.compute_hash()).map_or(&[][..], Vec::as_slice);
+    fn check_validity_evidence(
+        &self,
+        index: ChainIndex,
+        commitment: &Commitment,
+        new_attestations: &[Arc<Signed<Attestation>>],
+    ) -> Result<(), SettlementError> {
+        let (spec, hash) = (self.state.get_spec(index), commitment.compute_hash());
+        let mut signers = self.attesters.get(&hash).cloned().unwrap_or_default();
+        let covering =
+            new_attestations.iter().filter(|attestation| attestation.value.commitment_hashes.contains(&hash));
+        signers.extend(covering.map(|attestation| attestation.signature.signer));
         let actual = spec.verifiers.iter().filter(|verifier| signers.contains(verifier)).count();
         let expected = usize::from(spec.threshold);
         if actual < expected {
@@ -79,12 +99,9 @@ impl BlockBuilder<'_> {
         Ok(())
     }
 
-    fn compute_commitment_effects(&self, report: &CommitmentReport) -> Result<CommitmentEffects, SettlementError> {
-        let Commitment { chain, block_number, input_hash, .. } = report.commitment;
-        let index = self.state.find_chain(chain)?;
-        let state = self.state.get_chain(index);
-        check_not_frozen(&self.state.registry, chain, self.height())?;
-
+    /// Returns how many uncommitted blocks of the chain at `index` the input of `commitment` covers.
+    pub fn count_covered_inputs(&self, index: ChainIndex, commitment: &Commitment) -> Result<usize, SettlementError> {
+        let (&Commitment { chain, block_number, input_hash, .. }, state) = (commitment, self.state.get_chain(index));
         let committed = state.record.commitment.block_number;
         if block_number <= committed {
             return Err(SettlementError::StaleCommitment { chain, committed, actual: block_number });
@@ -93,7 +110,13 @@ impl BlockBuilder<'_> {
         if state.uncommitted_inputs.get(covered_input_count - 1).is_none_or(|(hash, _)| *hash != input_hash) {
             return Err(SettlementError::UnknownInput { chain, block_number, input_hash });
         }
+        Ok(covered_input_count)
+    }
 
+    fn compute_commitment_effects(&self, report: &CommitmentReport) -> Result<CommitmentEffects, SettlementError> {
+        let index = self.state.find_chain(report.commitment.chain)?;
+        check_not_frozen(&self.state.registry, report.commitment.chain, self.height())?;
+        let covered_input_count = self.count_covered_inputs(index, &report.commitment)?;
         let escrow = self.compute_escrow(index, report)?;
         Ok(CommitmentEffects { index, covered_input_count, escrow, flows: self.check_releases(index, report)? })
     }

@@ -1,4 +1,4 @@
-//! Mistakes that no registry may gain under rules version 2: values that are ambiguous, unreachable or lose funds.
+//! Mistakes that no registry may gain from rules version 2 on: values that are ambiguous, unreachable or lose funds.
 //!
 //! Each is described by one line that stays the same while the mistake does, so that a change can be told from its past.
 //! Text is compared in ASCII only, because Unicode's tables differ between compilers.
@@ -7,12 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use interlane_primitives::limits::MAX_SAFE_INTEGER;
-use interlane_primitives::{Address, NodeId, Registry, is_reserved_address};
+use interlane_primitives::{Address, NodeId, Registry, RulesVersion, is_reserved_address};
 
 /// One whole unit with more decimals would exceed `MAX_SUPPLY`.
 const MAX_DECIMALS: u8 = 36;
 /// Commands read these after an amount as units of the native asset.
 const NATIVE_UNITS: [&str; 3] = ["wei", "gwei", "ether"];
+/// Commands read this as the native asset's symbol.
+const NATIVE_ALIAS: &str = "native";
 /// Commands read these as the ledger's name.
 const LEDGER_ALIASES: [&str; 2] = ["base", "ledger"];
 
@@ -42,12 +44,15 @@ pub(crate) fn get_endpoint(registry: &Registry, node: NodeId) -> (String, u16) {
     (host.parse().map_or_else(|_| name(), |ip: IpAddr| ip.to_canonical().to_string()), port.parse().unwrap_or(0))
 }
 
-/// Describes every mistake in `registry`, which has passed the checks of rules version 1.
-pub(crate) fn list_defects(registry: &Registry) -> Vec<String> {
+/// Describes every mistake that `version` knows in `registry`, which has passed the checks of rules version 1.
+pub(crate) fn list_defects(registry: &Registry, version: RulesVersion) -> Vec<String> {
     let mut defects = Vec::new();
     add_node_defects(registry, &mut defects);
     add_chain_defects(registry, &mut defects);
     add_asset_defects(registry, &mut defects);
+    if version >= RulesVersion::V3 {
+        add_symbol_defects(registry, &mut defects);
+    }
     defects
 }
 
@@ -132,6 +137,26 @@ fn add_asset_defects(registry: &Registry, defects: &mut Vec<String>) {
         if asset.issued_amount > 0 && is_reserved_address(asset.issuer) {
             report(format!("nobody can spend from its issuer {}", asset.issuer));
         }
+    }
+}
+
+/// A symbol follows a number in commands, and is all that a wallet shows of an asset.
+fn add_symbol_defects(registry: &Registry, defects: &mut Vec<String>) {
+    for (index, asset) in registry.assets.iter().enumerate() {
+        let key = asset.symbol.to_ascii_lowercase();
+        let exponent = key.strip_prefix('e').unwrap_or_default().trim_start_matches(['+', '-']);
+        let cause = if !key.bytes().all(|byte| byte.is_ascii_graphic()) {
+            "has a space or a character outside ASCII, so it can look like another"
+        } else if key.starts_with(|character: char| character.is_ascii_digit() || ".,_".contains(character))
+            || exponent.starts_with(|character: char| character.is_ascii_digit())
+        {
+            "reads as a part of the number before it"
+        } else if index > 0 && key == NATIVE_ALIAS {
+            "is reserved for the native asset"
+        } else {
+            continue;
+        };
+        defects.push(format!("asset {index} ({:?}): its symbol {cause}", asset.symbol));
     }
 }
 

@@ -26,7 +26,7 @@ impl BlockBuilder<'_> {
 
             let registry = apply_change(current, change, parent.genesis_parameters(), builder.height())?;
             if builder.rules_version() >= RulesVersion::V2 {
-                check_new_problems(current, &registry, parent.fault_key())?;
+                check_new_problems(current, &registry, parent.fault_key(), builder.rules_version())?;
             }
             builder.state.set_registry(parent.network_id(), registry);
             builder.body.changes.push(approved);
@@ -40,9 +40,8 @@ impl BlockBuilder<'_> {
             return;
         }
         let mut registry = Registry::clone(&self.state.registry);
-        for (_, operation) in registry.scheduled.drain(..due_count).collect::<Vec<_>>() {
-            apply_operation(&mut registry, operation, self.height())
-                .expect("the schedule was validated at its approval");
+        for _ in 0..due_count {
+            apply_next_scheduled(&mut registry).expect("validate_schedule made the same calls at the approval");
         }
         self.state.set_registry(self.parent.network_id(), registry);
     }
@@ -59,7 +58,12 @@ pub fn preview_change(
 ) -> Result<Registry, SettlementError> {
     check_sequence(registry, change)?;
     let changed = apply_change(registry, change, &genesis.parameters, header.height + 1)?;
-    check_new_problems(registry, &changed, genesis.fault_key)?;
+    check_new_problems(registry, &changed, genesis.fault_key, RulesVersion::NEWEST)?;
+    let activates_version_2 = |operation: &RegistryOperation| matches!(operation, RegistryOperation::ActivateRules(activation) if activation.version == RulesVersion::V2);
+    if registry.rules.get_current_version() == RulesVersion::V1 && change.operations.iter().any(activates_version_2) {
+        let message = "rules version 2 reprices the calls in flight of version 1; activate version 3 or later instead";
+        return Err(ConfigurationError(message.into()).into());
+    }
     Ok(changed)
 }
 
@@ -86,10 +90,17 @@ pub fn verify_approval(
 
 /// Returns whether `change` sets the verifiers of a rollup that is frozen at that point of the change.
 fn replaces_frozen_verifiers(registry: &Registry, change: &RegistryChange) -> bool {
-    change.operations.iter().enumerate().any(|(index, operation)| {
-        matches!(operation, RegistryOperation::SetVerifiers { chain, .. }
-            if is_frozen_after(registry, &change.operations[..index], *chain))
-    })
+    // It runs before any signature is checked, so it must take one pass.
+    let mut frozen = BTreeSet::from_iter(registry.rules.freezes.iter().map(|freeze| freeze.chain));
+    for operation in &change.operations {
+        match operation {
+            RegistryOperation::FreezeChain(chain) => drop(frozen.insert(*chain)),
+            RegistryOperation::ResumeChain(chain) => drop(frozen.remove(chain)),
+            RegistryOperation::SetVerifiers { chain, .. } if frozen.contains(chain) => return true,
+            _ => {}
+        }
+    }
+    false
 }
 
 /// Returns whether `chain` is frozen once `operations` are applied to `registry`.
@@ -163,21 +174,24 @@ fn check_new_problems(
     current: &Registry,
     changed: &Registry,
     fault_key: Option<NodeId>,
+    version: RulesVersion,
 ) -> Result<(), SettlementError> {
     let includes_risks = !is_test_network(current, fault_key);
-    let known = BTreeSet::from_iter(list_problems(current, includes_risks)?);
-    let problem = list_problems(changed, includes_risks)?.into_iter().find(|problem| !known.contains(problem));
+    let known = BTreeSet::from_iter(list_problems(current, includes_risks, version)?);
+    let problem = list_problems(changed, includes_risks, version)?.into_iter().find(|problem| !known.contains(problem));
     problem.map_or(Ok(()), |problem| Err(ConfigurationError(problem).into()))
 }
 
 /// Lists the problems of `registry` as it is, and as it will be at each scheduled height.
-fn list_problems(registry: &Registry, includes_risks: bool) -> Result<Vec<String>, SettlementError> {
+fn list_problems(
+    registry: &Registry,
+    includes_risks: bool,
+    version: RulesVersion,
+) -> Result<Vec<String>, SettlementError> {
     let (mut future, mut problems) = (registry.clone(), Vec::new());
     for operations in std::iter::once(&[][..]).chain(registry.scheduled.chunk_by(|left, right| left.0 == right.0)) {
-        operations
-            .iter()
-            .try_for_each(|(height, operation)| apply_operation(&mut future, operation.clone(), *height))?;
-        problems.extend(list_defects(&future));
+        operations.iter().try_for_each(|_| apply_next_scheduled(&mut future))?;
+        problems.extend(list_defects(&future, version));
         problems.extend(includes_risks.then(|| list_risks(&future)).into_iter().flatten());
     }
     Ok(problems)
@@ -187,11 +201,17 @@ fn list_problems(registry: &Registry, includes_risks: bool) -> Result<Vec<String
 fn validate_schedule(registry: &Registry) -> Result<(), SettlementError> {
     validate_registry(registry)?;
     let mut future = registry.clone();
-    for (height, operation) in &registry.scheduled {
-        apply_operation(&mut future, operation.clone(), *height)?;
+    while !future.scheduled.is_empty() {
+        apply_next_scheduled(&mut future)?;
         validate_registry(&future)?;
     }
     Ok(())
+}
+
+/// Applies the first scheduled operation. The later ones stay visible to it: fees can name a rollup that one of them adds.
+fn apply_next_scheduled(registry: &mut Registry) -> Result<(), SettlementError> {
+    let (height, operation) = registry.scheduled.remove(0);
+    apply_operation(registry, operation, height)
 }
 
 fn apply_operation(

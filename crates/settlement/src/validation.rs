@@ -72,7 +72,8 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), ConfigurationError> {
         "threshold {} of the ledger must exceed the {tolerance} tolerated faulty validators",
         ledger.threshold
     );
-    let defect = (rules_version >= RulesVersion::V2).then(|| list_defects(registry).into_iter().next()).flatten();
+    let defect =
+        (rules_version >= RulesVersion::V2).then(|| list_defects(registry, rules_version).into_iter().next()).flatten();
     defect.map_or(Ok(()), |defect| Err(ConfigurationError(defect)))
 }
 

@@ -1,16 +1,24 @@
 //! What base validators answer.
 
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::limits::MAX_CHAINS;
+use interlane_primitives::limits::{MAX_CHAINS, MAX_REPORT_RELEASES};
 use interlane_primitives::{
     ApprovedChange, Attestation, Block, BlockInput, BlockRef, Bytes, ChainIndex, ChainRecord, ChainSet, ChainSpec,
     CommitmentReport, Delivery, EpochVote, FaultRequest, FinalityProof, Hash, Header, Height, Inclusion, Registry,
     Signed, Slot, SlotHeader,
 };
 
-use crate::compression::{compress_field, decompress_field};
+use crate::compression::{CompressedField, compress_field, decompress_field};
+
+/// Commitments under one signature. A base block that uses one of them holds the hashes of all.
+pub const MAX_ATTESTED_COMMITMENTS: usize = 256;
+/// The encoded reports of one attestation. Each can have the totals of every asset of rules version 1.
+const MAX_ATTESTED_BYTES: usize = 16 << 20;
+/// One encoded report. It exceeds [`MAX_REPORT_RELEASES`] of the longest releases, with all totals.
+const MAX_REPORT_BYTES: u64 = 64 * MAX_REPORT_RELEASES as u64;
 
 crate::define_methods! {
     100: SubscribeBase => BaseUpdate,
@@ -192,12 +200,50 @@ pub struct CertifiedHeader {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PostSlots(pub Vec<Arc<Slot>>);
 
-/// Notification: a verifier's results. `reports` match the attested hashes one to one.
+/// Notification, from its signer only: a verifier's results. `reports` match the attested hashes one to one, and have
+/// at most [`MAX_REPORT_RELEASES`] releases together.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PostAttestation {
     pub attestation: Arc<Signed<Attestation>>,
     #[borsh(serialize_with = "compress_field", deserialize_with = "decompress_field")]
     pub reports: Vec<CommitmentReport>,
+}
+
+/// A [`PostAttestation`] as a validator receives it, before it has authorized the sender.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CompressedAttestation {
+    pub attestation: Arc<Signed<Attestation>>,
+    pub reports: CompressedField,
+}
+
+impl crate::Method for CompressedAttestation {
+    const ID: u16 = PostAttestation::ID;
+    const NAME: &'static str = PostAttestation::NAME;
+    type Response = ();
+}
+
+impl CompressedAttestation {
+    /// Returns one report for each attested hash. It stops at the first limit that the request exceeds.
+    pub fn decode_reports(&self) -> io::Result<Vec<CommitmentReport>> {
+        let mut reader = &self.reports.decompress_bytes(MAX_ATTESTED_BYTES)?[..];
+        let (hash_count, report_count) =
+            (self.attestation.value.commitment_hashes.len(), u32::deserialize_reader(&mut reader)? as usize);
+        if hash_count != report_count || hash_count > MAX_ATTESTED_COMMITMENTS {
+            return Err(io::Error::other(format!(
+                "{hash_count} hashes and {report_count} reports: expected equal counts up to {MAX_ATTESTED_COMMITMENTS}"
+            )));
+        }
+        let mut release_count = 0;
+        let decode_report = |_| {
+            let report = CommitmentReport::deserialize_reader(&mut reader.by_ref().take(MAX_REPORT_BYTES))?;
+            release_count += report.releases().len();
+            if release_count > MAX_REPORT_RELEASES {
+                return Err(io::Error::other(format!("the reports have more than {MAX_REPORT_RELEASES} releases")));
+            }
+            Ok(report)
+        };
+        (0..report_count).map(decode_report).collect()
+    }
 }
 
 /// Notification: a sequencer's vote to end the epoch. Validators forget a vote that is not repeated.

@@ -19,13 +19,28 @@ pub fn compress_field<T: BorshSerialize>(value: &T, writer: &mut impl Write) -> 
 
 /// Reads the output of [`compress_field`], which may be untrusted.
 pub fn decompress_field<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
-    let bytes = Vec::<u8>::deserialize_reader(reader)?;
-    let (length, block) = lz4_flex::block::uncompressed_size(&bytes).map_err(io::Error::other)?;
-    let limit = MAX_UNCOMPRESSED_BYTES.min(block.len().saturating_mul(MAX_EXPANSION_RATIO));
-    if length > limit {
-        return Err(io::Error::other(format!("uncompressed length {length} exceeds the limit of {limit}")));
+    borsh::from_slice(&CompressedField::deserialize_reader(reader)?.decompress_bytes(MAX_UNCOMPRESSED_BYTES)?)
+}
+
+/// The output of [`compress_field`], for a receiver that authorizes the sender before it decompresses.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CompressedField(pub Vec<u8>);
+
+impl CompressedField {
+    /// Returns the stated length of the encoding, which [`Self::decompress_bytes`] never exceeds.
+    pub fn get_uncompressed_length(&self) -> usize {
+        lz4_flex::block::uncompressed_size(&self.0).map_or(0, |(length, _)| length)
     }
-    borsh::from_slice(&lz4_flex::decompress(block, length).map_err(io::Error::other)?)
+
+    /// Returns the field's encoding, unless it is longer than `max_length`.
+    pub fn decompress_bytes(&self, max_length: usize) -> io::Result<Vec<u8>> {
+        let (length, block) = lz4_flex::block::uncompressed_size(&self.0).map_err(io::Error::other)?;
+        let limit = max_length.min(block.len().saturating_mul(MAX_EXPANSION_RATIO));
+        if length > limit {
+            return Err(io::Error::other(format!("uncompressed length {length} exceeds the limit of {limit}")));
+        }
+        lz4_flex::decompress(block, length).map_err(io::Error::other)
+    }
 }
 
 #[cfg(test)]

@@ -55,8 +55,13 @@ impl ControlPool {
         }
     }
 
-    pub fn contains_change(&self, approved: &ApprovedChange) -> bool {
-        self.changes.get(&approved.change.sequence) == Some(approved)
+    pub fn get_change(&self, sequence: u64) -> Option<&ApprovedChange> {
+        self.changes.get(&sequence)
+    }
+
+    /// Removes the change `sequence`, and the later ones, which were approved as its successors.
+    pub fn remove_changes_from(&mut self, sequence: u64) {
+        self.changes.split_off(&sequence);
     }
 
     /// Returns whether `request` is new.

@@ -1,9 +1,10 @@
 //! Operations that wait for a block.
 //!
-//! An operation stays in its pool until it is finalized, and a proposal takes whatever is valid after its parent.
+//! An operation stays in its pool until it is finalized or invalid, and a proposal takes whatever is valid after its parent.
 //! So nothing is lost with a failed proposal or a reorg, and no pool records what it believes to have been posted.
 
 mod attestations;
+mod budget;
 mod control;
 mod forced;
 mod issuance;
@@ -12,6 +13,7 @@ mod slots;
 use std::sync::Arc;
 
 pub(crate) use attestations::AttestationPool;
+use budget::WorkBudget;
 pub(crate) use control::ControlPool;
 pub(crate) use forced::{ForcedPool, LedgerTransaction};
 use interlane_primitives::{NodeKey, Parameters, SignatureVerifier};
@@ -29,6 +31,8 @@ pub(crate) struct Pools {
     pub forced: Mutex<ForcedPool>,
     pub attestations: Mutex<AttestationPool>,
     pub control: Mutex<ControlPool>,
+    /// That of an empty block. Slots and commitments each get one.
+    budget: WorkBudget,
 }
 
 impl Pools {
@@ -38,6 +42,7 @@ impl Pools {
             forced: Mutex::default(),
             attestations: Mutex::default(),
             control: Mutex::new(ControlPool::new(parameters)),
+            budget: WorkBudget::new(parameters),
         }
     }
 
@@ -57,10 +62,10 @@ impl Pools {
             return Ok(builder.finish());
         }
         let mut builder = settlement.begin_block(timestamp_ms, None, verifier)?;
-        self.slots.lock().fill_block(&mut builder);
+        self.slots.lock().fill_block(&mut builder, self.budget);
         self.forced.lock().fill_block(&mut builder, parent);
         builder.force_idle_chains();
-        self.attestations.lock().fill_block(&mut builder, settlement.registry(), now, verifier);
+        self.attestations.lock().fill_block(&mut builder, settlement.registry(), now, self.budget);
         self.control.lock().fill_block(&mut builder, settlement.registry(), now);
         // A full block has no room for the signal, which then waits for this validator's next proposal.
         let _ = builder.signal_support(key);
@@ -79,3 +84,6 @@ impl Pools {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -7,6 +7,8 @@ use interlane_primitives::limits::MAX_BODY_BYTES;
 use interlane_primitives::{Header, NodeId, Parameters, Signed, Slot, SlotHeader, codec};
 use interlane_settlement::BlockBuilder;
 
+use super::budget::{SIGNATURE_WORK, WorkBudget};
+
 /// Encoded size of one sequencer's slots.
 const MAX_SIGNER_BYTES: usize = 128 << 20;
 /// One sequencer's slots with one number, which it can sign in different epochs.
@@ -54,12 +56,18 @@ impl SlotPool {
         true
     }
 
-    /// Extends the slot chain as far as the leader's slots are valid.
-    pub fn fill_block(&self, builder: &mut BlockBuilder) {
+    /// Extends the slot chain as far as the leader's slots are valid, and `budget` allows.
+    pub fn fill_block(&self, builder: &mut BlockBuilder, mut budget: WorkBudget) {
         let Some(leader) = self.0.get(&builder.epoch().leader) else { return };
         while builder.get_remaining_bytes() > RESERVED_BODY_BYTES {
             let number = builder.slot_tip().number + 1;
-            let is_extended = leader.slots.get(&number).into_iter().flatten().any(|(slot, _)| {
+            let (candidates, epoch_id) = (leader.slots.get(&number).into_iter().flatten(), builder.epoch().id);
+            let is_extended = candidates.filter(|(slot, _)| slot.header.value.epoch_id == epoch_id).any(|(slot, _)| {
+                let signature_count: usize = slot.entries.iter().map(|entry| entry.certificate.signatures.len()).sum();
+                // Most signatures were checked on arrival, so they count half.
+                if !budget.charge_work((1 + signature_count) * SIGNATURE_WORK / 2) {
+                    return false;
+                }
                 let result = builder.add_slot(slot.clone());
                 result.inspect_err(|error| tracing::debug!(number, %error, "slot not included")).is_ok()
             });

@@ -9,12 +9,13 @@ use interlane_follower::{BaseClient, BaseEvent, BaseFeed, BaseView};
 use interlane_network::{Network, NetworkError};
 use interlane_primitives::{
     Attestation, BatchInfo, Block, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, Fault, FaultRequest,
-    Hash, Hashable, Header, InputContent, NodeKey, RulesVersion, Slot, Usage,
+    Hash, Hashable, Header, InputContent, NodeId, NodeKey, RulesVersion, Slot, Usage,
 };
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
 use interlane_wire::Method;
 use interlane_wire::base::{ChainFilter, GetBlocks, PostAttestation, PostFault, PostSlots};
+use parking_lot::Mutex;
 
 pub const HOSTS: [&str; 4] = ["base-0", "base-1", "base-2", "base-3"];
 pub const TIMEOUT: Duration = Duration::from_secs(120);
@@ -33,6 +34,7 @@ pub struct Cluster {
     /// Every event of `feed` so far.
     pub events: Vec<BaseEvent>,
     fault_count: u64,
+    signer_networks: Mutex<BTreeMap<NodeId, Network>>,
 }
 
 impl Cluster {
@@ -46,8 +48,19 @@ impl Cluster {
         let network = Network::from_genesis(simulation.runtime(), &keys.genesis, None);
         let client = BaseClient::new(&network, &keys.genesis).unwrap();
         let feed = follow_from_genesis(&client);
-        let (validators, events) = Default::default();
-        let mut cluster = Self { simulation, keys, config, validators, network, client, feed, events, fault_count: 0 };
+        let (validators, events, signer_networks) = Default::default();
+        let mut cluster = Self {
+            simulation,
+            keys,
+            config,
+            validators,
+            network,
+            client,
+            feed,
+            events,
+            fault_count: 0,
+            signer_networks,
+        };
         cluster.start_all_validators().await;
         cluster
     }
@@ -162,10 +175,25 @@ impl Cluster {
         PostAttestation { attestation: Arc::new(key.sign(self.keys.id(), attestation)), reports: vec![report.clone()] }
     }
 
+    /// Returns an endpoint that authenticates as `key`.
+    pub fn get_network(&self, key: &NodeKey) -> Network {
+        let validator =
+            self.validators.values().map(|(_, network)| network).find(|network| network.node_id() == key.id());
+        let create_network = || Network::from_genesis(self.simulation.runtime(), &self.keys.genesis, Some(key.clone()));
+        validator
+            .cloned()
+            .unwrap_or_else(|| self.signer_networks.lock().entry(key.id()).or_insert_with(create_network).clone())
+    }
+
+    /// Has the verifier `key` attest to `report`.
+    pub fn post_report(&self, key: &NodeKey, report: &CommitmentReport) {
+        self.get_network(key).broadcast(&self.keys.genesis.validators, &self.attest_report(key, report));
+    }
+
     /// Has two verifiers attest to `outbox_root`, and waits until the head has that commitment.
     pub async fn commit_root(&mut self, outbox_root: Hash) -> Commitment {
         let report = self.create_report(outbox_root);
-        self.keys.verifiers[1..].iter().for_each(|key| self.broadcast(&self.attest_report(key, &report)));
+        self.keys.verifiers[1..].iter().for_each(|key| self.post_report(key, &report));
         self.wait_until(|view| view.get_record(ROLLUP_INDEX).unwrap().commitment == report.commitment).await;
         report.commitment
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use interlane_primitives::Hash;
 use interlane_runtime::simulation::Simulation;
 
-use crate::cluster::{Cluster, ROLLUP_INDEX, assert_refused};
+use crate::cluster::{Cluster, ROLLUP_INDEX, TIMEOUT, assert_refused};
 
 #[test]
 fn f05_repeated_misplaced_foreign_and_forged_attestations_make_no_quorum() {
@@ -15,14 +15,15 @@ fn f05_repeated_misplaced_foreign_and_forged_attestations_make_no_quorum() {
         let [invented, correct] = [1, 2].map(|byte| cluster.create_report(Hash::repeat_byte(byte)));
         let [liar, honest, _] = &cluster.keys.verifiers[..] else { unreachable!() };
 
-        (0..3).for_each(|_| cluster.broadcast(&cluster.attest_report(liar, &invented)));
-        cluster.broadcast(&cluster.attest_report(&cluster.keys.operator, &invented));
+        (0..3).for_each(|_| cluster.post_report(liar, &invented));
+        cluster.post_report(&cluster.keys.operator, &invented);
         let mut misplaced = cluster.attest_report(honest, &correct);
         misplaced.reports = vec![invented.clone()];
-        assert_refused(cluster.call(0, &misplaced).await, "does not match");
+        let validator = cluster.keys.validators[0].id();
+        assert_refused(cluster.get_network(honest).call(validator, &misplaced, TIMEOUT).await, "does not match");
         let mut forged = cluster.attest_report(liar, &invented);
         Arc::make_mut(&mut forged.attestation).signature.signer = honest.id();
-        assert_refused(cluster.call(0, &forged).await, "invalid signature");
+        assert_refused(cluster.get_network(liar).call(validator, &forged, TIMEOUT).await, "was posted by");
 
         cluster.finalize_blocks(8).await;
         assert_eq!(cluster.get_record().commitment.block_number, 0);
@@ -41,7 +42,7 @@ fn bad_signature_from_a_verifier_neither_counts_nor_blocks_the_others() {
         cluster
             .start_endpoint("verifier-0", &cluster.keys.verifiers[0])
             .broadcast(cluster.client.validators(), &unsigned);
-        cluster.broadcast(&cluster.attest_report(&cluster.keys.verifiers[1], &report));
+        cluster.post_report(&cluster.keys.verifiers[1], &report);
 
         cluster.finalize_blocks(8).await;
         assert_eq!(cluster.get_record().commitment.block_number, 0);
@@ -57,10 +58,9 @@ fn block_takes_only_the_newest_commitment_that_has_a_quorum() {
         for signer_count in [3, 3, 1] {
             cluster.order_slot().await;
             let report = cluster.create_report(Hash::ZERO);
-            attestations
-                .extend(cluster.keys.verifiers[..signer_count].iter().map(|key| cluster.attest_report(key, &report)));
+            attestations.extend(cluster.keys.verifiers[..signer_count].iter().map(|key| (key.clone(), report.clone())));
         }
-        attestations.iter().for_each(|attestation| cluster.broadcast(attestation));
+        attestations.iter().for_each(|(key, report)| cluster.post_report(key, report));
         cluster.wait_until(|view| view.get_finalized_record(ROLLUP_INDEX).unwrap().commitment.block_number == 2).await;
 
         let blocks = cluster.replay_blocks(0).await;

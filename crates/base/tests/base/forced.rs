@@ -212,7 +212,7 @@ fn waiting_transaction_is_dropped_unless_its_node_sends_it_again_within_the_proo
         assert!(ordered_count < 48, "the rollup's cap took {ordered_count} transactions");
 
         let report = cluster.create_report(Hash::ZERO);
-        cluster.keys.verifiers.iter().for_each(|key| cluster.broadcast(&cluster.attest_report(key, &report)));
+        cluster.keys.verifiers.iter().for_each(|key| cluster.post_report(key, &report));
         cluster.finalize_blocks(10).await;
         let items = list_forced_items(&cluster, LEDGER).await;
         assert_eq!(items[ordered_count..], [Item::Transaction(transactions[49].clone())]);
@@ -249,7 +249,7 @@ async fn commit_ledger(cluster: &mut Cluster) {
     let mut report = cluster.create_report(Hash::ZERO);
     (report.commitment.chain, report.commitment.block_number) = (LEDGER, record.input.number);
     report.commitment.input_hash = record.input.hash;
-    cluster.keys.validators.iter().for_each(|key| cluster.broadcast(&cluster.attest_report(key, &report)));
+    cluster.keys.validators.iter().for_each(|key| cluster.post_report(key, &report));
     let get_committed_number = |view: &BaseView| view.get_record(ChainIndex::LEDGER).unwrap().commitment.block_number;
     cluster.wait_until(|view| get_committed_number(view) == record.input.number).await;
 }

@@ -1,5 +1,7 @@
 //! Four simulated validators, driven through `wire::base` by the test in the roles of every other node.
 
+mod attestation_limits;
+mod changes;
 mod clocks;
 mod cluster;
 mod commitments;

@@ -17,7 +17,8 @@ use interlane_settlement::Settlement;
 use interlane_settlement::testing::TestNetwork;
 use interlane_wire::base::{BaseUpdate, PostChange, SubscribeBase};
 
-use crate::cluster::{Cluster, TIMEOUT, follow_from_genesis};
+use crate::changes::sign_change;
+use crate::cluster::{Cluster, TIMEOUT, assert_refused, follow_from_genesis};
 use crate::lying_validators::start_replica;
 
 const FUTURE_VERSION: RulesVersion = RulesVersion(RulesVersion::NEWEST.0 + 1);
@@ -45,17 +46,27 @@ fn three_validators_activate_rules_through_reorgs_and_the_fourth_catches_up() {
     Simulation::run(1, |simulation| async move {
         let mut cluster = start_old_cluster(simulation).await;
         cluster.simulation.kill_process("base-3");
-        approve_version(&mut cluster, RulesVersion::V2).await;
+        approve_version(&mut cluster, RulesVersion::NEWEST).await;
         cluster.cause_reorg(3).await;
-        cluster.wait_until(|view| view.head().header.rules.version == RulesVersion::V2).await;
+        cluster.wait_until(|view| view.head().header.rules.version == RulesVersion::NEWEST).await;
         cluster.cause_reorg(4).await;
         assert_eq!(cluster.feed.view().head().header.rules.version, RulesVersion::V1);
-        cluster.wait_until(|view| view.finalized().header.rules.version == RulesVersion::V2).await;
+        cluster.wait_until(|view| view.finalized().header.rules.version == RulesVersion::NEWEST).await;
 
         cluster.start_validator(3).await;
         cluster.wait_until_ready().await;
         cluster.simulation.kill_process("base-1");
         cluster.order_slot().await;
+    });
+}
+
+#[test]
+fn version_1_is_not_followed_by_version_2() {
+    Simulation::run(4, |simulation| async move {
+        let cluster = start_old_cluster(simulation).await;
+        let activation = RulesActivation { version: RulesVersion::V2, height: 0, limits: None };
+        let change = sign_change(&cluster, 0, RegistryOperation::ActivateRules(activation));
+        assert_refused(cluster.call(0, &change).await, "reprices the calls in flight");
     });
 }
 

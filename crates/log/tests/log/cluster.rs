@@ -29,6 +29,7 @@ pub const HOSTS: [&str; 4] = ["replica-0", "replica-1", "replica-2", "replica-3"
 /// Proposes blocks that differ in their timestamps.
 struct PaddedBlocks {
     padding_bytes: Arc<AtomicUsize>,
+    build_duration: Arc<Mutex<Duration>>,
     runtime: Runtime,
     index: usize,
     proposer: watch::Sender<usize>,
@@ -49,7 +50,8 @@ impl Application for PaddedBlocks {
         Box::pin(async move {
             let parent = ancestry.next().await?;
             self.proposer.send_replace(self.index);
-            self.runtime.sleep(BLOCK_TIME).await;
+            let build_duration = *self.build_duration.lock();
+            self.runtime.sleep(BLOCK_TIME + build_duration).await;
             Some(create_block(
                 Header {
                     log_index: parent.header.log_index + 1,
@@ -78,6 +80,8 @@ pub struct Cluster {
     pub proposer: watch::Sender<usize>,
     /// The incompressible bytes in each new block.
     pub padding_bytes: Arc<AtomicUsize>,
+    /// How long a proposal takes after its turn has come.
+    pub build_duration: Arc<Mutex<Duration>>,
     keys: Vec<NodeKey>,
     votes: Arc<Mutex<SentVotes>>,
 }
@@ -91,6 +95,7 @@ impl Cluster {
             networks: BTreeMap::new(),
             proposer: watch::Sender::new(0),
             padding_bytes: Arc::default(),
+            build_duration: Arc::default(),
             keys,
             votes: Arc::default(),
         };
@@ -125,6 +130,7 @@ impl Cluster {
         };
         let application = Arc::new(PaddedBlocks {
             padding_bytes: self.padding_bytes.clone(),
+            build_duration: self.build_duration.clone(),
             runtime,
             index,
             proposer: self.proposer.clone(),

@@ -39,6 +39,26 @@ fn f05_certificate_needs_a_quorum_of_distinct_signers_on_this_header_and_network
 }
 
 #[test]
+fn timeouts_grow_until_slow_proposals_fit_and_shrink_afterwards() {
+    Simulation::run(1, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        *cluster.build_duration.lock() = Duration::from_secs(2);
+        cluster.wait_for_agreement().await;
+        simulation.kill_process(HOSTS[3]);
+        cluster.logs.remove(&3);
+        cluster.start_replica(0).await;
+        cluster.wait_for_agreement().await;
+
+        *cluster.build_duration.lock() = Duration::ZERO;
+        cluster.start_replica(3).await;
+        cluster.wait_for_agreement().await;
+        simulation.sleep(Duration::from_secs(3)).await;
+        simulation.set_isolated(HOSTS[1], true);
+        assert!(cluster.measure_max_interval_ms(0).await < 600);
+    });
+}
+
+#[test]
 fn proposer_with_an_old_disk_does_not_vote_twice_in_its_view() {
     Simulation::run(2, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone()).await;

@@ -69,3 +69,13 @@ fn invalid_fee_changes_are_refused() {
     let result = harness.apply_change(vec![SetFees { chain: None, parameters: create_parameters(1) }]);
     assert!(matches!(result, Err(Error::InactiveRules(RulesVersion::V2))));
 }
+
+#[test]
+fn scheduled_fees_may_precede_the_addition_of_their_rollup() {
+    let mut harness = Harness::new();
+    let fees = SetFees { chain: Some(ChainId(9)), parameters: create_parameters(500) };
+    harness.apply_change(vec![fees, RegistryOperation::AddChain(harness.create_rollup(9))]).unwrap();
+    harness.append_empty(11);
+    assert!(harness.settlement.find_chain(ChainId(9)).is_some());
+    assert_eq!(harness.settlement.registry().rules.get_fee_parameters(ChainId(9)).min_base_fee, 500);
+}

@@ -1,6 +1,6 @@
 use interlane_primitives::*;
 use interlane_settlement::testing::TestNetwork;
-use interlane_settlement::{SettlementError as Error, validate_genesis};
+use interlane_settlement::{SettlementError as Error, preview_change, validate_genesis, verify_approval};
 
 use crate::harness::*;
 
@@ -94,4 +94,34 @@ fn f05_an_unsafe_genesis_is_refused_with_its_cause() {
     assert_refused("exceeds the limit", |genesis| genesis.registry.chains[1].genesis.supplies[0] = u128::MAX);
     assert_refused("size in bytes", |genesis| genesis.registry.chains[1].genesis.supplies.resize(3 << 20, 0));
     assert_refused("block_time_ms is 0", |genesis| genesis.parameters = Parameters::new(0, 4));
+}
+
+#[test]
+fn an_ambiguous_symbol_is_refused_from_version_3_and_by_every_preview() {
+    for symbol in ["NATIVE", "100USD", ".5X", "E2X", "e-2X", "US D", "US\u{421}", "USD\u{3164}", "USD\u{fe0f}"] {
+        for version in [RulesVersion::V2, RulesVersion::V3] {
+            let mut harness =
+                Harness::with_genesis(|genesis| genesis.registry.rules = RulesSchedule::from_genesis_version(version));
+            let address = derive_asset_address(AssetIndex(1));
+            let operation =
+                RegistryOperation::AddAsset(AssetSpec { symbol: symbol.into(), address, ..AssetSpec::default() });
+            let (change, settlement) = (approve_operation(&harness, operation, 2).change, &harness.settlement);
+            let preview = preview_change(&harness.network.genesis, settlement.header(), settlement.registry(), &change);
+            assert!(preview.is_err_and(|error| error.to_string().contains("its symbol")), "{symbol}");
+            assert_eq!(harness.apply_change(change.operations).is_ok(), version == RulesVersion::V2, "{symbol}");
+        }
+    }
+}
+
+/// With a pass over the earlier operations for each one, this takes 5 × 10^11 steps.
+#[test]
+fn an_unsigned_change_of_a_million_operations_is_refused() {
+    let harness = Harness::new();
+    let operation = RegistryOperation::SetVerifiers { chain: ROLLUP_A, verifiers: Vec::new(), threshold: 1 };
+    let approved = harness.sign_change(vec![operation; 1_000_000], &[]);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        sender.send(verify_approval(&harness.network.id(), harness.settlement.registry(), &approved))
+    });
+    assert!(matches!(receiver.recv_timeout(std::time::Duration::from_secs(60)), Ok(Err(Error::Signature(_)))));
 }

@@ -31,7 +31,7 @@ impl Driver<'_> {
 
     /// Containment begins at the closure, so the committee commits an empty outbox until then.
     async fn close_old_escrow(&mut self, rng: &mut StdRng, committee: &Committee) -> anyhow::Result<()> {
-        let activation = RulesActivation { version: RulesVersion::V2, height: 0, limits: None };
+        let activation = RulesActivation { version: RulesVersion::NEWEST, height: 0, limits: None };
         self.change_registry(RegistryOperation::ActivateRules(activation)).await?;
         self.wait_for_activation().await?;
         for _ in 0..crate::driver::RECOVERY_TIMEOUT_MS / STEP_MS {

@@ -106,8 +106,11 @@ impl Driver<'_> {
             max_unfinalized_blocks: raise(current.max_unfinalized_blocks),
             ..current
         };
-        let activation =
-            RulesActivation { version: RulesVersion::V2, height: 0, limits: rng.random_ratio(3, 4).then_some(raised) };
+        let activation = RulesActivation {
+            version: RulesVersion::NEWEST,
+            height: 0,
+            limits: rng.random_ratio(3, 4).then_some(raised),
+        };
         self.change_registry(RegistryOperation::ActivateRules(activation)).await?;
         self.run_for(rng.random_range(0..3_000)).await?;
         self.start_random_faults();
@@ -120,7 +123,7 @@ impl Driver<'_> {
     async fn wait_for_activation(&mut self) -> anyhow::Result<()> {
         self.wait_until(|driver| {
             let version = driver.progress.monitor.borrow().header.rules.version;
-            ensure!(version == RulesVersion::V2, "the rules version is still {version}");
+            ensure!(version == RulesVersion::NEWEST, "the rules version is still {version}");
             Ok(())
         })
         .await?;

@@ -1,0 +1,63 @@
+//! Registry changes in the validators' pools.
+
+use interlane_primitives::{ApprovedChange, Hash, Hashable, RegistryChange, RegistryOperation};
+use interlane_runtime::simulation::Simulation;
+use interlane_settlement::testing::TestNetwork;
+use interlane_wire::base::PostChange;
+
+use crate::cluster::{Cluster, ROLLUP, TIMEOUT};
+
+pub fn sign_change(cluster: &Cluster, sequence: u64, operation: RegistryOperation) -> PostChange {
+    let change = RegistryChange { sequence, operations: vec![operation] };
+    let signatures = cluster.keys.governors.iter().map(|key| key.sign_hash(cluster.keys.id(), change.compute_hash()));
+    PostChange(ApprovedChange { signatures: signatures.collect(), change })
+}
+
+async fn apply_operation(cluster: &mut Cluster, sequence: u64, operation: RegistryOperation) {
+    cluster.call(0, &sign_change(cluster, sequence, operation)).await.unwrap();
+    cluster.wait_until(|view| view.finalized().registry.change_count > sequence).await;
+}
+
+#[test]
+fn a_change_that_turns_invalid_frees_its_sequence_number() {
+    Simulation::run(1, |simulation| async move {
+        let mut keys = TestNetwork::new(1);
+        keys.genesis.parameters.verifier_change_delay = 20;
+        let mut cluster = Cluster::start_with(simulation, keys, Default::default()).await;
+        let mut verifiers = cluster.keys.genesis.registry.chains[1].verifiers.clone();
+        let node = verifiers.remove(0);
+        apply_operation(&mut cluster, 0, RegistryOperation::SetVerifiers { chain: ROLLUP, verifiers, threshold: 2 })
+            .await;
+        let due_height = cluster.feed.view().registry().scheduled[0].0;
+
+        // The validator's head stays below the height at which the key leaves the registry.
+        let (handle, network) = cluster.validators[&0].clone();
+        cluster.simulation.wait_until(TIMEOUT, || handle.get_head().height >= due_height - 4).await;
+        cluster.simulation.set_isolated("base-0", true);
+        let other = &cluster.validators[&1].0;
+        cluster.simulation.wait_until(TIMEOUT, || other.get_head().height > due_height).await;
+        let revocation = sign_change(&cluster, 1, RegistryOperation::RevokeVerifier { chain: ROLLUP, node });
+        network.call(network.node_id(), &revocation, TIMEOUT).await.unwrap();
+        cluster.simulation.heal_partitions();
+        cluster.simulation.wait_until(TIMEOUT, || handle.get_head().height > due_height + 100).await;
+
+        apply_operation(&mut cluster, 1, RegistryOperation::FreezeChain(ROLLUP)).await;
+    });
+}
+
+#[test]
+fn what_was_attested_before_or_during_a_freeze_is_not_committed_on_resumption() {
+    Simulation::run(2, |simulation| async move {
+        let mut cluster = Cluster::start(simulation).await;
+        cluster.order_slot().await;
+        let report = cluster.create_report(Hash::repeat_byte(1));
+        cluster.post_report(&cluster.keys.verifiers[0], &report);
+        apply_operation(&mut cluster, 0, RegistryOperation::FreezeChain(ROLLUP)).await;
+        cluster.post_report(&cluster.keys.verifiers[1], &report);
+        apply_operation(&mut cluster, 1, RegistryOperation::ResumeChain(ROLLUP)).await;
+        cluster.post_report(&cluster.keys.verifiers[2], &report);
+        cluster.finalize_blocks(8).await;
+        assert_eq!(cluster.get_record().commitment.block_number, 0);
+        cluster.commit_root(Hash::ZERO).await;
+    });
+}
