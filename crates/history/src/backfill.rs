@@ -1,7 +1,10 @@
-//! Adds the blocks that a snapshot skipped.
+//! Adds the blocks and outbox entries that a snapshot skipped or that pruning deleted.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
+use interlane_channel::QueueAppend;
 use interlane_execution::ChainBlock;
 use interlane_runtime::WriteBatch;
 
@@ -13,20 +16,51 @@ use crate::retention::SegmentUse;
 use crate::tables::{build_block_key, encode_value, read_value};
 use crate::{BlockCommitment, ChainHistory, FinalizedHeader};
 
+/// A finalized block that a backfill has executed again.
+pub struct SkippedBlock {
+    pub block: Arc<ChainBlock>,
+    pub outbox: Vec<QueueAppend>,
+    pub commitment: Option<BlockCommitment>,
+}
+
 impl ChainHistory {
-    /// Stores those of the finalized `blocks` that are missing. Their outbox entries were consumed, and are not added.
+    /// Returns whether no block and no outbox entry is missing.
+    pub fn is_complete(&self) -> bool {
+        self.get_earliest_number() == 1 && self.0.outbox.is_complete()
+    }
+
+    /// Stores what is missing of `blocks` and of their outbox entries.
     ///
-    /// The caller passes blocks in order, from one below which none is missing. Once they reach the earliest block,
-    /// the history is complete.
-    pub fn insert_skipped_blocks(&self, blocks: &[(Arc<ChainBlock>, Option<BlockCommitment>)]) -> Result<()> {
+    /// The caller passes blocks in order, from one below which none is missing. It continues until
+    /// [`Self::is_complete`].
+    pub fn insert_skipped_blocks(&self, blocks: &[SkippedBlock]) -> Result<()> {
         let _guard = self.lock_writes();
+        self.0.backfill_sequence.fetch_add(1, Ordering::SeqCst);
+        let result = self.write_skipped_blocks(blocks);
+        self.0.backfill_sequence.fetch_add(1, Ordering::SeqCst);
+        result
+    }
+
+    /// Returns a number that each [`Self::insert_skipped_blocks`] changes, or `None` during one. A search has missed no
+    /// old block as long as this returns the number that it returned before that search.
+    pub fn get_backfill_version(&self) -> Option<u64> {
+        Some(self.0.backfill_sequence.load(Ordering::SeqCst)).filter(|sequence| sequence.is_multiple_of(2))
+    }
+
+    fn write_skipped_blocks(&self, blocks: &[SkippedBlock]) -> Result<()> {
+        let Some(last_header) = blocks.last().map(|last| last.block.header) else { return Ok(()) };
+        let appends = blocks.iter().flat_map(|skipped| &skipped.outbox);
+        self.0.outbox.insert_skipped_appends(appends, last_header.timestamp_ms)?;
         let (storage, earliest) = (&self.0.storage, self.get_earliest_number());
-        let tables = &storage.tables;
+        let (tables, segments) = (&storage.tables, BTreeSet::from_iter(storage.log.list_segments()));
         let (mut batch, mut postings, mut last_record) = (WriteBatch::new(), Vec::new(), None);
-        for (block, commitment) in blocks.iter().filter(|(block, _)| block.header.number < earliest) {
+        for SkippedBlock { block, commitment, .. } in
+            blocks.iter().filter(|skipped| skipped.block.header.number < earliest)
+        {
             let key = build_block_key(self.chain_id(), block.header.number);
             let known: Option<HeaderRow> = read_value(&tables.headers, key)?;
-            if known.is_some_and(|(_, location)| location.is_some()) {
+            // Pruning leaves the row of a chain's newest block, and rows from before a snapshot.
+            if known.and_then(|(_, location)| location).is_some_and(|location| segments.contains(&location.segment)) {
                 continue;
             }
             let location = storage.log.append(&encode_receipts(&block.receipts))?;
@@ -41,7 +75,7 @@ impl ChainHistory {
             storage.log.sync()?;
             storage.commit_postings(postings, last_record, batch)?;
         }
-        if blocks.last().is_some_and(|(block, _)| block.header.number + 1 >= earliest) {
+        if last_header.number + 1 >= earliest {
             let mut batch = WriteBatch::new();
             BlockRange { earliest: 1, ..BlockRange::read(tables, self.chain_id())? }.write(
                 tables,

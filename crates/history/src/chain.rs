@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::ops::RangeInclusive;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -43,6 +43,11 @@ pub struct FinalizedHeader {
 /// A value of [`Tables::headers`]. The block of a snapshot has no record.
 pub(crate) type HeaderRow = (FinalizedHeader, Option<RecordLocation>);
 
+/// Returns where the record of block `number` was written. Its segment may have been pruned since.
+pub(crate) fn read_record_location(tables: &Tables, chain: ChainId, number: u64) -> Result<Option<RecordLocation>> {
+    Ok(read_value::<HeaderRow>(&tables.headers, build_block_key(chain, number))?.and_then(|(_, location)| location))
+}
+
 /// Every block in `earliest..=latest` is available with its receipts.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BlockRange {
@@ -54,6 +59,22 @@ impl BlockRange {
     pub fn read(tables: &Tables, chain: ChainId) -> Result<Self> {
         let stored = read_value(&tables.metadata, Metadata::Chain.build_key(&codec::encode(&chain)))?;
         Ok(stored.unwrap_or(Self { earliest: 1, latest: 0 }))
+    }
+
+    /// Like [`Self::read`], and corrects the range of an earlier release's backfill, which omitted the block that was the
+    /// chain's newest when it was pruned.
+    fn read_and_repair(storage: &Storage, chain: ChainId) -> Result<Self> {
+        let (tables, mut range) = (&storage.tables, Self::read(&storage.tables, chain)?);
+        if let Some(number) = HashedReceipts::read_number(tables, chain)?.filter(|&number| number >= range.earliest)
+            && let Some(location) = read_record_location(tables, chain, number)?
+            && !storage.log.list_segments().contains(&location.segment)
+        {
+            range.earliest = number + 1;
+            let mut batch = WriteBatch::new();
+            range.write(tables, chain, &mut batch);
+            tables.store.commit(batch)?;
+        }
+        Ok(range)
     }
 
     pub fn write(&self, tables: &Tables, chain: ChainId, batch: &mut WriteBatch) {
@@ -99,6 +120,8 @@ pub(crate) struct ChainData {
     genesis: FinalizedHeader,
     blocks: RwLock<Blocks>,
     pub outbox: Outbox,
+    /// Incremented before and after each insertion of skipped blocks.
+    pub backfill_sequence: AtomicU64,
 }
 
 /// The history of one chain. Reads can block on the disk, and never hold a lock while they do.
@@ -107,11 +130,12 @@ pub struct ChainHistory(pub(crate) Arc<ChainData>);
 
 impl ChainHistory {
     pub(crate) fn open(storage: Arc<Storage>, header: BlockHeader, state_root: Hash) -> Result<Self> {
-        let range = BlockRange::read(&storage.tables, header.chain)?;
+        let range = BlockRange::read_and_repair(&storage, header.chain)?;
         Ok(Self(Arc::new(ChainData {
             genesis: FinalizedHeader { header, commitment: Some(BlockCommitment { state_root, base_height: 0 }) },
             blocks: RwLock::new(Blocks { range, unsynced: VecDeque::new(), appended_transaction_count: 0 }),
             outbox: Outbox::open(storage.network_id, storage.tables.clone(), header.chain)?,
+            backfill_sequence: AtomicU64::new(0),
             storage,
         })))
     }

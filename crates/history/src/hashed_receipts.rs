@@ -76,6 +76,11 @@ impl HashedReceipts {
         Ok(stored.and_then(|(stored_number, receipts)| (stored_number == number).then_some(receipts)))
     }
 
+    /// Returns the number of the block whose receipts are stored for `chain`.
+    pub(crate) fn read_number(tables: &Tables, chain: ChainId) -> Result<Option<u64>> {
+        Ok(read_value::<(u64, Self)>(&tables.metadata, build_key(chain))?.map(|(number, _)| number))
+    }
+
     /// Replaces the stored receipts of `chain` by these, which belong to block `number`.
     pub(crate) fn write(&self, tables: &Tables, chain: ChainId, number: u64, batch: &mut WriteBatch) {
         batch.insert(&tables.metadata, build_key(chain), encode_value(&(number, self)));

@@ -21,6 +21,7 @@ mod retention;
 mod steps;
 mod tables;
 
+pub use backfill::SkippedBlock;
 pub use chain::{BlockCommitment, ChainHistory, FinalizedHeader};
 pub use error::HistoryError;
 pub use hashed_receipts::HashedReceipts;

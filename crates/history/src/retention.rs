@@ -5,10 +5,11 @@ use interlane_execution::BlockHeader;
 use interlane_primitives::{ChainId, codec};
 use interlane_runtime::WriteBatch;
 
-use crate::History;
-use crate::chain::BlockRange;
+use crate::block_codec::decode_receipts;
+use crate::chain::{BlockRange, read_record_location};
 use crate::error::Result;
 use crate::tables::{Metadata, Tables, build_block_key, decode_value, encode_value, read_value};
+use crate::{HashedReceipts, History};
 
 /// The newest block that one chain has in one segment.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -72,8 +73,11 @@ impl History {
         for newest in uses {
             let (chain, mut batch) = (newest.chain, WriteBatch::new());
             let mut range = BlockRange::read(tables, chain)?;
-            if let Some(history) = chains.get(&chain).filter(|_| newest.number == range.latest) {
-                history.get_hashed_receipts(range.latest)?.write(tables, chain, range.latest, &mut batch);
+            // The chain need not be open: it may be loading, or be assigned to this node again later.
+            let location = read_record_location(tables, chain, range.latest)?;
+            if let Some(location) = location.filter(|location| location.segment == segment) {
+                let receipts = decode_receipts(&self.storage.log.read(location)?, chain)?;
+                HashedReceipts::new(&receipts).write(tables, chain, range.latest, &mut batch);
             }
             // Starting at the previous boundary skips its tombstones. Rows below it remain only from before a snapshot.
             let first_number = if newest.number < range.earliest { 0 } else { range.earliest - 1 };

@@ -20,6 +20,8 @@ pub(crate) enum Metadata {
     HashedReceipts,
     /// The location of the newest record that a row refers to.
     LastRecord,
+    /// How many entries of a queue are stored below its retained ones.
+    QueuePrefix,
 }
 
 impl Metadata {

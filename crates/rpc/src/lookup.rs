@@ -16,11 +16,12 @@ use crate::view::View;
 const SEARCH_CACHE_BYTES: u64 = 64 << 20;
 const SEARCH_CACHE_ITEMS: usize = 200_000;
 
-/// The result of searching the blocks `first_number..=last_number` on disk. With the recent index, it stays current.
+/// The result of searching the blocks up to `last_number` on disk. With the recent index, it stays current until a
+/// backfill adds blocks.
 #[derive(Clone)]
 struct Search {
     findings: Findings,
-    first_number: u64,
+    backfill_version: u64,
     last_number: u64,
 }
 
@@ -67,9 +68,10 @@ impl View {
             return Ok(recent);
         }
         let (SearchCache(cache), key) = (&self.node.searches, (self.chain_id(), hash));
+        let backfill_version = self.history.get_backfill_version();
         let is_current = |search: &Search| {
             search.findings.receipt.is_some()
-                || (search.first_number <= self.history.get_earliest_number() && search.last_number + 1 >= first_number)
+                || (Some(search.backfill_version) == backfill_version && search.last_number + 1 >= first_number)
         };
         if let Some(search) = cache.get(&key).filter(is_current) {
             return Ok(recent.merge(search.findings));
@@ -84,8 +86,9 @@ impl View {
         };
         let blocks = self.history.find_blocks_by_hash(hash, last_number)?;
         let findings = blocks.iter().map(|block| find_in_block(block)).fold(Findings::default(), Findings::merge);
-        let first_number = self.history.get_earliest_number();
-        cache.insert(key, Search { findings: findings.clone(), first_number, last_number });
+        if let Some(backfill_version) = backfill_version {
+            cache.insert(key, Search { findings: findings.clone(), backfill_version, last_number });
+        }
         Ok(recent.merge(findings))
     }
 

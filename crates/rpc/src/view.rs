@@ -194,7 +194,7 @@ impl View {
 #[cfg(test)]
 mod tests {
     use interlane_execution::BlockHeader;
-    use interlane_history::{HashedReceipts, History};
+    use interlane_history::{HashedReceipts, History, SkippedBlock};
     use interlane_primitives::{Hashable, NetworkId};
     use interlane_runtime::{Runtime, RuntimeConfig};
 
@@ -213,7 +213,9 @@ mod tests {
 
         let spanning_query = HistoryReader::new(chain.clone());
         assert_eq!(spanning_query.find_blocks_by_hash(block.hash, 1).unwrap(), []);
-        chain.insert_skipped_blocks(&[(block.clone(), None)]).unwrap();
+        chain
+            .insert_skipped_blocks(&[SkippedBlock { block: block.clone(), outbox: Vec::new(), commitment: None }])
+            .unwrap();
         assert_eq!(spanning_query.check_retained(1).unwrap_err().0.code(), ErrorCode::PrunedHistory as i32);
 
         let later_query = HistoryReader::new(chain);

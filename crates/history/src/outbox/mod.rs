@@ -3,6 +3,7 @@
 //! Entries are stored in rows of at most one aligned group of 32. Nodes inside a group are recomputed from its
 //! entries, so nodes take about 4 bytes of disk for each leaf instead of 64. See `journal/outbox-storage.md`.
 
+mod backfill;
 mod releases;
 mod rows;
 mod snapshot;
@@ -132,6 +133,7 @@ impl OutboxStore for ChainHistory {
         let stored_range = range.start..range.end.min(stored_end);
         let mut collector = EntryCollector::new(queue.kind, range.clone(), max_bytes);
         if !stored_range.is_empty() {
+            outbox.check_retained(queue, range.start)?;
             for row in outbox.scan_rows(queue, stored_range) {
                 let row = row?;
                 collector.extend(row.start, &row.entries);
@@ -139,7 +141,7 @@ impl OutboxStore for ChainHistory {
                     break;
                 }
             }
-            // Checked after the scan, which pruning can overtake.
+            // Checked before the scan, which a backfill can overtake, and after it, because pruning can too.
             outbox.check_retained(queue, range.start)?;
         }
         recent.iter().for_each(|append| collector.extend(append.start, &append.entries));
@@ -183,6 +185,8 @@ impl ChainHistory {
             let outbox = &self.0.outbox;
             let Some(record) = QueueRecord::read(&outbox.tables, queue)? else { return Ok(()) };
             let Range { start, end } = record.indexes;
+            // A node that prunes does not backfill.
+            outbox.delete_prefix(queue, start)?;
             let limit = consumed_count.min(end).min(start + MAX_STEP_ENTRIES) / GROUP_SIZE * GROUP_SIZE;
             if limit <= start {
                 return Ok(());

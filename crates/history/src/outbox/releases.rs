@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_channel::OutboxStore;
+use interlane_channel::{OutboxStore, QueueAppend};
 use interlane_merkle::{count_nodes, list_path_positions, locate_node};
 use interlane_primitives::{Hash, QueueId};
 use interlane_runtime::WriteBatch;
@@ -69,6 +69,31 @@ impl Outbox {
     pub(super) fn read_release_node(&self, log: QueueId, position: u64) -> Result<Option<Hash>> {
         let row = self.scan_node_rows(log, position).next().transpose()?;
         Ok(row.and_then(|row| Some(row.nodes[position.checked_sub(row.first_position)? as usize])))
+    }
+
+    /// Writes the nodes of the consecutive `appends` that belong to the first `leaf_count` leaves and have no row.
+    pub(super) fn write_missing_release_nodes(
+        &self,
+        log: QueueId,
+        appends: &[&QueueAppend],
+        leaf_count: u64,
+        timestamp_ms: u64,
+        batch: &mut WriteBatch,
+    ) -> Result<()> {
+        let nodes = appends.iter().flat_map(|append| (append.get_first_position()..).zip(append.nodes.iter().copied()));
+        let mut missing =
+            ReleaseNodes::from_iter(nodes.take_while(|&(position, _)| position < count_nodes(leaf_count)));
+        for row in self.scan_node_rows(log, appends[0].get_first_position()) {
+            let row = row?;
+            if missing.last_key_value().is_none_or(|(&position, _)| position < row.first_position) {
+                break;
+            }
+            for position in row.first_position..row.get_end() {
+                missing.remove(&position);
+            }
+        }
+        write_nodes(&self.tables, log, missing, timestamp_ms, batch);
+        Ok(())
     }
 
     /// Extends the fully synced `log` to `leaf_count` leaves. Returns its new state, unless it is that long already.

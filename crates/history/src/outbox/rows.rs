@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_channel::{QueueAppend, compute_leaves};
+use interlane_channel::{QueueAppend, compute_leaves, slice_entries};
 use interlane_merkle::{MountainRange, count_nodes};
 use interlane_primitives::{Hash, NetworkId, QueueEntries, QueueId, QueueKind, codec};
 use interlane_runtime::WriteBatch;
@@ -37,6 +37,18 @@ pub(super) fn append_leaves(range: &mut MountainRange, network_id: NetworkId, en
     let mut nodes = Vec::with_capacity(2 * entries.len());
     compute_leaves(network_id, entries).into_iter().for_each(|leaf| range.append(leaf, &mut nodes));
     nodes
+}
+
+/// Returns the entries of `append` that are in `indexes`, with the nodes that they complete, if there are any.
+pub(super) fn slice_append(append: &QueueAppend, indexes: Range<u64>) -> Option<QueueAppend> {
+    let (start, end) = (indexes.start.max(append.start), indexes.end.min(append.get_end()));
+    let get_node_offset = |index| (count_nodes(index) - append.get_first_position()) as usize;
+    (start < end).then(|| QueueAppend {
+        queue: append.queue,
+        start,
+        entries: slice_entries(&append.entries, (start - append.start) as usize..(end - append.start) as usize),
+        nodes: append.nodes[get_node_offset(start)..get_node_offset(end)].to_vec(),
+    })
 }
 
 /// Which entries of a queue the store holds.
@@ -113,14 +125,19 @@ pub(crate) struct UnsyncedQueue {
 
 impl UnsyncedQueue {
     pub fn write_rows(&self, tables: &Tables, timestamp_ms: u64, batch: &mut WriteBatch) {
+        self.write_appends(tables, timestamp_ms, batch);
+        self.record.write(tables, batch);
+    }
+
+    /// Writes the entries and nodes without the record.
+    pub(super) fn write_appends(&self, tables: &Tables, timestamp_ms: u64, batch: &mut WriteBatch) {
         let QueueRecord { queue, ref indexes } = self.record;
         if queue.is_release_log() {
             let nodes = self
                 .appends
                 .iter()
                 .flat_map(|append| (append.get_first_position()..).zip(append.nodes.iter().copied()));
-            write_nodes(tables, queue, nodes, timestamp_ms, batch);
-            return self.record.write(tables, batch);
+            return write_nodes(tables, queue, nodes, timestamp_ms, batch);
         }
         let mut start = self.appends.first().map_or(indexes.end, |append| append.start);
         while start < indexes.end {
@@ -143,6 +160,5 @@ impl UnsyncedQueue {
                 batch.insert(&tables.nodes, build_queue_key(queue, position), encode_value(&node));
             }
         }
-        self.record.write(tables, batch);
     }
 }

@@ -4,12 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_channel::{DeliveryError, OutboxStore, QueueAppend, slice_entries};
+use interlane_channel::{DeliveryError, OutboxStore, QueueAppend};
 use interlane_merkle::{MountainRange, ProofError, count_nodes, list_peak_positions};
 use interlane_primitives::{Hash, NetworkId, QueueEntries, QueueHead, QueueId, QueueKind};
 use interlane_runtime::WriteBatch;
 
-use super::rows::{QueueRecord, append_leaves};
+use super::rows::{QueueRecord, append_leaves, slice_append};
 use super::{Outbox, Queue, ReleaseNodes, UnsyncedQueue};
 use crate::ChainHistory;
 use crate::error::{HistoryError, Result};
@@ -98,8 +98,13 @@ impl Outbox {
             let mut indexes = known.start..end;
             if known.end < snapshot.start {
                 indexes.start = snapshot.start;
-                for keyspace in [&self.tables.entries, &self.tables.nodes] {
-                    for row in keyspace.scan_range(build_queue_key(queue, 0)..=build_queue_key(queue, u64::MAX)) {
+                // The entries from index 0 stay, so that a backfill need not start at the genesis.
+                let prefix_length = if known.start == 0 { known.end } else { self.read_prefix_length(queue)? };
+                self.write_prefix_length(queue, prefix_length, &mut batch);
+                for (keyspace, offset) in
+                    [(&self.tables.entries, prefix_length + 1), (&self.tables.nodes, count_nodes(prefix_length))]
+                {
+                    for row in keyspace.scan_range(build_queue_key(queue, offset)..=build_queue_key(queue, u64::MAX)) {
                         batch.remove(keyspace, row?.0);
                     }
                 }
@@ -107,10 +112,9 @@ impl Outbox {
                     batch.insert(&self.tables.nodes, build_queue_key(queue, position), encode_value(peak));
                 }
             }
-            let known_node_count = (count_nodes(start) - count_nodes(snapshot.start)) as usize;
-            let nodes = snapshot.compute_nodes(self.network_id)?.1.split_off(known_node_count);
-            let entries = slice_entries(&snapshot.entries, (start - snapshot.start) as usize..snapshot.entries.len());
-            let appends = vec![Arc::new(QueueAppend { queue, start, entries, nodes })];
+            let nodes = snapshot.compute_nodes(self.network_id)?.1;
+            let append = QueueAppend { queue, start: snapshot.start, entries: snapshot.entries, nodes };
+            let appends = Vec::from_iter(slice_append(&append, start..end).map(Arc::new));
             let record = QueueRecord { queue, indexes: indexes.clone() };
             UnsyncedQueue { record, appends }.write_rows(&self.tables, timestamp_ms, &mut batch);
             imported.push((queue, Queue { indexes, ..Queue::default() }));

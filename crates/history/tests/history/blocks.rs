@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use interlane_execution::{BlockHeader, ChainBlock};
-use interlane_history::{HistoryError, Term};
-use interlane_primitives::{ChainId, Hash};
-use interlane_runtime::Runtime;
+use interlane_history::{History, HistoryError, Term};
+use interlane_primitives::{ChainId, Hash, codec};
 use interlane_runtime::simulation::Simulation;
+use interlane_runtime::{Runtime, WriteBatch};
 
-use crate::fixture::{CONTRACT, TestChain, derive_topic, open_history};
+use crate::fixture::{CONTRACT, NETWORK_ID, QUEUE, TestChain, derive_topic, open_history};
 
 const COMPACTION_DELAY: Duration = Duration::from_secs(1);
 
@@ -126,27 +126,57 @@ fn pruning_bounds_files_and_keeps_unconsumed_messages() {
     });
 }
 
+/// Prunes the only block of a chain, after a restart and before that chain is opened.
+fn prune_idle_chain(simulation: &Simulation) -> TestChain {
+    let (history, chain) = open_history(&simulation.start_process("node"));
+    let mut source = TestChain::new();
+    source.add_block(1, 0);
+    source.append_all(&chain);
+    let genesis = BlockHeader { chain: ChainId(5), ..BlockHeader::default() };
+    let busy_chain = history.open_chain(genesis, Hash::ZERO).unwrap();
+    for number in 1..300 {
+        let header = BlockHeader { number, ..genesis };
+        let block = ChainBlock { header, hash: Hash::ZERO, receipts: Vec::new(), skipped: Vec::new() };
+        busy_chain.append(block.into(), &[], None).unwrap();
+        history.sync().unwrap();
+    }
+    History::open(&simulation.start_process("node"), NETWORK_ID).unwrap().prune_blocks(u64::MAX).unwrap();
+    simulation.cut_power("node");
+    source
+}
+
 #[test]
 fn pruning_keeps_the_hashed_receipts_of_an_idle_chain() {
     Simulation::run(1, |simulation| async move {
-        let (history, chain) = open_history(&simulation.start_process("node"));
-        let mut source = TestChain::new();
-        source.add_block(1, 0);
-        source.append_all(&chain);
-        let genesis = BlockHeader { chain: ChainId(5), ..BlockHeader::default() };
-        let busy_chain = history.open_chain(genesis, Hash::ZERO).unwrap();
-        for number in 1..300 {
-            let header = BlockHeader { number, ..genesis };
-            let block = ChainBlock { header, hash: Hash::ZERO, receipts: Vec::new(), skipped: Vec::new() };
-            busy_chain.append(block.into(), &[], None).unwrap();
-            history.sync().unwrap();
-        }
-        history.prune_blocks(u64::MAX).unwrap();
-        simulation.cut_power("node");
+        let source = prune_idle_chain(&simulation);
         let (_history, chain) = open_history(&simulation.start_process("node"));
         assert!(matches!(chain.get_block(1), Err(HistoryError::BlockPruned { .. })));
         let (actual, expected) = (chain.get_hashed_receipts(1).unwrap(), &source.blocks[0].0.receipts[0]);
         assert_eq!((actual.list_hashes(), actual.list_logs()), (vec![expected.hash], expected.logs.clone()));
+    });
+}
+
+#[test]
+fn a_backfill_restores_the_pruned_newest_block_of_an_idle_chain() {
+    Simulation::run(1, |simulation| async move {
+        let source = prune_idle_chain(&simulation);
+        let (_history, chain) = open_history(&simulation.start_process("node"));
+        source.backfill_blocks(&chain, 1..2);
+        source.assert_blocks(&chain, 1);
+    });
+}
+
+#[test]
+fn a_block_that_the_backfill_of_an_earlier_release_omitted_counts_as_missing() {
+    Simulation::run(1, |simulation| async move {
+        prune_idle_chain(&simulation);
+        let runtime = simulation.start_process("node");
+        let (store, mut batch) = (runtime.open_store().unwrap(), WriteBatch::new());
+        // The chain's block range, as that backfill stored it.
+        let (key, range) = (codec::encode(&(2u8, QUEUE.producer)), codec::encode_versioned(1, &(1u64, 1u64)));
+        batch.insert(&store.open_keyspace("history_metadata").unwrap(), key, range);
+        store.commit(batch).unwrap();
+        assert_eq!(open_history(&runtime).1.get_earliest_number(), 2);
     });
 }
 

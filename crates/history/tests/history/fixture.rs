@@ -8,7 +8,7 @@ use interlane_channel::{Channels, ChannelsUpdater, OutboxStore, QueueAppend};
 use interlane_execution::{
     BlockHeader, ChainBlock, IdentifiedMessage, Origin, Receipt, UnrecoveredTransaction, UnsignedTransaction, Wallet,
 };
-use interlane_history::{ChainHistory, History};
+use interlane_history::{ChainHistory, History, SkippedBlock};
 use interlane_merkle::{prove_range, verify_range};
 use interlane_primitives::{
     Address, ChainId, ChainIndex, Hash, Hashable, Message, NetworkId, QueueEntries, QueueHead, QueueId, QueueKind,
@@ -105,6 +105,13 @@ impl TestChain {
         for (block, appends) in &self.blocks {
             chain.append(block.clone(), appends, None).unwrap();
         }
+    }
+
+    /// Passes the blocks with `numbers` to `chain` in one write of a backfill.
+    pub fn backfill_blocks(&self, chain: &ChainHistory, numbers: Range<usize>) {
+        let blocks = self.blocks[numbers.start - 1..numbers.end - 1].iter().cloned();
+        let blocks = blocks.map(|(block, outbox)| SkippedBlock { block, outbox, commitment: None });
+        chain.insert_skipped_blocks(&Vec::from_iter(blocks)).unwrap();
     }
 
     /// Asserts that `chain` serves each block from `first_number` on, by number and by each of its hashes.

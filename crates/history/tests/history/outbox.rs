@@ -150,3 +150,47 @@ fn pruning_and_snapshots_keep_the_last_consumed_return() {
         assert_eq!(chain.export_queue(queue, 64..64).unwrap().start, 63);
     });
 }
+
+#[test]
+fn a_backfill_restores_every_proof_under_random_snapshots_restarts_and_pruning() {
+    for seed in 0..30 {
+        Simulation::run(seed, |simulation| async move {
+            let mut rng = simulation.runtime().create_rng();
+            let (_full_history, full_chain) = open_history(&simulation.start_process("full"));
+            let (mut history, mut chain) = open_history(&simulation.start_process("node"));
+            let (mut source, mut next_number) = (TestChain::new(), 1);
+            for _ in 0..12 {
+                if chain.is_complete() {
+                    next_number = source.blocks.len() + 1;
+                }
+                (0..2).for_each(|_| source.add_block(rng.random_range(1..25), 2));
+                source.append_all(&full_chain);
+                let leaf_count = source.get_head().leaf_count;
+                match rng.random_range(0..8) {
+                    0..=2 => {
+                        let queue = full_chain.export_queue(QUEUE, leaf_count - rng.random_range(0..3)..leaf_count);
+                        let (header, (receipts, nodes)) = (source.get_header(), Default::default());
+                        chain.import_snapshot(header, Hash::ZERO, &receipts, vec![queue.unwrap()], &nodes).unwrap();
+                    }
+                    3 => {
+                        chain.prune_queue(QUEUE, leaf_count, u64::MAX).unwrap();
+                        next_number = 1;
+                    }
+                    4 => {
+                        simulation.cut_power("node");
+                        (history, chain) = open_history(&simulation.start_process("node"));
+                        next_number = 1;
+                    }
+                    _ => history.sync().unwrap(),
+                }
+                source.append_all(&chain);
+                let end_number = rng.random_range(next_number..=source.blocks.len());
+                source.backfill_blocks(&chain, std::mem::replace(&mut next_number, end_number)..end_number);
+            }
+            source.backfill_blocks(&chain, next_number..source.blocks.len() + 1);
+            source.assert_all_proofs(&chain, 0);
+            source.assert_blocks(&chain, 1);
+            assert!(chain.is_complete());
+        });
+    }
+}

@@ -120,6 +120,12 @@ fn a_snapshot_carries_release_proofs_and_an_altered_node_proves_nothing() {
             producer.add_block();
             producer.source.append_all(&chain);
             producer.assert_stalled_proofs(&chain);
+
+            producer.source.backfill_blocks(&chain, known_block_count + 1..7);
+            producer.source.append_all(&full_chain);
+            for position in 0..count_nodes(producer.log.leaf_count()) {
+                assert_eq!(read_release_node(&chain, position), read_release_node(&full_chain, position));
+            }
         });
     }
 }

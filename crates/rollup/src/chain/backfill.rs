@@ -1,4 +1,4 @@
-//! Recomputes, in the background, the receipts of the blocks that a snapshot skipped.
+//! Recomputes, in the background, the receipts and outbox entries that a snapshot skipped or that pruning deleted.
 //!
 //! It replays from the base layer, because every peer may have skipped the same blocks.
 
@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_history::BlockCommitment;
+use interlane_history::{BlockCommitment, SkippedBlock};
 use tracing::{info, warn};
 
 use super::recovery::get_bulk_priority;
@@ -27,7 +27,7 @@ impl ChainDriver {
     pub(super) async fn backfill_history(self: Arc<Self>) {
         let mut retry_delay = RETRY_DELAYS.0;
         loop {
-            let has_gap = || self.chain.get_history().is_ok_and(|history| history.get_earliest_number() > 1);
+            let has_gap = || self.chain.get_history().is_ok_and(|history| !history.is_complete());
             self.chain.wait_until(|progress| (progress.has_caught_up() && has_gap()).then_some(())).await;
             let guard = self.limits.backfill_lock.lock().await;
             let result = self.replay_skipped_blocks().await;
@@ -48,31 +48,42 @@ impl ChainDriver {
             None => FinalizedBlock::from_genesis(self.load_genesis_state(get_bulk_priority(&self.chain)).await?),
         };
         let mut replay = Replay::start(self, start, VecDeque::new(), PEER_TIMEOUT).await?;
-        let is_end = |position: FeedPosition| position.committed_number + 1 >= history.get_earliest_number();
+        let latest_number = history.get_latest_number();
+        // If only outbox entries are missing, any block may have appended them.
+        let get_last_number = || match history.get_earliest_number() {
+            1 => latest_number,
+            earliest => earliest - 1,
+        };
+        let is_end = |position: FeedPosition| position.committed_number >= get_last_number();
         let (mut blocks, mut checked_count) = (Vec::new(), 0);
-        while history.get_earliest_number() > 1 {
+        while !history.is_complete() {
             while self.limits.is_recovering() {
                 self.node.runtime.sleep(RETRY_DELAY).await;
             }
             let missing = ReplayError::MissingInput { number: replay.state.header().number + 1 };
             let span = replay.execute_next_blocks(get_bulk_priority(&self.chain), is_end).await?.ok_or(missing)?;
             let receipt_count: u32 = span.blocks.iter().map(|block| block.executed.block.header.receipt_count).sum();
-            blocks.extend(span.blocks.iter().map(|block| (block.executed.block.clone(), None)));
+            blocks.extend(span.blocks.iter().map(|pending| SkippedBlock {
+                block: pending.executed.block.clone(),
+                outbox: pending.executed.outbox.clone(),
+                commitment: None,
+            }));
             // Freeing the states of a span takes too long for an I/O thread.
             self.node.runtime.compute(move || drop(span.blocks)).await;
             self.node.runtime.sleep(PAUSE_PER_RECEIPT * receipt_count).await;
             for (commitment, base_height) in span.commitments {
-                let position = blocks.iter().rposition(|(block, _)| block.header.number == commitment.block_number);
+                let position =
+                    blocks.iter().rposition(|skipped| skipped.block.header.number == commitment.block_number);
                 let Some(index) = position else { continue };
-                let (expected, actual) = (commitment.block_hash, blocks[index].0.hash);
+                let (expected, actual) = (commitment.block_hash, blocks[index].block.hash);
                 if expected != actual {
                     return Err(ReplayError::WrongBlock { expected, actual });
                 }
-                blocks[index].1 = Some(BlockCommitment { state_root: commitment.state_root, base_height });
+                blocks[index].commitment = Some(BlockCommitment { state_root: commitment.state_root, base_height });
                 checked_count = index + 1;
             }
-            let Some((last, _)) = blocks[..checked_count].last() else { continue };
-            if checked_count >= BLOCKS_PER_WRITE || last.header.number + 1 >= history.get_earliest_number() {
+            let Some(last) = blocks[..checked_count].last() else { continue };
+            if checked_count >= BLOCKS_PER_WRITE || last.block.header.number >= get_last_number() {
                 let (history, checked) =
                     (history.clone(), Vec::from_iter(blocks.drain(..std::mem::take(&mut checked_count))));
                 let write_blocks = move || history.insert_skipped_blocks(&checked);
