@@ -38,7 +38,7 @@ pub enum DropReason {
     NonceUsed,
     #[display("it was forced into a block, and was invalid at that position")]
     Skipped,
-    #[display("the chain stopped on this node")]
+    #[display("the chain stopped on this node, or the rollup into which it forces an item is frozen")]
     ChainStopped,
     /// A reason that a later version has added.
     #[display("the node gave an unknown reason")]

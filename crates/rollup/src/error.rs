@@ -91,6 +91,7 @@ pub enum AdmissionError {
     NonceTooHigh { expected: u64, actual: u64 },
     #[error("nonce too high: nonce gap, expected {expected}, actual {actual}; the transaction was not admitted")]
     NonceGap { sender: Address, expected: u64, actual: u64 },
+    /// Another node may have admitted the refused transaction, and may have finalized it if this node lags.
     #[error(
         "replacement transaction underpriced: nonce {nonce} of {sender} has already been sent to a sequencer, or the priority fee is not 10% higher"
     )]
@@ -111,6 +112,7 @@ impl AdmissionError {
                 | Self::Interrupted
                 | Self::Frozen(_)
                 | Self::NonceUsedSpeculatively(_)
+                | Self::NonceInUse { .. }
         )
     }
 }

@@ -156,6 +156,11 @@ impl ChainHandle {
         Some(newest.rewind(&past))
     }
 
+    /// Returns the lowest number for which [`Self::find_recent_state`] has a state.
+    pub fn get_oldest_state_number(&self) -> Option<u64> {
+        self.tracker().lock_recent_states().get_oldest_number()
+    }
+
     /// Returns the revocable state after the newest executed block, if the chain is ready.
     pub fn get_pending_state(&self) -> Result<ChainState, NotReady> {
         self.tracker().get_pending_state()
@@ -173,8 +178,21 @@ impl ChainHandle {
 
     /// Returns the nonce that follows the pending state and the admitted transactions of `sender`.
     pub fn get_pending_nonce(&self, sender: Address) -> Result<u64, NotReady> {
-        let pool_nonce = self.pool().lock().get_next_nonce(&sender);
-        Ok(self.get_pending_state()?.get_account(sender).nonce.max(pool_nonce.unwrap_or(0)))
+        let read_state_nonce = || self.get_pending_state().map(|state| state.get_account(sender).nonce);
+        let mut state_nonce = read_state_nonce()?;
+        loop {
+            let nonce = self.pool().lock().get_pending_nonce(&sender, state_nonce);
+            // A transaction that was finalized between the two reads is in neither result.
+            if std::mem::replace(&mut state_nonce, read_state_nonce()?) >= state_nonce {
+                return Ok(nonce);
+            }
+        }
+    }
+
+    /// Like [`Self::get_pending_nonce`], once the node has executed every ordered transaction. A wallet signs with it.
+    pub async fn wait_for_pending_nonce(&self, sender: Address) -> Result<u64, NotReady> {
+        self.tracker().wait_for_ordered_inputs().await?;
+        self.get_pending_nonce(sender)
     }
 
     /// Returns the gas prices for a transaction that is sent now.
@@ -187,6 +205,11 @@ impl ChainHandle {
     /// Returns a transaction that this node has admitted and whose nonce is not finalized.
     pub fn get_pool_transaction(&self, hash: &Hash) -> Option<Arc<Transaction>> {
         self.pool().lock().get_transaction(hash).cloned()
+    }
+
+    /// Returns whether the pool holds the transaction with `hash`. If so, no call that is still admitting it withdraws it.
+    pub fn acknowledge_transaction(&self, hash: &Hash) -> bool {
+        self.pool().lock().acknowledge_transaction(hash)
     }
 
     /// Returns a transaction that this node will not submit again. It may still have executed through another node.

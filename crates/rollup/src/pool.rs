@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_execution::{ChainBlock, Origin, Receipt, Transaction, TransactionError};
+use interlane_execution::{ChainBlock, ExecutedBlock, Origin, Receipt, Transaction};
 use interlane_primitives::{ChainId, Hash, Parameters};
 use interlane_runtime::Instant;
 use parking_lot::{Mutex, MutexGuard};
@@ -73,11 +73,13 @@ impl ChainPool {
     }
 
     /// Records the transactions of the finalized, forced `block` that had no effect. No pool submits them again.
-    pub fn record_skipped(&self, block: &ChainBlock) {
-        // One with a used nonce may have executed in any earlier block.
-        let skipped =
-            block.skipped.iter().filter(|skipped| !matches!(skipped.error, TransactionError::NonceTooLow { .. }));
-        skipped.for_each(|skipped| self.mempool.lock().record_skipped(&skipped.transaction, block.header.number));
+    pub fn record_skipped(&self, ExecutedBlock { block, state, .. }: &ExecutedBlock) {
+        // One with a used nonce may have executed in any earlier block, whichever check it has failed in this one.
+        for transaction in block.skipped.iter().map(|skipped| &skipped.transaction) {
+            if transaction.nonce >= state.get_account(transaction.sender).nonce {
+                self.mempool.lock().record_skipped(transaction, block.header.number);
+            }
+        }
     }
 
     /// Drops every transaction of a chain that has stopped.

@@ -144,7 +144,9 @@ impl ProofService {
     /// Returns whether a proof against `header` leaves a relayer nearly all of the proof window.
     fn is_recent(&self, header: BlockRef) -> bool {
         let parameters = self.node.parameters.get_effective(&self.node.base.get_finalized().header);
-        header.height + parameters.max_anchor_lag / 2 >= self.node.headers.get_newest_height()
+        // Governors can raise `max_anchor_lag` past `proof_window`, and so can a stall of finality.
+        let max_age = (parameters.max_anchor_lag / 2).min(parameters.proof_window / 4);
+        header.height + max_age >= self.node.headers.get_newest_height()
     }
 
     /// Returns the outbox as of `header`, or as of the finalized header if that is newer.

@@ -46,6 +46,10 @@ impl RecentStates {
         }
     }
 
+    pub fn get_oldest_number(&self) -> Option<u64> {
+        Some(self.past.front()?.1.number())
+    }
+
     /// Returns the arguments with which [`ChainState::rewind`] gives the state after block `number`.
     pub fn find_path(&self, number: u64) -> Option<(ChainState, Vec<Arc<PastState>>)> {
         let index = usize::try_from(number.checked_sub(self.past.front()?.1.number())?).ok()?;

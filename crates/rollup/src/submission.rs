@@ -255,7 +255,12 @@ impl Submitter {
             self.node.submissions.timeout_count.fetch_add(has_timed_out.into(), Ordering::Relaxed);
             let batchers = list_submission_targets(&self.node, &handle);
             let batcher_count = batchers.len();
+            let is_refused = route.refused_since.is_some_and(|since| now > since + REFUSAL_TIMEOUT);
             if batcher_count < 2 {
+                // A refused call is repeated as it is, although its transactions may have left the pool.
+                if is_refused {
+                    route.change_batcher(&handle, route.generation + 1, now);
+                }
                 continue;
             }
             probed_batchers.extend(batchers.iter().copied());
@@ -268,10 +273,7 @@ impl Submitter {
             let faster = (route.generation..end)
                 .find(|&generation| !is_slow(generation))
                 .filter(|&generation| generation > route.generation);
-            if has_timed_out
-                || route.batcher.is_some_and(|key| disconnected.contains(&key))
-                || route.refused_since.is_some_and(|since| now > since + REFUSAL_TIMEOUT)
-            {
+            if has_timed_out || route.batcher.is_some_and(|key| disconnected.contains(&key)) || is_refused {
                 route.change_batcher(&handle, route.generation + 1, now);
             } else if route.batcher.is_some_and(|key| key != batchers[route.generation % batcher_count]) {
                 // The registry has replaced the batcher's key, and the former holder drops what it had accepted.
@@ -330,7 +332,9 @@ fn fire_timers(handle: &ChainHandle, now: Instant) -> bool {
     };
     let (Ok(state), Ok(finalized)) = (handle.get_pending_state(), handle.get_finalized_state()) else { return false };
     let price = handle.tracker().get_price();
+    let frozen_chains = handle.get_node().get_registry().rules.freezes.iter().map(|freeze| freeze.chain).collect();
     let sender_count = handle.pool().update(|mempool| {
+        mempool.set_frozen_chains(frozen_chains);
         mempool.set_price(price);
         mempool.fire_timers(
             observed_until,

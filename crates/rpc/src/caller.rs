@@ -1,12 +1,14 @@
 //! Whose message a method is answering, so that its resources count against that client.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use jsonrpsee::Extensions;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
+use crate::client_head::ClientHead;
 use crate::clients::Client;
 use crate::error::Result;
 use crate::memory::{ConnectionMemory, Reservation};
@@ -23,6 +25,10 @@ pub(crate) struct Caller {
     pub received_at: Instant,
     pub memory: Arc<ConnectionMemory>,
     pub client: Arc<Client>,
+    /// Absent over HTTP.
+    pub websocket_head: Option<Arc<ClientHead>>,
+    /// Whether this is a batch that has sent transactions.
+    pub has_sent_batch: AtomicBool,
     /// One of the concurrent calls of a WebSocket connection.
     call_permit: Mutex<Option<OwnedSemaphorePermit>>,
     /// The estimated size of the answer that is being built.
@@ -33,10 +39,19 @@ impl Caller {
     pub fn new(
         memory: Arc<ConnectionMemory>,
         client: Arc<Client>,
+        websocket_head: Option<Arc<ClientHead>>,
         call_permit: Option<OwnedSemaphorePermit>,
     ) -> Arc<Self> {
         let (answer, call_permit) = (Mutex::new(memory.create_reservation()), Mutex::new(call_permit));
-        Arc::new(Self { received_at: Instant::now(), memory, client, call_permit, answer })
+        Arc::new(Self {
+            received_at: Instant::now(),
+            memory,
+            client,
+            websocket_head,
+            has_sent_batch: false.into(),
+            call_permit,
+            answer,
+        })
     }
 
     /// Returns the caller of the running method. A job on another thread has none.

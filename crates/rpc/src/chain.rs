@@ -14,7 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::Config;
 use crate::caller::Caller;
 use crate::error::{Result, RpcError};
-use crate::eth::{BlockCache, Filters, ReceiptLocation};
+use crate::eth::{Acknowledgements, BlockCache, Filters, ReceiptLocation};
 use crate::interlane::RemoteChannel;
 use crate::lookup::SearchCache;
 pub(crate) use crate::query_pool::JobClass;
@@ -126,6 +126,8 @@ struct ChainData {
     message_waiters: Waiters<MessageId, u64>,
     /// Transactions that wait, outside the pool, for their sender to reach their nonce.
     nonce_waiters: Waiters<(Address, u64), ()>,
+    acknowledgements: Acknowledgements,
+    sync_acknowledgements: Acknowledgements,
 }
 
 /// One chain's endpoint. It implements both RPC namespaces.
@@ -149,6 +151,8 @@ impl Chain {
             receipt_waiters: Waiters::default(),
             message_waiters: Waiters::default(),
             nonce_waiters: Waiters::default(),
+            acknowledgements: Acknowledgements::default(),
+            sync_acknowledgements: Acknowledgements::default(),
             node,
         }))
     }
@@ -187,6 +191,16 @@ impl Chain {
 
     pub fn nonce_waiters(&self) -> &Waiters<(Address, u64), ()> {
         &self.0.nonce_waiters
+    }
+
+    /// Those of `eth_sendRawTransaction`.
+    pub fn acknowledgements(&self) -> &Acknowledgements {
+        &self.0.acknowledgements
+    }
+
+    /// Those of `eth_sendRawTransactionSync`, with which clients also wait for a transaction that they have sent.
+    pub fn sync_acknowledgements(&self) -> &Acknowledgements {
+        &self.0.sync_acknowledgements
     }
 
     pub fn get_handle(&self) -> Result<ChainHandle> {

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use crate::Config;
 use crate::budget::ClientBudget;
+use crate::client_head::ClientHead;
 use crate::query_pool::ThreadPermits;
 use crate::quota::Usage;
 
@@ -17,9 +18,15 @@ pub(crate) struct Client {
     pub usage: Arc<Usage>,
     pub budget: ClientBudget,
     threads: Mutex<HashMap<ChainId, Arc<ThreadPermits>>>,
+    heads: Mutex<HashMap<ChainId, Arc<ClientHead>>>,
 }
 
 impl Client {
+    /// Returns the head of `chain` as the client's HTTP requests know it. They can use any of its connections.
+    pub fn get_head(&self, chain: ChainId) -> Arc<ClientHead> {
+        self.heads.lock().entry(chain).or_default().clone()
+    }
+
     /// Returns the permits by which the client's further jobs queue behind its own, and not before other clients'.
     pub fn get_thread_permits(&self, chain: ChainId, config: &Config) -> Arc<ThreadPermits> {
         self.threads.lock().entry(chain).or_insert_with(|| Arc::new(ThreadPermits::for_client(config))).clone()
@@ -33,7 +40,7 @@ impl Clients {
     pub fn get_client(&self, address: IpAddr, config: &Config) -> Arc<Client> {
         let create_client = || {
             let budget = ClientBudget::new(config, Instant::now());
-            Arc::new(Client { usage: Arc::default(), budget, threads: Mutex::default() })
+            Arc::new(Client { usage: Arc::default(), budget, threads: Mutex::default(), heads: Mutex::default() })
         };
         self.0.lock().entry(interlane_runtime::get_host_prefix(address)).or_insert_with(create_client).clone()
     }

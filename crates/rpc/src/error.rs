@@ -29,6 +29,15 @@ impl RpcError {
         Self::new(ErrorCode::TransactionUnconfirmed, message).with_data(&hash)
     }
 
+    /// Like [`Self::describe_unconfirmed`], for bytes that another call has just sent. It begins as geth's does.
+    pub fn describe_repeat(hash: Hash) -> Self {
+        let message = format!(
+            "already known: transaction {hash} has just been sent, and executes only once; after a retry, ask for its \
+             receipt, and for a further payment, sign the next nonce"
+        );
+        Self::new(ErrorCode::TransactionUnconfirmed, message).with_data(&hash)
+    }
+
     /// Returns the error by which a query asks for a thread that may block. No client sees it.
     pub fn describe_blocking() -> Self {
         Self(ErrorObjectOwned::borrowed(BLOCKING_CODE, "the query needs the disk", None))
@@ -41,10 +50,6 @@ impl RpcError {
 
     pub fn requires_blocking(&self) -> bool {
         self.0.code() == BLOCKING_CODE
-    }
-
-    pub fn append_message(&self, suffix: impl std::fmt::Display) -> Self {
-        Self(ErrorObjectOwned::owned(self.0.code(), format!("{self}{suffix}"), self.0.data()))
     }
 
     pub fn with_data(self, data: &impl serde::Serialize) -> Self {
@@ -100,7 +105,9 @@ impl From<AdmissionError> for RpcError {
             AdmissionError::NotReady(_) | AdmissionError::Interrupted | AdmissionError::Frozen(_) => {
                 ErrorCode::NotReady
             }
-            AdmissionError::Overloaded(_) | AdmissionError::NonceUsedSpeculatively(_) => ErrorCode::Overloaded,
+            AdmissionError::Overloaded(_)
+            | AdmissionError::NonceUsedSpeculatively(_)
+            | AdmissionError::NonceInUse { .. } => ErrorCode::Overloaded,
             AdmissionError::NonceTooLow { .. } => ErrorCode::NonceTooLow,
             _ => ErrorCode::InvalidInput,
         };

@@ -7,6 +7,7 @@ mod announcer;
 mod budget;
 mod caller;
 mod chain;
+mod client_head;
 mod clients;
 mod config;
 mod error;

@@ -1,6 +1,6 @@
 //! The answers of a node that lacks blocks, in states that last only moments on a real network.
 //!
-//! A real server answers for a simulated node. Virtual time does not advance during a request.
+//! A real server answers for a simulated node. Virtual time does not advance during a query.
 
 #[allow(dead_code, reason = "the rollup's own tests use the rest")]
 #[path = "../../rollup/tests/cluster/harness.rs"]
@@ -8,9 +8,12 @@ mod harness;
 
 use std::time::Duration;
 
+use alloy_primitives::hex;
 use interlane_api::ErrorCode;
-use interlane_primitives::{Fault, Hash};
+use interlane_execution::UnsignedTransaction;
+use interlane_primitives::{Bytes, Fault, Hash};
 use interlane_runtime::{Runtime, RuntimeConfig};
+use interlane_wire::rollup::{GetDeliveries, QueueRange};
 use jsonrpsee::core::ClientError;
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
@@ -45,11 +48,26 @@ impl Endpoint {
     }
 
     fn call_method(&self, method: &str, parameter: Value) -> Result<Value, ErrorCode> {
-        self.executor.block_on(self.client.request(method, [parameter])).map_err(|error| match error {
-            ClientError::Call(error) => ErrorCode::from_code(error.code()).unwrap(),
-            error => panic!("{method} failed: {error}"),
-        })
+        self.executor.block_on(self.client.request(method, [parameter])).map_err(get_error_code)
     }
+
+    /// Admission is a task of the node, so virtual time advances slowly during this request.
+    async fn send_transaction(&self, cluster: &Cluster, raw: Bytes) -> Result<Value, ErrorCode> {
+        let client = self.client.clone();
+        let call = self
+            .executor
+            .spawn(async move { client.request("eth_sendRawTransaction", [hex::encode_prefixed(raw)]).await });
+        while !call.is_finished() {
+            std::thread::sleep(Duration::from_millis(10));
+            cluster.sleep_ms(1).await;
+        }
+        self.executor.block_on(call).unwrap().map_err(get_error_code)
+    }
+}
+
+fn get_error_code(error: ClientError) -> ErrorCode {
+    let ClientError::Call(error) = error else { panic!("the request failed: {error}") };
+    ErrorCode::from_code(error.code()).unwrap()
 }
 
 #[test]
@@ -77,13 +95,13 @@ fn a_backfilled_block_is_found_although_an_earlier_search_missed_it() {
     });
 }
 
+fn prefer_snapshots_without_backfill(config: &mut interlane_rollup::Config) {
+    (config.max_replay_duration, config.retention) = (Duration::ZERO, Some(Duration::from_secs(3_600)));
+}
+
 /// Calls `check` once a snapshot has skipped the block of a transaction that is still in the operator's pool.
 fn run_with_skipped_pooled_transaction(check: impl FnOnce(&Endpoint, Hash)) {
-    let configure = |config: &mut interlane_rollup::Config| {
-        // A node with a retention does not backfill.
-        (config.max_replay_duration, config.retention) = (Duration::ZERO, Some(Duration::from_secs(3_600)));
-    };
-    run_configured_cluster(configure, async |mut cluster| {
+    run_configured_cluster(prefer_snapshots_without_backfill, async |mut cluster| {
         let transactions = Vec::from_iter((0..300).map(|_| cluster.sign_payment(SOURCE, SOURCE)));
         // A node replays its first missing blocks before it chooses a snapshot.
         let (pooled, operator) = (transactions[299].clone(), cluster.get_chain(OPERATOR, SOURCE));
@@ -121,5 +139,77 @@ fn a_pooled_transaction_whose_block_was_skipped_is_not_reported_as_unknown() {
 fn a_pooled_transaction_whose_block_was_skipped_is_not_reported_as_pending() {
     run_with_skipped_pooled_transaction(|endpoint, hash| {
         assert_eq!(endpoint.call_method("eth_getTransactionByHash", json!(hash)), Err(ErrorCode::PrunedHistory));
+    });
+}
+
+/// Calls `check` with the transactions of two messages, once the operator has the block of the first, and a snapshot
+/// has skipped its delivery and the block of the second.
+fn run_with_skipped_message(check: impl AsyncFnOnce(&mut Cluster, &Endpoint, [Bytes; 2])) {
+    run_configured_cluster(prefer_snapshots_without_backfill, async |mut cluster| {
+        let transactions = [(); 2].map(|()| cluster.sign_payment(SOURCE, DESTINATION));
+        let verifier = cluster.get_chain(VERIFIERS[0], SOURCE);
+        verifier.submit_next_transaction(transactions[0].clone()).await.unwrap();
+        cluster.sleep_ms(3_000).await;
+        cluster.simulation.kill_process(OPERATOR);
+        verifier.submit_next_transaction(transactions[1].clone()).await.unwrap();
+        for chain in [SOURCE, DESTINATION] {
+            cluster.send_payments(VERIFIERS[0], chain, chain, 400).await;
+        }
+        let delivery = cluster.fetch_delivery(VERIFIERS[0], SOURCE, DESTINATION, 0).await.unwrap();
+        let request =
+            GetDeliveries { header: None, ranges: vec![QueueRange { queue: delivery.queue(), start: 0, end: 1 }] };
+        let mut deliveries = cluster.client.call(cluster.get_node_id(VERIFIERS[0]), &request, TIMEOUT).await.unwrap();
+        cluster.get_chain(VERIFIERS[0], DESTINATION).submit_delivery(deliveries.remove(0).unwrap()).await.unwrap();
+        cluster.sleep_ms(2_000).await;
+        cluster.start_host(OPERATOR).await;
+        cluster.simulation.wait_until(TIMEOUT, || cluster.nodes[OPERATOR].check_ready().is_ok()).await;
+        let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
+        assert!(history.get_block(1).is_ok() && history.get_block(2).is_err(), "expected a snapshot after block 1");
+        let endpoint = Endpoint::start(&cluster);
+        check(&mut cluster, &endpoint, transactions).await;
+    });
+}
+
+#[test]
+fn a_used_nonce_is_attributed_to_another_transaction_only_if_the_node_has_its_block() {
+    run_with_skipped_message(async |cluster, endpoint, [_, skipped]| {
+        assert_eq!(endpoint.send_transaction(cluster, skipped.clone()).await, Err(ErrorCode::TransactionUnconfirmed));
+        cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 1).await;
+        cluster.wait_for_balance(&[OPERATOR], SOURCE, 401).await;
+        assert_eq!(endpoint.send_transaction(cluster, skipped).await, Err(ErrorCode::TransactionUnconfirmed));
+        let conflicting = UnsignedTransaction {
+            chain: SOURCE,
+            nonce: 402,
+            gas_limit: 21_000,
+            to: Some(RECIPIENT),
+            ..Default::default()
+        };
+        assert_eq!(
+            endpoint.send_transaction(cluster, cluster.wallet.sign_transaction(conflicting)).await,
+            Err(ErrorCode::NonceTooLow)
+        );
+    });
+}
+
+#[test]
+fn an_unresolved_message_of_a_skipped_block_is_found_by_its_id() {
+    run_with_skipped_message(async |cluster, endpoint, _| {
+        let block = cluster.get_chain(VERIFIERS[0], SOURCE).get_history().unwrap().get_block(2).unwrap().unwrap();
+        let call =
+            endpoint.client.request::<Value, _>("interlane_getMessageStatus", [block.receipts[0].sent_messages[0].id]);
+        // The status lacks its `queued` step, so it is the data of an error.
+        let Err(ClientError::Call(error)) = endpoint.executor.block_on(call) else { panic!("expected error 4444") };
+        let status: Value = serde_json::from_str(error.data().expect("the known steps").get()).unwrap();
+        assert_eq!([&status["status"], &status["nonce"]], [&json!("sent"), &json!(1)]);
+    });
+}
+
+#[test]
+fn a_message_below_the_earliest_block_does_not_fail_a_wallet_page() {
+    run_with_skipped_message(async |cluster, endpoint, _| {
+        cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
+        cluster.sleep_ms(1_000).await;
+        let page = endpoint.call_method("interlane_getMessagesByWallet", json!(cluster.wallet.address())).unwrap();
+        assert_eq!(page["messages"][0]["nonce"], 2);
     });
 }

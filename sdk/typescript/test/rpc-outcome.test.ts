@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { zeroAddress, zeroHash } from "viem";
 import { gatewayAbi, LightClient } from "../src/index.js";
 import { startDevnet, waitUntil } from "./support/devnet.js";
@@ -61,6 +62,15 @@ test("a node that does not host the destination reports no reverted message as e
     results.map(({ messages: [{ status, delivered }] }) => [status, delivered]),
     gasLimits.map((gasLimit) => [gasLimit ? "returned" : "executed", null]),
   );
+});
+
+test("a call without a timeout reports a final outcome on a node that does not host the destination", async () => {
+  const hash = await sendPayment(network.base.chainId, 0n, 0n);
+  await assertOutcome(hash, "executed", "executed");
+  // The node stops following the channel once no call waits for it.
+  await sleep(500);
+  const { isFinal, messages } = await getResult(source.rpcUrls[0], method, hash, { timeoutMs: 0 });
+  assert.deepEqual([isFinal, messages[0].status], [true, "executed"]);
 });
 
 test("at its timeout the call returns the current state", async (context) => {

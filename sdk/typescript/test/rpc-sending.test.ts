@@ -4,6 +4,8 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { JsonRpcProvider, Wallet, WebSocketProvider } from "ethers";
 import { keccak256, numberToHex, zeroHash } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import WebSocket from "ws";
@@ -19,6 +21,17 @@ const call = getResult.bind(null, url);
 function signPayment(accountIndex: number, nonce: number, value = 1n, chainId = rollup.chainId) {
   const account = privateKeyToAccount(network.accounts[accountIndex].privateKey);
   return account.signTransaction({ chainId, nonce, value, to: account.address, gas: 21_000n, maxFeePerGas: 1n });
+}
+
+const REPEAT_WINDOW_MS = 1_000;
+
+/** A node measures the age of another node's transaction by the base layer's time, which can lag. */
+function repeatUntilAccepted(nodeUrl: string, transaction: `0x${string}`) {
+  return waitUntil("the end of the repeat window", async () => {
+    const { result, error } = await postJson(nodeUrl, createRequest("eth_sendRawTransaction", [transaction]));
+    if (error) assert.deepEqual([error.code, error.data], [4, keccak256(transaction)]);
+    return result;
+  });
 }
 
 test("concurrent synchronous sends each get their receipt, in whatever order their nonces arrive", async (context) => {
@@ -62,9 +75,10 @@ test("a synchronous send behind a nonce gap is not pooled, and an invalid timeou
 test("bytes that have executed get their hash or receipt again, and only other bytes are refused", async () => {
   const transaction = await signPayment(4, 0);
   const receipt = await call("eth_sendRawTransactionSync", transaction);
+  await sleep(REPEAT_WINDOW_MS);
   for (const nodeUrl of rollup.rpcUrls) {
     await waitUntil("the receipt", () => getResult(nodeUrl, "eth_getTransactionReceipt", receipt.transactionHash));
-    assert.equal(await getResult(nodeUrl, "eth_sendRawTransaction", transaction), receipt.transactionHash);
+    assert.equal(await repeatUntilAccepted(nodeUrl, transaction), receipt.transactionHash);
     assert.deepEqual(await getResult(nodeUrl, "eth_sendRawTransactionSync", transaction), receipt);
   }
   const batch = [transaction, await signPayment(4, 0, 2n)].map((raw) => createRequest("eth_sendRawTransaction", [raw]));
@@ -72,6 +86,69 @@ test("bytes that have executed get their hash or receipt again, and only other b
     (await postJson(url, batch)).map(({ result, error }: any) => result ?? error.code),
     [receipt.transactionHash, -32021],
   );
+});
+
+test("of two simultaneous sends of the same bytes, one succeeds and the other is already known", async () => {
+  for (const [nonce, method] of ["eth_sendRawTransaction", "eth_sendRawTransactionSync"].entries()) {
+    const transaction = await signPayment(7, nonce);
+    const replies = await postJson(
+      url,
+      [0, 1].map((id) => createRequest(method, [transaction], id)),
+    );
+    const errors = replies.flatMap(({ error }: any) =>
+      error ? [[error.code, error.data, error.message.split(":")[0]]] : [],
+    );
+    assert.deepEqual(errors, [[4, keccak256(transaction), "already known"]]);
+  }
+});
+
+for (const [name, createProvider] of [
+  ["HTTP", () => new JsonRpcProvider(url)],
+  ["WebSocket", () => new WebSocketProvider(url.replace(/^http/, "ws"))],
+] as const) {
+  test(`each of ethers' equal payments over ${name} arrives`, async (context) => {
+    const [provider, payment] = [createProvider(), { to: Wallet.createRandom().address, value: 1n }];
+    context.after(() => provider.destroy());
+    const wallet = new Wallet(network.accounts[8].privateKey, provider);
+    for (let index = 0; index < 10; index++) {
+      const response = await wallet.sendTransaction(payment);
+      if (name === "WebSocket" || index === 9) await response.wait(1, 60_000);
+    }
+    assert.equal(await call("eth_getBalance", payment.to), numberToHex(10));
+  });
+}
+
+// These are the requests of ethers' `waitForTransaction`, which needs a later block number than the one it has read.
+test("a receipt is not held for an HTTP client that has just read the block number", async () => {
+  const transaction = await signPayment(9, 0);
+  const requests = [
+    createRequest("eth_blockNumber", [], 0),
+    createRequest("eth_getTransactionReceipt", [keccak256(transaction)], 1),
+  ];
+  signalRole("sequencer", "SIGSTOP");
+  const replies = call("eth_sendRawTransaction", transaction).then(() => postJson(url, requests));
+  await Promise.race([replies, sleep(4_000)]).finally(() => signalRole("sequencer", "SIGCONT"));
+  assert.equal((await replies)[1].result, null);
+  await call("eth_sendRawTransactionSync", transaction);
+});
+
+test("newHeads starts at the block of a receipt that is newer than the connection's block number", async (context) => {
+  const socket = new WebSocket(url.replace(/^http/, "ws"));
+  const messages: any[] = [];
+  context.after(() => socket.terminate());
+  await once(
+    socket.on("message", (data) => messages.push(JSON.parse(String(data)))),
+    "open",
+  );
+  const sendRequest = (method: string, ...params: unknown[]) => {
+    socket.send(JSON.stringify(createRequest(method, params)));
+    return once(socket, "message");
+  };
+  await sendRequest("eth_blockNumber");
+  const { transactionHash, blockNumber } = await call("eth_sendRawTransactionSync", await signPayment(7, 2));
+  await sendRequest("eth_getTransactionReceipt", transactionHash);
+  await sendRequest("eth_subscribe", "newHeads");
+  assert.equal((await waitUntil("a header", () => messages[3])).params.result.number, blockNumber);
 });
 
 for (const { name, chainId, rpcUrls } of [rollup, network.base]) {

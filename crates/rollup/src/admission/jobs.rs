@@ -150,10 +150,11 @@ impl Admission {
                         let hash = candidate.transaction.hash;
                         match (mempool.insert(candidate, now), &readiness) {
                             (Ok(()), _) => Ok(hash),
-                            // A lagging state can lack the sender's funds and its latest nonces.
+                            // A lagging state can lack the sender's funds and its latest nonces, and has an old base fee.
                             (
                                 Err(
                                     AdmissionError::InsufficientFunds { .. }
+                                    | AdmissionError::FeeCapTooLow { .. }
                                     | AdmissionError::NonceGap { .. }
                                     | AdmissionError::NonceTooHigh { .. },
                                 ),

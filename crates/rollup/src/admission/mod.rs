@@ -118,7 +118,8 @@ impl Admission {
     /// See [`crate::ChainHandle::wait_for_execution`].
     pub async fn wait_for_execution(&self, results: &mut [Result<Hash, AdmissionError>]) {
         let opens_gap = |error: &AdmissionError| {
-            error.is_retryable() && !matches!(error, AdmissionError::NonceUsedSpeculatively(_))
+            error.is_retryable()
+                && !matches!(error, AdmissionError::NonceUsedSpeculatively(_) | AdmissionError::NonceInUse { .. })
         };
         if results.iter().any(|result| result.as_ref().is_err_and(opens_gap)) || self.has_backlog() {
             return;

@@ -63,7 +63,7 @@ impl ChainDriver {
                 batches.remove_batches(&block.input.input);
                 pool.apply_finalized(&block.executed.block);
                 if let InputContent::Forced(_) = block.input.input.content {
-                    pool.record_skipped(&block.executed.block);
+                    pool.record_skipped(&block.executed);
                 }
             }
         }));

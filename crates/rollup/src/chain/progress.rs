@@ -20,7 +20,7 @@ use crate::inputs::{ChainInput, InputChain, get_window_length};
 use crate::window::{CapacityEstimator, ChainLoad};
 
 /// A node is unready once an ordered input has waited this long, and one block time, for its execution.
-const MAX_EXECUTION_LAG: Duration = Duration::from_millis(2500);
+pub(super) const MAX_EXECUTION_LAG: Duration = Duration::from_millis(2500);
 
 /// An executed block that is not finalized.
 pub(crate) struct PendingBlock {

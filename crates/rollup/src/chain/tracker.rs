@@ -187,6 +187,20 @@ impl ChainTracker {
         self.get_tip_state().ok_or(NotReady::Loading { chain: self.id })
     }
 
+    /// Waits until the inputs that are on the base layer now have been executed. Readiness covers only committed ones.
+    pub async fn wait_for_ordered_inputs(&self) -> Result<(), NotReady> {
+        self.check_ready()?;
+        let expected = self.progress.read().inputs().get_confirmed_tip().number;
+        // A reorg can drop inputs meanwhile.
+        let execution = self.wait_until(|progress| {
+            let number = expected.min(progress.inputs().get_confirmed_tip().number);
+            (progress.find_common_number()? >= number).then_some(())
+        });
+        self.node.runtime.timeout(super::progress::MAX_EXECUTION_LAG, execution).await.map_err(|_| {
+            NotReady::ExecutionBehind { chain: self.id, expected, actual: self.progress.read().get_tip_number() }
+        })
+    }
+
     /// Returns the state after the newest executed block, whether or not the chain is ready.
     pub fn get_tip_state(&self) -> Option<ChainState> {
         self.progress.read().get_tip_state().cloned()

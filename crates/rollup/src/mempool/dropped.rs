@@ -26,6 +26,7 @@ pub enum DropCause {
     NonceUsed,
     /// It was forced into a finalized block, where it was invalid.
     Skipped,
+    /// Its chain stopped on this node, or the rollup into which it forces an item is frozen.
     ChainStopped,
 }
 

@@ -36,15 +36,16 @@ impl Mempool {
         if actual < expected.into() { Err(AdmissionError::FeeCapTooLow { expected, actual }) } else { Ok(()) }
     }
 
-    /// Checks that `transaction` may replace the released one with its nonce, if any. That one must be unsent, and
-    /// `transaction` must raise its priority fee by a tenth.
+    /// Checks that `transaction` may replace the one with its nonce, if any. That one must never have been sent and,
+    /// if it is released, `transaction` must raise its priority fee by a tenth.
     pub(super) fn check_replacement(&self, transaction: &Transaction) -> Result<(), AdmissionError> {
         let Transaction { sender, nonce, .. } = *transaction;
-        let Some(queue) = self.senders.get(&sender).filter(|queue| nonce < queue.next_nonce) else { return Ok(()) };
+        let Some(queue) = self.senders.get(&sender) else { return Ok(()) };
         let Some(replaced) = queue.transactions.get(&nonce) else { return Ok(()) };
         let [old_fee, new_fee] =
             [replaced, transaction].map(|transaction| get_priority_fee(transaction, self.base_fee));
-        if nonce >= queue.sent_nonce && new_fee > old_fee.saturating_add(old_fee / 10) {
+        let is_sent = nonce < queue.sent_nonce || queue.resubmitted_nonces.contains(&nonce);
+        if !is_sent && (nonce >= queue.next_nonce || new_fee > old_fee.saturating_add(old_fee / 10)) {
             return Ok(());
         }
         Err(AdmissionError::NonceInUse { sender, nonce })

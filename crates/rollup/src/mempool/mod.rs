@@ -13,7 +13,7 @@ mod schedule;
 mod shares;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -55,7 +55,7 @@ pub(crate) struct PoolLimits {
     pub resubmit_timeout: Duration,
     /// Newer transactions overtake those that have waited this long, and take their own lower nonces along.
     pub deferral_timeout: Duration,
-    /// A sender's gapped transactions are dropped once none has been released for this long.
+    /// A gapped transaction is dropped this long after its insertion and its sender's last release.
     pub gap_timeout: Duration,
 }
 
@@ -88,6 +88,10 @@ struct SenderQueue {
     next_nonce: u64,
     /// The nonce after the last sent transaction.
     sent_nonce: u64,
+    /// The transactions that were sent before a resubmission lowered `sent_nonce`. A batcher may still hold them.
+    resubmitted_nonces: BTreeSet<u64>,
+    /// Lower nonces may have executed without being in the pool, so a rollback can leave a gap below `next_nonce`.
+    first_contiguous_nonce: u64,
     /// The lowest priority fee of the released and unsent transactions, so that one fee cannot pay for many.
     unsent_fee: u128,
     /// The nonce in the pending state when it was last read.
@@ -95,6 +99,8 @@ struct SenderQueue {
     /// The maximum cost of the transactions from `state_nonce` on.
     reserved_cost: U256,
     released_at: Instant,
+    /// The insertion times of the transactions that arrived behind a gap, by nonce.
+    gapped_at: BTreeMap<u64, Instant>,
     /// A timer with another deadline is obsolete. A sender that only waits in the schedule has none.
     timer_deadline: Option<Instant>,
     /// `sent_nonce` when the timer started.
@@ -116,10 +122,13 @@ impl SenderQueue {
             transactions: BTreeMap::new(),
             next_nonce: nonce,
             sent_nonce: nonce,
+            resubmitted_nonces: BTreeSet::new(),
+            first_contiguous_nonce: nonce,
             unsent_fee: 0,
             state_nonce: nonce,
             reserved_cost: U256::ZERO,
             released_at: now,
+            gapped_at: BTreeMap::new(),
             timer_deadline: None,
             timer_nonce: nonce,
             timeout_count: 0,
@@ -134,6 +143,12 @@ impl SenderQueue {
     fn update_share(&mut self, sender: Address, shares: &mut Shares) {
         let forced = self.forced_chains.first_key_value().map(|(_, &chain)| (chain, self.byte_count));
         shares.update_share(sender, &mut self.share, Share { gapped_bytes: self.gapped_bytes, forced });
+    }
+
+    /// Returns the first nonce from `state_nonce` that has no released transaction.
+    fn find_missing_nonce(&self, state_nonce: u64) -> u64 {
+        let mut nonces = state_nonce..self.first_contiguous_nonce.min(self.next_nonce);
+        nonces.find(|nonce| !self.transactions.contains_key(nonce)).unwrap_or(self.next_nonce.max(state_nonce))
     }
 
     fn set_state_nonce(&mut self, nonce: u64) {
@@ -157,8 +172,9 @@ pub(crate) struct Mempool {
     /// Transactions that a batcher refused, with the time of that call.
     returned: VecDeque<(Instant, AdmittedTransaction)>,
     refused: RefusedNonces,
-    /// The transactions that were provisional at their insertion; see [`refusals`].
+    /// The provisional transactions, until they are released or acknowledged; see [`refusals`].
     provisional: B256HashSet,
+    frozen_chains: Vec<ChainId>,
     used_bytes: usize,
     gapped_bytes: usize,
     shares: Shares,
@@ -183,6 +199,7 @@ impl Mempool {
             returned,
             refused,
             provisional: B256HashSet::default(),
+            frozen_chains: Vec::new(),
             used_bytes: 0,
             gapped_bytes: 0,
             shares,
@@ -232,6 +249,16 @@ impl Mempool {
         self.senders.get(sender).map(|queue| queue.next_nonce)
     }
 
+    /// Returns the nonce after the released transactions of `sender` that follow `state_nonce` without a gap.
+    pub fn get_pending_nonce(&self, sender: &Address, state_nonce: u64) -> u64 {
+        self.senders.get(sender).map_or(state_nonce, |queue| queue.find_missing_nonce(state_nonce))
+    }
+
+    /// Sets the rollups into which no transaction can force an item.
+    pub fn set_frozen_chains(&mut self, chains: Vec<ChainId>) {
+        self.frozen_chains = chains;
+    }
+
     /// Adds a transaction. Adding the same one again succeeds and changes nothing.
     pub fn insert(&mut self, candidate: Candidate, now: Instant) -> Result<(), AdmissionError> {
         let Transaction { hash, sender, nonce, .. } = *candidate.transaction;
@@ -251,6 +278,9 @@ impl Mempool {
         queue.first_block = queue.first_block.min(finalized_number + 1);
         queue.forced_chains.extend(forced_chain.map(|chain| (nonce, chain)));
         let next_nonce = queue.next_nonce;
+        if nonce > next_nonce.max(state.nonce) {
+            queue.gapped_at.insert(nonce, now);
+        }
         if nonce >= next_nonce {
             queue.gapped_bytes += footprint;
             self.set_gapped_bytes(self.gapped_bytes + footprint);
@@ -324,7 +354,13 @@ impl Mempool {
     fn release_from(&mut self, sender: Address, first_nonce: u64, now: Instant) -> bool {
         let Some(queue) = self.senders.get_mut(&sender) else { return false };
         let (mut next_nonce, mut gas) = (first_nonce, 0);
-        queue.sent_nonce = queue.sent_nonce.min(first_nonce);
+        if first_nonce < queue.sent_nonce {
+            let sent = queue.transactions.range(first_nonce..std::mem::replace(&mut queue.sent_nonce, first_nonce));
+            queue.resubmitted_nonces.extend(sent.map(|(&nonce, _)| nonce));
+        }
+        if first_nonce > queue.next_nonce {
+            queue.first_contiguous_nonce = first_nonce;
+        }
         if queue.sent_nonce.max(queue.state_nonce) >= first_nonce {
             queue.unsent_fee = u128::MAX;
         }
@@ -338,6 +374,9 @@ impl Mempool {
             queue.released_at = now;
         }
         let crossed = queue.transactions.range(next_nonce.min(queue.next_nonce)..next_nonce.max(queue.next_nonce));
+        for (_, transaction) in crossed.clone() {
+            self.provisional.remove(&transaction.hash);
+        }
         let crossed_bytes: usize = crossed.map(|(_, transaction)| get_footprint(transaction)).sum();
         let has_advanced = next_nonce > std::mem::replace(&mut queue.next_nonce, next_nonce);
         let update_bytes =
@@ -368,6 +407,8 @@ impl Mempool {
         queue.byte_count -= footprint;
         queue.gapped_bytes -= if is_gapped { footprint } else { 0 };
         queue.forced_chains.remove(&nonce);
+        queue.resubmitted_nonces.remove(&nonce);
+        queue.gapped_at.remove(&nonce);
         queue.update_share(sender, &mut self.shares);
         if nonce >= queue.state_nonce {
             queue.reserved_cost -= transaction.compute_max_cost();
@@ -461,13 +502,14 @@ impl Mempool {
                     resubmitted_count += usize::from(self.resubmit_sender(sender, state, now));
                 } else {
                     queue.timeout_count = 0;
-                    let next_nonce = queue.next_nonce;
-                    if state.nonce > next_nonce {
-                        self.release_from(sender, state.nonce, now);
+                    let missing_nonce = queue.find_missing_nonce(state.nonce);
+                    if missing_nonce != queue.next_nonce {
+                        self.release_from(sender, missing_nonce, now);
                     } else if now - queue.released_at > self.limits.gap_timeout {
-                        self.remove_range(sender, next_nonce..=u64::MAX, |_| Some(DropCause::Expired));
+                        self.drop_expired(sender, now);
                     }
                 }
+                self.drop_frozen(sender, now);
                 // A nonce can be finalized during its transaction's admission, or by a snapshot.
                 if let Some(nonce) = get_finalized_nonce(sender).checked_sub(1) {
                     self.remove_range(sender, 0..=nonce, |_| Some(DropCause::NonceUsed));
@@ -477,6 +519,32 @@ impl Mempool {
             self.timers.pop();
         }
         resubmitted_count
+    }
+
+    /// Drops the gapped transactions of `sender`, apart from those that were inserted within `gap_timeout`.
+    fn drop_expired(&mut self, sender: Address, now: Instant) {
+        let Some(queue) = self.senders.get(&sender) else { return };
+        let is_expired =
+            |nonce: &u64| queue.gapped_at.get(nonce).is_none_or(|&time| now - time > self.limits.gap_timeout);
+        let gapped_nonces = queue.transactions.range(queue.next_nonce..).map(|(&nonce, _)| nonce);
+        for nonce in Vec::from_iter(gapped_nonces.filter(is_expired)) {
+            self.remove_transaction(sender, nonce, |_| Some(DropCause::Expired));
+        }
+    }
+
+    /// Drops the unexecuted transactions of `sender` that force an item into a frozen rollup, which frees their nonces.
+    fn drop_frozen(&mut self, sender: Address, now: Instant) {
+        let Some(queue) = self.senders.get(&sender) else { return };
+        let frozen =
+            queue.forced_chains.range(queue.state_nonce..).filter(|(_, chain)| self.frozen_chains.contains(chain));
+        let nonces = Vec::from_iter(frozen.map(|(&nonce, _)| nonce));
+        let first_released = nonces.first().copied().filter(|&nonce| nonce < queue.next_nonce);
+        for nonce in nonces {
+            self.remove_transaction(sender, nonce, |_| Some(DropCause::ChainStopped));
+        }
+        if let Some(nonce) = first_released {
+            self.release_from(sender, nonce, now);
+        }
     }
 
     /// Releases every transaction again that was sent and has not been executed, for a new batcher.

@@ -62,6 +62,12 @@ impl Mempool {
         self.get_next_nonce(&transaction.sender).filter(|&next_nonce| next_nonce < transaction.nonce)
     }
 
+    /// Returns whether the pool holds the transaction with `hash`, which then is no longer provisional.
+    pub fn acknowledge_transaction(&mut self, hash: &Hash) -> bool {
+        self.provisional.remove(hash);
+        self.by_hash.contains_key(hash)
+    }
+
     /// Removes the transaction with `hash` if it is provisional.
     pub fn withdraw_provisional(&mut self, hash: &Hash) {
         if self.find_provisional_gap(hash).is_some() {

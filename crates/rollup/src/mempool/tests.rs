@@ -458,3 +458,61 @@ fn full_pool_evicts_for_a_sender_that_pays_more_and_serves_it_first() {
     assert_eq!(take_nonces(&mut pool), [20, 10, 11, 12, 13, 14, 15, 16]);
     assert_eq!((pool.get_queued_gas(), pool.gapped_bytes), (0, 0));
 }
+
+#[test]
+fn a_resubmitted_transaction_cannot_be_replaced() {
+    let mut pool = create_pool();
+    insert_priced(&mut pool, 1, 0, (900, 100)).unwrap();
+    assert_eq!(take_nonces(&mut pool), [10]);
+    pool.resubmit_all(Instant::default(), |_| Account { balance: Amount::MAX, ..create_state(0) });
+    let refusal = Err(AdmissionError::NonceInUse { sender: Address::with_last_byte(1), nonce: 0 });
+    assert_eq!(insert_priced(&mut pool, 1, 0, (900, 200)), refusal);
+}
+
+#[test]
+fn a_released_transaction_is_not_provisional_after_a_rollback() {
+    let mut pool = create_pool();
+    let hash = create_transaction(1, 1).hash;
+    pool.record_unattributed_refusals(&[0], Instant::default());
+    insert_nonces(&mut pool, [1]).unwrap();
+    assert_eq!(pool.find_provisional_gap(&hash), Some(0));
+    pool.apply_executed([(SENDER, 0)].into_iter(), Instant::default());
+    assert_eq!(take_nonces(&mut pool), [1]);
+    fire_timers(&mut pool, 2, create_state(0));
+    assert_eq!((pool.get_next_nonce(&SENDER), pool.find_provisional_gap(&hash)), (Some(0), None));
+}
+
+#[test]
+fn a_rollback_of_another_nodes_transaction_lowers_the_pending_nonce() {
+    let mut pool = create_pool();
+    insert_nonces(&mut pool, [5]).unwrap();
+    pool.apply_executed([(SENDER, 0)].into_iter(), Instant::default());
+    assert_eq!([1, 0].map(|state_nonce| pool.get_pending_nonce(&SENDER, state_nonce)), [1, 0]);
+    fire_timers(&mut pool, 2, create_state(0));
+    assert_eq!(pool.get_next_nonce(&SENDER), Some(0));
+}
+
+#[test]
+fn each_gapped_transaction_has_the_whole_gap_timeout() {
+    let mut pool = create_pool();
+    insert_nonces(&mut pool, [2]).unwrap();
+    pool.insert(create_candidate(1, 1, 0), Instant::default() + 9 * TIMEOUT).unwrap();
+    fire_timers(&mut pool, 11, create_state(0));
+    assert_eq!([1, 2].map(|nonce| find_cause(&pool, nonce, 1)), [None, Some(DropCause::Expired)]);
+    fire_timers(&mut pool, 20, create_state(0));
+    assert_eq!(find_cause(&pool, 1, 1), Some(DropCause::Expired));
+}
+
+#[test]
+fn a_freeze_frees_the_nonce_of_a_transaction_that_forces_an_item() {
+    let mut pool = create_pool();
+    pool.limits.capacity_bytes *= FORCED_CHAIN_DIVISOR;
+    pool.insert(Candidate { forced_chain: Some(2.into()), ..create_candidate(0, 2, 0) }, Instant::default()).unwrap();
+    insert_nonces(&mut pool, [1]).unwrap();
+    assert_eq!(take_nonces(&mut pool), [0, 1]);
+    pool.set_frozen_chains(vec![2.into()]);
+    fire_timers(&mut pool, 2, create_state(0));
+    assert_eq!((find_cause(&pool, 0, 2), pool.get_next_nonce(&SENDER)), (Some(DropCause::ChainStopped), Some(0)));
+    insert_nonces(&mut pool, [0]).unwrap();
+    assert_eq!(take_nonces(&mut pool), [0, 1]);
+}

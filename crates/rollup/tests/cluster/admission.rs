@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use interlane_execution::TransactionError;
+use interlane_execution::{TransactionError, UnsignedTransaction};
 use interlane_network::Direction;
 use interlane_primitives::Fault;
 use interlane_rollup::{AdmissionError, NotReady, Overload};
@@ -233,5 +233,23 @@ fn f27_successor_of_a_nonce_that_the_queue_refused_is_refused_until_the_gap_clos
         let results = futures::join!(chain.submit_transactions(vec![second]), submit_first);
         assert!(results.0[0].is_ok() && results.1[0].is_ok(), "{results:?}");
         cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 2).await;
+    });
+}
+
+#[test]
+fn finalized_transaction_gets_a_retryable_refusal_from_a_lagging_node_that_pooled_another_with_its_nonce() {
+    run_cluster(async |mut cluster| {
+        let (finalized, lagging) = (cluster.sign_payment(SOURCE, SOURCE), cluster.get_chain(OPERATOR, SOURCE));
+        let unsigned =
+            UnsignedTransaction { chain: SOURCE, gas_limit: 200_000, to: Some(RECIPIENT), ..Default::default() };
+        cluster.simulation.set_isolated(OPERATOR, true);
+        cluster.get_chain(VERIFIERS[0], SOURCE).submit_transactions(vec![finalized.clone()]).await.remove(0).unwrap();
+        cluster.wait_for_balance(&VERIFIERS, SOURCE, 1).await;
+        assert_eq!(cluster.get_balance(OPERATOR, SOURCE), Some(0), "expected a ready node that lags");
+
+        lagging.submit_transactions(vec![cluster.wallet.sign_transaction(unsigned)]).await.remove(0).unwrap();
+        let refusal = lagging.submit_transactions(vec![finalized]).await.remove(0).unwrap_err();
+        assert!(refusal.to_string().starts_with("replacement transaction underpriced"), "{refusal}");
+        assert!(refusal.is_retryable(), "{refusal}");
     });
 }

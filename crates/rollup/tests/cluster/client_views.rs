@@ -1,15 +1,19 @@
 //! What a node keeps for its clients: recent states, dropped transactions and the proofs of recent outcomes.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use alloy_sol_types::SolCall;
 use interlane_execution::UnsignedTransaction;
 use interlane_execution::abi::{GATEWAY_ADDRESS, IGateway};
-use interlane_primitives::{QueueId, QueueKind};
+use interlane_network::Direction;
+use interlane_primitives::{FeeChange, FeeParameters, QueueId, QueueKind};
 use interlane_rollup::DropCause;
 use interlane_wire::Refusal;
 use interlane_wire::rollup::{GetDeliveries, QueueRange};
+use interlane_wire::sequencer::SubmitTransactions;
 
 use crate::harness::*;
 
@@ -124,5 +128,109 @@ fn a_message_whose_return_is_waiting_stays_provable() {
         source.submit_delivery(returns.remove(0).unwrap()).await.unwrap();
         cluster.sleep_ms(5_000).await;
         assert!(matches!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await, Err(Refusal::Pruned(_))));
+    });
+}
+
+#[test]
+fn the_first_pending_nonce_after_a_restart_counts_uncommitted_blocks() {
+    run_cluster(async |mut cluster| {
+        VERIFIERS[1..].iter().for_each(|host| cluster.simulation.kill_process(host));
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 30).await;
+        cluster.sleep_ms(1_000).await;
+        cluster.start_host(OPERATOR).await;
+        let handle = cluster.get_chain(OPERATOR, SOURCE);
+        while handle.check_ready().is_err() {
+            cluster.simulation.sleep(Duration::from_micros(100)).await;
+        }
+        assert_eq!(handle.wait_for_pending_nonce(cluster.wallet.address()).await, Ok(30));
+    });
+}
+
+#[test]
+fn an_executed_transaction_that_is_forced_again_below_the_base_fee_is_not_dropped() {
+    let configure = |config: &mut interlane_rollup::Config| {
+        let parameters = FeeParameters { min_base_fee: 1_000, target_gas_per_second: 1_000_000, ..Default::default() };
+        Arc::make_mut(&mut config.genesis).registry.rules.fee_changes =
+            vec![FeeChange { height: 0, chain: None, parameters }];
+    };
+    run_configured_cluster(configure, async |cluster| {
+        let sign_call = |chain, nonce, to, fee_cap, input: Vec<u8>| {
+            let (to, input, gas_limit) = (Some(to), input.into(), 5_000_000);
+            let unsigned = UnsignedTransaction { chain, nonce, gas_limit, to, fee_cap, input, ..Default::default() };
+            cluster.wallet.sign_transaction(unsigned)
+        };
+        let (handle, executed) =
+            (cluster.get_chain(OPERATOR, SOURCE), sign_call(SOURCE, 0, RECIPIENT, 1_000, Vec::new()));
+        let hash = handle.submit_next_transaction(executed.clone()).await.unwrap();
+        for nonce in 1..4 {
+            cluster.sleep_ms(300).await;
+            handle.submit_next_transaction(sign_call(SOURCE, nonce, RECIPIENT, 9_000, vec![1; 100_000])).await.unwrap();
+        }
+        cluster.sleep_ms(1_000).await;
+        let number = handle.get_history().unwrap().get_latest_number();
+        let input = IGateway::forceTransactionCall { chainId: SOURCE.0, transaction: executed.into() }.abi_encode();
+        let forcing = sign_call(LEDGER, 0, GATEWAY_ADDRESS, 9_000, input);
+        cluster.get_chain(VALIDATORS[0], LEDGER).submit_next_transaction(forcing).await.unwrap();
+        cluster.simulation.wait_until(TIMEOUT, || handle.get_history().unwrap().get_latest_number() > number).await;
+        cluster.sleep_ms(100).await;
+        assert!(handle.quote_fees().unwrap().base_fee > 1_000);
+        assert_eq!(handle.find_dropped_transaction(&hash), None);
+    });
+}
+
+#[test]
+fn an_idle_chain_proves_within_the_proof_window_although_the_anchor_lag_is_larger() {
+    let configure =
+        |config: &mut interlane_rollup::Config| Arc::make_mut(&mut config.genesis).parameters.max_anchor_lag = 1_000;
+    run_configured_cluster(configure, async |mut cluster| {
+        cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
+        let parameters = cluster.config.genesis.parameters;
+        cluster.sleep_ms(3 * parameters.proof_window * parameters.block_time_ms).await;
+        let delivery = cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
+        cluster.get_chain(OPERATOR, DESTINATION).submit_delivery(delivery).await.unwrap();
+        cluster.wait_for_balance(&[OPERATOR], DESTINATION, 1).await;
+    });
+}
+
+#[test]
+fn a_rebuilt_node_proves_a_consumed_message_after_its_backfill() {
+    let configure = |config: &mut interlane_rollup::Config| config.max_replay_duration = Duration::ZERO;
+    run_configured_cluster(configure, async |mut cluster| {
+        cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 3).await;
+        cluster.sleep_ms(1_000).await;
+        let expected = cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
+        cluster.get_chain(OPERATOR, DESTINATION).submit_delivery(expected.clone()).await.unwrap();
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 400).await;
+        cluster.sleep_ms(1_000).await;
+        cluster.simulation.wipe_disk(OPERATOR);
+        cluster.start_host(OPERATOR).await;
+        cluster.assert_first_balance(OPERATOR, 400).await;
+        let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
+        assert_eq!(history.get_queue_indexes(expected.queue()), 3..3, "expected a snapshot without the messages");
+        cluster.simulation.wait_until(TIMEOUT, || history.get_earliest_number() == 1).await;
+        assert_eq!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap().entries, expected.entries);
+    });
+}
+
+#[test]
+fn a_call_that_the_only_batcher_refuses_is_not_repeated_once_its_transactions_are_finalized() {
+    let configure = |config: &mut interlane_rollup::Config| {
+        Arc::make_mut(&mut config.genesis).registry.chains.iter_mut().for_each(|spec| spec.batchers.truncate(1));
+    };
+    run_configured_cluster(configure, async |mut cluster| {
+        let (network, call_count) = (&cluster.networks[OPERATOR], Arc::new(AtomicUsize::new(0)));
+        let counter = call_count.clone();
+        network.intercept_responses::<SubmitTransactions>(Direction::Incoming, move |_, _| {
+            counter.fetch_add(1, Ordering::Relaxed);
+            Some(vec![(SOURCE, Refusal::Unavailable("overloaded".into()))])
+        });
+        // The gapped transaction keeps the pool's timers running.
+        let [first, _, gapped] = [(); 3].map(|()| cluster.sign_payment(SOURCE, SOURCE));
+        cluster.get_chain(OPERATOR, SOURCE).submit_transactions(vec![first, gapped]).await;
+        cluster.wait_for_balance(&[OPERATOR], SOURCE, 1).await;
+        cluster.sleep_ms(2_000).await;
+        let expected = call_count.load(Ordering::Relaxed);
+        cluster.sleep_ms(2_000).await;
+        assert_eq!(call_count.load(Ordering::Relaxed), expected);
     });
 }

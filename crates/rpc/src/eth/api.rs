@@ -66,7 +66,7 @@ pub trait EthApi {
     ) -> RpcResult<FeeHistory>;
 
     #[method(name = "eth_blockNumber")]
-    fn get_block_number(&self) -> RpcResult<U64>;
+    async fn get_block_number(&self) -> RpcResult<U64>;
     #[method(name = "eth_getBlockByNumber", aliases = ["eth_getBlockByHash"])]
     async fn get_block(&self, block: BlockId, has_full_transactions: Option<bool>) -> RpcResult<Option<BlockJson>>;
     #[method(name = "eth_getHeaderByNumber", aliases = ["eth_getHeaderByHash"])]

@@ -37,6 +37,10 @@ impl Chain {
         block: Option<BlockId>,
         overrides: [Option<Overrides>; 2],
     ) -> Result<U64> {
+        // A client that has signed must assume that the transaction can still execute, so it is told before.
+        if self.node().get_registry().rules.find_freeze(self.id()).is_some() {
+            return Err(interlane_rollup::AdmissionError::Frozen(self.id()).into());
+        }
         let block = block.unwrap_or(BlockId::pending());
         let (state, mut call) = self.prepare_call(request, block, overrides).await?;
         // A transaction that is estimated on the newest state can only run in a later block.

@@ -42,7 +42,7 @@ impl Chain {
         }
         // After the estimate, which can wait for a thread.
         if request.nonce.is_none() {
-            request.nonce = Some(self.get_handle()?.get_pending_nonce(request.from.unwrap_or_default())?);
+            request.nonce = Some(self.get_handle()?.wait_for_pending_nonce(request.from.unwrap_or_default()).await?);
         }
         request.chain_id = Some(self.id().0);
         request.to.get_or_insert(TxKind::Create);

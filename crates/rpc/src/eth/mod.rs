@@ -1,5 +1,6 @@
 //! The `eth_`, `net_` and `web3_` namespaces.
 
+mod acknowledgements;
 mod api;
 mod block_cache;
 mod blocks;
@@ -24,6 +25,7 @@ use interlane_rollup::NotReady;
 use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
 use jsonrpsee::{Extensions, PendingSubscriptionSink};
 
+pub(crate) use self::acknowledgements::Acknowledgements;
 pub(crate) use self::api::EthApiServer;
 use self::api::{Overrides, StorageLists, SubscriptionKind};
 pub(crate) use self::block_cache::BlockCache;
@@ -123,8 +125,8 @@ impl EthApiServer for Chain {
         Ok(self.query(move |view| fees::build_fee_history(view, count.to(), newest, &percentiles)).await?)
     }
 
-    fn get_block_number(&self) -> RpcResult<U64> {
-        Ok(U64::from(self.get_view()?.number()))
+    async fn get_block_number(&self) -> RpcResult<U64> {
+        Ok(U64::from(self.read_head_number().await?))
     }
 
     async fn get_block(&self, block: BlockId, has_full_transactions: Option<bool>) -> RpcResult<Option<BlockJson>> {
@@ -185,7 +187,7 @@ impl EthApiServer for Chain {
     async fn get_nonce(&self, address: Address, block: Option<BlockId>) -> RpcResult<U64> {
         Ok(U64::from(match block {
             Some(block) if block.is_pending() => {
-                self.get_handle()?.get_pending_nonce(address).map_err(RpcError::from)?
+                self.get_handle()?.wait_for_pending_nonce(address).await.map_err(RpcError::from)?
             }
             _ => self.find_state(block).await?.get_account(address).nonce,
         }))

@@ -1,6 +1,7 @@
 //! Calls that wait for a receipt. The chain's `announcer` wakes them by hash.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use alloy_rpc_types_eth::TransactionReceipt;
@@ -11,6 +12,7 @@ use tokio::time::{Instant, sleep_until};
 use super::format::{ReceiptPosition, format_receipt, iter_receipt_positions};
 use crate::caller::Caller;
 use crate::chain::Chain;
+use crate::client_head::CLIENT_CACHE_DURATION;
 use crate::error::Result;
 use crate::view::View;
 
@@ -32,8 +34,42 @@ impl Chain {
         }
     }
 
-    /// Answers `eth_getTransactionReceipt`. After a null, wallet libraries poll slowly, and viem downloads every new block.
+    /// Answers `eth_blockNumber`, on which the client's next receipts depend; see [`crate::client_head`].
+    pub(super) async fn read_head_number(&self) -> Result<u64> {
+        let (caller, number) = (Caller::get_current(), self.get_view()?.number());
+        match &caller.websocket_head {
+            Some(head) => head.record_read(number),
+            // The client then has no cached nonce or number left.
+            None if caller.has_sent_batch.load(Ordering::Relaxed) => {
+                sleep_until(caller.received_at + CLIENT_CACHE_DURATION).await
+            }
+            None => caller.client.get_head(self.id()).record_read(number),
+        }
+        Ok(number)
+    }
+
+    /// Answers `eth_getTransactionReceipt`.
     pub(super) async fn get_imminent_receipt(&self, hash: Hash) -> Result<Option<TransactionReceipt>> {
+        let caller = Caller::get_current();
+        let head = caller.websocket_head.clone().unwrap_or_else(|| caller.client.get_head(self.id()));
+        // That client would count no confirmation for a held receipt, and poll for a further block.
+        let receipt = match caller.websocket_head.is_none() && head.is_cached_since(caller.received_at) {
+            true => self.query_in_memory(move |view| find_formatted_receipt(view, hash)).await?,
+            false => self.wait_for_imminent_receipt(hash).await?,
+        };
+        let Some(receipt) = receipt else { return Ok(None) };
+        // The sender's next payment must not take its nonce from the cache.
+        if let Some(sent_at) =
+            self.acknowledgements().find_success_time(hash).filter(|&time| head.is_cached_since(time))
+        {
+            sleep_until(sent_at + CLIENT_CACHE_DURATION).await;
+        }
+        head.record_receipt(receipt.block_number.unwrap_or_default());
+        Ok(Some(receipt))
+    }
+
+    /// After a null, wallet libraries poll slowly, and viem downloads every new block.
+    async fn wait_for_imminent_receipt(&self, hash: Hash) -> Result<Option<TransactionReceipt>> {
         self.get_handle()?.check_ready()?;
         let (caller, config) = (Caller::get_current(), self.config());
         let finality_wait = self.node().rollup.genesis().parameters.finality_wait();

@@ -45,7 +45,10 @@ pub(super) async fn run_subscription(
             let add_headers = move |blocks: &Blocks, step: &mut StepBuilder| {
                 step.add_items(blocks.iter().map(|(stored, block)| get_shared_header(&owned_chain, stored, block)))
             };
-            return stream_new_blocks(chain, pending, extensions, Ok(()), add_headers).await;
+            let caller = Caller::from_extensions(extensions);
+            let first_number = caller.websocket_head.as_ref().and_then(|head| head.take_unconfirmed_number());
+            let start = Start::at_block(chain, first_number);
+            return caller.run_call(stream_blocks(chain, pending, JobClass::BulkStream, start, add_headers)).await;
         }
         SubscriptionKind::Logs => match from_value::<Option<Filter>>(argument).map(Option::unwrap_or_default) {
             Ok(filter) => {

@@ -1,7 +1,7 @@
 //! Finds messages by id after the blocks that queued them are pruned.
 //!
-//! The history indexes only retained blocks, but the outbox keeps a message until it is resolved. The entries without a
-//! block are a prefix of their queue, which is indexed here in memory on the first lookup after each pruning.
+//! The history indexes only retained blocks, but the outbox keeps a message until it is resolved. The entries below the
+//! earliest block are a prefix of their queue, which is indexed here in memory on the first lookup after each pruning.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -27,7 +27,7 @@ struct QueueIndex {
 }
 
 impl QueueIndex {
-    /// Adds the following entries whose block is missing, up to about `capacity` of them, and returns their number.
+    /// Adds the following entries from below the earliest block, up to about `capacity` of them, and returns their number.
     fn extend(&mut self, view: &View, queue: QueueId, capacity: usize) -> Result<usize> {
         let mut added_count = 0;
         while added_count < capacity {
@@ -35,7 +35,9 @@ impl QueueIndex {
             let entries = view.history.read_entries(queue, nonce..nonce + MAX_READ_ENTRIES, MAX_READ_BYTES)?;
             let ids = compute_message_ids(view.state.channels().network_id(), &entries);
             let Some(&first_id) = ids.first() else { break };
-            if view.find_local_status(first_id)?.is_some_and(|status| status.queued.is_some()) {
+            // A node keeps the blocks from before those that a snapshot has skipped.
+            let queued = view.find_local_status(first_id)?.and_then(|status| status.queued);
+            if queued.is_some_and(|step| step.block_number >= view.history.get_earliest_number()) {
                 break;
             }
             added_count += ids.len();

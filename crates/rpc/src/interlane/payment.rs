@@ -1,14 +1,17 @@
 //! `interlane_waitForOutcome`: one call, to the source chain, for everything that becomes of a transaction.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_api::{
     DropReason, Encoded, ErrorCode, InterlaneApiServer, MessageProofs, MessageStatus, OutcomeOptions, PaymentOutcome,
     PaymentProofs, Status, TransactionStatus,
 };
-use interlane_primitives::{Hash, MessageId, QueueKind};
+use interlane_primitives::{ChainId, Hash, MessageId, QueueKind};
 use tokio::time::{Instant, timeout_at};
 
+use super::RemoteChannel;
 use super::proofs::prove_transaction;
 use crate::caller::Caller;
 use crate::chain::Chain;
@@ -42,10 +45,10 @@ impl Chain {
         let deadline =
             caller.received_at + Duration::from_millis(options.timeout_ms.min(self.config().sync_timeout_ms.get()));
         let (transaction, ids) = self.wait_for_sending(hash, deadline).await?;
-        let mut messages = Vec::new();
+        let (mut messages, mut channels) = (Vec::new(), BTreeMap::new());
         for &id in ids.iter().flatten() {
             // Boxed, so that a call that waits for its transaction takes less memory.
-            messages.push(Box::pin(self.wait_for_last_step(id, deadline)).await?);
+            messages.push(Box::pin(self.wait_for_last_step(id, deadline, &mut channels)).await?);
         }
         let has_receipt = ids.is_some() && transaction.as_ref().is_none_or(|status| status.reason.is_none());
         let proofs = match options.include_proofs && has_receipt {
@@ -68,18 +71,28 @@ impl Chain {
     }
 
     /// Returns the status of this chain's finalized message with `id`, once it is terminal or at `deadline`.
-    async fn wait_for_last_step(&self, id: MessageId, deadline: Instant) -> Result<MessageStatus> {
+    /// `channels` keeps the fetched outcomes for the call's further messages.
+    async fn wait_for_last_step(
+        &self,
+        id: MessageId,
+        deadline: Instant,
+        channels: &mut BTreeMap<ChainId, Arc<RemoteChannel>>,
+    ) -> Result<MessageStatus> {
         let find_sent =
             move |view: &View| view.find_local_status(id)?.ok_or_else(|| RpcError::describe_pruned_message(id));
         let MessageStatus { destination, nonce, .. } = self.query_while_waiting(find_sent).await?;
         let hosted = self.node().find_chain(destination);
         let remote = hosted.is_none().then(|| self.watch_remote_channel(destination));
+        channels.extend(remote.clone().map(|channel| (destination, channel)));
         loop {
             let returned = self.message_waiters().register(id);
             let delivered = hosted.as_ref().map(|chain| chain.message_waiters().register(id));
             let decided = remote.as_ref().map(|channel| channel.waiters.register(nonce));
             // Read before the local status, so that this covers every return that these outcomes lack.
             let outcomes = remote.as_ref().and_then(|channel| channel.get_outcomes());
+            // Without them, `sent` says nothing about the destination.
+            let unfetched = remote.as_ref().filter(|_| outcomes.is_none());
+            let deadline = unfetched.map_or(deadline, |channel| deadline.max(channel.first_fetch_deadline));
             let result = self.query_while_waiting(move |view| view.get_status(id)).await;
             let result =
                 result.map(|status| outcomes.iter().fold(status, |status, outcomes| outcomes.apply_to(status)));

@@ -14,7 +14,7 @@ use interlane_rollup::RemoteOutcomes;
 use interlane_wire::Refusal;
 use interlane_wire::rollup::GetOutcomeProof;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::status::{create_status, find_channel};
 use crate::chain::{Chain, Node};
@@ -23,6 +23,10 @@ use crate::waiters::Waiters;
 
 /// The longest time between two requests. Each goes to the next node, so a failed node costs at most this.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long calls wait for a channel's first outcomes, even past their own timeout.
+const FIRST_FETCH_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// A larger step of the counter, which a corrupt destination chooses freely, wakes all waiters instead of each nonce's.
+const MAX_WOKEN_NONCES: u64 = 4_096;
 const PROOF_TIMEOUT: Duration = Duration::from_millis(500);
 /// Pause after every node has been asked for a proof. They may finalize the block a moment after this one.
 const PROOF_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -47,14 +51,19 @@ impl ChannelOutcomes {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct RemoteChannel {
+    pub(super) first_fetch_deadline: Instant,
     outcomes: Mutex<Option<Arc<ChannelOutcomes>>>,
     /// By nonce.
     pub(super) waiters: Waiters<u64, ()>,
 }
 
 impl RemoteChannel {
+    fn new() -> Self {
+        let first_fetch_deadline = Instant::now() + FIRST_FETCH_TIMEOUT;
+        Self { first_fetch_deadline, outcomes: Mutex::default(), waiters: Waiters::default() }
+    }
+
     pub(super) fn get_outcomes(&self) -> Option<Arc<ChannelOutcomes>> {
         self.outcomes.lock().clone()
     }
@@ -65,7 +74,7 @@ impl RemoteChannel {
             (self.get_outcomes().map(|known| known.0.decided_count), outcomes.decided_count);
         if known_count < Some(decided_count) {
             *self.outcomes.lock() = Some(Arc::new(ChannelOutcomes(outcomes)));
-            match known_count {
+            match known_count.filter(|known_count| decided_count - known_count <= MAX_WOKEN_NONCES) {
                 Some(known_count) => (known_count..decided_count).for_each(|nonce| self.waiters.wake(nonce, || ())),
                 None => self.waiters.wake_all(|| ()),
             }
@@ -78,7 +87,7 @@ impl Chain {
     pub(super) fn watch_remote_channel(&self, destination: ChainId) -> Arc<RemoteChannel> {
         let mut channels = self.remote_channels().lock();
         channels.get(&destination).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let channel = Arc::default();
+            let channel = Arc::new(RemoteChannel::new());
             channels.insert(destination, Arc::downgrade(&channel));
             self.node().runtime.spawn(self.clone().follow_channel(destination, Arc::downgrade(&channel)));
             channel
@@ -146,4 +155,20 @@ pub(crate) fn serve_outcome_proofs(node: &Arc<Node>) {
             Ok(codec::encode(&proof.await.ok().flatten().ok_or_else(describe_absence)?.0).into())
         }
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_corrupt_counter_is_published_in_bounded_time() {
+        let channel = Arc::new(RemoteChannel::new());
+        channel.publish_outcomes(RemoteOutcomes { decided_count: 1, returns: Vec::new() });
+        let (waiter, publisher) = (channel.waiters.register(u64::MAX - 1), channel.clone());
+        std::thread::spawn(move || {
+            publisher.publish_outcomes(RemoteOutcomes { decided_count: u64::MAX, returns: Vec::new() })
+        });
+        timeout(Duration::from_secs(30), waiter.wait()).await.unwrap();
+    }
 }

@@ -200,8 +200,8 @@ impl View {
         status.map(|status| self.add_peer_steps(status)).transpose()
     }
 
-    /// Like [`Self::find_status`], for a message that is known to exist. During pruning or a backfill, a lookup can
-    /// find a receipt without its messages.
+    /// Like [`Self::find_status`], for a message that is known to exist. After pruning, a lookup can find a receipt
+    /// without its messages.
     pub(super) fn get_status(&self, id: MessageId) -> Result<MessageStatus> {
         self.find_status(id)?.ok_or_else(|| RpcError::describe_pruned_message(id))
     }
@@ -278,7 +278,10 @@ impl View {
                 }
                 // A page promises to be complete only from `earliest_block` on.
                 match block_number < earliest_block {
-                    true => messages.extend(self.find_status(step.id)?),
+                    true => match self.find_status(step.id) {
+                        Err(error) if error.0.code() == ErrorCode::PrunedHistory as i32 => {}
+                        status => messages.extend(status?),
+                    },
                     false => messages.push(self.get_status(step.id)?),
                 }
             }

@@ -77,9 +77,10 @@ export class AdmissionCheck {
     const { method, result, error } = send;
     if (!error && (method === "eth_sendRawTransaction" ? result : result.transactionHash) !== hash)
       this.report("admission", `the answer does not name transaction ${hash}`, send);
-    if (!error || isPossibleAdmission(send) || !isExecuted || this.lacksHistory(send)) return;
+    if (!error || isPossibleAdmission(send) || !isExecuted) return;
     if (error.code === ERROR_CODES.nonceTooLow)
       return this.report("admission", `transaction ${hash} got "nonce too low" for its own nonce`, send);
+    if (this.lacksHistory(send)) return;
     // A node that is not ready need not recognize executed bytes, and it drops a queued transaction that is replaced.
     const isExcused = [ERROR_CODES.notReady, ERROR_CODES.notAdmitted].includes(error.code) || this.hasRival(hash);
     if (!isExcused && this.isHeld(hash, send))

@@ -270,8 +270,6 @@ export class AnswerCheck {
       const hash = keccak256(params[0]);
       const receipt = this.chain.receipts.get(hash);
       if (!receipt) return;
-      // Of two transactions with one nonce, the one that this node refused can win through another node.
-      if (code === invalid && /replace/.test(message)) return;
       const { header, outcomes } = this.chain.blocks[Number(receipt.blockNumber)];
       if (
         code === nonceTooLow &&
