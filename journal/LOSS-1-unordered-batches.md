@@ -30,7 +30,7 @@ Only waiting for the expiry was rejected without being built: an old disk looks 
 
 `an_unordered_batch_survives_the_rebuild_of_each_member_in_turn` (empty disks, old disks, one silent peer) and
 `a_rebuilt_member_holds_the_snapshots_once_it_is_ready` fail without the fix. The tester's case
-`ordering/storage-rebuild-loses-unordered-batch.mjs` passes. It ran without the fix of HALT-5, which makes its trigger rarer.
+`ordering/storage-rebuild-loses-unordered-batch.mjs` passes, both with and without the fix of HALT-5, which makes its trigger rarer.
 
 ## Cost
 

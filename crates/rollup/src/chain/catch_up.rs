@@ -66,15 +66,15 @@ impl ChainDriver {
                 }
                 SyncAction::RetryReplay => {
                     self.node.runtime.sleep(RECOVERY_RETRY_DELAY).await;
-                    // An added rollup has no snapshot at first, and its resume height can be pruned although none of
-                    // its inputs is. The replay detects a missing input, so the unproved height is safe.
+                    // The resume height of an idle or added rollup can be pruned although none of its later inputs is.
+                    // The replay detects a missing input, so the unproved height is safe.
                     let earliest =
                         self.node.base_client.fetch(&GetBaseStatus, |status| Ok(status.earliest_height)).await;
                     let min_height = earliest.map_or(0, |height| height.saturating_add(1));
                     self.run_replay(min_height, false, peer_timeout, &recovery).await?
                 }
                 SyncAction::LoadSnapshot { accepts_unproved } => {
-                    self.replace_by_snapshot(accepts_unproved, peer_timeout, &recovery).await?
+                    self.replace_by_snapshot(accepts_unproved, state, &recovery).await?
                 }
             };
             state = state.apply_outcome(outcome, self.node.runtime.now());
@@ -111,6 +111,10 @@ impl ChainDriver {
         };
         let Err(error) = result else { return Ok(SyncOutcome::ReplayFinished) };
         warn!(chain = %self.chain.id(), %error, "failed to replay");
+        let resume_height = self.chain.read_progress().finalized().map(|block| block.resume_height);
+        if matches!(error, ReplayError::MissingInput { .. }) && resume_height > Some(min_height) {
+            recovery.reject_resume_height();
+        }
         match error {
             ReplayError::Halt(halt) => Err(halt),
             ReplayError::Batch(BatchError::Unreachable(_)) => {
@@ -140,7 +144,7 @@ impl ChainDriver {
             Some((progress.finalized()?.clone(), executed))
         };
         let (mut start, executed) = self.chain.wait_until(find_start).await;
-        start.resume_height = start.resume_height.max(min_height);
+        start.resume_height = recovery.get_resume_height(&start).max(min_height);
         let mut replay = Replay::start(self, start, executed, peer_timeout).await?;
         while let Some(span) = replay.execute_next_blocks(recovery.get_priority(), is_end).await? {
             if let Some(first) = span.blocks.first() {
@@ -169,7 +173,7 @@ impl ChainDriver {
     async fn replace_by_snapshot(
         &self,
         accepts_unproved: bool,
-        peer_timeout: Duration,
+        sync_state: SyncState,
         recovery: &Recovery,
     ) -> Result<SyncOutcome, Halt> {
         let _permit = self.limits.recovery_permits.acquire().await;
@@ -177,8 +181,9 @@ impl ChainDriver {
         let (current, tip_number) = self.chain.wait_until(find_current).await;
         let FinalizedBlock { commit_height, resume_height, .. } = current;
         let number = current.state.header().number;
+        let (peer_timeout, is_last_resort) = (sync_state.get_peer_timeout(), sync_state.has_failed_repeatedly());
         let mut import =
-            SnapshotImport { number, resume_height, accepts_unproved, peer_timeout, genesis: None, recovery };
+            SnapshotImport { number, is_last_resort, accepts_unproved, peer_timeout, genesis: None, recovery };
         if tip_number > 0 {
             let is_complete = self.chain.get_history().is_ok_and(|history| history.get_earliest_number() == 1);
             if !self.snapshots.load_snapshot(&mut import).await? {

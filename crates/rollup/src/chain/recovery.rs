@@ -1,9 +1,11 @@
 //! Loads a chain's stored state, and shares the CPU between the chains that recover.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use interlane_execution::ChainState;
+use interlane_primitives::Height;
 use interlane_runtime::{Instant, Priority, Runtime};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tracing::warn;
@@ -54,9 +56,25 @@ pub(crate) struct Recovery {
     chain: Arc<ChainTracker>,
     limits: Arc<RecoveryLimits>,
     started_at: Instant,
+    is_resume_height_rejected: AtomicBool,
 }
 
 impl Recovery {
+    /// Returns the base height from which to replay after `block`. Its own resume height can come from a snapshot, where
+    /// nothing proves it. The anchor of its last input is proved, but can be much older.
+    pub fn get_resume_height(&self, block: &FinalizedBlock) -> Height {
+        let proved_height = block.state.header().input_cursor().anchor.height + 1;
+        if self.is_resume_height_rejected.load(Ordering::Relaxed) {
+            return proved_height;
+        }
+        block.resume_height.min(self.chain.read_progress().finalized_height() + 1).max(proved_height)
+    }
+
+    /// Records that an input is below the finalized block's resume height.
+    pub fn reject_resume_height(&self) {
+        self.is_resume_height_rejected.store(true, Ordering::Relaxed);
+    }
+
     /// A recovery yields to live work while the chain's other nodes keep committing its blocks.
     pub fn get_priority(&self) -> Priority {
         let now = self.runtime.now();
@@ -92,7 +110,13 @@ impl ChainDriver {
 
     pub(super) fn start_recovery(&self) -> Recovery {
         let runtime = self.node.runtime.clone();
-        Recovery { started_at: runtime.now(), runtime, chain: self.chain.clone(), limits: self.limits.clone() }
+        Recovery {
+            started_at: runtime.now(),
+            runtime,
+            chain: self.chain.clone(),
+            limits: self.limits.clone(),
+            is_resume_height_rejected: AtomicBool::new(false),
+        }
     }
 
     /// Opens the history, and makes the stored state, or else the genesis, the finalized one.

@@ -63,7 +63,7 @@ pub(super) enum SyncAction {
     },
     /// Pauses, then replays from a height that the validators still have.
     RetryReplay,
-    /// With `accepts_unproved`, a snapshot may omit outbox entries whose consumption no node can prove.
+    /// With `accepts_unproved`, a snapshot may omit outbox entries whose consumption only a threshold of verifiers confirm.
     LoadSnapshot {
         accepts_unproved: bool,
     },
@@ -117,6 +117,11 @@ impl SyncState {
     pub fn get_peer_timeout(self) -> Duration {
         let repeat_count = self.get_failures().map_or(0, |failures| failures.count - 1);
         INITIAL_PEER_TIMEOUT * (1 << repeat_count.min(MAX_TIMEOUT_DOUBLINGS))
+    }
+
+    /// Returns whether a replay has failed again after an attempt to load a snapshot.
+    pub fn has_failed_repeatedly(self) -> bool {
+        self.get_failures().is_some_and(|failures| failures.count > 1)
     }
 
     fn get_failures(self) -> Option<Failures> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use interlane_execution::read_release_count;
 use interlane_network::{NetworkError, Publisher};
-use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Height, Inclusion, NodeId};
+use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Height, Inclusion, NodeId, QueueId};
 use interlane_runtime::Entries;
 use interlane_wire::Refusal;
 use interlane_wire::rollup::SubscribeSnapshot;
@@ -116,10 +116,16 @@ impl SnapshotService {
         let consumers = queues.iter().map(|(queue, _)| queue.consumer).collect();
         self.consumed.refresh_counts(consumers, MAX_COUNT_AGE).await;
 
-        let consumed = self.consumed.clone();
+        let (consumed, has_retention) = (self.consumed.clone(), self.node.config.retention.is_some());
+        // With retention, no backfill restores a consumed message whose return is still on its way.
+        let get_start = move |queue: QueueId| match channel_records.iter().find(|record| record.peer == queue.consumer)
+        {
+            Some(record) if has_retention => consumed.get_resolved_count(queue, record.consumed_returns),
+            _ => consumed.get_count(queue),
+        };
         let encode_prefix = move || {
             let queues = queues.into_iter().map(|(queue, head)| {
-                history.export_queue(queue, consumed.get_count(queue).min(head.leaf_count)..head.leaf_count)
+                history.export_queue(queue, get_start(queue).min(head.leaf_count)..head.leaf_count)
             });
             let StoredHead { block_number, resume_height, .. } = head;
             let (receipts, queues) =

@@ -6,7 +6,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::codec::DecodeError;
-use interlane_primitives::{Bytes, codec};
+use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Inclusion, codec};
 use interlane_wire::compression::{compress_field, decompress_field};
 
 use super::entries::{MIN_GROUP_BYTES, SnapshotEntries};
@@ -15,6 +15,18 @@ use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, Snapshot, SnapshotError};
 const SNAPSHOT_VERSION: u8 = 5;
 /// Version 4 has no release nodes, and version 3 no groups either.
 const OLDEST_SNAPSHOT_VERSION: u8 = 3;
+const TYPE_NAME: &str = "snapshot";
+
+fn read_version(bytes: &mut &[u8]) -> Result<u8, DecodeError> {
+    match bytes.split_off_first().copied() {
+        Some(version @ OLDEST_SNAPSHOT_VERSION..=SNAPSHOT_VERSION) => Ok(version),
+        actual => Err(DecodeError::Version { type_name: TYPE_NAME, expected: SNAPSHOT_VERSION, actual }),
+    }
+}
+
+fn convert_error(source: io::Error) -> DecodeError {
+    DecodeError::Malformed { type_name: TYPE_NAME, source }
+}
 
 impl Snapshot {
     /// Returns the bytes that precede the groups.
@@ -22,16 +34,18 @@ impl Snapshot {
         codec::encode_versioned(SNAPSHOT_VERSION, &(self, &self.release_nodes))
     }
 
+    /// Decodes the first two fields from the start of untrusted `bytes`.
+    pub(super) fn decode_proof(mut bytes: &[u8]) -> Result<(FinalityProof, Inclusion<ChainRecord>), DecodeError> {
+        read_version(&mut bytes)?;
+        BorshDeserialize::deserialize(&mut bytes).map_err(convert_error)
+    }
+
     /// Decodes untrusted `bytes`, and returns all state entries separately.
     pub(super) fn decode(bytes: &Bytes) -> Result<(Self, SnapshotEntries), SnapshotError> {
         let mut remaining = &bytes[..];
-        let (type_name, actual) = ("snapshot", remaining.split_off_first().copied());
-        if !matches!(actual, Some(OLDEST_SNAPSHOT_VERSION..=SNAPSHOT_VERSION)) {
-            return Err(DecodeError::Version { type_name, expected: SNAPSHOT_VERSION, actual }.into());
-        }
-        let convert_error = |source| DecodeError::Malformed { type_name, source };
+        let version = read_version(&mut remaining)?;
         let mut snapshot = Self::deserialize(&mut remaining).map_err(convert_error)?;
-        if actual == Some(SNAPSHOT_VERSION) {
+        if version == SNAPSHOT_VERSION {
             snapshot.release_nodes = BorshDeserialize::deserialize(&mut remaining).map_err(convert_error)?;
         }
         let inline_groups = encode_groups(std::mem::take(&mut snapshot.inline_entries).into_iter());

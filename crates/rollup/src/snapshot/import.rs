@@ -1,25 +1,26 @@
 //! Fetches a snapshot from an untrusted source, checks it and makes it the chain's state.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use interlane_execution::ChainState;
-use interlane_network::NetworkError;
-use interlane_primitives::{Bytes, ChainIndex, Hash, Height, NodeId};
+use interlane_primitives::Bytes;
 use interlane_runtime::Instant;
-use interlane_wire::rollup::{GetDeliveries, SubscribeSnapshot};
 use tracing::{info, warn};
 
 use super::entries::SnapshotEntries;
-use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, Snapshot, SnapshotError, SnapshotService};
+use super::sources::{Location, Source};
+use super::{Snapshot, SnapshotError, SnapshotService};
 use crate::chain::{FinalizedBlock, Halt, MAX_CHAIN_LAG, RETRY_DELAY, Recovery};
 use crate::consumption::list_queues;
 
-/// Time for a peer to make a snapshot, and then to send each further chunk.
-const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+/// A download that takes this many peer timeouts continues beside that from the next source. The delay doubles each time.
+const HEDGE_DELAY_FACTOR: u32 = 15;
+/// A peer that exceeds its chunk limit is tried again after all other sources, with this many times the limit.
+const SIZE_GROWTH_FACTOR: u64 = 4;
 /// A third of the default duration of the replay that a snapshot saves at least.
 const CONSUMER_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -27,8 +28,8 @@ const CONSUMER_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct SnapshotImport<'a> {
     /// The number of that block.
     pub number: u64,
-    /// Its [`FinalizedBlock::resume_height`].
-    pub resume_height: Height,
+    /// Whether the usual sources, and a replay after them, have already failed.
+    pub is_last_resort: bool,
     /// See [`SnapshotService::load_snapshot`].
     pub accepts_unproved: bool,
     /// Time for a peer to show that it is running.
@@ -39,70 +40,90 @@ pub(crate) struct SnapshotImport<'a> {
     pub recovery: &'a Recovery,
 }
 
-enum Source {
-    Peer(NodeId),
-    /// The chunk hashes of a snapshot that the storage group holds.
-    Storage(Vec<Hash>),
-}
-
 /// A snapshot whose state and queues match a finalized commitment.
-struct VerifiedSnapshot {
-    snapshot: Snapshot,
+pub(super) struct VerifiedSnapshot {
+    pub snapshot: Snapshot,
     entries: SnapshotEntries,
-    block: FinalizedBlock,
-}
-
-fn append_chunk(bytes: &mut Vec<u8>, chunk: &[u8]) -> Result<(), SnapshotError> {
-    if (bytes.len() + chunk.len()) as u64 > MAX_SNAPSHOT_BYTES {
-        return Err(SnapshotError::TooLarge);
-    }
-    bytes.extend_from_slice(chunk);
-    Ok(())
+    pub block: FinalizedBlock,
 }
 
 impl SnapshotService {
-    /// Tries the chain's other nodes, then the storage group. Returns whether a snapshot was loaded.
+    /// Tries the chain's other nodes, then the storage group. Returns whether a snapshot of a later block was loaded.
     ///
-    /// While a consumer is unreachable, nothing proves that the entries that a snapshot omits were consumed. Such a
-    /// snapshot is taken only if `import.accepts_unproved` is set and no source has a complete one.
+    /// While a consumer is unreachable, nothing proves that the entries that a snapshot omits were consumed. With
+    /// `import.accepts_unproved`, an entry may still be omitted if a threshold of verifiers, so also a correct one, omit it.
     pub(crate) async fn load_snapshot(self: &Arc<Self>, import: &mut SnapshotImport<'_>) -> Result<bool, Halt> {
-        let started_at = self.node.runtime.now();
-        let mut sources =
-            Vec::from_iter(self.list_responsive_peers(import.peer_timeout).await.into_iter().map(Source::Peer));
-        let mut has_listed_storage = self.chain.index() == ChainIndex::LEDGER;
-        let mut unproved: Option<(u64, VerifiedSnapshot)> = None;
-        let verified = loop {
-            if sources.is_empty() && !std::mem::replace(&mut has_listed_storage, true) {
-                let listed = interlane_storage::list_snapshots(
-                    &self.node.network,
-                    &self.chain.get_storage_group(),
-                    self.chain.id(),
-                )
-                .await;
-                sources
-                    .extend(listed.into_iter().rev().map(|descriptor| Source::Storage(descriptor.value.chunk_hashes)));
-            }
-            let Some(source) = sources.pop() else {
-                let Some((_, verified)) = unproved else { break None };
-                let is_usable = import.accepts_unproved || self.wait_for_consumers(&verified.snapshot).await;
-                break is_usable.then_some(verified);
-            };
-            match self.fetch_snapshot(source, import).await {
-                Ok(verified) => match self.count_unproved_entries(&verified.snapshot, started_at).await {
-                    0 => break Some(verified),
-                    entry_count => {
-                        warn!(chain = %self.chain.id(), entry_count, "a snapshot omits entries that are not proved consumed");
-                        unproved =
-                            unproved.filter(|(count, _)| *count <= entry_count).or(Some((entry_count, verified)));
-                    }
-                },
-                Err(SnapshotError::Halt(halt)) => return Err(halt),
-                Err(error) => warn!(chain = %self.chain.id(), %error, "skipped a source of snapshots"),
-            }
-        };
-        let Some(verified) = verified else { return Ok(false) };
+        let Some(verified) = self.find_snapshot(import).await? else { return Ok(false) };
         let result = self.install_snapshot(verified).await;
         Ok(result.inspect_err(|error| warn!(chain = %self.chain.id(), %error, "failed to store a snapshot")).is_ok())
+    }
+
+    async fn find_snapshot(
+        self: &Arc<Self>,
+        import: &mut SnapshotImport<'_>,
+    ) -> Result<Option<VerifiedSnapshot>, Halt> {
+        let (started_at, registry, number) = (self.node.runtime.now(), self.node.get_registry(), import.number);
+        let spec = &registry.chains[usize::from(self.chain.index().0)];
+        let (sources, covered_number) = self.list_sources(spec, import).await;
+        let is_stored = |source: &Source| matches!(source.location, Location::Storage(_));
+        let mut stored_count = sources.iter().filter(|source| is_stored(source)).count();
+        let (mut sources, mut downloads) = (VecDeque::from(sources), FuturesUnordered::new());
+        let (mut hedge_delay, mut has_answer) = (HEDGE_DELAY_FACTOR * import.peer_timeout, false);
+        let mut larger_sources = Vec::new();
+        // Each of `verifiers` has its entries in `merged`, or has made an invalid snapshot.
+        let (mut merged, mut verifiers) = (None::<VerifiedSnapshot>, BTreeSet::new());
+        // A replica may have only its upstream, and no node of the chain takes entries from it.
+        let required_count = if self.node.network.has_upstream() { 0 } else { usize::from(spec.threshold) };
+        while !(import.accepts_unproved && merged.is_some() && verifiers.len() >= required_count) {
+            if sources.is_empty() && (!has_answer || import.is_last_resort) {
+                sources.extend(larger_sources.drain(..));
+            }
+            if let Some(source) = sources.pop_front() {
+                downloads.push(async move { (self.download_snapshot(&source.location, number).await, source) });
+            }
+            let (download, source) = match self.node.runtime.timeout(hedge_delay, downloads.next()).await {
+                Ok(Some(finished)) => finished,
+                Ok(None) => break,
+                // Only peers remain that are much slower than another source.
+                Err(_) if has_answer && stored_count == 0 && sources.is_empty() => break,
+                Err(_) => {
+                    hedge_delay *= 2;
+                    continue;
+                }
+            };
+            stored_count -= usize::from(is_stored(&source));
+            let result = async { self.decode_and_verify(download?.into(), import).await }.await;
+            has_answer |= matches!(result, Ok(_) | Err(SnapshotError::Outdated { .. }));
+            match result {
+                Ok(verified) => {
+                    let entry_count = self.count_unproved_entries(&verified.snapshot, started_at).await;
+                    if entry_count == 0 {
+                        return Ok(Some(verified));
+                    }
+                    warn!(chain = %spec.id, entry_count, "a snapshot omits entries that are not proved consumed");
+                    // A merge keeps the older block, and the inputs below `covered_number` may be pruned.
+                    if verified.get_number() >= covered_number || import.is_last_resort {
+                        merged = merged.into_iter().chain([verified]).reduce(VerifiedSnapshot::merge);
+                        verifiers.extend(source.verifier);
+                    }
+                }
+                Err(SnapshotError::Halt(halt)) => return Err(halt),
+                Err(error) => {
+                    warn!(chain = %spec.id, %error, "skipped a source of snapshots");
+                    verifiers.extend(source.verifier.filter(|_| error.is_invalid_snapshot()));
+                    if let (SnapshotError::UnexpectedSize { .. }, Location::Peer { peer, max_chunk_count }) =
+                        (error, source.location)
+                    {
+                        let location = Location::Peer { peer, max_chunk_count: SIZE_GROWTH_FACTOR * max_chunk_count };
+                        larger_sources.push(Source { location, ..source });
+                    }
+                }
+            }
+        }
+        drop(downloads);
+        let Some(merged) = merged else { return Ok(None) };
+        let is_confirmed = import.accepts_unproved && verifiers.len() >= required_count;
+        Ok((is_confirmed || self.wait_for_consumers(&merged.snapshot).await).then_some(merged))
     }
 
     /// Returns whether consumers that are being rebuilt as well prove in time that they have consumed what `snapshot` omits.
@@ -118,73 +139,15 @@ impl SnapshotService {
         false
     }
 
-    /// Returns, in random order, the chain's other nodes that respond to an empty request within `timeout`. The first
-    /// chunk of a snapshot can take long, so its absence does not show in time that a peer hangs.
-    async fn list_responsive_peers(&self, timeout: Duration) -> Vec<NodeId> {
-        let (network, request) = (&self.node.network, GetDeliveries { header: None, ranges: Vec::new() });
-        // The chain's own nodes make no snapshots for replicas.
-        if self.node.is_replica() && !network.has_upstream() {
-            return Vec::new();
-        }
-        let mut peers = network.list_distinct_routes(&self.node.shuffle_chain_nodes(self.chain.id()));
-        peers.retain(|&peer| peer != network.node_id());
-        let responses = join_all(peers.iter().map(|&peer| network.call(peer, &request, timeout))).await;
-        peers.into_iter().zip(responses).filter_map(|(peer, response)| response.is_ok().then_some(peer)).collect()
-    }
-
-    async fn download_snapshot(&self, source: Source) -> Result<Vec<u8>, SnapshotError> {
-        let (network, mut bytes) = (&self.node.network, Vec::new());
-        match source {
-            Source::Peer(peer) => {
-                let mut chunks = network.subscribe(peer, &SubscribeSnapshot(self.chain.id()));
-                let mut timeout = FIRST_CHUNK_TIMEOUT;
-                loop {
-                    let chunk =
-                        match self.node.runtime.timeout(timeout, chunks.next()).await.map_err(NetworkError::from)? {
-                            Err(NetworkError::Ended) => break,
-                            result => result?,
-                        };
-                    append_chunk(&mut bytes, &chunk)?;
-                    // Only the last chunk is short, so a peer cannot prolong the transfer with small ones.
-                    if chunk.len() < CHUNK_BYTES {
-                        break;
-                    }
-                    timeout = CHUNK_TIMEOUT;
-                }
-            }
-            Source::Storage(hashes) => {
-                let group = self.chain.get_storage_group();
-                for hash in hashes {
-                    append_chunk(
-                        &mut bytes,
-                        &interlane_storage::fetch_snapshot_chunk(network, &group, self.chain.id(), hash).await?,
-                    )?;
-                }
-            }
-        }
-        Ok(bytes)
-    }
-
-    async fn fetch_snapshot(
+    async fn decode_and_verify(
         self: &Arc<Self>,
-        source: Source,
+        bytes: Bytes,
         import: &mut SnapshotImport<'_>,
     ) -> Result<VerifiedSnapshot, SnapshotError> {
-        let bytes = Bytes::from(self.download_snapshot(source).await?);
+        self.check_block_number(&bytes, import.number)?;
         let _permit = import.recovery.acquire_load_permit().await;
         let (runtime, priority) = (&self.node.runtime, import.recovery.get_priority());
         let (snapshot, entries) = runtime.run_bulk_job(priority, move || Snapshot::decode(&bytes)).await?;
-        self.node.base_client.light_client().verify_finality(&snapshot.finality)?.verify_record(&snapshot.record)?;
-        let number = snapshot.record.record.commitment.block_number;
-        // The resume height is not proved. A wrong one fails the replay, and another snapshot then corrects it.
-        let is_pending = number > import.number
-            && self.chain.read_progress().find_committed_state(&snapshot.record.record.commitment).is_some();
-        if is_pending
-            || number < import.number
-            || (number, snapshot.head.resume_height) == (import.number, import.resume_height)
-        {
-            return Err(SnapshotError::Outdated { number });
-        }
         let (service, genesis) = (self.clone(), import.genesis.take());
         runtime.run_bulk_job(priority, move || service.verify_snapshot(snapshot, entries, genesis)).await
     }
@@ -192,7 +155,7 @@ impl SnapshotService {
     /// Restores the state of `snapshot`, and checks it and the queues against the snapshot's verified record.
     fn verify_snapshot(
         &self,
-        mut snapshot: Snapshot,
+        snapshot: Snapshot,
         entries: SnapshotEntries,
         genesis: Option<ChainState>,
     ) -> Result<VerifiedSnapshot, SnapshotError> {
@@ -211,9 +174,9 @@ impl SnapshotService {
         for (queue, (_, head)) in snapshot.queues.iter().zip(&heads) {
             queue.verify(self.node.network.network_id(), head)?;
         }
-        let release_log = block.state.release_log().cloned().unwrap_or_default();
-        snapshot.release_nodes = interlane_merkle::select_authentic_nodes(&release_log, &snapshot.release_nodes);
-        Ok(VerifiedSnapshot { snapshot, entries, block })
+        let mut verified = VerifiedSnapshot { snapshot, entries, block };
+        verified.retain_authentic_nodes();
+        Ok(verified)
     }
 
     /// Returns how many entries `snapshot` omits, or cannot deliver, although their consumption is not proved. A consumer that has failed

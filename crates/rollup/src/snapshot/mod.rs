@@ -9,6 +9,8 @@ mod export;
 mod format;
 mod import;
 mod layout;
+mod merge;
+mod sources;
 mod upload;
 
 use std::collections::BTreeMap;
@@ -105,10 +107,28 @@ pub(crate) enum SnapshotError {
     NotStored,
     #[error("the snapshot has more than {MAX_SNAPSHOT_BYTES} bytes")]
     TooLarge,
+    #[error("the snapshot has more than {max_chunk_count} chunks, far more than the stored ones")]
+    UnexpectedSize { max_chunk_count: u64 },
     #[error("the snapshot's block {number} does not match its finalized commitment")]
     WrongState { number: u64 },
     #[error("the snapshot's block {number} is not newer than this node's state")]
     Outdated { number: u64 },
     #[error("the snapshot's queues are not those of its state")]
     WrongQueues,
+}
+
+impl SnapshotError {
+    /// Returns whether the error shows that no correct node has made the snapshot.
+    fn is_invalid_snapshot(&self) -> bool {
+        matches!(
+            self,
+            Self::Storage(StorageError::Restore(_))
+                | Self::History(_)
+                | Self::Decode(_)
+                | Self::Finality(_)
+                | Self::TooLarge
+                | Self::WrongState { .. }
+                | Self::WrongQueues
+        )
+    }
 }

@@ -31,7 +31,12 @@ pub(crate) async fn upload_snapshots(node: Arc<Node>) {
         let mut previous_layouts = std::mem::take(&mut layouts);
         for handle in node.list_chains() {
             let index = handle.index();
-            if index == ChainIndex::LEDGER || !handle.tracker().is_verifier() || handle.check_ready().is_err() {
+            let is_frozen = node.context.get_registry().rules.find_freeze(handle.id()).is_some();
+            if index == ChainIndex::LEDGER
+                || is_frozen
+                || !handle.tracker().is_verifier()
+                || handle.check_ready().is_err()
+            {
                 continue;
             }
             match handle.services().snapshots.upload_snapshot(previous_layouts.remove(&index).unwrap_or_default()).await

@@ -13,6 +13,8 @@ mod relaying;
 mod restarts;
 mod slow_node;
 mod slow_peers;
+mod snapshot_sources;
 mod snapshots;
 mod speculation;
+mod stopped_rollups;
 mod traffic;

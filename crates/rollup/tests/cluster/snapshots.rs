@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use alloy_primitives::{U256, hex};
+use alloy_sol_types::SolCall;
 use interlane_execution::UnsignedTransaction;
+use interlane_execution::abi::IGateway;
+use interlane_primitives::{Address, GATEWAY_ADDRESS};
 use interlane_wire::rollup::SubscribeSnapshot;
 
 use crate::harness::*;
@@ -87,4 +90,46 @@ fn one_peer_cannot_queue_many_exports() {
         assert_eq!(is_served.pop(), Some(true));
         assert_eq!(is_served.into_iter().filter(|&is_served| is_served).count(), 2);
     });
+}
+
+#[test]
+fn snapshot_holds_a_consumed_message_until_its_return_is_consumed() {
+    run_configured_cluster(
+        |config| config.retention = Some(Duration::from_secs(2)),
+        async |mut cluster| {
+            let (value, deadline_ms) =
+                (U256::from(1), cluster.nodes[OPERATOR].get_base_head().header.timestamp_ms + 3_000);
+            let call = IGateway::sendCall::from((
+                DESTINATION.0,
+                RECIPIENT,
+                Address::ZERO,
+                value,
+                deadline_ms,
+                0,
+                Default::default(),
+            ));
+            let transaction = cluster.wallet.sign_transaction(UnsignedTransaction {
+                chain: SOURCE,
+                gas_limit: 200_000,
+                to: Some(GATEWAY_ADDRESS),
+                value,
+                input: call.abi_encode().into(),
+                ..Default::default()
+            });
+            cluster.get_chain(OPERATOR, SOURCE).submit_transactions(vec![transaction]).await.remove(0).unwrap();
+            cluster.sleep_ms(4_000).await;
+            let delivery = cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
+            cluster.get_chain(OPERATOR, DESTINATION).submit_delivery(delivery).await.unwrap();
+            cluster.sleep_ms(8_000).await;
+            let state = cluster.get_chain(OPERATOR, DESTINATION).get_finalized_state().unwrap();
+            assert!(state.channels().iter_records().any(|(_, record)| record.returns.leaf_count == 1));
+
+            cluster.simulation.wipe_disk(OPERATOR);
+            cluster.config.max_replay_duration = Duration::ZERO;
+            cluster.start_host(OPERATOR).await;
+            cluster.assert_first_balance(OPERATOR, 0).await;
+            assert!(cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_earliest_number() > 1);
+            cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
+        },
+    );
 }

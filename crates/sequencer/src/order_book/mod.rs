@@ -67,6 +67,8 @@ pub(crate) struct OrderBook {
     /// The number and hash of the last slot of each gap in `chain`.
     gaps: BTreeMap<u64, Hash>,
     pending_deliveries: PendingDeliveries,
+    /// The committed block number of each chain for which batches have waited, and the height since which they have.
+    waiting_chains: BTreeMap<ChainIndex, (u64, Height)>,
 }
 
 impl OrderBook {
@@ -90,6 +92,7 @@ impl OrderBook {
             gaps,
             finalized_tips,
             pending_deliveries: PendingDeliveries::default(),
+            waiting_chains: BTreeMap::new(),
         }
     }
 
@@ -230,6 +233,7 @@ impl OrderBook {
         self.extend_chain();
         self.remove_obsolete();
         self.remove_committed_deliveries();
+        self.update_waiting_chains();
     }
 
     fn remove_obsolete(&mut self) {

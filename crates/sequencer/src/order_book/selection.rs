@@ -86,12 +86,13 @@ impl OrderBook {
 
     /// Returns whether another batch of transactions for `chain` may be cut. Until then the queue shares among nodes.
     ///
-    /// One batch may always wait, because another sequencer can keep the cap full.
+    /// While the chain commits, one batch may always wait, because another sequencer can keep the cap full.
     pub fn has_transaction_capacity(&self, chain: ChainId) -> bool {
         let uncommitted = self.chain_indexes.get(&chain).map(|&index| self.get_uncommitted(index)).unwrap_or_default();
         let unordered = self.sum_unordered(chain, false);
         !self.is_finality_stalled()
             && !self.is_frozen(chain)
+            && !self.is_stopped_at_cap(chain)
             && (unordered.fits_within(MAX_BATCH_USAGE)
                 || uncommitted.saturating_add(unordered).fits_within(self.get_cap_quarters(3)))
     }
@@ -100,7 +101,35 @@ impl OrderBook {
     pub(super) fn has_delivery_capacity(&self, chain: ChainId) -> bool {
         !self.is_finality_stalled()
             && !self.is_frozen(chain)
+            && !self.is_stopped_at_cap(chain)
             && self.sum_unordered(chain, true).fits_within(self.get_cap_quarters(2))
+    }
+
+    /// Returns whether `chain` has stopped committing, and its cap has no room for another batch, which would expire
+    /// unordered and be uploaded again.
+    fn is_stopped_at_cap(&self, chain: ChainId) -> bool {
+        let Some(&index) = self.chain_indexes.get(&chain) else { return false };
+        let Some(&(_, start_height)) = self.waiting_chains.get(&index) else { return false };
+        let sum_usage = || {
+            let unordered = self.sum_unordered(chain, false).saturating_add(self.sum_unordered(chain, true));
+            self.get_uncommitted(index).saturating_add(unordered).saturating_add(MAX_BATCH_USAGE)
+        };
+        self.head().height > start_height + self.parameters.certificate_lifetime / 2
+            && !sum_usage().fits_within(self.get_cap_quarters(3))
+    }
+
+    pub(super) fn update_waiting_chains(&mut self) {
+        let view = &self.view;
+        let find_committed_number = |index| {
+            let record = view.get_record(index).filter(|record| record.uncommitted != Usage::default())?;
+            Some(record.commitment.block_number)
+        };
+        self.waiting_chains.retain(|&index, &mut (number, _)| find_committed_number(index) == Some(number));
+        for &index in self.certificates.unordered().keys().filter_map(|chain| self.chain_indexes.get(chain)) {
+            if let Some(number) = find_committed_number(index) {
+                self.waiting_chains.entry(index).or_insert((number, view.head().header.height));
+            }
+        }
     }
 
     /// Other sequencers' batches do not count, because they cannot take this one's share of the cap.

@@ -140,6 +140,9 @@ fn a_sequencer_stores_a_bounded_amount_that_is_never_ordered() {
         };
         assert!(error.to_string().contains("that were not ordered"), "{error}");
         assert!((128..140).contains(&stored_count), "{stored_count} batches were stored");
+        let mut upload = group.create_upload(&create_batch(2));
+        upload.manifest.batches[0].chain.0 += 1;
+        group.sequencer.call(group.members[1], &upload, TIMEOUT).await.expect("another chain has its own allowance");
         let (other, upload) = (group.connect_as(&group.keys.sequencers[1]), group.create_upload(&create_batch(1)));
         other.call(group.members[1], &upload, TIMEOUT).await.unwrap();
 

@@ -183,3 +183,23 @@ fn repair_detects_omitted_inputs() {
         assert!(group.has_batch(3, &create_batch(0)).await);
     });
 }
+
+// Expected to fail: KNOWN-1 in the README's known issues.
+#[test]
+#[should_panic(expected = "KNOWN-1")]
+fn a_member_is_not_ready_with_a_corrupt_batch_in_an_old_segment() {
+    Simulation::run(1, |simulation| async move {
+        let group = Group::start(simulation.clone(), None).await;
+        for seed in 0..2 {
+            group.order_batch(&create_batch(seed)).await;
+        }
+        simulation.sleep(REPAIR_DELAY).await;
+        simulation.damage_file(
+            "base-0",
+            "data/batches/0000000000.v1.segment",
+            &FileDamage::FlipBit { bit_offset: 800 },
+        );
+        group.restart_member(0).await;
+        assert!(group.has_batch(0, &create_batch(0)).await, "KNOWN-1");
+    });
+}

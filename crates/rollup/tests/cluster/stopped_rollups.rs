@@ -1,0 +1,69 @@
+//! Rollups whose nodes are down for long.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use interlane_execution::UnsignedTransaction;
+use interlane_network::Network;
+use interlane_primitives::limits::MAX_BATCH_GAS;
+use interlane_wire::sequencer::SubmitTransactions;
+use interlane_wire::storage::UploadBatches;
+
+use crate::harness::*;
+use crate::traffic::count_requests;
+
+#[test]
+fn idle_rollup_resumes_after_the_validators_have_pruned_its_resume_height() {
+    run_configured_cluster(
+        |config| config.retention = Some(Duration::from_secs(2)),
+        async |mut cluster| {
+            cluster.send_payments(OPERATOR, SOURCE, SOURCE, 1).await;
+            // Each verifier leaves a snapshot of the same block with another resume height.
+            for host in ROLLUP_HOSTS {
+                cluster.sleep_ms(2_000).await;
+                cluster.simulation.kill_process(host);
+            }
+            cluster.sleep_ms(55_000).await;
+            let runtime = cluster.simulation.start_process(OPERATOR);
+            let submitter = Network::from_genesis(&runtime, &cluster.keys.genesis, Some(cluster.keys.operator.clone()));
+            let request = SubmitTransactions(vec![(SOURCE, vec![cluster.sign_payment(SOURCE, SOURCE).into()])]);
+            assert_eq!(submitter.call(cluster.get_node_id(SEQUENCERS[0]), &request, TIMEOUT).await, Ok(Vec::new()));
+            cluster.sleep_ms(2_000).await;
+            // The next uploads, which could make the resume heights equal, then take 10 minutes.
+            cluster.config.retention = None;
+            for host in ROLLUP_HOSTS {
+                cluster.start_host(host).await;
+            }
+            cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 2).await;
+        },
+    );
+}
+
+#[test]
+fn batchers_stop_uploading_for_a_rollup_that_has_stopped_at_its_cap() {
+    run_configured_cluster(
+        |config| Arc::make_mut(&mut config.genesis).parameters.max_uncommitted.gas = 2 * MAX_BATCH_GAS,
+        async |mut cluster| {
+            VERIFIERS[1..].iter().for_each(|host| cluster.simulation.kill_process(host));
+            for nonce in 0..150 {
+                let transaction = cluster.wallet.sign_transaction(UnsignedTransaction {
+                    chain: SOURCE,
+                    nonce,
+                    gas_limit: 16_000_000,
+                    to: Some(RECIPIENT),
+                    value: alloy_primitives::U256::from(1),
+                    ..Default::default()
+                });
+                cluster.get_chain(OPERATOR, SOURCE).submit_transactions(vec![transaction]).await.remove(0).unwrap();
+                cluster.sleep_ms(5).await;
+            }
+            cluster.sleep_ms(5_000).await;
+            let upload_counts = SEQUENCERS.map(|host| count_requests::<UploadBatches>(&cluster.networks[host]));
+            cluster.sleep_ms(30_000).await;
+            assert_eq!(upload_counts.map(|count| count.load(Relaxed)), [0; 3]);
+            cluster.start_host(VERIFIERS[1]).await;
+            cluster.wait_for_balance(&[OPERATOR], SOURCE, 150).await;
+        },
+    );
+}
