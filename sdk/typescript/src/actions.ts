@@ -17,7 +17,7 @@ import { findChainEntry, getFinalityWaitMs, type ChainSelector, type NetworkFile
 import { checkPayment, type Payment } from "./payment.js";
 import type { WaitOptions } from "./polling.js";
 import { PaymentSender, type GatewayCall, type SendOptions } from "./sender.js";
-import { parseAddress } from "./text.js";
+import { parseAddress, parseBytes } from "./text.js";
 
 export type { SendOptions };
 
@@ -53,28 +53,36 @@ export type CancelResult = { status: "cancelled" } | { status: "tooLate"; hash: 
 
 const DEFAULT_CALL_GAS = 500_000n;
 const HOUR_MS = 3_600_000;
+const LAST_PRECOMPILE = 0x100n;
+/** The address of every present or future token is this, followed by its 16-bit index. */
+const ASSET_ADDRESS_PREFIX = 0xa55e70n;
+
+function isReservedAddress(address: Address): boolean {
+  const value = BigInt(address);
+  return value <= LAST_PRECOMPILE || value === BigInt(gatewayAddress) || value >> 16n === ASSET_ADDRESS_PREFIX;
+}
 
 /** Returns the argument of `walletClient.extend`. The client needs an account and a chain. */
 export function interlaneActions(network: NetworkFile, options?: ClientOptions) {
   const interlane = new InterlaneClient(network, options);
   const finalityWaitMs = getFinalityWaitMs(network.genesis);
 
-  async function buildSendCall({
-    destination,
-    amount = 0n,
-    payload = "0x",
-    ...optional
-  }: SendParameters): Promise<GatewayCall> {
+  async function buildSendCall(
+    source: number,
+    { destination, amount = 0n, ...optional }: SendParameters,
+  ): Promise<GatewayCall> {
     const destinationId = BigInt(findChainEntry(network, destination).chainId);
     const asset = (await interlane.resolveAsset(optional.asset ?? zeroAddress)).address;
     const recipient = parseAddress("recipient", optional.recipient);
-    const unspendable = [zeroAddress, gatewayAddress, asset, ...network.assets.map(({ address }) => address)];
-    if (unspendable.some((address) => address.toLowerCase() === recipient.toLowerCase())) {
+    const payload = parseBytes("payload", optional.payload ?? "0x");
+    if (isReservedAddress(recipient)) {
       throw new RangeError(
-        `invalid recipient ${recipient}: nobody can spend from zero, the gateway or an asset's address`,
+        `invalid recipient ${recipient}: nobody can spend from zero, a precompile, the gateway or an asset's address`,
       );
     }
-    const deadlineMs = BigInt(optional.deadlineMs ?? Date.now() + HOUR_MS + 100 * finalityWaitMs);
+    const deadlineMs = BigInt(
+      optional.deadlineMs ?? (await interlane.fetchTimeMs(source)) + HOUR_MS + 100 * finalityWaitMs,
+    );
     const gasLimit = optional.gasLimit ?? (payload === "0x" ? 0n : DEFAULT_CALL_GAS);
     const args = [destinationId, recipient, asset, amount, deadlineMs, gasLimit, payload] as const;
     return {
@@ -93,7 +101,7 @@ export function interlaneActions(network: NetworkFile, options?: ClientOptions) 
 
       /** Simulates a send, and throws the gateway's error if it would be refused. */
       async quoteMessage(parameters: SendParameters): Promise<MessageQuote> {
-        const call = await buildSendCall(parameters);
+        const call = await buildSendCall(client.chain.id, parameters);
         const { gas, maxFeePerGas } = await createSender(client.chain.id).prepareCall(call);
         return { gas, fee: gas * maxFeePerGas, deadlineMs: call.args[4]!, minLatencyMs: 2 * finalityWaitMs };
       },
@@ -103,7 +111,7 @@ export function interlaneActions(network: NetworkFile, options?: ClientOptions) 
        * it. After any error but `PaymentUnresolvedError`, nothing was sent and nothing can execute later.
        */
       async sendMessage(parameters: SendParameters & SendOptions): Promise<Hash> {
-        return createSender(client.chain.id).sendCall(await buildSendCall(parameters), parameters);
+        return createSender(client.chain.id).sendCall(await buildSendCall(client.chain.id, parameters), parameters);
       },
 
       /** Waits for the proved outcome of the one message that the transaction with `hash` sent. */

@@ -1,6 +1,6 @@
-/** Answers that have no proof. They are believed when two endpoints agree, or when only one endpoint works. */
+/** Answers that have no proof. They are believed when two endpoints agree, or from the only working one of two. */
 
-import { RpcRequestError } from "viem";
+import { RpcRequestError, toFunctionSelector } from "viem";
 import type { Connection, Endpoints } from "./endpoints.js";
 import { EndpointError } from "./errors.js";
 import { sleep } from "./polling.js";
@@ -21,11 +21,20 @@ const MEDIANS: Record<string, "lower" | "upper"> = {
 /** A node holds `eth_getTransactionReceipt` for this long while the transaction is in its pool. */
 const RECEIPT_HOLD_MS = 1000;
 const RETRY_DELAYS_MS = [0, 50, 150];
+/** One endpoint may give these alone: a false one can only get a transaction refused or reverted, which is reported. */
+const ESTIMATE_METHODS = ["eth_estimateGas", "eth_gasPrice"];
+/** After a revert with this EIP-3668 error, viem requests a URL in it, and returns another call's result. */
+const OFFCHAIN_LOOKUP_SELECTOR = toFunctionSelector("OffchainLookup(address,string[],bytes,bytes4,bytes)");
 
 /** A result, or a refusal that every honest node would give. */
 export interface Answer {
   result?: any;
   error?: RpcRequestError;
+}
+
+/** A nonce that another pooled transaction has taken is a refusal, although its code is that of an overload. */
+function isRefusal({ code, details }: RpcRequestError): boolean {
+  return !NODE_FAILURE_CODES.includes(code) || details.startsWith("replacement transaction underpriced");
 }
 
 export async function fetchAnswer(connection: Connection, method: string, params: unknown): Promise<Answer> {
@@ -35,19 +44,40 @@ export async function fetchAnswer(connection: Connection, method: string, params
     if (method in MEDIANS && !/^0x[\da-f]{1,32}$/i.test(result)) throw new Error("the result is not a quantity");
     return { result };
   } catch (error) {
-    if (error instanceof RpcRequestError && !NODE_FAILURE_CODES.includes(error.code)) return { error };
+    if (!(error instanceof RpcRequestError)) throw error;
+    // The node has admitted these bytes a moment ago.
+    const isRepeat = error.code === UNCONFIRMED_CODE && error.details.startsWith("already known");
+    if (method === "eth_sendRawTransaction" && isRepeat) return { result: error.data };
+    if (isRefusal(error)) return { error };
     throw error;
   }
 }
 
-/** Returns `answers` in groups of equal ones, the largest first. A refusal's details can hold the node's time. */
-function groupAnswers(answers: Answer[]): Answer[][] {
+const formatAnswer = ({ result, error }: Answer): string =>
+  error ? `error ${JSON.stringify([error.code, error.data, error.details])}` : JSON.stringify(result);
+
+/** Returns `answers` in groups with an equal `getKey`, the largest first. */
+function groupAnswers(answers: Answer[], getKey: (answer: Answer) => string = formatAnswer): Answer[][] {
   const groups = new Map<string, Answer[]>();
   for (const answer of answers) {
-    const key = answer.error ? `error ${answer.error.code}` : JSON.stringify(answer.result);
+    const key = getKey(answer);
     groups.set(key, [...(groups.get(key) ?? []), answer]);
   }
   return [...groups.values()].sort((left, right) => right.length - left.length);
+}
+
+/**
+ * Returns the largest group of refusals with one code and one revert selector, sorted. Their details can differ, as
+ * they can hold the node's time or price. Among three, a false one is the median only between two correct ones.
+ */
+function listSimilarRefusals(answers: Answer[]): Answer[] {
+  const getSelector = ({ error }: Answer) =>
+    JSON.stringify(error!.data ?? null)
+      .slice(1, 11)
+      .toLowerCase();
+  const refusals = answers.filter((answer) => answer.error && getSelector(answer) !== OFFCHAIN_LOOKUP_SELECTOR);
+  const [largest = []] = groupAnswers(refusals, (answer) => JSON.stringify([answer.error!.code, getSelector(answer)]));
+  return largest.sort((left, right) => (formatAnswer(left) < formatAnswer(right) ? -1 : 1));
 }
 
 /** Returns `params` with `blockNumber` in place of the latest block, on which nodes differ for a moment. */
@@ -67,7 +97,8 @@ function selectMedian(method: string, answers: Answer[]): Answer | undefined {
 
 /**
  * Returns the result of `method` on which two endpoints agree, or throws the refusal on which they do. If only one
- * endpoint answers, its result is returned once `checkLoneResult` accepts it.
+ * endpoint answers, `checkLoneResult` must accept its result. Without that function, the chain must have at most two
+ * endpoints, of which the other has failed for another reason than pruning.
  */
 export async function fetchAgreedResult(
   endpoints: Endpoints,
@@ -81,6 +112,7 @@ export async function fetchAgreedResult(
     const [largest = []] = groupAnswers(answers.filter((answer) => !isNull(answer)));
     if (answers.length > 0 && answers.every(isNull)) return endpoints.majority - answers.length;
     if (method in MEDIANS && answers.filter(({ error }) => !error).length >= 3) return 0;
+    if (listSimilarRefusals(answers).length >= 3) return 0;
     return 2 - largest.length;
   };
   let [answers, pinnedParams]: [Answer[], unknown[]] = [[], params];
@@ -89,15 +121,26 @@ export async function fetchAgreedResult(
     if (delayMs > 0 && (method === "eth_getLogs" || params.includes("latest"))) {
       pinnedParams = pinLatestBlock(method, params, await fetchAgreedResult(endpoints, "eth_blockNumber"));
     }
+    let pruningError: RpcRequestError | undefined;
+    const recordPruning = (error: unknown): never => {
+      if (error instanceof RpcRequestError && error.code === PRUNED_HISTORY_CODE) pruningError = error;
+      throw error;
+    };
     answers = await endpoints.query({
       subject: method,
-      fetchReply: (connection) => fetchAnswer(connection, method, pinnedParams),
+      fetchReply: (connection) => fetchAnswer(connection, method, pinnedParams).catch(recordPruning),
       countMissing,
       holdMs: method === "eth_getTransactionReceipt" ? RECEIPT_HOLD_MS : 0,
     });
-    const groups = groupAnswers(answers);
+    const isCheckable = ESTIMATE_METHODS.includes(method) || (checkLoneResult && !answers[0].error);
+    if (answers.length === 1 && !isCheckable) {
+      if (pruningError) throw pruningError;
+      if (endpoints.count > 2) break;
+    }
+    const [groups, refusals] = [groupAnswers(answers), listSimilarRefusals(answers)];
     const agreed = groups.length === 1 ? answers : groups.find((group) => group.length >= 2 && !isNull(group[0]));
-    const answer = agreed?.[0] ?? (method in MEDIANS ? selectMedian(method, answers) : undefined);
+    const refusal = refusals.length >= 2 ? refusals[refusals.length >> 1] : undefined;
+    const answer = agreed?.[0] ?? refusal ?? (method in MEDIANS ? selectMedian(method, answers) : undefined);
     if (answer?.error) throw answer.error;
     if (answer && answers.length === 1) await checkLoneResult?.(answer.result);
     if (answer) return answer.result;

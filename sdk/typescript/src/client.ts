@@ -96,19 +96,30 @@ export class InterlaneClient {
   /** Returns the index and address of the asset with the address or symbol `asset`. Case matters if it decides. */
   async resolveAsset(asset: string): Promise<{ index: number; address: Address }> {
     const text = asset.trim();
-    const address = /^0x[\da-f]{40}$/i.test(text) ? parseAddress("asset", text).toLowerCase() : null;
+    const address = /^(0x)?[\da-f]{40}$/i.test(text) ? parseAddress("asset", text).toLowerCase() : null;
     const isExact = (spec: AssetList[number]) =>
       address ? spec.address.toLowerCase() === address : spec.symbol === text;
     // An asset that was added later may be the exact match.
     if (!this.#assets.some(isExact)) await this.#refreshAssets();
     const isSimilar = (spec: AssetList[number]) => !address && spec.symbol.toLowerCase() === text.toLowerCase();
-    const matches = this.#assets.filter(this.#assets.some(isExact) ? isExact : isSimilar);
+    const isMatch = this.#assets.some(isExact) ? isExact : isSimilar;
+    const matches = this.#assets.filter((spec, index) => isMatch(spec) || (index === 0 && /^native$/i.test(text)));
     if (matches.length === 0) throw new RangeError(`unknown asset ${escapeText(asset)}`);
     if (matches.length > 1) {
       const addresses = matches.map((spec) => spec.address).join(" or ");
       throw new RangeError(`several assets have the symbol ${escapeText(asset)}; use ${addresses}`);
     }
     return { index: this.#assets.indexOf(matches[0]), address: matches[0].address };
+  }
+
+  /** Returns the later of the local Unix time and that of proved headers. Before its first proof, it asks `chain`. */
+  async fetchTimeMs(chain: ChainSelector): Promise<number> {
+    if (this.lightClient.getNetworkTimeMs() === -Infinity) {
+      const endpoints = this.#getEndpoints(chain);
+      const verify = (proof: Hex) => this.lightClient.verifyAccount(proof, endpoints.entry.chainId, zeroAddress);
+      await endpoints.fetchVerified("interlane_getBalanceProof", [zeroAddress, zeroAddress], verify, 2);
+    }
+    return Math.max(Date.now(), this.lightClient.getNetworkTimeMs());
   }
 
   /** Returns the proved finalized balance of `address`, which reflects every outcome that this client has proved. */
@@ -271,7 +282,7 @@ export class InterlaneClient {
       ? [this.network.base.chainId, "interlane_forceDelivery"]
       : [consumer, "interlane_submitDelivery"];
     for (let next = start; next < end;) {
-      const [delivery] = await this.#getEndpoints(producer).fetchVerified(
+      const deliveries = await this.#getEndpoints(producer).fetchVerified(
         "interlane_getDeliveryProof",
         [consumer, kind, next, end - next],
         (proof: Hex) => {
@@ -279,7 +290,10 @@ export class InterlaneClient {
           checkEqual("first entry", `${kind} ${next}`, `${verified.entries.TAG} ${verified.start}`);
           return verified;
         },
+        2,
       );
+      // The consumer refuses a valid proof whose header has left the proof window.
+      const [delivery] = deliveries.sort((left, right) => Number(right.header.height - left.header.height));
       // One endpoint can accept the delivery and drop it.
       await this.#getEndpoints(receiver).fetchVerified(
         method,

@@ -3,13 +3,20 @@
 import { WebSocket } from "isows";
 import { BaseError, RpcRequestError, type Hash } from "viem";
 import { getHttpRpcClient } from "viem/utils";
-import { checkEqual } from "./errors.js";
+import { checkCondition, checkEqual } from "./errors.js";
 import { toWebSocketUrl } from "./network.js";
 import { escapeText } from "./text.js";
 
 /** The assumed latency of an endpoint that has not been measured within `MEMORY_MS`. */
 const DEFAULT_LATENCY_MS = 50;
 const MEMORY_MS = 600_000;
+/** No correct answer is nested nearly as deeply, and a few thousand levels overflow the stack of `JSON.stringify`. */
+const MAX_NESTING_DEPTH = 64;
+
+function exceedsDepth(value: unknown, maxDepth: number): boolean {
+  if (typeof value !== "object" || value === null) return false;
+  return maxDepth === 0 || Object.values(value).some((child) => exceedsDepth(child, maxDepth - 1));
+}
 
 export class Endpoint {
   /** The URL's origin, which has no credentials. */
@@ -66,6 +73,11 @@ export class Endpoint {
         // viem's error has the whole URL, whose path can hold an access token.
         throw new Error(escapeText(String(cause instanceof BaseError ? cause.details : cause.message)));
       });
+    checkCondition(error || result !== undefined, "the answer has neither a result nor an error");
+    checkCondition(
+      !exceedsDepth(error || result, MAX_NESTING_DEPTH),
+      `the answer has over ${MAX_NESTING_DEPTH} levels`,
+    );
     if (!error) return result;
     const escapedError = { code: error.code, message: escapeText(String(error.message)), data: error.data };
     throw new RpcRequestError({ body: { method }, error: escapedError, url: this.name });

@@ -34,6 +34,8 @@ export interface Query<T> {
   countMissing(replies: T[]): number;
   /** With this many replies, fewer than enough are safe too, so endpoints known to be slow are not waited for. */
   minReplies?: number;
+  /** Returns how many of `replies` count towards `minReplies`. Default: all. */
+  countReplies?(replies: T[]): number;
   /** How long a healthy node may hold the request. Its duration then says nothing about the node. */
   holdMs?: number;
 }
@@ -73,7 +75,14 @@ export class Endpoints {
    *
    * It asks as many of the fastest endpoints as replies are missing, and one more after each hedge delay.
    */
-  query<T>({ subject, fetchReply, countMissing, minReplies = Infinity, holdMs = 0 }: Query<T>): Promise<T[]> {
+  query<T>({
+    subject,
+    fetchReply,
+    countMissing,
+    minReplies = Infinity,
+    countReplies,
+    holdMs = 0,
+  }: Query<T>): Promise<T[]> {
     const unasked = this.#rankEndpoints();
     const fastestMs = unasked[0]?.latencyMs ?? 0;
     const hedgeDelayMs = Math.min(Math.max(2 * fastestMs, MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS);
@@ -108,7 +117,8 @@ export class Endpoints {
             (reply) => replies.push(reply),
             (error) => errors.push(error),
           )
-          .then(() => running.delete(endpoint) && advanceQuery(false));
+          .then(() => running.delete(endpoint) && advanceQuery(false))
+          .catch(reject);
       };
 
       const advanceQuery = (isOverdue: boolean) => {
@@ -119,7 +129,7 @@ export class Endpoints {
         // One fast liar must not end the wait for several slow endpoints.
         const isSkippable = ({ isHung, latencyMs }: Endpoint) =>
           (isHung && replies.length >= Math.min(2, remaining.length)) ||
-          (latencyMs >= ABORT_DELAY_MS && replies.length >= minReplies);
+          (latencyMs >= ABORT_DELAY_MS && (countReplies?.(replies) ?? replies.length) >= minReplies);
         const isOnlySlowLeft = remaining.every(isSkippable);
         const isExhausted = unasked.length === 0 && (running.size === 0 || (isOverdue && isOnlySlowLeft));
         if (missingCount <= 0 || isExhausted) return finishQuery();
@@ -173,7 +183,7 @@ export class Endpoints {
    * Repeats a call that a node holds for up to `holdMs` on the two fastest endpoints, until `verify` makes a value of an
    * answer. No endpoint delays the other. It ends only with a value or with `signal`.
    */
-  waitForVerified<T>(
+  waitForVerified<T extends object>(
     { method, params, holdMs }: { method: string; params: unknown[]; holdMs: number },
     verify: (result: any) => T | null,
     signal: AbortSignal,
@@ -186,7 +196,7 @@ export class Endpoints {
           .request(method, params, callSignal)
           .then(verify)
           .catch(() => null);
-        if (value !== null) return value;
+        if (value) return value;
         await sleep(startMs + delayMs - performance.now(), signal);
       }
       throw signal.reason;

@@ -39,7 +39,11 @@ export class PaymentUnresolvedError extends TimeoutError {
 export class PaymentReplacedError extends Error {
   override name = "PaymentReplacedError";
 
-  constructor(readonly payment: Payment) {
+  /** @param isRivalPayment Whether that transaction is proved to be a payment. Otherwise it may be a cancellation. */
+  constructor(
+    readonly payment: Payment,
+    readonly isRivalPayment: boolean = false,
+  ) {
     super(`${describePayment(payment)} did not execute and never can: another transaction has used its nonce`);
   }
 }

@@ -38,6 +38,15 @@ const chainSpec = struct({
   batchers: defineList(u16),
 });
 const assetSpec = struct({ symbol: text, name: text, decimals: u8, address, issuer: address, issuedAmount: amount });
+const activation = struct({ version: u16, height: integer, limits: P.optional(P.bool, defineLimits(integer)) });
+const feeParameters = struct({
+  minBaseFee: integer,
+  targetGasPerSecond: integer,
+  newKeyGas: integer,
+  codeByteGas: integer,
+  logByteGas: integer,
+  relayerSharePercent: integer,
+});
 const operation = P.mappedTag(u8, {
   setAddress: [0, struct({ node: hash, address: text })],
   addChain: [1, chainSpec],
@@ -45,6 +54,11 @@ const operation = P.mappedTag(u8, {
   setOperators: [3, struct({ chain: integer, operators: nodeIds })],
   setVerifiers: [4, struct({ chain: integer, verifiers: nodeIds, threshold: u16 })],
   replaceSequencer: [5, struct({ old: hash, new: hash })],
+  activateRules: [6, activation],
+  revokeVerifier: [7, struct({ chain: integer, node: hash })],
+  freezeChain: [8, integer],
+  resumeChain: [9, integer],
+  setFees: [10, struct({ chain: P.optional(P.bool, integer), parameters: feeParameters })],
 });
 
 const registryFields = struct({
@@ -59,15 +73,6 @@ const registryFields = struct({
   addresses: addressMap,
   // Empty in a genesis, so it is never read from JSON.
   scheduled: defineList(struct({ height: integer, operation })),
-});
-const activation = struct({ version: u16, height: integer, limits: P.optional(P.bool, defineLimits(integer)) });
-const feeParameters = struct({
-  minBaseFee: integer,
-  targetGasPerSecond: integer,
-  newKeyGas: integer,
-  codeByteGas: integer,
-  logByteGas: integer,
-  relayerSharePercent: integer,
 });
 const rulesSchedule = struct({
   activations: defineList(activation),

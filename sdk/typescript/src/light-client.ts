@@ -1,6 +1,5 @@
 /** Checks nodes' answers against the genesis. Nothing here performs I/O. */
 
-import { ed25519 } from "@noble/curves/ed25519";
 import {
   concat,
   hexToBigInt,
@@ -13,6 +12,7 @@ import {
   type Hash,
   type Hex,
 } from "viem";
+import { verifySignature } from "./ed25519.js";
 import * as encoding from "./encoding.js";
 import { decodeProof, hashInDomain } from "./encoding.js";
 import { checkCondition, checkEqual } from "./errors.js";
@@ -58,6 +58,8 @@ export class LightClient {
   readonly networkId: Hash;
   readonly #validators: Hash[];
   readonly #newestBlockNumbers = new Map<number, bigint>();
+  /** The highest difference between a verified header's timestamp and `performance.now()`. */
+  #clockOffsetMs = -Infinity;
 
   constructor(genesis: Genesis) {
     checkEqual("protocol version", encoding.PROTOCOL_VERSION, genesis.protocolVersion);
@@ -68,6 +70,11 @@ export class LightClient {
   /** Returns the highest block of `chainId` that any proof so far has shown to be final. */
   getNewestBlockNumber(chainId: number): bigint {
     return this.#newestBlockNumbers.get(chainId) ?? 0n;
+  }
+
+  /** Returns a lower bound of the network's Unix time that needs no wall clock, or -Infinity before the first proof. */
+  getNetworkTimeMs(): number {
+    return Math.floor(this.#clockOffsetMs + performance.now());
   }
 
   /** Returns the balance of `holder` on `chainId`, and the block and finalized base header at which it held. */
@@ -158,9 +165,7 @@ export class LightClient {
     let previousIndex = -1;
     for (const { index, signature } of signatures) {
       checkCondition(previousIndex < index && index < this.#validators.length, `invalid signer index ${index}`);
-      const isValid = ed25519.verify(hexToBytes(signature), vote, hexToBytes(this.#validators[index]), {
-        zip215: true,
-      });
+      const isValid = verifySignature(hexToBytes(signature), vote, hexToBytes(this.#validators[index]));
       checkCondition(isValid, `invalid signature of validator ${this.#validators[index]}`);
       previousIndex = index;
     }
@@ -178,6 +183,7 @@ export class LightClient {
     checkCondition(isFinalized, "no header of the proof names the block as finalized");
     this.#verifyCertificate(hashes[hashes.length - 1], certificate);
     checkRulesVersion(headers[0].rules?.version);
+    this.#clockOffsetMs = Math.max(this.#clockOffsetMs, Number(headers[0].timestampMs) - performance.now());
     return { header: headers[0], hash: hashes[0] };
   }
 

@@ -1,27 +1,30 @@
 /** What this process has signed for one chain, and the submission of it. */
 
-import type { Address, Hash, Hex, RpcRequestError } from "viem";
-import { fetchAnswer } from "./agreement.js";
+import { keccak256, type Address, type Hash, type Hex, type RpcRequestError } from "viem";
+import { fetchAnswer, type Answer } from "./agreement.js";
 import { BoundedMap } from "./bounded-map.js";
-import type { Endpoints } from "./endpoints.js";
-import type { EndpointError } from "./errors.js";
+import type { Connection, Endpoints } from "./endpoints.js";
+import { EndpointError } from "./errors.js";
 import { getRetryIntervalMs, type ChainEntry } from "./network.js";
-import type { Payment, SignedTransaction } from "./payment.js";
+import { verifyTransactionBody, type Payment, type SignedTransaction } from "./payment.js";
 
 const MAX_RESERVATIONS = 65_536;
 const MAX_PAYMENTS = 10_000;
 
 /** No refusal is final, because any endpoint that saw the bytes can still have them executed. */
-export type Submission = { isAdmitted: true } | { isAdmitted: false; cause: RpcRequestError | EndpointError };
+export type Submission =
+  { isAdmitted: true; answerCount: number } | { isAdmitted: false; cause: RpcRequestError | EndpointError };
 
 /** Shared by all transports and clients of a chain, so that they never pick the same nonce. */
 const statesByChain = new WeakMap<ChainEntry, ReturnType<typeof createState>>();
 
 function createState() {
   return {
-    /** When each sender's nonce was last used. */
-    reservations: new BoundedMap<string, number>(MAX_RESERVATIONS),
+    /** When each sender's nonce was last used, and by which transaction. */
+    reservations: new BoundedMap<string, { timeMs: number; hash: Hash | null }>(MAX_RESERVATIONS),
     payments: new BoundedMap<Hash, Payment>(MAX_PAYMENTS),
+    /** The transactions for which a transport has returned a hash, by sender and nonce. */
+    acknowledged: new BoundedMap<string, SignedTransaction>(MAX_PAYMENTS),
     /** The last of each sender's waiting signers. */
     signers: new Map<string, Promise<unknown>>(),
   };
@@ -46,15 +49,57 @@ export class TransactionOutbox {
     if (payment.hash) this.#state.payments.set(payment.hash, payment);
   }
 
+  /** Keeps `transaction` even if all nodes lose it, because an equal one with its nonce would get its receipt. */
+  addAcknowledged(transaction: SignedTransaction): void {
+    this.#state.acknowledged.set(formatKey(transaction.sender, transaction.nonce), transaction);
+  }
+
   /** Returns the first nonce from `nonce`, which nodes reported at `readMs`, that they cannot have overlooked. */
   skipReservedNonces(sender: Address, nonce: number, readMs: number): number {
     const oldestMs = readMs - getRetryIntervalMs(this.endpoints.network.genesis);
-    while ((this.#state.reservations.get(formatKey(sender, nonce)) ?? -Infinity) > oldestMs) nonce++;
+    while ((this.#state.reservations.get(formatKey(sender, nonce))?.timeMs ?? -Infinity) > oldestMs) nonce++;
     return nonce;
   }
 
+  /**
+   * Like `skipReservedNonces`, but also skips an older transaction of this process that was acknowledged or that some
+   * node has. That one is submitted again, so that it leaves no gap, and its nonce is free only if nodes refuse it.
+   */
+  async findUnusedNonce(sender: Address, nonce: number, readMs: number): Promise<number> {
+    for (; ; nonce++) {
+      nonce = this.skipReservedNonces(sender, nonce, readMs);
+      const key = formatKey(sender, nonce);
+      const hash = this.#state.reservations.get(key)?.hash;
+      const transaction =
+        this.#state.acknowledged.get(key) ?? (hash && (await this.findTransaction(hash).catch(() => null)));
+      if (!transaction) return nonce;
+      const submission = await this.submitTransaction(transaction, this.endpoints.count);
+      if (submission.isAdmitted) continue;
+      this.releaseNonce(transaction);
+      if (submission.cause instanceof EndpointError) throw submission.cause;
+      this.#state.acknowledged.delete(key);
+      return nonce;
+    }
+  }
+
+  /** A transaction that has not executed may be in only one pool, so every endpoint is asked. */
+  async findTransaction(hash: Hash): Promise<SignedTransaction | null> {
+    const transactions = await this.endpoints.query({
+      subject: "eth_getTransactionByHash",
+      fetchReply: (connection) => this.fetchTransaction(connection, hash),
+      countMissing: (replies) => (replies.some(Boolean) ? 0 : this.endpoints.count - replies.length),
+    });
+    return transactions.find(Boolean) ?? null;
+  }
+
+  async fetchTransaction({ request }: Connection, hash: Hash): Promise<SignedTransaction | null> {
+    const result = await request("eth_getTransactionByHash", [hash]);
+    const transaction = result === null ? null : await verifyTransactionBody(result, hash);
+    return transaction?.chainId === this.endpoints.entry.chainId ? transaction : null;
+  }
+
   /** Runs `sign` after the earlier calls for `sender`, so that one that fails leaves no gap in the nonces. */
-  runInOrder<T>(sender: Address, sign: () => Promise<T>): Promise<T> {
+  runInOrder<T>(sender: Address | `${Address} forced`, sign: () => Promise<T>): Promise<T> {
     const [{ signers }, key] = [this.#state, sender.toLowerCase()];
     const result = (signers.get(key) ?? Promise.resolve()).then(sign);
     const settled: Promise<unknown> = result
@@ -69,21 +114,27 @@ export class TransactionOutbox {
     transaction: Pick<SignedTransaction, "sender" | "nonce"> & { raw: Hex },
     count: number = 2,
   ): Promise<Submission> {
-    this.#reserveNonce(transaction);
+    this.#reserveNonce({ ...transaction, hash: keccak256(transaction.raw) });
     const method = "eth_sendRawTransaction";
+    const countAgreeing = (answers: Answer[]) => {
+      const refusalCount = answers.filter(({ error }) => error).length;
+      return Math.max(refusalCount, answers.length - refusalCount);
+    };
     try {
       const answers = await this.endpoints.query({
         subject: method,
         fetchReply: (connection) => fetchAnswer(connection, method, [transaction.raw]),
-        countMissing: (answers) => {
-          const refusalCount = answers.filter(({ error }) => error).length;
-          return count - Math.max(refusalCount, answers.length - refusalCount);
-        },
-        minReplies: 1,
+        countMissing: (answers) => count - countAgreeing(answers),
+        minReplies: 2,
+        countReplies: countAgreeing,
       });
       const refusals = answers.flatMap(({ error }) => error ?? []);
       const isAdmitted = refusals.length === 0 || answers.length - refusals.length >= 2;
-      return isAdmitted ? { isAdmitted } : { isAdmitted, cause: refusals[0] };
+      if (!isAdmitted && refusals.length < Math.min(2, this.endpoints.count)) {
+        // viem would turn the refusal's text into a definite error.
+        throw new EndpointError(refusals, "one endpoint refused the transaction, and no second one agrees");
+      }
+      return isAdmitted ? { isAdmitted, answerCount: answers.length } : { isAdmitted, cause: refusals[0] };
     } catch (cause) {
       return { isAdmitted: false, cause: cause as EndpointError };
     }
@@ -93,7 +144,7 @@ export class TransactionOutbox {
     this.#state.reservations.delete(formatKey(sender, nonce));
   }
 
-  #reserveNonce({ sender, nonce }: Pick<Payment, "sender" | "nonce">): void {
-    this.#state.reservations.set(formatKey(sender, nonce), performance.now());
+  #reserveNonce({ sender, nonce, hash }: Pick<Payment, "sender" | "nonce" | "hash">): void {
+    this.#state.reservations.set(formatKey(sender, nonce), { timeMs: performance.now(), hash });
   }
 }

@@ -59,7 +59,10 @@ export async function checkPayment(payment: Payment, networkId: Hash): Promise<v
   }
   if (!payment.raw) return;
   const { sender, ...fields } = await decodeTransaction(payment.raw);
-  const isConsistent = Object.entries(fields).every(([name, value]) => payment[name as keyof Payment] === value);
+  const isConsistent = Object.entries(fields).every(([name, value]) => {
+    const stored = payment[name as keyof Payment];
+    return stored === value || (name === "data" && String(stored).toLowerCase() === value);
+  });
   if (!isConsistent || !isAddressEqual(sender, payment.sender)) {
     throw new RangeError(`the fields of payment ${fields.hash} differ from its signed bytes`);
   }

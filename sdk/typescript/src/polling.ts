@@ -4,6 +4,10 @@ import { EndpointError, TimeoutError } from "./errors.js";
 
 /** The node that sent an update may be ahead of those that are read, so the next reads follow soon. */
 const UPDATE_RETRY_MS = 100;
+/** How long a read may continue after the timeout of its wait. */
+const GRACE_PERIOD_MS = 1000;
+/** A longer `setTimeout` fires at once. */
+const MAX_TIMER_MS = 2 ** 31 - 1;
 
 export interface WaitOptions {
   /** Default: 3 minutes plus 20 finality waits. */
@@ -26,6 +30,24 @@ export function sleep(delayMs: number, signal?: AbortSignal): Promise<void> {
     const timer = setTimeout(finishSleep, signal?.aborted ? 0 : Math.max(0, delayMs));
     signal?.addEventListener("abort", finishSleep);
   });
+}
+
+/** Returns the result of `promise`, or null after `timeoutMs` plus the grace period, or once `signal` is aborted. */
+export async function limitTime<T>(
+  promise: Promise<T>,
+  timeoutMs: number = 0,
+  signal?: AbortSignal,
+): Promise<T | null> {
+  const controller = new AbortController();
+  const abortSleep = () => controller.abort();
+  signal?.addEventListener("abort", abortSleep);
+  try {
+    const delayMs = Math.min(Math.max(0, timeoutMs) + GRACE_PERIOD_MS, MAX_TIMER_MS);
+    return await Promise.race([promise, sleep(delayMs, controller.signal).then(() => null)]);
+  } finally {
+    abortSleep();
+    signal?.removeEventListener("abort", abortSleep);
+  }
 }
 
 export interface PollOptions {
@@ -61,7 +83,7 @@ export async function pollUntilFound<T>(read: () => Promise<T | null>, options: 
       });
       delayMs = Math.min(intervalMs, 2 * delayMs);
       try {
-        const value = await read();
+        const value = await limitTime(read(), deadline - performance.now(), signal);
         if (value !== null) return value;
       } catch (error) {
         if (!(error instanceof EndpointError)) throw error;

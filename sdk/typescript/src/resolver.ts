@@ -7,18 +7,20 @@ import { PaymentReplacedError, PaymentUnresolvedError, TimeoutError } from "./er
 import type { LightClient } from "./light-client.js";
 import { getFinalityWaitMs, getRetryIntervalMs } from "./network.js";
 import { TransactionOutbox, type Submission } from "./outbox.js";
-import { verifyTransactionBody, type Payment } from "./payment.js";
-import { getTimeoutMs, pollUntilFound, type WaitOptions } from "./polling.js";
+import type { Payment } from "./payment.js";
+import { getTimeoutMs, limitTime, pollUntilFound, type WaitOptions } from "./polling.js";
 import type { MessageStatus } from "./status.js";
 
 /** A search for the transaction that used a nonce reads at most this many pages of the sender's messages. */
-const MAX_WALLET_PAGES = 4;
-const WALLET_PAGE_SIZE = 100;
+const MAX_WALLET_PAGES = 16;
+/** With the largest payloads, a page stays below the 10 MiB that viem accepts. */
+const WALLET_PAGE_SIZE = 25;
 
 export type Receipt = ReturnType<LightClient["verifyTransaction"]>;
 
 /** What one endpoint says of a payment. A receipt and `replaced` are proved, and `absent` is only that node's word. */
 type Verdict = Receipt | "replaced" | "absent" | "undecided";
+type Decision = Exclude<Verdict, "undecided">;
 
 export interface ResolveOptions extends WaitOptions {
   /** Runs once in each retry interval, without being awaited. */
@@ -45,7 +47,7 @@ export class PaymentResolver {
 
   async findPayment(hash: Hash): Promise<Payment | null> {
     const known = this.outbox.getPayment(hash);
-    const transaction = known?.raw ? null : await this.#findTransaction(hash);
+    const transaction = known?.raw ? null : await this.outbox.findTransaction(hash);
     if (!transaction) return known ?? null;
     return { networkId: this.lightClient.networkId, isWalletManaged: true, firstBlock: 0, ...known, ...transaction };
   }
@@ -58,7 +60,8 @@ export class PaymentResolver {
       return await this.#pollUntilFound(`receipt of transaction ${hash}`, () => this.#findReceipt(hash), options);
     } catch (error) {
       if (!(error instanceof TimeoutError)) throw error;
-      const [payment, drop] = await Promise.all([this.findPayment(hash).catch(() => null), this.#findDrop(hash)]);
+      const search = limitTime(this.findPayment(hash).catch(() => null));
+      const [payment, drop] = await Promise.all([search, this.#findDrop(hash)]);
       if (payment) throw new PaymentUnresolvedError(payment, drop ?? error);
       const reason = drop ? ` (${drop.message})` : "";
       throw new TimeoutError(`${error.message}${reason}; it can execute until its nonce is used`, {
@@ -73,15 +76,15 @@ export class PaymentResolver {
     const submit = async () =>
       payment.raw ? this.outbox.submitTransaction({ ...payment, raw: payment.raw }, this.endpoints.count) : undefined;
     const receipt = await this.resolvePayment(payment, { ...options, submit, isSubmitted });
-    if (!receipt) throw new PaymentReplacedError(payment);
+    if (typeof receipt === "string") throw new PaymentReplacedError(payment, receipt === "replaced");
     return receipt;
   }
 
   /**
-   * Returns the receipt of `payment`, or null if it can never execute. No refusal or failure of a node ends the wait.
-   * It fills in the fields of `payment` that a wallet kept to itself.
+   * Returns the receipt of `payment`, or the verdict by which it can never execute. No refusal or failure of a node
+   * ends the wait. It fills in the fields of `payment` that a wallet kept to itself.
    */
-  async resolvePayment(payment: Payment, options: ResolveOptions): Promise<Receipt | null> {
+  async resolvePayment(payment: Payment, options: ResolveOptions): Promise<Decision> {
     const retryIntervalMs = getRetryIntervalMs(this.endpoints.network.genesis);
     let nextSubmissionMs = performance.now() + (options.isSubmitted ? retryIntervalMs : 0);
     let nextVerdictMs = nextSubmissionMs;
@@ -92,14 +95,13 @@ export class PaymentResolver {
         void options.submit().then((result) => (submission = result));
       }
       if (payment.hash && !payment.raw)
-        Object.assign(payment, await this.#findTransaction(payment.hash).catch(() => null));
+        Object.assign(payment, await this.outbox.findTransaction(payment.hash).catch(() => null));
       if (performance.now() < nextVerdictMs) return payment.hash && this.#findReceipt(payment.hash);
       nextVerdictMs = performance.now() + retryIntervalMs / 4;
       return this.#decidePayment(payment, options.cancellationHashes ?? []);
     };
     try {
-      const result = await this.#pollUntilFound("receipt", readResult, options);
-      return result === "replaced" ? null : result;
+      return await this.#pollUntilFound("receipt", readResult, options);
     } catch (error) {
       if (!(error instanceof TimeoutError)) throw error;
       const refusal = submission?.isAdmitted === false ? submission.cause : null;
@@ -127,33 +129,18 @@ export class PaymentResolver {
     return this.endpoints.findVerified("interlane_getTransactionProof", [hash], verify);
   }
 
-  /** A transaction that has not executed may be in only one pool, so every endpoint is asked. */
-  async #findTransaction(hash: Hash) {
-    const transactions = await this.endpoints.query({
-      subject: "eth_getTransactionByHash",
-      fetchReply: (connection) => this.#fetchTransaction(connection, hash),
-      countMissing: (replies) => (replies.some(Boolean) ? 0 : this.endpoints.count - replies.length),
-    });
-    return transactions.find(Boolean) ?? null;
-  }
-
-  async #fetchTransaction({ request }: Connection, hash: Hash) {
-    const result = await request("eth_getTransactionByHash", [hash]);
-    const transaction = result === null ? null : await verifyTransactionBody(result, hash);
-    return transaction?.chainId === this.chainId ? transaction : null;
-  }
-
   /** Returns a node's reason for dropping the transaction with `hash`. It explains a timeout, and decides nothing. */
   async #findDrop(hash: Hash | null): Promise<Error | null> {
     const describeDrop = ({ status, reason }: { status: string; reason: string }) =>
       status === "dropped" && /^\w{1,32}$/.test(reason) ? new Error(`a node dropped it: ${reason}`) : null;
     return (
-      hash && this.endpoints.findVerified("interlane_getTransactionStatus", [hash], describeDrop).catch(() => null)
+      hash &&
+      limitTime(this.endpoints.findVerified("interlane_getTransactionStatus", [hash], describeDrop).catch(() => null))
     );
   }
 
-  /** Returns a proved verdict, or `replaced` if a majority of at least two endpoints finds the payment absent. */
-  async #decidePayment(payment: Payment, cancellationHashes: Hash[]): Promise<Receipt | "replaced" | null> {
+  /** Returns a proved verdict, or `absent` if a majority of at least two endpoints says so. */
+  async #decidePayment(payment: Payment, cancellationHashes: Hash[]): Promise<Decision | null> {
     const quorum = Math.max(2, this.endpoints.majority);
     const isProved = (verdict: Verdict): verdict is Receipt | "replaced" =>
       verdict !== "absent" && verdict !== "undecided";
@@ -166,7 +153,7 @@ export class PaymentResolver {
         return verdicts.some(isProved) ? 0 : quorum - Math.max(absentCount, verdicts.length - absentCount);
       },
     });
-    return verdicts.find(isProved) ?? (countAbsent(verdicts) >= quorum ? "replaced" : null);
+    return verdicts.find(isProved) ?? (countAbsent(verdicts) >= quorum ? "absent" : null);
   }
 
   /** The nonce is read first: a node that has finalized its use has also finalized the transaction that used it. */
@@ -175,14 +162,16 @@ export class PaymentResolver {
     const hasReceipt = payment.hash && (await this.#hasReceipt(connection, payment.hash, payment.firstBlock));
     if (hasReceipt) return this.#fetchReceipt(connection, payment.hash!);
 
-    const search = await this.#listSendingHashes(connection, payment);
+    const search = await this.#listSendingHashes(connection, payment).catch(() => ({ hashes: [], isComplete: false }));
     let isCancelled = false;
     for (const hash of new Set([...cancellationHashes, ...search.hashes])) {
       const isCancellation = cancellationHashes.includes(hash);
       if (isCancellation && !(await this.#hasReceipt(connection, hash, Infinity))) continue;
-      const transaction = await this.#fetchTransaction(connection, hash);
+      const transaction = await this.outbox.fetchTransaction(connection, hash);
       if (!transaction || !isAddressEqual(transaction.sender, payment.sender)) continue;
-      const isSameCall = !isCancellation && transaction.data === payment.data;
+      // A wallet may append to the data, after the random bytes that identify it.
+      const data = payment.raw ? transaction.data : transaction.data.slice(0, payment.data.length);
+      const isSameCall = !isCancellation && data === payment.data.toLowerCase();
       const hasSameNonce = transaction.nonce === payment.nonce;
       if (isSameCall && payment.isWalletManaged && (hasSameNonce || !payment.raw))
         return this.#fetchReceipt(connection, hash);
@@ -198,13 +187,16 @@ export class PaymentResolver {
 
   /** Unlike its proof, the receipt itself is "pruned" only if its block may be, which `firstBlock` can rule out. */
   async #hasReceipt({ request }: Connection, hash: Hash, firstBlock: number): Promise<boolean> {
-    try {
-      return (await request("eth_getTransactionReceipt", [hash])) !== null;
-    } catch (error) {
-      const isPruned = error instanceof RpcRequestError && error.code === PRUNED_HISTORY_CODE;
-      if (isPruned && (await request("interlane_getNodeStatus")).earliestBlock <= firstBlock) return false;
-      throw error;
+    // A backfill lowers `earliestBlock` and pruning raises it, so it must cover `firstBlock` before and after a lookup.
+    for (let attempt = 0; attempt < 2; attempt++) {
+      try {
+        return (await request("eth_getTransactionReceipt", [hash])) !== null;
+      } catch (error) {
+        const isPruned = error instanceof RpcRequestError && error.code === PRUNED_HISTORY_CODE;
+        if (!(isPruned && (await request("interlane_getNodeStatus")).earliestBlock <= firstBlock)) throw error;
+      }
     }
+    return false;
   }
 
   async #fetchReceipt({ request }: Connection, hash: Hash): Promise<Receipt> {

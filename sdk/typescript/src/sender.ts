@@ -7,8 +7,10 @@ import {
   concat,
   createClient,
   encodeFunctionData,
+  formatTransactionRequest,
   isAddressEqual,
   keccak256,
+  numberToHex,
   type Account,
   type Address,
   type Chain,
@@ -17,21 +19,16 @@ import {
   type Hex,
   type Transport,
 } from "viem";
-import {
-  estimateContractGas,
-  estimateFeesPerGas,
-  getBalance,
-  getChainId,
-  getGasPrice,
-  sendTransaction,
-} from "viem/actions";
+import { estimateContractGas, estimateFeesPerGas, getBalance, getChainId, getGasPrice } from "viem/actions";
+import { getTransactionError } from "viem/utils";
 import { gatewayAbi, gatewayAddress } from "./abi.js";
 import type { InterlaneClient } from "./client.js";
 import { Endpoints } from "./endpoints.js";
 import { PaymentReplacedError, PaymentUnresolvedError, TimeoutError } from "./errors.js";
 import { findChainEntry, getChain, getFinalityWaitMs, getRetryIntervalMs } from "./network.js";
+import type { Submission } from "./outbox.js";
 import { decodeTransaction, type Payment, type SignedTransaction } from "./payment.js";
-import { getTimeoutMs, pollUntilFound, type WaitOptions } from "./polling.js";
+import { getTimeoutMs, pollUntilFound, sleep, type WaitOptions } from "./polling.js";
 import { PaymentResolver, type Receipt } from "./resolver.js";
 import { createChainTransport } from "./transport.js";
 
@@ -41,14 +38,18 @@ const TRANSFER_GAS = 21_000n;
 const MAX_FILLED_NONCES = 64;
 /** The EIP-1193 and CAIP-25 errors after which a wallet has signed nothing: rejected, unauthorized and unsupported. */
 const WALLET_REFUSAL_CODES = [4001, 4100, 4200, 5000];
+const UNKNOWN_METHOD_CODES = [-32601, -32004];
 
 export interface SendOptions extends WaitOptions {
   /**
    * Gets the payment before any node does, so that it can be stored. If it throws, nothing is sent. It is called again
-   * if the payment is signed anew because another transaction took its nonce, and when a wallet returns the hash.
+   * if the payment is signed anew because another payment took its nonce, and when a wallet returns the hash.
    */
   onSigned?(payment: Payment): void | Promise<void>;
-  /** Posts the transaction on the base ledger, which needs no operator or sequencer. Only for a local account. */
+  /**
+   * Posts the transaction on the base ledger, which needs no operator or sequencer. Only for a local account.
+   * The call returns once the transaction is final.
+   */
   force?: boolean;
 }
 
@@ -123,6 +124,12 @@ export class PaymentSender {
       throw new RangeError("force needs a local account on a rollup");
     }
     const deadlineMs = performance.now() + getTimeoutMs(options, getFinalityWaitMs(this.interlane.network.genesis));
+    const sendPayment = () => this.#signAndSubmit(call, options, deadlineMs);
+    // A forced transaction takes the first nonce that is not finalized, so only one can be in flight.
+    return options.force ? this.#resolver.outbox.runInOrder(`${this.#address} forced`, sendPayment) : sendPayment();
+  }
+
+  async #signAndSubmit(call: GatewayCall, options: SendOptions, deadlineMs: number): Promise<Hash> {
     for (let minNonce = 0; ;) {
       const readMs = performance.now();
       const [prepared, account] = await Promise.all([this.prepareCall(call), this.#fetchAccount()]);
@@ -132,22 +139,29 @@ export class PaymentSender {
         // A forced transaction cannot wait for the pooled ones, so it takes the nonce of the first of them.
         const nonce = options.force
           ? account.nonce
-          : this.#resolver.outbox.skipReservedNonces(this.#address, Math.max(minNonce, account.pendingNonce), readMs);
+          : await this.#resolver.outbox.findUnusedNonce(
+              this.#address,
+              Math.max(minNonce, account.pendingNonce),
+              readMs,
+            );
         options.signal?.throwIfAborted();
         return this.#signPayment(prepared, nonce, Number(account.blockNumber) + 1, options);
       });
-      if (!isLocal) return payment.hash!;
+      if (payment.isWalletManaged) return payment.hash!;
       try {
         return await this.#submitPayment(payment, {
           ...options,
           timeoutMs: Math.max(0, deadlineMs - performance.now()),
         });
       } catch (error) {
-        if (!(error instanceof PaymentReplacedError)) {
+        // An error can also be of the ledger transaction that forces `payment`.
+        if (!(error instanceof PaymentReplacedError && error.payment.hash === payment.hash)) {
           const isWrapped = error instanceof PaymentUnresolvedError && error.payment.hash === payment.hash;
           throw isWrapped ? error : new PaymentUnresolvedError(payment, error);
         }
-        if (performance.now() >= deadlineMs) throw error;
+        // A payment that was cancelled must not come back. Forcing one transaction twice only costs a fee.
+        const isRepeatable = error.isRivalPayment || call.functionName === "forceTransaction";
+        if (!isRepeatable || performance.now() >= deadlineMs) throw error;
         minNonce = payment.nonce + 1;
       }
     }
@@ -173,24 +187,65 @@ export class PaymentSender {
     if (!isAddressEqual(original.sender, this.#address)) {
       throw new RangeError(`the payment's sender is ${original.sender}, but the client's account is ${this.#address}`);
     }
-    const { outbox, endpoints } = this.#resolver;
     const found =
       original.hash && !original.raw ? await this.#resolver.findPayment(original.hash).catch(() => null) : null;
     const payment = { ...(found?.raw ? found : original), firstBlock: original.firstBlock };
-    const { hashes, transactions } = await this.#signCancellations(payment).catch((error) => {
+    const { hash, transactions, firstUnusedNonce } = await this.#signCancellations(payment).catch((error) => {
       throw new PaymentUnresolvedError(payment, error);
     });
-    let submissionCount = 0;
-    const forceCancellations = async () => {
-      for (const { raw } of transactions) await this.#postOnLedger(raw, { ...options, timeoutMs: 0 });
-    };
-    const submit = async () => {
+    const controller = new AbortController();
+    let [isFirstAttempt, isForcing, lastSubmission] = [true, false, Promise.resolve<Submission | undefined>(undefined)];
+    const submit = () => {
+      // Lower nonces that are in the pools get one retry interval to execute.
+      const selected = transactions.filter(({ nonce }) => !isFirstAttempt || nonce >= firstUnusedNonce);
       // A pool never replaces a transaction that it has passed on, but a forced one can overtake it.
-      if (++submissionCount === 2) forceCancellations().catch(() => {});
-      const submissions = transactions.map((transaction) => outbox.submitTransaction(transaction, endpoints.count));
-      return (await Promise.all(submissions)).at(-1);
+      if (!isFirstAttempt && !isForcing && this.#chain.id !== this.interlane.network.base.chainId) {
+        isForcing = true;
+        const forcing = lastSubmission.then(() => this.#forceCancellations(transactions, controller.signal));
+        forcing.catch(() => (isForcing = false));
+      }
+      isFirstAttempt = false;
+      return (lastSubmission = lastSubmission.then(() => this.#submitCancellations(selected, controller.signal)));
     };
-    return this.#resolver.resolvePayment(payment, { ...options, submit, cancellationHashes: hashes.slice(-1) });
+    try {
+      const cancellationHashes = hash ? [hash] : [];
+      const decision = await this.#resolver.resolvePayment(payment, { ...options, submit, cancellationHashes });
+      return typeof decision === "string" ? null : decision;
+    } finally {
+      controller.abort();
+    }
+  }
+
+  /**
+   * Puts `transactions`, which have ascending nonces, into every pool, and returns the submission of the last.
+   *
+   * A pool replaces a transaction only while it waits behind a nonce gap, and any of these may fill a gap. So the
+   * highest goes first. Unavailable endpoints are tried again for one retry interval.
+   */
+  async #submitCancellations(transactions: SignedTransaction[], signal: AbortSignal): Promise<Submission | undefined> {
+    const { outbox, endpoints } = this.#resolver;
+    const retryIntervalMs = getRetryIntervalMs(this.interlane.network.genesis);
+    const retryDeadlineMs = performance.now() + retryIntervalMs;
+    const submissions: Submission[] = [];
+    for (let index = transactions.length - 1; index >= 0 && !signal.aborted;) {
+      const submission = (submissions[index] = await outbox.submitTransaction(transactions[index], endpoints.count));
+      const isComplete = submission.isAdmitted && submission.answerCount === endpoints.count;
+      if (index === 0 || isComplete || performance.now() >= retryDeadlineMs) index--;
+      else await sleep(retryIntervalMs / 10, signal);
+    }
+    return submissions.at(-1);
+  }
+
+  /** Forces each of `transactions` once the nonce before it is finalized, because a rollup skips one behind a gap. */
+  async #forceCancellations(transactions: SignedTransaction[], signal: AbortSignal): Promise<void> {
+    const intervalMs = getRetryIntervalMs(this.interlane.network.genesis) / 10;
+    for (const { nonce, raw } of transactions) {
+      const readAccount = () => this.#fetchAccount().then((account) => (account.nonce >= nonce ? account : null));
+      const account = await pollUntilFound(readAccount, { subject: "nonce", intervalMs, timeoutMs: Infinity, signal });
+      if (account.nonce > nonce) continue;
+      const hash = await this.#postOnLedger(raw, { signal });
+      await this.interlane.waitForMessages({ chain: this.interlane.network.base.chainId, hash, signal });
+    }
   }
 
   #createLedgerSender(): PaymentSender {
@@ -281,7 +336,7 @@ export class PaymentSender {
     const [{ networkId }, isWalletManaged] = [this.interlane.lightClient, this.client.account.type !== "local"];
     const identity = { networkId, chainId: this.#chain.id, sender: this.#address, nonce, data: prepared.data };
     let payment: Payment = { ...identity, hash: null, raw: null, isWalletManaged, firstBlock };
-    if (isWalletManaged) assertCurrentChain({ chain: this.#chain, currentChainId: await getChainId(this.client) });
+    if (isWalletManaged) await this.#checkWalletChain();
     else payment = { ...payment, ...(await this.#signTransaction(prepared, nonce)) };
     await onSigned?.({ ...payment });
     try {
@@ -304,38 +359,72 @@ export class PaymentSender {
     return { raw, hash: keccak256(raw) };
   }
 
-  #sendThroughWallet(prepared: PreparedCall, nonce: number): Promise<Hash> {
-    return sendTransaction(this.client, { ...prepared, chain: this.#chain, nonce });
+  async #checkWalletChain(): Promise<void> {
+    assertCurrentChain({ chain: this.#chain, currentChainId: await getChainId(this.client) });
+  }
+
+  /** viem's `sendTransaction` asks again after errors that can follow a submission, and throws only the second error. */
+  async #sendThroughWallet(prepared: PreparedCall, nonce: number): Promise<Hash> {
+    const fields = formatTransactionRequest({ ...prepared, from: this.#address, nonce });
+    const params = [{ ...fields, chainId: numberToHex(this.#chain.id) }];
+    const sendRequest = (method: string) =>
+      this.client.request<any>({ method, params }, { retryCount: 0 }) as Promise<Hash>;
+    try {
+      return await sendRequest("eth_sendTransaction").catch((error) =>
+        UNKNOWN_METHOD_CODES.includes(error?.code) ? sendRequest("wallet_sendTransaction") : Promise.reject(error),
+      );
+    } catch (error) {
+      throw getTransactionError(error as BaseError, {
+        ...prepared,
+        nonce,
+        account: this.client.account,
+        chain: this.#chain,
+      });
+    }
   }
 
   async #submitPayment(payment: Payment, options: SendOptions): Promise<Hash> {
     const [hash, raw] = [payment.hash!, payment.raw!];
-    if (options.force) await this.#postOnLedger(raw, options);
-    else if (!(await this.#resolver.outbox.submitTransaction({ ...payment, raw })).isAdmitted) {
+    if (options.force) {
+      await this.#postOnLedger(raw, options);
+      const decision = await this.#resolver.resolvePayment(payment, {
+        ...options,
+        submit: async () => undefined,
+        isSubmitted: true,
+      });
+      if (typeof decision === "string") throw new PaymentReplacedError(payment, decision === "replaced");
+    } else if (!(await this.#resolver.outbox.submitTransaction({ ...payment, raw })).isAdmitted) {
       await this.#resolver.resumePayment(payment, options);
     }
     return hash;
   }
 
-  /** Signs an empty transaction for the nonce of `payment`, and for the unused ones below it. A wallet submits its own. */
-  async #signCancellations(payment: Payment): Promise<{ hashes: Hash[]; transactions: SignedTransaction[] }> {
+  /**
+   * Signs an empty transaction for the nonce of `payment`, whose `hash` it returns, and for the unfinalized ones below.
+   * A wallet submits its own, from the nonce of `payment` down to `firstUnusedNonce`.
+   */
+  async #signCancellations(
+    payment: Payment,
+  ): Promise<{ hash?: Hash; transactions: SignedTransaction[]; firstUnusedNonce: number }> {
     const readMs = performance.now();
     const [account, fees] = await Promise.all([this.#fetchAccount(), this.#fetchFees()]);
     const prepared = { to: this.#address, data: "0x", value: 0n, gas: TRANSFER_GAS, ...fees } as const;
-    const firstUnused = this.#resolver.outbox.skipReservedNonces(this.#address, account.pendingNonce, readMs);
-    const firstNonce = Math.max(Math.min(firstUnused, payment.nonce), payment.nonce - MAX_FILLED_NONCES);
+    const nextNonce = this.#resolver.outbox.skipReservedNonces(this.#address, account.pendingNonce, readMs);
+    const firstUnusedNonce = Math.min(nextNonce, payment.nonce);
+    const minNonce = Math.max(account.nonce, payment.nonce - MAX_FILLED_NONCES);
     const [hashes, transactions]: [Hash[], SignedTransaction[]] = [[], []];
-    for (let nonce = firstNonce; nonce <= payment.nonce; nonce++) {
-      if (this.client.account.type !== "local") {
-        if (nonce >= account.nonce) hashes.push(await this.#sendThroughWallet(prepared, nonce));
-        continue;
+    const isLocal = this.client.account.type === "local";
+    for (let nonce = payment.nonce; nonce >= minNonce; nonce--) {
+      if (isLocal) {
+        transactions.unshift(await decodeTransaction((await this.#signTransaction(prepared, nonce)).raw));
+        hashes.push(transactions[0].hash);
+      } else if (nonce >= firstUnusedNonce) {
+        await this.#checkWalletChain();
+        hashes.push(await this.#sendThroughWallet(prepared, nonce));
       }
-      const { raw, hash } = await this.#signTransaction(prepared, nonce);
-      // The bytes are the same each time, so this also finds an earlier cancellation.
-      hashes.push(hash);
-      if (nonce >= account.nonce)
-        transactions.push({ chainId: this.#chain.id, sender: this.#address, nonce, data: "0x", hash, raw });
     }
-    return { hashes, transactions };
+    // The bytes are the same each time, so this finds an earlier cancellation.
+    if (isLocal && hashes.length === 0) hashes.push((await this.#signTransaction(prepared, payment.nonce)).hash);
+    return { hash: hashes[0], transactions, firstUnusedNonce };
   }
 }

@@ -1,6 +1,6 @@
 /** Values that a user typed, and text that a node or a contract chose. */
 
-import { getAddress, type Address, type Hash } from "viem";
+import { getAddress, type Address, type Hash, type Hex } from "viem";
 
 /** Escapes the characters that can rewrite a terminal or reorder a line. */
 export function escapeText(text: string): string {
@@ -8,10 +8,19 @@ export function escapeText(text: string): string {
   return text.replace(/[\p{Cc}\p{Zl}\p{Zp}\p{Bidi_Control}]/gu, escapeCharacter);
 }
 
+const removePrefix = (text: string): string => String(text).trim().replace(/^0x/i, "");
+
 function parseDigits(parameter: string, text: string, digitCount: number): string {
-  const digits = String(text).trim().replace(/^0x/i, "");
+  const digits = removePrefix(text);
   if (digits.length === digitCount && /^[\da-f]*$/i.test(digits)) return digits;
   throw new RangeError(`invalid ${parameter} ${escapeText(String(text))}: expected ${digitCount} hexadecimal digits`);
+}
+
+/** Parses the bytes in `parameter`. viem itself would encode them as text without `0x`, and pad an odd digit count. */
+export function parseBytes(parameter: string, text: string): Hex {
+  const digits = removePrefix(text).toLowerCase();
+  if (digits.length % 2 === 0 && !/[^\da-f]/.test(digits)) return `0x${digits}`;
+  throw new RangeError(`invalid ${parameter}: expected an even number of hexadecimal digits`);
 }
 
 export function parseHash(text: string): Hash {

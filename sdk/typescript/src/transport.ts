@@ -4,6 +4,7 @@ import {
   custom,
   numberToHex,
   RpcRequestError,
+  type Address,
   type Hash,
   type Hex,
   type RpcTransactionReceipt,
@@ -32,7 +33,10 @@ function createRpcError(endpoints: Endpoints, method: string, code: number, mess
 async function sendRawTransaction(endpoints: Endpoints, raw: Hex): Promise<Hash> {
   const [outbox, transaction] = [new TransactionOutbox(endpoints), await decodeTransaction(raw)];
   const submission = await outbox.submitTransaction(transaction);
-  if (submission.isAdmitted) return transaction.hash;
+  if (submission.isAdmitted) {
+    outbox.addAcknowledged(transaction);
+    return transaction.hash;
+  }
   outbox.releaseNonce(transaction);
   const { cause } = submission;
   const [code, reason] =
@@ -68,14 +72,20 @@ async function sendAndWait(endpoints: Endpoints, raw: Hex, timeout?: Hex | numbe
   });
 }
 
+/** The endpoints that answer may lack the sender's last transaction. With its nonce, an equal one has equal bytes. */
+async function fetchPendingNonce(endpoints: Endpoints, sender: Address): Promise<Hex> {
+  const readMs = performance.now();
+  const reported = Number(await fetchAgreedResult(endpoints, "eth_getTransactionCount", [sender, "pending"]));
+  return numberToHex(await new TransactionOutbox(endpoints).findUnusedNonce(sender, reported, readMs));
+}
+
 async function routeRequest(endpoints: Endpoints, method: string, params: any[]): Promise<unknown> {
   if (method === "eth_sendRawTransaction") return sendRawTransaction(endpoints, params[0]);
   if (method === "eth_sendRawTransactionSync") return sendAndWait(endpoints, params[0], params[1]);
   if (method === "eth_getTransactionReceipt") return fetchReceipt(endpoints, params[0]);
-  if (method === "eth_getTransactionCount" && params[1] === "pending") {
-    const readMs = performance.now();
-    const nonce = Number(await fetchAgreedResult(endpoints, method, params));
-    return numberToHex(new TransactionOutbox(endpoints).skipReservedNonces(params[0], nonce, readMs));
+  if (method === "eth_getTransactionCount" && params[1] === "pending") return fetchPendingNonce(endpoints, params[0]);
+  if (method === "eth_fillTransaction" && params[0]?.from && (params[0].nonce ?? null) === null) {
+    params = [{ ...params[0], nonce: await fetchPendingNonce(endpoints, params[0].from) }, ...params.slice(1)];
   }
   // viem's `watchEvent` and `watchContractEvent` then poll `eth_getLogs`.
   if (method.includes("Filter")) {

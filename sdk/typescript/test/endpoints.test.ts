@@ -2,38 +2,22 @@
 
 import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
-import { readFileSync } from "node:fs";
-import { join } from "node:path";
-import { test, type TestContext } from "node:test";
+import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { inspect } from "node:util";
+import { toFunctionSelector } from "viem";
 import { fetchAgreedResult } from "../src/agreement.js";
 import { Endpoints } from "../src/endpoints.js";
-import { getChain, InterlaneClient, LightClient, type NetworkFile } from "../src/index.js";
-import { repositoryRoot } from "./support/devnet.js";
+import { getChain, InterlaneClient } from "../src/index.js";
 import { neverAnswer, startLyingEndpoint, type Answer } from "./support/lying-endpoint.js";
-
-const { genesis } = JSON.parse(readFileSync(join(repositoryRoot, "crates/client/tests/proof-vectors.json"), "utf8"));
-const { networkId } = new LightClient(genesis);
-const CHAIN_ID = 7;
-/** Longer than any test runs, so a query that waits for a hung endpoint never ends. */
-const ENDLESS_TIMEOUT_MS = 3_600_000;
-
-function createNetwork(rpcUrls: string[]): NetworkFile {
-  const base = { name: "base", chainId: CHAIN_ID, rpcUrls };
-  return { gateway: "0x", base, rollups: [], assets: genesis.registry.assets, genesis };
-}
-
-async function startEndpoints(context: TestContext, answers: Answer[], timeoutMs = ENDLESS_TIMEOUT_MS) {
-  const addIdentity =
-    (answer: Answer): Answer =>
-    (method, params, request) =>
-      method === "interlane_getNodeStatus" ? { networkId, chainId: CHAIN_ID } : answer(method, params, request);
-  const network = createNetwork(
-    await Promise.all(answers.map((answer) => startLyingEndpoint(context, addIdentity(answer)))),
-  );
-  return new Endpoints(network, network.base, timeoutMs);
-}
+import {
+  CHAIN_ID,
+  createNetwork,
+  ENDLESS_TIMEOUT_MS,
+  genesis,
+  networkId,
+  startEndpoints,
+} from "./support/mock-chain.js";
 
 const findResult = (endpoints: Endpoints) => endpoints.findVerified("find", [], (result) => result);
 const failRequest: Answer = () => Promise.reject({ code: -32002, message: "not ready" });
@@ -69,7 +53,7 @@ test("a fast liar does not win because the other endpoints once timed out", asyn
   let answer = neverAnswer;
   const slowAnswer: Answer = (method, params) => answer(method, params);
   const endpoints = await startEndpoints(context, [() => "0xff", slowAnswer, slowAnswer], 2000);
-  await fetchAgreedResult(endpoints, "eth_getBalance");
+  await assert.rejects(fetchAgreedResult(endpoints, "eth_getBalance"), /no two endpoints/);
   answer = () => setTimeout(1000, "0x1");
   const later = new Endpoints(endpoints.network, endpoints.entry, ENDLESS_TIMEOUT_MS);
   assert.equal(await fetchAgreedResult(later, "eth_getBalance"), "0x1");
@@ -135,4 +119,64 @@ test("symbols that differ in case select the exact match, even one that was adde
   context.mock.method(client.lightClient, "verifyRegistry", () => ({ assets: [native, token, added] }));
   assert.equal((await client.resolveAsset(added.symbol)).address, added.address);
   assert.equal((await client.resolveAsset(token.symbol)).address, token.address);
+});
+
+test("`native` never selects a token with that symbol", async (context) => {
+  const [native, token] = genesis.registry.assets;
+  const client = new InterlaneClient(createNetwork([await startLyingEndpoint(context, () => "0x")]));
+  context.mock.method(client.lightClient, "verifyRegistry", () => ({ assets: [native, token] }));
+  assert.equal((await client.resolveAsset("native")).index, 0);
+  const assets = [native, token, { ...token, symbol: "NATIVE" }];
+  context.mock.method(client.lightClient, "verifyRegistry", () => ({ assets }));
+  await assert.rejects(client.resolveAsset("native"), /several assets/);
+});
+
+test("one endpoint is not believed because the others have pruned or failed", async (context) => {
+  const reportPruning: Answer = () => Promise.reject({ code: 4444, message: "pruned history" });
+  const fetchBalance = async (...others: Answer[]) =>
+    fetchAgreedResult(await startEndpoints(context, [() => "0xff", ...others]), "eth_getBalance");
+  await assert.rejects(fetchBalance(reportPruning), { code: 4444 });
+  await assert.rejects(fetchBalance(failRequest, failRequest), /no two endpoints/);
+});
+
+test("one endpoint chooses neither the data nor the text of a revert", async (context) => {
+  const createRevert =
+    (data: string, message: string, delayMs: number): Answer =>
+    () =>
+      setTimeout(delayMs).then(() => Promise.reject({ code: 3, message, data }));
+  const fetchRevert = async (falseData: string, ...correctData: string[]) => {
+    const answers = [
+      createRevert(falseData, "false", 0),
+      ...correctData.map((data) => createRevert(data, "correct", 50)),
+    ];
+    const { data, details } = await fetchAgreedResult(await startEndpoints(context, answers), "eth_call").catch(
+      (error) => error,
+    );
+    return [data, details];
+  };
+  const lookup = toFunctionSelector("OffchainLookup(address,string[],bytes,bytes4,bytes)");
+  for (const falseData of [lookup, "0x1111111101", "0x11111111ff"]) {
+    assert.deepEqual(await fetchRevert(falseData, "0x1111111101", "0x1111111101"), ["0x1111111101", "correct"]);
+  }
+  // Correct nodes differ in an error that holds their time.
+  assert.deepEqual(await fetchRevert("0x11111111ff", "0x1111111101", "0x1111111102"), ["0x1111111102", "correct"]);
+  assert.deepEqual(await fetchRevert(`${lookup}01`, `${lookup}02`), [undefined, undefined]);
+});
+
+test("a deeply nested or incomplete answer is ignored", async (context) => {
+  const nested = JSON.parse("[".repeat(1000) + "]".repeat(1000));
+  await assert.rejects(fetchAgreedResult(await startEndpoints(context, [() => nested]), "eth_call"), /64 levels/);
+  const endpoints = await startEndpoints(context, [() => ({}), () => setTimeout(50, { proofs: [1] })]);
+  const controller = new AbortController();
+  context.after(() => controller.abort());
+  const call = { method: "wait", params: [], holdMs: 1000 };
+  assert.deepEqual(await endpoints.waitForVerified(call, ({ proofs }) => proofs, controller.signal), [1]);
+});
+
+test("hung endpoints do not extend a wait to the request timeout", { timeout: 60_000 }, async (context) => {
+  const { network } = await startEndpoints(context, [neverAnswer, neverAnswer]);
+  const client = new InterlaneClient(network, { requestTimeoutMs: ENDLESS_TIMEOUT_MS });
+  await assert.rejects(client.waitForMessages({ chain: CHAIN_ID, hash: networkId, timeoutMs: 1 }), {
+    name: "TimeoutError",
+  });
 });

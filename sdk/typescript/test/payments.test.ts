@@ -2,12 +2,14 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import {
   createWalletClient,
   custom,
   encodeFunctionData,
   keccak256,
   numberToHex,
+  parseTransaction,
   publicActions,
   zeroAddress,
   type Address,
@@ -20,10 +22,13 @@ import {
   getChain,
   interlaneActions,
   InterlaneClient,
+  PaymentReplacedError,
   PaymentUnresolvedError,
   type NetworkFile,
   type Payment,
 } from "../src/index.js";
+import { getRetryIntervalMs } from "../src/network.js";
+import { PaymentSender } from "../src/sender.js";
 import { startDevnet, waitUntil } from "./support/devnet.js";
 import {
   createProxy,
@@ -323,10 +328,140 @@ test("a mistyped or unspendable address is refused, and an upper-case one is acc
   await assert.rejects(sender.sendMessage({ ...payment, recipient: mistyped }), /checksum/);
   await assert.rejects(sender.sendMessage({ ...payment, asset: mistyped }), /checksum/);
   await assert.rejects(reader.getBalance({ chain: source.name, address: mistyped }), /checksum/);
-  for (const recipient of [zeroAddress, network.gateway, network.assets[1].address]) {
+  for (const recipient of [zeroAddress, network.gateway, network.assets[1].address, numberToHex(1, { size: 20 })]) {
     await assert.rejects(sender.sendMessage({ ...payment, recipient }), /nobody can spend/);
   }
   await sender.quoteMessage({ ...payment, recipient: `0x${payment.recipient.slice(2).toUpperCase()}` });
+});
+
+/** Returns the network with `overrides` applied to every endpoint of the source. */
+function overrideSource(context: TestContext, overrides: Record<string, Answer>) {
+  const startProxy = (url: string) => startLyingEndpoint(context, createProxy(url, overrides));
+  return replaceEndpoints(network, (chain) =>
+    chain === source ? Promise.all(chain.rpcUrls.map(startProxy)) : chain.rpcUrls,
+  );
+}
+
+test("a payload may lack 0x or be in upper case, and a malformed one is refused", async () => {
+  const sender = createSender();
+  for (const payload of ["0xABcd", "abcd"] as Hash[]) {
+    let payment!: Payment;
+    await sender.sendMessage({ ...createPayment(), payload, onSigned: (signed) => void (payment = signed) });
+    assert.match(payment.data, /02abcd00/);
+    await reader.resumePayment({ ...payment, data: payment.data.replace("abcd", "ABcd") as Hash });
+  }
+  for (const payload of ["0xabc", "text"] as Hash[]) {
+    await assert.rejects(sender.sendMessage({ ...createPayment(), payload }), /invalid payload/);
+  }
+});
+
+test("the default deadline is an hour after the network's time if the local clock is slow", async (context) => {
+  const startMs = Date.now();
+  context.mock.method(Date, "now", () => startMs - 3_000_000);
+  const { deadlineMs } = await createSender().quoteMessage({ ...createPayment(), deadlineMs: undefined });
+  assert.ok(deadlineMs > startMs + 3_000_000, `deadline ${deadlineMs} at time ${startMs}`);
+});
+
+test("a browser wallet's error after sending is not hidden by a second request", async () => {
+  await flushPayments();
+  const request = async ({ method, params }: any) => {
+    if (method === "eth_chainId") return numberToHex(source.chainId);
+    if (method !== "eth_sendTransaction") throw { code: 4200, message: "unsupported" };
+    const { to, data, value, nonce } = params[0];
+    await plainWallet.sendTransaction({ to, data: `${data}8021` as Hash, value: BigInt(value), nonce: Number(nonce) });
+    throw { code: -32000, message: "already known" };
+  };
+  const wallet = createWalletClient({
+    account: account.address,
+    chain: plainWallet.chain,
+    transport: custom({ request }),
+  });
+  const payment = await catchUnresolved(
+    wallet.extend(interlaneActions(structuredClone(network))).sendMessage(createPayment()),
+  );
+  // The wallet has also appended to the call data.
+  assert.equal((await reader.resumePayment(payment)).length, 1);
+});
+
+test("a forced payment is unresolved if its ledger transaction is replaced", async (context) => {
+  const { sendCall } = PaymentSender.prototype;
+  context.mock.method(PaymentSender.prototype, "sendCall", function (this: PaymentSender, call: any, options: any) {
+    if (call.functionName === "send") return sendCall.call(this, call, options);
+    return Promise.reject(new PaymentReplacedError({ hash: generatePrivateKey() } as Payment));
+  });
+  await catchUnresolved(createSender().sendMessage({ ...createPayment(), force: true, timeoutMs: 1 }));
+});
+
+test("consecutive and concurrent forced payments are all made", async () => {
+  await flushPayments();
+  const sender = createSender();
+  const forcePayment = () => sender.sendMessage({ ...createPayment(), force: true });
+  for (const hash of [await forcePayment(), ...(await Promise.all([forcePayment(), forcePayment()]))]) {
+    assert.equal((await sender.waitForMessageOutcome({ hash })).status, "executed");
+  }
+});
+
+test("a waiting call does not sign a cancelled payment again", async () => {
+  await flushPayments();
+  let signatureCount = 0;
+  const onSigned = async (payment: Payment) => {
+    if (++signatureCount > 1) return;
+    assert.deepEqual(await createSender().cancelPayment(payment), { status: "cancelled" });
+    await flushPayments();
+  };
+  const sender = createSender();
+  const outcome = sender
+    .sendMessage({ ...createPayment(), onSigned })
+    .then((hash) => sender.waitForMessageOutcome({ hash }));
+  await assert.rejects(outcome, { name: "PaymentReplacedError" });
+});
+
+test("a cancellation releases no payment from behind a nonce gap", async (context) => {
+  await flushPayments();
+  const [{ recipient }, firstNonce] = [createPayment(), await getNonce()];
+  // Of concurrent submissions, the one that fills the gap arrives first.
+  const eth_sendRawTransaction: Answer = async (method, params) => {
+    if (parseTransaction(params[0]).nonce !== firstNonce) await setTimeout(200);
+    return createProxy(sourceUrl)(method, params);
+  };
+  const sender = createSender(await overrideSource(context, { eth_sendRawTransaction }));
+  const args = [BigInt(destination.chainId), recipient, zeroAddress, 1n, 0n, 0n, "0x"] as const;
+  const request = { address: network.gateway, abi: gatewayAbi, functionName: "send", args, value: 1n } as const;
+  await plainWallet.writeContract({ ...request, nonce: firstNonce + 1 });
+  const hash = await plainWallet.writeContract({ ...request, nonce: firstNonce + 2 });
+  assert.deepEqual(await sender.cancelPayment((await reader.findPayment({ chain: source.name, hash }))!), {
+    status: "cancelled",
+  });
+  await flushPayments();
+  assert.equal(await getBalance({ recipient }), 0n);
+});
+
+test("a payment that a node holds keeps its nonce after the retry interval", async (context) => {
+  await flushPayments();
+  const proof = await getResult(sourceUrl, "interlane_getBalanceProof", account.address, zeroAddress);
+  const nonce = numberToHex(await getNonce());
+  const sender = createSender(
+    await overrideSource(context, { interlane_getBalanceProof: () => proof, eth_getTransactionCount: () => nonce }),
+  );
+  for (const expected of [Number(nonce), Number(nonce) + 1]) {
+    await sender.sendMessage({ ...createPayment(), onSigned: (payment) => assert.equal(payment.nonce, expected) });
+    await setTimeout(getRetryIntervalMs(network.genesis) + 100);
+  }
+});
+
+test("a payment is not called cancelled if a browser wallet gave it another nonce", { todo: "KNOWN-2" }, async () => {
+  await flushPayments();
+  let sendLate!: () => Promise<Hash>;
+  const ignoring = createBrowserSender(async (send) => {
+    sendLate = () => send({ nonce: undefined });
+    throw new Error("connection lost");
+  });
+  const payment = await catchUnresolved(ignoring.sendMessage(createPayment()));
+  const result = await createSender()
+    .cancelPayment(payment, { timeoutMs: 10_000 })
+    .catch((error) => error);
+  await waitForSuccess(plainWallet, await sendLate());
+  assert.notEqual(result.status, "cancelled");
 });
 
 test("without sequencers, a stuck payment is cancelled and a withdrawal is forced past another", async () => {
@@ -336,6 +471,8 @@ test("without sequencers, a stuck payment is cancelled and a withdrawal is force
   const sendStuckPayment = async () =>
     catchUnresolved(sender.waitForMessageOutcome({ hash: await sender.sendMessage(parameters), timeoutMs: 1 }));
   assert.deepEqual(await sender.cancelPayment(await sendStuckPayment()), { status: "cancelled" });
+  const [, second] = [await sendStuckPayment(), await sendStuckPayment()];
+  assert.deepEqual(await sender.cancelPayment(second, { timeoutMs: 60_000 }), { status: "cancelled" });
 
   const stuck = await sendStuckPayment();
   const args = [BigInt(network.base.chainId), parameters.recipient, zeroAddress, 0n, 0n, 0n, "0x"] as const;
