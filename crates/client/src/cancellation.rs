@@ -2,7 +2,7 @@
 
 use alloy_primitives::{Bytes, U256};
 use interlane_execution::{UnsignedTransaction, Wallet};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::client::LastFailure;
 use crate::{Client, ClientError, SignedTransaction, TransactionReceipt};
@@ -47,6 +47,76 @@ impl Client {
             .await
     }
 
+    /// Forces an empty transfer for each nonce below that of `transaction` that is not finalized, so that `transaction`
+    /// can be forced. This cancels the transactions with those nonces.
+    pub async fn cancel_predecessors(
+        &self,
+        wallet: &Wallet,
+        transaction: &SignedTransaction,
+    ) -> Result<(), ClientError> {
+        if wallet.address() != transaction.sender {
+            return Err(ClientError::WrongSigner { expected: transaction.sender, actual: wallet.address() });
+        }
+        let mut transfers = self.sign_cancellations(wallet, transaction).await?;
+        transfers.pop();
+        self.replace_gapped_transactions(transfers.get(1..).unwrap_or_default()).await?;
+        for transfer in &transfers {
+            match self.force_transaction(wallet, transfer).await {
+                Ok(_) | Err(ClientError::NonceTaken { .. } | ClientError::OutcomePruned { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Signs an empty transfer for each nonce below that of `transaction` that is not finalized, and then for its own.
+    async fn sign_cancellations(
+        &self,
+        wallet: &Wallet,
+        transaction: &SignedTransaction,
+    ) -> Result<Vec<SignedTransaction>, ClientError> {
+        let &SignedTransaction { chain, sender, nonce: last_nonce, .. } = transaction;
+        let (state, fee_cap) = tokio::try_join!(self.fetch_sender_state(chain, sender), self.fetch_fee_cap(chain))?;
+        // The signature is deterministic, so a repeated cancellation at the same price finds the receipt of an earlier one.
+        let sign_transfer = |nonce| {
+            let raw = wallet.sign_transaction(UnsignedTransaction {
+                chain,
+                nonce,
+                gas_limit: TRANSFER_GAS,
+                fee_cap,
+                priority_fee: self.options.priority_fee.into(),
+                to: Some(sender),
+                value: U256::ZERO,
+                input: Bytes::new(),
+            });
+            Ok(SignedTransaction {
+                first_block: state.block_number + 1,
+                ..SignedTransaction::decode(chain, raw.into())?
+            })
+        };
+        (state.account.nonce.min(last_nonce)..=last_nonce).map(sign_transfer).collect()
+    }
+
+    /// Puts `transfers`, which have ascending nonces, into every pool.
+    ///
+    /// A pool replaces a transaction only while it waits behind a nonce gap, and any of `transfers` may fill a gap. So
+    /// the highest goes first. Unavailable endpoints are tried again for one retry interval.
+    async fn replace_gapped_transactions(&self, transfers: &[SignedTransaction]) -> Result<(), ClientError> {
+        let retry_deadline = Instant::now() + self.get_retry_interval();
+        for transfer in transfers.iter().rev() {
+            let endpoints = self.get_endpoints(transfer.chain)?;
+            loop {
+                let replies = endpoints.broadcast_request(|rpc| self.submit_bytes(rpc, transfer)).await;
+                let answers = replies.iter().filter(|reply| !matches!(reply, Err(ClientError::Unavailable(_))));
+                if answers.count() == endpoints.get_count() || Instant::now() >= retry_deadline {
+                    break;
+                }
+                sleep(self.get_retry_interval() / 10).await;
+            }
+        }
+        Ok(())
+    }
+
     /// Succeeds once an empty transfer with the nonce of `transaction` is finalized. Never returns if it loses.
     async fn take_nonce(
         &self,
@@ -54,41 +124,18 @@ impl Client {
         transaction: &SignedTransaction,
         last_failure: &LastFailure,
     ) -> Result<(), ClientError> {
-        let (state, fee_cap) = loop {
-            let state = tokio::try_join!(
-                self.fetch_sender_state(transaction.chain, transaction.sender),
-                self.fetch_fee_cap(transaction.chain)
-            );
-            if let Some(state) = last_failure.record_attempt(state.map(Some))? {
-                break state;
+        let mut transfers = loop {
+            let transfers = self.sign_cancellations(wallet, transaction).await;
+            if let Some(transfers) = last_failure.record_attempt(transfers.map(Some))? {
+                break transfers;
             }
             sleep(self.get_retry_interval()).await;
         };
-        // The signature is deterministic, so a repeated cancellation at the same price finds the receipt of an earlier one.
-        let sign_transfer = |nonce| {
-            let (chain, to) = (transaction.chain, Some(transaction.sender));
-            let (gas_limit, value, input) = (TRANSFER_GAS, U256::ZERO, Bytes::new());
-            let raw = wallet.sign_transaction(UnsignedTransaction {
-                chain,
-                nonce,
-                gas_limit,
-                fee_cap,
-                priority_fee: self.options.priority_fee.into(),
-                to,
-                value,
-                input,
-            });
-            let signed = SignedTransaction::decode(chain, raw.into())?;
-            Ok::<_, ClientError>(SignedTransaction { first_block: state.block_number + 1, ..signed })
-        };
-        let replacement = sign_transfer(transaction.nonce)?;
-        if state.account.nonce < transaction.nonce {
-            // Pools replace a transaction only while it waits behind a gap, so this precedes the filling of the gap.
-            self.broadcast_transaction(&replacement).await.unwrap_or_else(|error| last_failure.record_error(error));
-        }
-        for nonce in state.account.nonce..transaction.nonce {
+        self.replace_gapped_transactions(&transfers[1..]).await?;
+        let replacement = transfers.pop().expect("the nonce of `transaction` has a transfer");
+        for transfer in &transfers {
             // Either result means that the nonce is used.
-            let _ = self.execute_by_any_route(wallet, &sign_transfer(nonce)?, last_failure).await;
+            let _ = self.execute_by_any_route(wallet, transfer, last_failure).await;
         }
         match self.execute_by_any_route(wallet, &replacement, last_failure).await {
             Ok(_) if replacement.hash != transaction.hash => Ok(()),

@@ -18,6 +18,9 @@ use crate::parse::{self, ParseError};
 use crate::verifier::{check_freshness, get_timestamp_ms};
 use crate::{ClientError, LatencySample, Verifier};
 
+/// The limit of `interlane_getBalancesProof`.
+const MAX_ASSETS_PER_PROOF: usize = 1024;
+
 /// How a [`Client`] waits and what it trusts.
 #[derive(Clone, Copy, Debug)]
 pub struct ClientOptions {
@@ -160,18 +163,32 @@ impl Client {
         balance.await
     }
 
-    /// Like [`Self::get_balance`] for each of `assets`, with one proof for all of them.
+    /// Like [`Self::get_balance`] for each of `assets`, with one proof for up to 1,024 of them.
     pub async fn get_balances(
         &self,
         chain: ChainId,
         assets: &[(AssetIndex, Address)],
         holder: Address,
     ) -> Result<Vec<Amount>, ClientError> {
+        let (mut balances, minimum_ms) = (Vec::new(), self.get_minimum_proof_time());
+        for chunk in assets.chunks(MAX_ASSETS_PER_PROOF) {
+            balances.extend(self.fetch_balance_chunk(chain, chunk, holder, minimum_ms).await?);
+        }
+        Ok(balances)
+    }
+
+    async fn fetch_balance_chunk(
+        &self,
+        chain: ChainId,
+        assets: &[(AssetIndex, Address)],
+        holder: Address,
+        minimum_ms: u64,
+    ) -> Result<Vec<Amount>, ClientError> {
         let (indexes, addresses): (Vec<_>, Vec<_>) = assets.iter().copied().unzip();
         if self.options.trusts_nodes {
             return stream::iter(addresses).then(|asset| self.get_balance(chain, asset, holder)).try_collect().await;
         }
-        let (indexes, addresses, minimum_ms) = (&indexes, &addresses, self.get_minimum_proof_time());
+        let (indexes, addresses) = (&indexes, &addresses);
         let balances = self.fetch_newest(chain, |rpc| async move {
             let proof = rpc.get_balances_proof(holder, addresses.clone()).await?.0;
             let balances = self.verifier.verify_balances(chain, indexes, holder, minimum_ms, &proof)?;

@@ -12,7 +12,7 @@ use jsonrpsee::core::ClientError as RpcError;
 
 use crate::parse::ParseError;
 use crate::text::escape_text;
-use crate::{InvalidAnswer, SignedTransaction};
+use crate::{InvalidAnswer, Rival, SignedTransaction};
 
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
@@ -39,8 +39,16 @@ pub enum ClientError {
     #[error("{cause}")]
     Unresolved { transaction: Box<SignedTransaction>, cause: Box<ClientError> },
     /// The transaction can never execute.
-    #[error("transaction {hash} can never execute: another transaction of the wallet has used nonce {nonce}")]
-    NonceTaken { nonce: u64, hash: Hash },
+    #[error("transaction {hash} can never execute: {rival} has used nonce {nonce}")]
+    NonceTaken { nonce: u64, hash: Hash, rival: Rival },
+    /// The transaction cannot execute any more, but it may have executed.
+    #[error(
+        "nonce {nonce} is used, and the nodes have pruned the history that shows whether transaction {hash} used it"
+    )]
+    OutcomePruned { nonce: u64, hash: Hash },
+    /// The callback of [`crate::Client::send_recorded_transaction`] failed.
+    #[error("nothing was submitted: {0}")]
+    NotRecorded(String),
     #[error("a transaction with nonce {nonce} cannot be forced while nonce {next_nonce} is unused")]
     NonceGap { next_nonce: u64, nonce: u64 },
     #[error("insufficient funds for gas * price + value on chain {chain}: finalized balance {balance}, cost {cost}")]

@@ -52,7 +52,7 @@ pub use error::*;
 pub use interlane_api::{MessageStatus, NetworkFile, Status};
 pub use interlane_execution::Wallet;
 pub use overview::*;
-pub use receipts::TransactionReceipt;
+pub use receipts::{Rival, TransactionReceipt};
 pub use relay::*;
 pub use send::*;
 pub use signing::{SignedTransaction, TransactionRequest};

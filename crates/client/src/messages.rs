@@ -195,7 +195,7 @@ pub(crate) async fn fetch_known_steps(rpc: &HttpClient, id: MessageId) -> Result
 }
 
 /// Treats an answer that a node has pruned as absent.
-fn ignore_pruning<T>(result: Result<Option<T>, ClientError>) -> Result<Option<T>, ClientError> {
+pub(crate) fn ignore_pruning<T>(result: Result<Option<T>, ClientError>) -> Result<Option<T>, ClientError> {
     result.or_else(|error| if error.has_code(ErrorCode::PrunedHistory) { Ok(None) } else { Err(error) })
 }
 

@@ -7,11 +7,10 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
 use interlane_api::{AssetSupply, ChannelCounters, InterlaneApiClient};
-use interlane_primitives::{Amount, AssetIndex, AssetTotals, ChainId};
+use interlane_primitives::{Amount, AssetIndex, AssetTotals, ChainId, Registry};
 use jsonrpsee::http_client::HttpClient;
 use serde::Serialize;
 
-use crate::verifier::check_field;
 use crate::{Client, ClientError};
 
 pub(crate) const MAX_CONCURRENT_REQUESTS: usize = 32;
@@ -135,6 +134,19 @@ impl Client {
         self.get_endpoints(chain)?.find_answer(request).await
     }
 
+    /// Returns the registry, with a failure for each of its chains that the network file lacks. If the ledger does not
+    /// answer, there is no registry, and the failure is the ledger's.
+    pub async fn fetch_available_registry(&self) -> Partial<Option<Registry>> {
+        match self.fetch_registry_since(0).await {
+            Ok(registry) => {
+                let unlisted = registry.chains.iter().filter(|chain| self.network().find_chain(chain.id).is_none());
+                let failures = unlisted.map(|chain| (chain.id, ClientError::NoEndpoints(chain.id))).collect();
+                Partial { value: Some(registry), failures }
+            }
+            Err(error) => Partial { value: None, failures: [(self.network().base.chain_id, error)].into() },
+        }
+    }
+
     pub(crate) fn list_chains(&self) -> Vec<ChainId> {
         self.network().iter_chains().map(|chain| chain.chain_id).collect()
     }
@@ -211,11 +223,8 @@ impl Client {
     {
         let request = &request;
         let fetch_vote = |rpc: HttpClient| async move {
-            let (status, counters) = tokio::join!(rpc.get_node_status(), request(rpc.clone()));
-            let status = status?;
-            check_field("network", self.verifier.network_id(), status.network_id)?;
-            check_field("chain", chain, status.chain_id)?;
-            counters
+            let (identity, counters) = tokio::join!(self.check_identity(&rpc, chain), request(rpc.clone()));
+            identity.and(counters)
         };
         Ok(compute_medians(&self.get_endpoints(chain)?.fetch_votes(fetch_vote).await?))
     }

@@ -3,23 +3,27 @@
 use std::time::Duration;
 
 use alloy_eips::Encodable2718;
-use alloy_primitives::Log;
+use alloy_primitives::{Log, U64};
 use alloy_sol_types::SolEvent;
 use interlane_api::{ErrorCode, InterlaneApiClient, PageRequest};
 use interlane_execution::abi::IGateway;
-use interlane_primitives::{ChainId, GATEWAY_ADDRESS, Hash, MessageId};
+use interlane_primitives::{Address, ChainId, GATEWAY_ADDRESS, Hash, MessageId};
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
+use serde::Deserialize;
 use serde::de::IgnoredAny;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::client::LastFailure;
+use crate::messages::ignore_pruning;
 use crate::verifier::check_field;
 use crate::{Client, ClientError, InvalidAnswer, SignedTransaction};
 
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How many of a sender's newest messages are searched for the transaction that used a nonce.
 const MAX_REPLACEMENT_CANDIDATES: usize = 32;
+/// How many of the newest blocks are searched for that transaction, if it sent no message.
+const MAX_REPLACEMENT_BLOCKS: usize = 128;
 
 /// The finalized result of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,11 +53,44 @@ impl TransactionReceipt {
     }
 }
 
+/// What is proved about the transaction that has used the nonce of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rival {
+    /// It has its own purpose, and won a race. Only then may a client sign the loser again without being asked to.
+    Independent,
+    /// It is an empty transfer to its sender.
+    Cancellation,
+    /// It was not found, so it may be a cancellation. A majority of the endpoints has no receipt of the loser.
+    Unknown,
+}
+
+impl std::fmt::Display for Rival {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::Cancellation => "a cancellation",
+            Self::Independent | Self::Unknown => "another transaction of the wallet",
+        })
+    }
+}
+
+/// The fields of a block that locate a sender's nonce.
+#[derive(Deserialize)]
+struct BlockSummary {
+    transactions: Vec<TransactionSummary>,
+}
+
+#[derive(Deserialize)]
+struct TransactionSummary {
+    hash: Hash,
+    from: Address,
+    nonce: U64,
+}
+
 /// One endpoint's evidence that another transaction has used a nonce.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 enum Replacement {
     /// It proved the receipt of that transaction.
-    Proved,
+    Proved(Rival),
     /// It proved that the nonce is used, and then claimed to have no receipt of ours.
     Reported,
 }
@@ -100,7 +137,8 @@ impl Client {
         self.limit_time(format!("the finalization of transaction {hash}"), last_failure, future).await
     }
 
-    /// Waits without a timeout for the receipt of `transaction`, or for [`ClientError::NonceTaken`]. It submits nothing.
+    /// Waits without a timeout for the receipt of `transaction`, for [`ClientError::NonceTaken`] or for
+    /// [`ClientError::OutcomePruned`]. It submits nothing.
     pub(crate) async fn observe_transaction(
         &self,
         transaction: &SignedTransaction,
@@ -113,15 +151,31 @@ impl Client {
         let wait_for_replacement = async {
             let interval = self.parameters().finality_wait().min(MAX_POLL_INTERVAL) / 2;
             sleep(interval * 3).await;
-            let is_sufficient = |found: &[Replacement]| found.contains(&Replacement::Proved) || found.len() >= quorum;
-            endpoints
-                .poll_each(interval, last_failure, |rpc| self.find_replacement(rpc, transaction), is_sufficient)
-                .await
+            let get_proved_rival = |found: &[Replacement]| match found.last() {
+                Some(&Replacement::Proved(rival)) => Some(rival),
+                _ => None,
+            };
+            let is_sufficient = |found: &[Replacement]| get_proved_rival(found).is_some() || found.len() >= quorum;
+            let find_replacement = |rpc| self.find_replacement(rpc, transaction);
+            let found = endpoints.poll_each(interval, last_failure, find_replacement, is_sufficient).await;
+            get_proved_rival(&found).unwrap_or(Rival::Unknown)
+        };
+        let wait_for_pruning = async {
+            // Between two consecutive reports, an endpoint that has the history has time to prove the outcome.
+            let (mut report_count, mut next_query) = (0, Instant::now() + self.get_retry_interval() / 2);
+            while report_count < 2 {
+                sleep_until(next_query).await;
+                next_query = Instant::now() + self.get_retry_interval();
+                let replies = endpoints.broadcast_request(|rpc| self.is_outcome_pruned(rpc, transaction)).await;
+                let pruned_count = replies.iter().filter(|reply| matches!(reply, Ok(true))).count();
+                report_count = if pruned_count >= endpoints.get_majority() { report_count + 1 } else { 0 };
+            }
         };
         tokio::select! {
             biased;
             receipt = self.poll_receipt(chain, hash, last_failure) => receipt,
-            _ = wait_for_replacement => Err(ClientError::NonceTaken { nonce, hash }),
+            rival = wait_for_replacement => Err(ClientError::NonceTaken { nonce, hash, rival }),
+            () = wait_for_pruning => Err(ClientError::OutcomePruned { nonce, hash }),
         }
     }
 
@@ -169,41 +223,114 @@ impl Client {
         rpc: HttpClient,
         transaction: &SignedTransaction,
     ) -> Result<Option<Replacement>, ClientError> {
-        if self.fetch_account(&rpc, transaction.chain, transaction.sender).await?.0.nonce <= transaction.nonce {
+        let (account, block_number) = self.fetch_account(&rpc, transaction.chain, transaction.sender).await?;
+        if account.nonce <= transaction.nonce {
             return Ok(None);
         }
-        // Not the proof's method, which also reports pruning for a receipt that exists but cannot be proved.
-        let receipt = rpc.request::<Option<IgnoredAny>, _>("eth_getTransactionReceipt", [transaction.hash]).await;
-        let is_absent = match receipt.map_err(ClientError::from) {
-            Ok(Some(_)) => return Ok(None),
-            Ok(None) => true,
-            Err(error) if error.has_code(ErrorCode::PrunedHistory) => {
-                rpc.get_node_status().await?.earliest_block <= transaction.first_block
-            }
-            Err(error) => return Err(error),
-        };
-        if self.prove_replacement(&rpc, transaction).await.unwrap_or(false) {
-            return Ok(Some(Replacement::Proved));
+        let has_receipt = check_receipt_presence(&rpc, transaction).await?;
+        if has_receipt == Some(true) {
+            return Ok(None);
         }
-        Ok(is_absent.then_some(Replacement::Reported))
+        // An endpoint that lacks history is asked again and again, for which reading its blocks is too costly.
+        let last_block = if has_receipt.is_some() { block_number } else { 0 };
+        let search = timeout(self.options.timeout / 2, self.prove_replacement(&rpc, transaction, last_block));
+        if let Ok(Ok(Some(rival))) = search.await {
+            return Ok(Some(Replacement::Proved(rival)));
+        }
+        Ok(has_receipt.map(|_| Replacement::Reported))
     }
 
-    /// Searches the sender's newest payments for a finalized one with the nonce of `transaction`.
-    async fn prove_replacement(&self, rpc: &HttpClient, transaction: &SignedTransaction) -> Result<bool, ClientError> {
+    /// Returns whether `rpc` proves that the nonce of `transaction` is used, and lacks the history to prove by what.
+    async fn is_outcome_pruned(&self, rpc: HttpClient, transaction: &SignedTransaction) -> Result<bool, ClientError> {
         let &SignedTransaction { chain, sender, nonce, hash, .. } = transaction;
-        let page = PageRequest { cursor: None, limit: Some(MAX_REPLACEMENT_CANDIDATES) };
-        let mut messages = rpc.get_messages_by_wallet(sender, Some(page)).await?.messages;
-        messages.truncate(MAX_REPLACEMENT_CANDIDATES);
-        for message in messages {
-            let Some(step) = message.queued.filter(|_| message.source == chain) else { continue };
-            let Some(other) = fetch_transaction(rpc, chain, step.transaction_hash).await? else { continue };
-            if other.sender == sender && other.nonce <= nonce {
-                let is_replacement = other.nonce == nonce && other.hash != hash;
-                return Ok(is_replacement && self.fetch_receipt(rpc.clone(), chain, other.hash).await?.is_some());
-            }
+        if self.fetch_account(&rpc, chain, sender).await?.0.nonce <= nonce {
+            return Ok(false);
         }
-        Ok(false)
+        let is_pruning = |error: ClientError| error.has_code(ErrorCode::PrunedHistory);
+        Ok(match check_receipt_presence(&rpc, transaction).await? {
+            Some(has_receipt) => has_receipt && self.fetch_receipt(rpc, chain, hash).await.is_err_and(is_pruning),
+            None => true,
+        })
     }
+
+    /// Searches the blocks up to `last_block` for another transaction with the nonce of `transaction`, and proves it.
+    async fn prove_replacement(
+        &self,
+        rpc: &HttpClient,
+        transaction: &SignedTransaction,
+        last_block: u64,
+    ) -> Result<Option<Rival>, ClientError> {
+        let &SignedTransaction { chain, sender, nonce, hash, .. } = transaction;
+        let candidate = match search_payments(rpc, transaction).await {
+            Ok(Some(payment)) => Some(payment),
+            _ => search_blocks(rpc, transaction, last_block).await?,
+        };
+        let is_rival = |other: &SignedTransaction| (other.sender, other.nonce) == (sender, nonce) && other.hash != hash;
+        let Some(other) = candidate.filter(is_rival) else { return Ok(None) };
+        // Between two empty transfers there is nothing to cancel.
+        let is_cancelled = other.is_cancellation() && !transaction.is_cancellation();
+        let rival = if is_cancelled { Rival::Cancellation } else { Rival::Independent };
+        Ok(self.fetch_receipt(rpc.clone(), chain, other.hash).await?.map(|_| rival))
+    }
+}
+
+/// Returns whether `rpc` has a receipt of `transaction`, or `None` if it lacks a block that may hold it.
+async fn check_receipt_presence(
+    rpc: &HttpClient,
+    transaction: &SignedTransaction,
+) -> Result<Option<bool>, ClientError> {
+    // Not the proof's method, which also reports pruning for a receipt that exists but cannot be proved.
+    let request_receipt = || async {
+        let receipt = rpc.request::<Option<IgnoredAny>, _>("eth_getTransactionReceipt", [transaction.hash]).await;
+        ignore_pruning(receipt.map(|receipt| Some(receipt.is_some())).map_err(ClientError::from))
+    };
+    let has_first_block =
+        || async { Ok::<_, ClientError>(rpc.get_node_status().await?.earliest_block <= transaction.first_block) };
+    if let Some(has_receipt) = request_receipt().await? {
+        return Ok(Some(has_receipt));
+    }
+    // A backfill lowers `earliest_block` and pruning raises it, so it must cover `first_block` before and after a lookup.
+    if !has_first_block().await? {
+        return Ok(None);
+    }
+    let has_receipt = request_receipt().await?;
+    Ok(has_receipt.or(has_first_block().await?.then_some(false)))
+}
+
+/// Searches the sender's newest payments for one with the nonce of `transaction`.
+async fn search_payments(
+    rpc: &HttpClient,
+    transaction: &SignedTransaction,
+) -> Result<Option<SignedTransaction>, ClientError> {
+    let &SignedTransaction { chain, sender, nonce, .. } = transaction;
+    let page = PageRequest { cursor: None, limit: Some(MAX_REPLACEMENT_CANDIDATES) };
+    let mut messages = rpc.get_messages_by_wallet(sender, Some(page)).await?.messages;
+    messages.truncate(MAX_REPLACEMENT_CANDIDATES);
+    for message in messages {
+        let Some(step) = message.queued.filter(|_| message.source == chain) else { continue };
+        let Some(other) = fetch_transaction(rpc, chain, step.transaction_hash).await? else { continue };
+        if other.sender == sender && other.nonce <= nonce {
+            return Ok((other.nonce == nonce).then_some(other));
+        }
+    }
+    Ok(None)
+}
+
+/// Searches the blocks from `last_block` downwards for a transaction with the sender and nonce of `transaction`.
+async fn search_blocks(
+    rpc: &HttpClient,
+    transaction: &SignedTransaction,
+    last_block: u64,
+) -> Result<Option<SignedTransaction>, ClientError> {
+    let &SignedTransaction { chain, sender, nonce, first_block, .. } = transaction;
+    for number in (first_block.max(1)..=last_block).rev().take(MAX_REPLACEMENT_BLOCKS) {
+        let block: BlockSummary = rpc.request("eth_getBlockByNumber", (U64::from(number), true)).await?;
+        let has_nonce = |other: &&TransactionSummary| other.from == sender && other.nonce == U64::from(nonce);
+        if let Some(other) = block.transactions.iter().find(has_nonce) {
+            return fetch_transaction(rpc, chain, other.hash).await;
+        }
+    }
+    Ok(None)
 }
 
 /// Returns the signed transaction with `hash` from a node's pool or history. The hash proves the bytes.

@@ -4,9 +4,9 @@ use interlane_api::{Encoded, InterlaneApiClient, MessageStatus, Status, Submitte
 use interlane_primitives::limits::MAX_DELIVERY_ENTRIES;
 use interlane_primitives::{ChainId, MessageId, QueueId, QueueKind};
 use jsonrpsee::http_client::HttpClient;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::verifier::{check_field, check_freshness};
+use crate::verifier::{check_field, check_freshness, get_timestamp_ms};
 use crate::{Client, ClientError};
 
 /// How a delivery or a transaction reaches its chain.
@@ -40,9 +40,10 @@ impl Client {
         let fetch_delivery = async |rpc: HttpClient| {
             let proof = rpc.get_delivery_proof(queue.consumer, queue.kind, start, MAX_DELIVERY_ENTRIES as u64).await?.0;
             check_field("start index", start, proof.delivery.start)?;
-            Ok(self.verifier.verify_delivery(queue, proof)?)
+            Ok((get_timestamp_ms(&proof.finality), self.verifier.verify_delivery(queue, proof)?))
         };
-        let proven = self.get_endpoints(queue.producer)?.fetch_answer(fetch_delivery).await?;
+        // The consumer refuses a valid proof whose header has left the proof window.
+        let proven = self.fetch_newest(queue.producer, fetch_delivery).await?;
         let delivery = &**proven.delivery();
         let submit = async |rpc: HttpClient| match route {
             Route::Sequencer => Ok(rpc.submit_delivery(Encoded(SubmittedDelivery(delivery.clone()))).await?),
@@ -68,14 +69,18 @@ impl Client {
     async fn relay_queue(&self, queue: QueueId) -> Result<(), ClientError> {
         self.get_endpoints(queue.consumer)?;
         let mut route = if queue.consumer == self.network().base.chain_id { Route::Forced } else { Route::Sequencer };
+        let mut last_progress = Instant::now();
         loop {
             match timeout(self.get_retry_interval(), self.advance_queue(queue, route)).await {
-                Ok(Ok(())) => {}
+                Ok(Ok(())) => last_progress = Instant::now(),
                 Ok(Err(error)) => {
                     tracing::debug!(%queue, %error, "could not submit a delivery");
                     sleep(self.parameters().finality_wait()).await;
                 }
-                Err(_) => route = Route::Forced,
+                Err(_) => {}
+            }
+            if last_progress.elapsed() >= self.get_retry_interval() {
+                route = Route::Forced;
             }
         }
     }

@@ -7,39 +7,46 @@ use futures::{StreamExt, TryFutureExt, stream};
 use interlane_api::{InterlaneApiClient, MessageStatus, PageRequest, Status, TransactionStage, TransactionStatus};
 use interlane_primitives::{Address, ChainId, Hash, MessageId};
 use jsonrpsee::http_client::HttpClient;
+use tokio::time::{Instant, sleep};
 
 use crate::messages::{fetch_known_steps, replace_status};
 use crate::overview::MAX_CONCURRENT_REQUESTS;
 use crate::receipts::fetch_transaction;
 use crate::{Client, ClientError, Partial, SignedTransaction};
 
+/// What one chain establishes about a hash.
+enum Finding {
+    Proved(Vec<MessageStatus>),
+    /// The hash is that of a finalized transaction that reverted.
+    Reverted,
+    Pending(Vec<MessageStatus>),
+}
+
+/// What an endpoint reports, without a proof, about the messages that a hash names.
+#[derive(PartialEq)]
+enum Report {
+    NoMessages,
+    Pending(Vec<MessageStatus>),
+    Finalized,
+}
+
 impl Client {
     /// Returns the messages that the transaction with `hash` sent, which are pending until it is finalized. Returns
-    /// `None` if the chain has not executed it.
+    /// `None` if it has neither a pending message nor a receipt, and [`ClientError::TransactionReverted`] if it reverted.
     pub async fn get_transaction_messages(
         &self,
         chain: ChainId,
         hash: Hash,
     ) -> Result<Option<Vec<MessageStatus>>, ClientError> {
-        match self.get_receipt(chain, hash).await? {
-            Some(receipt) => self.get_sent_messages(chain, receipt.list_message_ids()).await.map(Some),
-            None => Ok(self.find_pending_messages(chain, hash).await),
-        }
+        self.search_chain(chain, hash).await?.map(|finding| finding.into_messages(hash)).transpose()
     }
 
-    /// Searches every chain for a message with the id `hash`, or for an executed transaction with that hash and its
-    /// messages. A transaction that waits in a pool is found by [`Self::find_transaction`].
+    /// Searches every chain for a message with the id `hash`, or for a transaction with that hash, like
+    /// [`Self::get_transaction_messages`]. A transaction that waits in a pool is found by [`Self::find_transaction`].
     pub async fn find_messages(&self, hash: Hash) -> Result<Option<Vec<MessageStatus>>, ClientError> {
-        let search_chain = |chain| async move {
-            match self.find_finalized_messages(chain, hash).await {
-                Ok(Some(messages)) => Ok(Some(messages)),
-                Err(error @ ClientError::Unavailable(_)) => Err(error),
-                absent => self.find_pending_messages(chain, hash).await.map_or(absent, |pending| Ok(Some(pending))),
-            }
-        };
-        let is_proved =
-            |messages: &Vec<MessageStatus>| messages.iter().all(|message| message.status != Status::Pending);
-        self.search_chains(search_chain, is_proved).await
+        let is_proved = |finding: &Finding| !matches!(finding, Finding::Pending(_));
+        let finding = self.search_chains(|chain| self.search_chain(chain, hash), is_proved).await?;
+        finding.map(|finding| finding.into_messages(hash)).transpose()
     }
 
     /// Searches the pools and the history of every chain for the signed transaction with `hash`.
@@ -65,9 +72,10 @@ impl Client {
                 rpc.get_messages_by_wallet(wallet, Some(PageRequest { cursor: None, limit: Some(limit) })).await?;
             Ok(Vec::from_iter(page.messages.into_iter().take(limit)))
         };
-        let Partial { value: pages, mut failures } = self
-            .query_chains(|chain| async move { self.get_endpoints(chain)?.fetch_answers(2, fetch_page).await })
-            .await;
+        let (Partial { value: pages, mut failures }, registry) = tokio::join!(
+            self.query_chains(|chain| async move { self.get_endpoints(chain)?.fetch_answers(2, fetch_page).await }),
+            self.fetch_available_registry()
+        );
         let mut candidates = Vec::from_iter(pages.into_values().flatten().flatten());
         candidates.sort_by_key(|message| Reverse(get_timestamp_ms(message)));
         let mut seen_keys = BTreeSet::new();
@@ -90,6 +98,7 @@ impl Client {
                 Err((source, error)) => drop(failures.insert(source, error)),
             }
         }
+        failures.extend(registry.failures);
         Partial { value: messages, failures }
     }
 
@@ -132,24 +141,46 @@ impl Client {
         fallback
     }
 
-    async fn find_finalized_messages(
-        &self,
-        chain: ChainId,
-        hash: Hash,
-    ) -> Result<Option<Vec<MessageStatus>>, ClientError> {
+    async fn search_chain(&self, chain: ChainId, hash: Hash) -> Result<Option<Finding>, ClientError> {
+        let mut retry_deadline = None;
+        loop {
+            let absence = match self.find_finalized_messages(chain, hash).await {
+                result @ (Ok(Some(_)) | Err(ClientError::Unavailable(_))) => return result,
+                absence => absence,
+            };
+            match self.fetch_report(chain, hash).await {
+                Ok(Report::Pending(messages)) => return Ok(Some(Finding::Pending(messages))),
+                Ok(Report::NoMessages) => return absence,
+                // Either the message was finalized between the two queries, or the nodes cannot prove it.
+                Ok(Report::Finalized) => {}
+                Err(error) => return absence.and(Err(error)),
+            }
+            if Instant::now() > *retry_deadline.get_or_insert_with(|| Instant::now() + self.get_retry_interval()) {
+                let cause = format!("the nodes of chain {chain} report {hash} as finalized, and give no proof");
+                return absence.and(Err(ClientError::Unavailable(cause)));
+            }
+            sleep(self.parameters().block_time() / 2).await;
+        }
+    }
+
+    async fn find_finalized_messages(&self, chain: ChainId, hash: Hash) -> Result<Option<Finding>, ClientError> {
+        // The result is whether the transaction succeeded, and the ids of its messages.
         let find_ids = |rpc: HttpClient| async move {
             let (message, receipt) =
                 tokio::join!(self.fetch_sending(rpc.clone(), chain, hash), self.fetch_receipt(rpc, chain, hash));
             match (message, receipt) {
-                (Ok(Some(_)), _) => Ok(Some(vec![hash])),
+                (Ok(Some(_)), _) => Ok(Some((true, vec![hash]))),
                 // A delivery's receipt has its message's id as its hash, and the source answers for that message.
-                (_, Ok(Some(receipt))) if receipt.is_delivery() => Ok(None),
-                (_, Ok(Some(receipt))) => Ok(Some(receipt.list_message_ids())),
+                (message, Ok(Some(receipt))) if receipt.is_delivery() => message.map(|_| None),
+                (_, Ok(Some(receipt))) => Ok(Some((receipt.is_success, receipt.list_message_ids()))),
                 (message, receipt) => message.and(receipt).map(|_| None),
             }
         };
-        let Some(ids) = self.get_endpoints(chain)?.find_answer_or_deny(find_ids).await? else { return Ok(None) };
-        self.get_sent_messages(chain, ids).await.map(Some)
+        Ok(match self.get_endpoints(chain)?.find_answer_or_deny(find_ids).await? {
+            Some((true, ids)) => Some(Finding::Proved(self.get_sent_messages(chain, ids).await?)),
+            Some((false, _)) => Some(Finding::Reverted),
+            None => None,
+        })
     }
 
     /// Returns the statuses of messages that `source` has provably sent.
@@ -171,23 +202,40 @@ impl Client {
         }
     }
 
-    /// Returns the unproved messages of `chain` for the id or transaction `hash`, if two endpoints agree on them.
-    async fn find_pending_messages(&self, chain: ChainId, hash: Hash) -> Option<Vec<MessageStatus>> {
+    /// Returns the report on the id or transaction `hash` that two endpoints of `chain` agree on.
+    async fn fetch_report(&self, chain: ChainId, hash: Hash) -> Result<Report, ClientError> {
         let fetch_messages = |rpc: HttpClient| async move {
             let (message, messages) =
                 tokio::join!(fetch_known_steps(&rpc, hash), rpc.get_messages_by_transaction(hash));
             let message = message.ok().flatten().filter(|message| message.id == hash);
-            let messages = match (message, messages.map_err(ClientError::from)) {
-                (Some(message), _) => Some(vec![message]).filter(|messages| messages[0].source == chain),
-                (None, Err(ClientError::Refused { .. })) => None,
-                (None, messages) => messages?,
+            let mut messages = match (message, messages.map_err(ClientError::from)) {
+                (Some(message), _) => vec![message],
+                (None, Err(ClientError::Refused { .. })) => Vec::new(),
+                (None, messages) => messages?.unwrap_or_default(),
             };
+            // A destination takes a message's id for the hash of its delivery, and lists the follow-on messages.
+            messages.retain(|message| message.source == chain && message.parent_message != Some(hash));
             // `waiting_for` differs between correct nodes.
             let normalize =
                 |message| replace_status(MessageStatus { status: Status::Sent, ..message }, Status::Pending);
-            Ok(messages.map(|messages| Vec::from_iter(messages.into_iter().map(normalize))))
+            Ok(if messages.is_empty() {
+                Report::NoMessages
+            } else if messages.iter().all(|message| message.status == Status::Pending) {
+                Report::Pending(messages.into_iter().map(normalize).collect())
+            } else {
+                Report::Finalized
+            })
         };
-        self.get_endpoints(chain).ok()?.fetch_agreed_answer(fetch_messages).await.ok()?
+        self.get_endpoints(chain)?.fetch_agreed_answer(fetch_messages).await
+    }
+}
+
+impl Finding {
+    fn into_messages(self, hash: Hash) -> Result<Vec<MessageStatus>, ClientError> {
+        match self {
+            Self::Proved(messages) | Self::Pending(messages) => Ok(messages),
+            Self::Reverted => Err(ClientError::TransactionReverted(hash)),
+        }
     }
 }
 

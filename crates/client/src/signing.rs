@@ -1,5 +1,7 @@
 //! Chooses the nonce, the gas limit and the fee cap of a transaction, and signs it. No endpoint sees the signed bytes here.
 
+use std::ops::Range;
+
 use alloy_primitives::{Bytes, U64, U256, keccak256};
 use alloy_sol_types::SolCall;
 use interlane_api::InterlaneApiClient;
@@ -43,6 +45,12 @@ impl SignedTransaction {
     pub fn decode(chain: ChainId, raw: Bytes) -> Result<Self, TransactionError> {
         let Transaction { sender, nonce, hash, .. } = Transaction::recover(raw.0.clone(), chain)?;
         Ok(Self { chain, sender, nonce, hash, raw, first_block: 0 })
+    }
+
+    /// Returns whether this is an empty transfer to its sender, which is how clients and wallets cancel a nonce.
+    pub(crate) fn is_cancellation(&self) -> bool {
+        Transaction::recover(self.raw.0.clone(), self.chain)
+            .is_ok_and(|fields| fields.to == Some(self.sender) && fields.value.is_zero() && fields.input.is_empty())
     }
 }
 
@@ -172,6 +180,12 @@ impl Client {
         validation.inspect_err(|_| self.nonces.release_nonce((chain, sender), nonce))?;
         let (hash, first_block) = (keccak256(&raw), state.block_number + 1);
         Ok(SignedTransaction { chain, sender, nonce, hash, raw: raw.into(), first_block })
+    }
+
+    /// Returns the nonces of `sender` that are in the pools and not finalized. A forced transaction takes the first.
+    pub async fn fetch_pending_nonces(&self, chain: ChainId, sender: Address) -> Result<Range<u64>, ClientError> {
+        let state = self.fetch_sender_state(chain, sender).await?;
+        Ok(state.account.nonce..state.pending_nonce)
     }
 
     /// A nonce that is too high leaves a transaction that executes at an unknown time, and one that is too low only

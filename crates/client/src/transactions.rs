@@ -5,6 +5,7 @@
 
 use alloy_primitives::Bytes;
 use alloy_sol_types::SolCall;
+use interlane_api::InterlaneApiClient;
 use interlane_execution::Wallet;
 use interlane_primitives::{Address, ChainId, Hash};
 use jsonrpsee::core::client::ClientT;
@@ -13,7 +14,10 @@ use serde_json::json;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::client::LastFailure;
-use crate::{Client, ClientError, InvalidAnswer, Route, SignedTransaction, TransactionReceipt, TransactionRequest};
+use crate::verifier::check_field;
+use crate::{
+    Client, ClientError, InvalidAnswer, Rival, Route, SignedTransaction, TransactionReceipt, TransactionRequest,
+};
 
 impl Client {
     /// Calls a view function on finalized state. The answer is not proved; two endpoints agree on it.
@@ -36,8 +40,8 @@ impl Client {
 
     /// Executes `request` exactly once, and returns its finalized receipt.
     ///
-    /// `on_signed` gets the transaction before any endpoint does. If another transaction takes its nonce, so that it
-    /// can never execute, the request is signed again and `on_signed` gets the successor. After
+    /// `on_signed` gets the transaction before any endpoint does. If it provably loses its nonce to a transaction that
+    /// is not a cancellation, the request is signed again and `on_signed` gets the successor. After
     /// [`ClientError::Unresolved`] the request may still execute; after any other error it never will.
     pub async fn send_transaction(
         &self,
@@ -45,6 +49,21 @@ impl Client {
         request: &TransactionRequest,
         route: Route,
         mut on_signed: impl FnMut(&SignedTransaction),
+    ) -> Result<TransactionReceipt, ClientError> {
+        let record_transaction = |transaction: &SignedTransaction| {
+            on_signed(transaction);
+            Ok(())
+        };
+        self.send_recorded_transaction(wallet, request, route, record_transaction).await
+    }
+
+    /// Like [`Self::send_transaction`], but no endpoint gets a transaction for which `record_transaction` fails.
+    pub async fn send_recorded_transaction(
+        &self,
+        wallet: &Wallet,
+        request: &TransactionRequest,
+        route: Route,
+        mut record_transaction: impl FnMut(&SignedTransaction) -> Result<(), String>,
     ) -> Result<TransactionReceipt, ClientError> {
         let route = if request.chain == self.network().base.chain_id { Route::Sequencer } else { route };
         let start = Instant::now();
@@ -54,13 +73,19 @@ impl Client {
                 Route::Sequencer => None,
                 Route::Forced => Some(self.sign_forcing_fee(wallet, &transaction).await?),
             };
-            on_signed(&transaction);
+            if let Err(cause) = record_transaction(&transaction) {
+                for unused in fee.iter().chain([&transaction]) {
+                    self.nonces.release_nonce((unused.chain, unused.sender), unused.nonce);
+                }
+                return Err(ClientError::NotRecorded(cause));
+            }
             let result = match fee {
                 None => self.execute_transaction(&transaction).await,
                 Some(fee) => self.execute_forced(wallet, &transaction, Some(fee)).await,
             };
             match result {
-                Err(ClientError::NonceTaken { .. }) if start.elapsed() < self.options.timeout => {}
+                Err(ClientError::NonceTaken { rival: Rival::Independent, .. })
+                    if start.elapsed() < self.options.timeout => {}
                 Ok(_) | Err(ClientError::NonceTaken { .. }) => return result,
                 Err(cause) => {
                     return Err(ClientError::Unresolved { transaction: transaction.into(), cause: cause.into() });
@@ -71,7 +96,10 @@ impl Client {
 
     /// Hands `transaction` to two nodes. It may execute even if this fails.
     pub async fn submit_transaction(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
-        self.get_endpoints(transaction.chain)?.fetch_answers(2, |rpc| submit_bytes(rpc, transaction)).await.map(drop)
+        self.get_endpoints(transaction.chain)?
+            .fetch_answers(2, |rpc| self.submit_bytes(rpc, transaction))
+            .await
+            .map(drop)
     }
 
     /// Submits `transaction` until it has a finalized receipt. This also resumes an unresolved transaction.
@@ -150,7 +178,8 @@ impl Client {
 
     /// Hands `transaction` to every node, and fails if none admits it.
     pub(crate) async fn broadcast_transaction(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
-        let replies = self.get_endpoints(transaction.chain)?.broadcast_request(|rpc| submit_bytes(rpc, transaction));
+        let replies =
+            self.get_endpoints(transaction.chain)?.broadcast_request(|rpc| self.submit_bytes(rpc, transaction));
         replies.await.into_iter().reduce(Result::or).expect("there is a reply")
     }
 
@@ -191,8 +220,21 @@ impl Client {
             }
         }
     }
-}
 
-async fn submit_bytes(rpc: HttpClient, transaction: &SignedTransaction) -> Result<(), ClientError> {
-    Ok(rpc.request::<Hash, _>("eth_sendRawTransaction", [&transaction.raw]).await.map(drop)?)
+    /// Fails unless `rpc` reports that it serves `chain` of this network.
+    pub(crate) async fn check_identity(&self, rpc: &HttpClient, chain: ChainId) -> Result<(), ClientError> {
+        let status = rpc.get_node_status().await?;
+        check_field("network", self.verifier.network_id(), status.network_id)?;
+        Ok(check_field("chain", chain, status.chain_id)?)
+    }
+
+    pub(crate) async fn submit_bytes(
+        &self,
+        rpc: HttpClient,
+        transaction: &SignedTransaction,
+    ) -> Result<(), ClientError> {
+        // A signature covers only the chain id, so another network with that id would execute the bytes too.
+        self.check_identity(&rpc, transaction.chain).await?;
+        Ok(rpc.request::<Hash, _>("eth_sendRawTransaction", [&transaction.raw]).await.map(drop)?)
+    }
 }

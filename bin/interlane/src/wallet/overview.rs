@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
-use interlane_client::parse::{format_amount, parse_chain};
+use interlane_client::parse::{format_amount, parse_asset, parse_chain};
 use interlane_client::{ClientError, Partial};
 use interlane_primitives::AssetIndex;
 use serde_json::json;
@@ -12,6 +12,7 @@ use serde_json::json;
 use super::CommonArgs;
 use super::account::{AccountArgs, resolve_address};
 use super::format::{format_table, get_chain_name, report_omissions};
+use crate::output::print_diagnostic;
 
 const MAX_CONCURRENT_QUERIES: usize = 64;
 
@@ -57,15 +58,24 @@ pub async fn show_balances(args: BalanceArgs) -> Result<()> {
         None => args.account.load_wallet(network)?.address(),
     };
     let selected = args.chain.map(|text| parse_chain(&text, network)).transpose()?;
-    let mut failures = BTreeMap::new();
-    let assets = match &args.asset {
-        Some(text) => vec![client.find_asset(text).await?],
-        None => {
-            let registry = client.fetch_registry().await?;
-            let added =
-                registry.chains.iter().filter(|chain| selected.is_none() && network.find_chain(chain.id).is_none());
-            failures.extend(added.map(|chain| (chain.id, ClientError::NoEndpoints(chain.id))));
-            (0..=u16::MAX).map(AssetIndex).zip(registry.assets).collect()
+    let Partial { value: registry, mut failures } = match (selected, &args.asset) {
+        (Some(_), Some(_)) => Partial { value: None, failures: BTreeMap::new() },
+        _ => client.fetch_available_registry().await,
+    };
+    failures.retain(|&chain, _| selected.is_none_or(|id| id == chain));
+    let assets = match (&args.asset, registry) {
+        (Some(text), _) => match client.find_asset(text).await {
+            Err(error @ ClientError::Unavailable(_)) => {
+                vec![parse_asset(text, &network.genesis.registry.assets).map_err(|_| error)?]
+            }
+            result => vec![result?],
+        },
+        (None, Some(registry)) => (0..=u16::MAX).map(AssetIndex).zip(registry.assets).collect(),
+        (None, None) => {
+            print_diagnostic(
+                "warning: the result omits assets added after the genesis: the base ledger does not answer",
+            );
+            (0..=u16::MAX).map(AssetIndex).zip(network.genesis.registry.assets.clone()).collect()
         }
     };
     let keys = &Vec::from_iter(assets.iter().map(|(index, asset)| (*index, asset.address)));

@@ -1,5 +1,6 @@
 //! Follows one payment from its signature to its outcome. However the command ends, the user learns of the payment.
 
+use std::ops::Range;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -12,7 +13,7 @@ use interlane_primitives::{ChainId, Hash, MessageId};
 use serde_json::json;
 
 use super::CommonArgs;
-use super::state::{LockedRecord, PaymentStore};
+use super::state::{LockedRecord, PaymentStore, RecordedRequest};
 use super::status::format_messages;
 use crate::output::{print_diagnostic, print_json};
 
@@ -34,7 +35,15 @@ pub struct FollowArgs {
 #[derive(Debug)]
 pub struct UnresolvedPayment {
     pub hash: Hash,
-    pub message_id: Option<MessageId>,
+    message_id: Option<MessageId>,
+    /// Whether the cause is [`ClientError::OutcomePruned`].
+    is_pruned: bool,
+}
+
+impl UnresolvedPayment {
+    pub fn new(hash: Hash) -> Self {
+        Self { hash, message_id: None, is_pruned: false }
+    }
 }
 
 impl std::fmt::Display for UnresolvedPayment {
@@ -42,6 +51,11 @@ impl std::fmt::Display for UnresolvedPayment {
         let resume = format!("`interlane resume {}`", self.hash);
         match self.message_id {
             Some(id) => write!(formatter, "message {id} was sent, so do not pay again; {resume} waits for its outcome"),
+            None if self.is_pruned => write!(
+                formatter,
+                "the payment may have happened; check the recipient's balance, then delete the record with `interlane cancel {}`",
+                self.hash
+            ),
             None => write!(formatter, "the payment may still happen; run {resume} or `interlane cancel {}`", self.hash),
         }
     }
@@ -78,80 +92,95 @@ impl<'a> Payment<'a> {
             // The error below holds the same facts.
             let _ = print_json(&json);
         }
-        result.context(unresolved)
+        let cause = result.as_ref().err().and_then(anyhow::Error::downcast_ref);
+        let is_pruned = matches!(cause, Some(ClientError::OutcomePruned { .. }));
+        result.context(UnresolvedPayment { is_pruned, ..unresolved })
     }
 
     /// Makes `transaction` this command's payment.
     pub fn set_transaction(&mut self, transaction: &SignedTransaction, record: Option<LockedRecord>) {
-        self.mark_resolved();
-        (self.unresolved, self.record) = (Some(UnresolvedPayment { hash: transaction.hash, message_id: None }), record);
+        (self.unresolved, self.record) = (Some(UnresolvedPayment::new(transaction.hash)), record);
     }
 
-    /// Forgets the payment, whose outcome the user has been shown or is about to be.
-    pub fn mark_resolved(&mut self) {
-        self.unresolved = None;
-        if let Some(record) = self.record.take() {
-            record.delete();
+    /// Forgets the payment, whose outcome the user has been shown or is about to be. If the record of a sent message
+    /// remains, the next equal command exits 0 for it, so its holder fails as unresolved.
+    pub fn mark_resolved(&mut self) -> Result<()> {
+        let Some(unresolved) = self.unresolved.take() else { return Ok(()) };
+        let is_holder = self.record.is_some();
+        let deletion = PaymentStore::open(self.client).and_then(|store| {
+            self.record = None;
+            store.delete_record(unresolved.hash)
+        });
+        match deletion {
+            Err(error) if is_holder && unresolved.message_id.is_some() => return Err(error.context(unresolved)),
+            Err(error) => print_diagnostic(format!("warning: {error:#}")),
+            Ok(()) => {}
         }
+        Ok(())
     }
 
-    /// Signs, records and executes `request`.
+    /// Signs, records and executes `request`. An earlier transaction of this payment must have lost its nonce.
     pub async fn send_transaction(
         &mut self,
         wallet: &Wallet,
         request: &TransactionRequest,
-        request_hash: Hash,
-        description: &str,
+        recorded: &RecordedRequest,
     ) -> Result<TransactionReceipt, ClientError> {
-        let (client, store) = (self.client, PaymentStore::new(self.client));
-        let route = if self.follow.force { Route::Forced } else { Route::Sequencer };
-        let record_transaction = |transaction: &SignedTransaction| {
-            let record = store.create_record(request_hash, description.into(), transaction.clone());
-            let record =
-                record.inspect_err(|error| print_diagnostic(format!("warning: keep the hash below: {error:#}")));
-            self.set_transaction(transaction, record.ok());
+        let client = self.client;
+        let route = if self.is_forced(request.chain) { Route::Forced } else { Route::Sequencer };
+        if route == Route::Forced {
+            let pending = client.fetch_pending_nonces(request.chain, wallet.address()).await?;
+            warn_of_replacement(pending.start..pending.end.min(pending.start + 1));
+        }
+        let mut record_transaction = |transaction: &SignedTransaction| {
+            let replaced = self.record.as_ref().map(|locked| &locked.record);
+            let record = PaymentStore::open(client)?.create_record(recorded.clone(), transaction.clone(), replaced)?;
+            self.set_transaction(transaction, Some(record));
             // Also with --json, because a killed process prints nothing else.
             self.report_stage(format!("submitting transaction {}", transaction.hash));
+            anyhow::Ok(())
         };
-        let result = client.send_transaction(wallet, request, route, record_transaction).await;
-        if !matches!(result, Ok(_) | Err(ClientError::Unresolved { .. })) {
-            self.mark_resolved();
-        }
-        result
+        let on_signed = |signed: &SignedTransaction| record_transaction(signed).map_err(|error| format!("{error:#}"));
+        client.send_recorded_transaction(wallet, request, route, on_signed).await
     }
 
     /// Submits `transaction` again, by force if there is a `payer`.
     pub async fn resume_transaction(
-        &mut self,
+        &self,
         transaction: &SignedTransaction,
         payer: Option<&Wallet>,
     ) -> Result<TransactionReceipt, ClientError> {
         self.report_stage(format!("resuming transaction {}", transaction.hash));
-        let result = match payer {
-            Some(payer) => self.client.force_transaction(payer, transaction).await,
-            None => self.client.execute_transaction(transaction).await,
+        let Some(payer) = payer.filter(|_| self.is_forced(transaction.chain)) else {
+            return self.client.execute_transaction(transaction).await;
         };
-        if matches!(result, Err(ClientError::NonceTaken { .. })) {
-            self.mark_resolved();
+        let next_nonce = self.client.fetch_pending_nonces(transaction.chain, transaction.sender).await?.start;
+        if next_nonce < transaction.nonce && payer.address() == transaction.sender {
+            warn_of_replacement(next_nonce..transaction.nonce);
+            self.client.cancel_predecessors(payer, transaction).await?;
         }
-        result
+        self.client.force_transaction(payer, transaction).await
+    }
+
+    fn is_forced(&self, source: ChainId) -> bool {
+        self.follow.force && source != self.client.network().base.chain_id
     }
 
     /// Follows and prints the message of `receipt`. Fails unless it has executed or, with `--no-wait`, can still execute.
     pub async fn report_outcome(&mut self, source: ChainId, receipt: &TransactionReceipt) -> Result<()> {
         let Some(id) = receipt.list_message_ids().pop() else {
-            self.mark_resolved();
+            self.mark_resolved()?;
             ensure!(!receipt.is_success, "transaction {} has executed, and sent no message", receipt.hash);
             return Err(ClientError::TransactionReverted(receipt.hash)).context("nothing was sent");
         };
-        self.unresolved = Some(UnresolvedPayment { hash: receipt.hash, message_id: Some(id) });
+        self.unresolved = Some(UnresolvedPayment { message_id: Some(id), ..UnresolvedPayment::new(receipt.hash) });
         let mut message = self.follow_message(source, id, receipt.hash).await?;
         if let Some(step) = &mut message.queued {
             // The step is one node's report, and the receipt is proved.
             (step.transaction_hash, step.block_number) = (receipt.hash, receipt.block_number);
         }
         self.common.print_result(json!(message), format_messages(self.client, std::slice::from_ref(&message)).await)?;
-        self.mark_resolved();
+        self.mark_resolved()?;
         let status = message.status;
         let value = if status.is_terminal() { "has the value back" } else { "will get the value back" };
         ensure!(matches!(status, Status::Sent | Status::Executed), "the message was {status}: the sender {value}");
@@ -180,5 +209,11 @@ impl<'a> Payment<'a> {
 
     fn report_stage(&self, stage: String) {
         print_diagnostic(format!("{:>6} ms  {stage}", self.start.elapsed().as_millis()));
+    }
+}
+
+fn warn_of_replacement(nonces: Range<u64>) {
+    for nonce in nonces {
+        print_diagnostic(format!("warning: --force replaces the wallet's unfinalized transaction with nonce {nonce}"));
     }
 }

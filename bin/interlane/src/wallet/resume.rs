@@ -1,7 +1,7 @@
 //! `resume` and `cancel`.
 
-use anyhow::{Context, Result, bail, ensure};
-use interlane_client::{Cancellation, Client, SignedTransaction, parse};
+use anyhow::{Context, Result, anyhow, bail};
+use interlane_client::{Cancellation, Client, ClientError, SignedTransaction, parse};
 use interlane_primitives::Hash;
 use serde_json::json;
 
@@ -9,7 +9,7 @@ use super::CommonArgs;
 use super::account::AccountArgs;
 use super::format::{format_table, format_time};
 use super::payment::{FollowArgs, Payment};
-use super::state::{LockedRecord, PaymentRecord, PaymentStore};
+use super::state::{Holder, PaymentRecord, PaymentStore, list_readable_records};
 use crate::output::print_diagnostic;
 
 #[derive(clap::Args)]
@@ -40,10 +40,15 @@ pub async fn resume_payment(args: ResumeArgs) -> Result<()> {
     let client = args.common.create_client()?;
     let Some(hash) = args.hash else { return list_payments(&client, &args.common) };
     let payer = args.follow.force.then(|| args.account.load_wallet(client.network())).transpose()?;
-    let (transaction, record) = find_payment(&client, hash).await?;
+    let record = find_record(&PaymentStore::open(&client), hash);
+    let transaction = find_payment(&client, hash, record).await?;
     Payment::run_command(&client, &args.common, &args.follow, async |payment| {
-        payment.set_transaction(&transaction, record);
-        let receipt = payment.resume_transaction(&transaction, payer.as_ref()).await?;
+        payment.set_transaction(&transaction, None);
+        let result = payment.resume_transaction(&transaction, payer.as_ref()).await;
+        if matches!(result, Err(ClientError::NonceTaken { .. })) {
+            payment.mark_resolved()?;
+        }
+        let receipt = result?;
         payment.report_outcome(transaction.chain, &receipt).await
     })
     .await
@@ -52,32 +57,50 @@ pub async fn resume_payment(args: ResumeArgs) -> Result<()> {
 pub async fn cancel_payment(args: CancelArgs) -> Result<()> {
     let (client, hash) = (args.common.create_client()?, args.hash);
     let wallet = args.account.load_wallet(client.network())?;
-    let (transaction, record) = find_payment(&client, hash).await?;
+    let record = {
+        let store = PaymentStore::open(&client);
+        let record = find_record(&store, hash);
+        if let Some(record) = record.as_ref().filter(|record| record.holder.is_some()) {
+            store?.record_cancellation(record.transaction.hash)?;
+        }
+        record
+    };
+    let transaction = find_payment(&client, hash, record).await?;
+    let hash = transaction.hash;
     Payment::run_command(&client, &args.common, &FollowArgs::default(), async |payment| {
-        payment.set_transaction(&transaction, record);
-        let message_ids = match client.cancel_transaction(&wallet, &transaction).await? {
-            Cancellation::TooLate(receipt) if receipt.is_success => Some(receipt.list_message_ids()),
+        payment.set_transaction(&transaction, None);
+        let (status, text, message_ids, result) = match client.cancel_transaction(&wallet, &transaction).await {
+            Ok(Cancellation::TooLate(receipt)) if receipt.is_success => (
+                "tooLate",
+                format!("Too late: transaction {hash} is finalized."),
+                Some(receipt.list_message_ids()),
+                Err(anyhow!("`interlane status {hash}` shows the payment's outcome")),
+            ),
             // A reverted transaction has paid nobody.
-            Cancellation::TooLate(_) | Cancellation::Cancelled => None,
-        };
-        let (status, text) = match message_ids {
-            None => ("cancelled", format!("Cancelled: the payment of transaction {hash} can never happen.")),
-            Some(_) => ("tooLate", format!("Too late: transaction {hash} is finalized.")),
+            Ok(Cancellation::TooLate(_) | Cancellation::Cancelled) => {
+                ("cancelled", format!("Cancelled: the payment of transaction {hash} can never happen."), None, Ok(()))
+            }
+            Err(error @ ClientError::OutcomePruned { .. }) => {
+                let text = format!("Too late: transaction {hash} may have executed. This machine now forgets it.");
+                ("pruned", text, None, Err(error.into()))
+            }
+            Err(error) => return Err(error.into()),
         };
         let json = json!({ "status": status, "transactionHash": hash, "messageIds": message_ids });
         args.common.print_result(json, text)?;
-        payment.mark_resolved();
-        ensure!(message_ids.is_none(), "too late to cancel; `interlane status {hash}` shows the payment's outcome");
-        Ok(())
+        payment.mark_resolved()?;
+        result.context("too late to cancel")
     })
     .await
 }
 
 /// Tells the user of payments that earlier commands have left unresolved.
 pub fn warn_of_payments(records: &[PaymentRecord]) {
-    for PaymentRecord { description, signed_at_ms, transaction, .. } in records {
+    let interrupted = records.iter().filter(|record| record.holder != Some(Holder::Signer));
+    for PaymentRecord { request, signed_at_ms, transaction, .. } in interrupted {
         print_diagnostic(format!(
-            "warning: the payment of {description}, signed at {}, is unresolved; resume or cancel {}",
+            "warning: the payment of {}, signed at {}, is unresolved; resume or cancel {}",
+            request.description,
             format_time(*signed_at_ms),
             transaction.hash
         ));
@@ -85,9 +108,10 @@ pub fn warn_of_payments(records: &[PaymentRecord]) {
 }
 
 fn list_payments(client: &Client, common: &CommonArgs) -> Result<()> {
-    let (_, records) = PaymentStore::new(client).select_record(|_| false);
+    let records = list_readable_records(&PaymentStore::open(client));
     let (mut rows, mut entries) = (vec![["TRANSACTION", "SIGNED", "PAYMENT"].map(String::from)], Vec::new());
-    for PaymentRecord { description, signed_at_ms, transaction, .. } in records {
+    for PaymentRecord { request, signed_at_ms, transaction, .. } in records {
+        let description = request.description;
         entries.push(
             json!({ "transactionHash": transaction.hash, "signedAtMs": signed_at_ms, "description": description }),
         );
@@ -97,14 +121,18 @@ fn list_payments(client: &Client, common: &CommonArgs) -> Result<()> {
     common.print_result(json!(entries), text)
 }
 
-/// Returns the transaction with `hash` from this machine's records, or else from the nodes.
-async fn find_payment(client: &Client, hash: Hash) -> Result<(SignedTransaction, Option<LockedRecord>)> {
-    if let (Some(locked), _) = PaymentStore::new(client).select_record(|record| record.transaction.hash == hash) {
-        return Ok((locked.record.transaction.clone(), Some(locked)));
+fn find_record(store: &Result<PaymentStore>, hash: Hash) -> Option<PaymentRecord> {
+    list_readable_records(store).into_iter().find(|record| record.has_hash(hash))
+}
+
+/// Returns the transaction of `record`, or else the one with `hash` from the nodes.
+async fn find_payment(client: &Client, hash: Hash, record: Option<PaymentRecord>) -> Result<SignedTransaction> {
+    if let Some(record) = record {
+        return Ok(record.transaction);
     }
     let found = client.find_transaction(hash).await.with_context(|| format!("cannot find transaction {hash}"))?;
     let Some(transaction) = found else {
         bail!("neither this machine nor a node that answers holds transaction {hash}; use the machine that signed it")
     };
-    Ok((transaction, None))
+    Ok(transaction)
 }

@@ -1,11 +1,9 @@
 //! `send`, `deposit` and `withdraw`.
 
-use std::time::Duration;
-
 use alloy_primitives::keccak256;
-use anyhow::{Context, Result, ensure};
-use interlane_client::{Client, ClientError, Deadline, SendRequest, TransactionReceipt, Wallet, parse};
-use interlane_primitives::{Address, Amount, AssetSpec, Hash};
+use anyhow::{Context, Result, bail, ensure};
+use interlane_client::{Client, ClientError, Deadline, Rival, SendRequest, TransactionReceipt, Wallet, parse};
+use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, Hash};
 use serde_json::json;
 
 use super::CommonArgs;
@@ -13,11 +11,8 @@ use super::account::{AccountArgs, resolve_address};
 use super::format::{format_quantity, format_table, format_time, get_chain_name};
 use super::payment::{FollowArgs, Payment};
 use super::resume::warn_of_payments;
-use super::state::{LockedRecord, PaymentStore};
+use super::state::{Holder, LockedRecord, PaymentRecord, PaymentStore, RecordedRequest, list_readable_records};
 use crate::output::print_diagnostic;
-
-/// For this long, repeating an interrupted command counts as a retry even if its transaction is already finalized.
-const RETRY_WINDOW: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Args)]
 pub struct SendArgs {
@@ -111,10 +106,14 @@ async fn run_transfer(
     let (source, destination) = (resolve_chain(source)?, resolve_chain(destination)?);
     ensure!(source != destination, "the source and the destination are both {}", get_chain_name(network, source));
     let wallet = args.account.load_wallet(network)?;
-    let (amount, asset) = resolve_amount(&client, &args.amount, args.asset.as_deref()).await?;
     let (sender, deadline) = (wallet.address(), args.deadline.unwrap_or_default());
     let recipient = args.recipient.as_ref().map_or(Ok(sender), |text| resolve_address(text, network))?;
-    let request = SendRequest { source, destination, recipient, asset: asset.address, deadline, ..request };
+    let request = SendRequest { source, destination, recipient, deadline, ..request };
+    let (amount, asset) = match resolve_amount(&client, &args, async |text| client.find_asset(text).await).await {
+        Ok(resolved) => resolved,
+        Err(error) => resolve_recorded_amount(&client, &args, sender, &request).await.ok_or(error)?,
+    };
+    let request = SendRequest { asset: asset.address, ..request };
     let describe_payment = |amount: Option<Amount>| {
         let quantity = amount.map_or_else(|| format!("all {}", asset.symbol), |amount| format_quantity(amount, &asset));
         let [source, destination] = [source, destination].map(|chain| get_chain_name(network, chain));
@@ -145,12 +144,9 @@ async fn run_transfer(
     }
 
     let request_hash = hash_request(sender, &request, amount);
-    let (interrupted, others) = PaymentStore::new(&client).select_record(|record| record.request_hash == request_hash);
-    warn_of_payments(&others);
     Payment::run_command(&client, &args.common, &args.follow, async |payment| {
-        if let Some(locked) = interrupted
-            && let Some(receipt) =
-                resume_interrupted(&client, payment, locked, args.follow.force.then_some(&wallet)).await?
+        if let Some(locked) = lock_interrupted(&client, payment, request_hash)?
+            && let Some(receipt) = resume_interrupted(payment, locked, args.follow.force.then_some(&wallet)).await?
         {
             return payment.report_outcome(source, &receipt).await;
         }
@@ -158,12 +154,13 @@ async fn run_transfer(
             let request = complete_request().await?;
             let (transaction, description) =
                 (client.prepare_send(&request).await?, describe_payment(Some(request.amount)));
-            anyhow::Ok(payment.send_transaction(&wallet, &transaction, request_hash, &description).await?)
+            let recorded = RecordedRequest { request_hash, description, asset: Some(asset.clone()) };
+            anyhow::Ok(payment.send_transaction(&wallet, &transaction, &recorded).await?)
         };
         match send_request.await {
             Ok(receipt) => payment.report_outcome(source, &receipt).await,
             Err(error) if matches!(error.downcast_ref(), Some(ClientError::Unresolved { .. })) => Err(error),
-            Err(error) => Err(error.context(refusal)),
+            Err(error) => payment.mark_resolved().and(Err(error.context(refusal))),
         }
     })
     .await
@@ -176,33 +173,51 @@ fn hash_request(sender: Address, request: &SendRequest, amount: Option<Amount>) 
     keccak256(json!([sender, source, destination, recipient, asset, amount, payload, gas_limit]).to_string())
 }
 
-/// Resumes the payment of an earlier, identical command. Returns `None` if this command needs a new one.
+/// Locks the record that an earlier command with `request_hash` has left, and warns of all others.
+fn lock_interrupted(client: &Client, payment: &mut Payment<'_>, request_hash: Hash) -> Result<Option<LockedRecord>> {
+    let store = PaymentStore::open(client)?;
+    let (mut records, errors) = store.list_records()?;
+    let mut take_record = |holder| {
+        let is_match =
+            |record: &mut PaymentRecord| record.request.request_hash == request_hash && record.holder == holder;
+        records.extract_if(.., is_match).next()
+    };
+    let locked = if let Some(record) = take_record(None) {
+        payment.set_transaction(&record.transaction, None);
+        Some(store.lock_record(record)?)
+    } else if let Some(record) = take_record(Some(Holder::Repetition)) {
+        payment.set_transaction(&record.transaction, None);
+        bail!("another command is resuming the same payment");
+    } else if let Some(error) = errors.into_iter().next() {
+        let advice =
+            "a record may be of this payment; look up the hash in its name with `interlane status`, then delete it";
+        return Err(error.context(advice));
+    } else {
+        None
+    };
+    drop(store);
+    warn_of_payments(&records);
+    Ok(locked)
+}
+
+/// Resumes the payment of an earlier, identical command. Returns `None` if it must be signed again.
 async fn resume_interrupted(
-    client: &Client,
     payment: &mut Payment<'_>,
     locked: LockedRecord,
     payer: Option<&Wallet>,
 ) -> Result<Option<TransactionReceipt>> {
-    let (transaction, signed_at_ms) = (locked.record.transaction.clone(), locked.record.signed_at_ms);
-    let notice = format!("the same command was interrupted at {}", format_time(signed_at_ms));
+    let (transaction, time) = (locked.record.transaction.clone(), format_time(locked.record.signed_at_ms));
     payment.set_transaction(&transaction, Some(locked));
-    let age = Duration::from_millis(interlane_node::get_unix_time_ms().saturating_sub(signed_at_ms));
-    if age > RETRY_WINDOW && client.get_receipt(transaction.chain, transaction.hash).await?.is_some() {
-        print_diagnostic(format!(
-            "{notice}, and its transaction {} is finalized; this is a new payment",
-            transaction.hash
-        ));
-        payment.mark_resolved();
-        return Ok(None);
-    }
-    print_diagnostic(format!("{notice}; completing that payment instead of making another"));
+    print_diagnostic(format!(
+        "the same command was interrupted at {time}; completing that payment instead of making another"
+    ));
     match payment.resume_transaction(&transaction, payer).await {
-        Ok(receipt) if receipt.is_success => Ok(Some(receipt)),
-        Ok(_) | Err(ClientError::NonceTaken { .. }) => {
+        Ok(receipt) => Ok(Some(receipt)),
+        Err(ClientError::NonceTaken { rival: Rival::Independent, .. }) => {
             print_diagnostic(format!("transaction {} can never pay; signing again", transaction.hash));
-            payment.mark_resolved();
             Ok(None)
         }
+        Err(error @ ClientError::NonceTaken { .. }) => payment.mark_resolved().and(Err(error.into())),
         Err(error) => Err(error.into()),
     }
 }
@@ -211,20 +226,44 @@ async fn resume_interrupted(
 async fn compute_max_amount(client: &Client, sender: Address, request: &SendRequest) -> Result<Amount> {
     let mut amount = client.get_balance(request.source, request.asset, sender).await?;
     if request.asset.is_zero() {
-        // The digits of the amount and of the deadline change the gas of the call data slightly.
-        let fee = client.quote_message(sender, &SendRequest { amount, ..request.clone() }).await?.max_fee;
+        // With fee fields, an estimate needs funds for the gas besides the amount, so it is made for 1 wei. The digits
+        // of the amount and of the deadline change the gas of the call data slightly.
+        let fee =
+            client.quote_message(sender, &SendRequest { amount: amount.min(1), ..request.clone() }).await?.max_fee;
         amount = amount.saturating_sub(fee + fee / 16);
     }
     ensure!(amount > 0, "insufficient funds: the balance leaves nothing to send");
     Ok(amount)
 }
 
-/// Returns the amount in the smallest unit, or `None` for `max`, and the asset that its unit or `asset_option` names.
+/// Like [`resolve_amount`], for a command that repeats a recorded payment. It asks no node.
+async fn resolve_recorded_amount(
+    client: &Client,
+    args: &TransferArgs,
+    sender: Address,
+    request: &SendRequest,
+) -> Option<(Option<Amount>, AssetSpec)> {
+    let records = list_readable_records(&PaymentStore::open(client));
+    for RecordedRequest { request_hash, asset, .. } in records.iter().map(|record| &record.request) {
+        let assets = asset.as_ref().map_or(&client.network().genesis.registry.assets[..], std::slice::from_ref);
+        if let Ok((amount, asset)) =
+            resolve_amount(client, args, async |text| Ok(parse::parse_asset(text, assets)?)).await
+            && hash_request(sender, &SendRequest { asset: asset.address, ..request.clone() }, amount) == *request_hash
+        {
+            return Some((amount, asset));
+        }
+    }
+    warn_of_payments(&records);
+    None
+}
+
+/// Returns `--amount` in the smallest unit, or `None` for `max`, and the asset that its unit or `--asset` names.
 async fn resolve_amount(
     client: &Client,
-    text: &str,
-    asset_option: Option<&str>,
+    args: &TransferArgs,
+    find_asset: impl AsyncFn(&str) -> Result<(AssetIndex, AssetSpec), ClientError>,
 ) -> Result<(Option<Amount>, AssetSpec)> {
+    let (text, asset_option) = (&*args.amount, args.asset.as_deref());
     let (first_word, suffix) = text.trim().split_once(char::is_whitespace).unwrap_or((text.trim(), ""));
     let is_max = ["max", "all"].contains(&&*first_word.to_lowercase());
     let (number, unit) = if is_max {
@@ -240,9 +279,9 @@ async fn resolve_amount(
         "the unit of {text:?} is also the symbol of an asset; give a number and --asset ADDRESS"
     );
     let unit_asset = if native_decimals.is_some() { Some("native") } else { unit };
-    let (index, asset) = client.find_asset(unit_asset.or(asset_option).unwrap_or("native")).await?;
+    let (index, asset) = find_asset(unit_asset.or(asset_option).unwrap_or("native")).await?;
     if let Some(option) = asset_option {
-        ensure!(client.find_asset(option).await?.0 == index, "the amount {text:?} is not in --asset {option}");
+        ensure!(find_asset(option).await?.0 == index, "the amount {text:?} is not in --asset {option}");
     }
     ensure!(
         native_decimals.is_none() || asset.decimals == 18,

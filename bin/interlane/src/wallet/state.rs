@@ -1,21 +1,35 @@
 //! What the wallet commands keep between runs: the payments in flight, and the latencies of endpoints.
 
 use std::collections::BTreeMap;
-use std::fs::{DirBuilder, File};
+use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use interlane_client::{Client, LatencySample, SignedTransaction};
-use interlane_primitives::{Hash, NetworkId};
+use interlane_primitives::{AssetSpec, Hash, NetworkId};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use crate::output::print_diagnostic;
 
 const RECORD_VERSION: u32 = 1;
+const RECORD_EXTENSION: &str = "json";
+/// Of an empty file beside a record, which `cancel` creates.
+const CANCELLATION_EXTENSION: &str = "cancelled";
 const LATENCY_FILE_NAME: &str = "latencies.v1.json";
+
+/// What a command has asked for.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct RecordedRequest {
+    /// Equal for commands that ask for the same payment.
+    pub request_hash: Hash,
+    pub description: String,
+    /// Lets a repeated command resolve its symbol without the ledger. Earlier releases did not record it.
+    pub asset: Option<AssetSpec>,
+}
 
 /// A payment whose outcome the user has not been shown.
 #[derive(Clone, Serialize, Deserialize)]
@@ -23,124 +37,181 @@ const LATENCY_FILE_NAME: &str = "latencies.v1.json";
 pub struct PaymentRecord {
     version: u32,
     network_id: NetworkId,
-    /// Equal for commands that ask for the same payment.
-    pub request_hash: Hash,
-    pub description: String,
+    #[serde(flatten)]
+    pub request: RecordedRequest,
     pub signed_at_ms: u64,
     pub transaction: SignedTransaction,
+    /// The payment's earlier transactions, which lost their nonces.
+    #[serde(default)]
+    replaced_hashes: Vec<Hash>,
+    #[serde(skip)]
+    pub holder: Option<Holder>,
+}
+
+impl PaymentRecord {
+    /// Returns whether a command has printed `hash` for this payment.
+    pub fn has_hash(&self, hash: Hash) -> bool {
+        self.transaction.hash == hash || self.replaced_hashes.contains(&hash)
+    }
+}
+
+/// The running command whose exit 0 will stand for a payment. `resume`, `cancel` and `status` hold no record.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Holder {
+    /// The command that signed it, with an exclusive lock on the record's file.
+    Signer,
+    /// A repetition of that command, with a shared lock.
+    Repetition,
 }
 
 /// A record's file, locked for as long as this process follows the payment. Dropping it keeps the file.
 pub struct LockedRecord {
     pub record: PaymentRecord,
-    path: PathBuf,
     _lock: File,
 }
 
-impl LockedRecord {
-    /// Deletes the record, once its outcome has been shown.
-    pub fn delete(self) {
-        if let Err(error) = std::fs::remove_file(&self.path) {
-            print_diagnostic(format!("warning: cannot delete {}: {error}", self.path.display()));
-        }
-    }
-}
-
-/// The payment records of one network.
+/// The payment records of one network. It locks their directory until it is dropped, so never keep it across a wait.
 pub struct PaymentStore {
     network_id: NetworkId,
+    path: PathBuf,
+    directory: File,
 }
 
 impl PaymentStore {
-    pub fn new(client: &Client) -> Self {
-        Self { network_id: client.network().genesis.compute_network_id() }
+    pub fn open(client: &Client) -> Result<Self> {
+        let path = get_state_directory()?.join("payments");
+        let lock_directory = || -> io::Result<File> {
+            create_private_directory(&path)?;
+            let directory = File::open(&path)?;
+            directory.lock()?;
+            Ok(directory)
+        };
+        let directory = lock_directory().with_context(|| {
+            format!("cannot open the payment records in {}, which XDG_STATE_HOME selects", path.display())
+        })?;
+        Ok(Self { network_id: client.network().genesis.compute_network_id(), path, directory })
     }
 
-    /// Writes a record that survives a power loss.
+    /// Writes a record that survives a power loss. It takes the place of `replaced`, whose transaction can never
+    /// execute, unless a `cancel` command has been run for that.
     pub fn create_record(
         &self,
-        request_hash: Hash,
-        description: String,
+        request: RecordedRequest,
         transaction: SignedTransaction,
+        replaced: Option<&PaymentRecord>,
     ) -> Result<LockedRecord> {
-        let (network_id, signed_at_ms) = (self.network_id, interlane_node::get_unix_time_ms());
-        let directory = get_state_directory()?.join("payments");
-        let path = directory.join(format!("{}.json", transaction.hash));
-        let record =
-            PaymentRecord { version: RECORD_VERSION, network_id, request_hash, description, signed_at_ms, transaction };
+        let mut replaced_hashes = Vec::new();
+        if let Some(replaced) = replaced {
+            let hash = replaced.transaction.hash;
+            ensure!(!self.get_path(hash, CANCELLATION_EXTENSION).try_exists()?, "payment {hash} was cancelled");
+            self.delete_files(hash)?;
+            replaced_hashes = [&replaced.replaced_hashes[..], &[hash]].concat();
+        }
+        let path = self.get_path(transaction.hash, RECORD_EXTENSION);
+        let record = PaymentRecord {
+            version: RECORD_VERSION,
+            network_id: self.network_id,
+            request,
+            signed_at_ms: interlane_node::get_unix_time_ms(),
+            transaction,
+            replaced_hashes,
+            holder: Some(Holder::Signer),
+        };
         let write_file = || -> io::Result<File> {
-            let file = write_temporary_file(&directory, &record)?;
+            let file = write_temporary_file(&self.path, &record)?;
             file.as_file().lock()?;
             file.as_file().sync_all()?;
             let file = file.persist(&path)?;
-            File::open(&directory)?.sync_all()?;
+            self.directory.sync_all()?;
             Ok(file)
         };
         let lock = write_file().with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(LockedRecord { record, path, _lock: lock })
+        Ok(LockedRecord { record, _lock: lock })
     }
 
-    /// Locks one record that `is_selected` accepts, and lists the others. It skips those of running commands.
-    pub fn select_record(
-        &self,
-        is_selected: impl Fn(&PaymentRecord) -> bool,
-    ) -> (Option<LockedRecord>, Vec<PaymentRecord>) {
-        let (mut selected, mut others) = (None, Vec::new());
-        let mut scan_directory = || -> Result<()> {
-            let directory = get_state_directory()?.join("payments");
-            if !directory.exists() {
-                return Ok(());
-            }
-            // Without it, a concurrent scan's brief lock on a record would look like a running command.
-            let directory_lock = File::open(&directory)?;
-            directory_lock.lock()?;
-            for entry in directory.read_dir()? {
-                let path = entry?.path();
-                match self.lock_record(&path) {
-                    Ok(None) => {}
-                    Ok(Some(locked)) if selected.is_none() && is_selected(&locked.record) => selected = Some(locked),
-                    Ok(Some(locked)) => others.push(locked.record),
-                    Err(error) => print_diagnostic(format!("warning: cannot read {}: {error}", path.display())),
+    /// Returns the records, oldest first, and an error for each file that cannot be read.
+    pub fn list_records(&self) -> Result<(Vec<PaymentRecord>, Vec<anyhow::Error>)> {
+        let (mut records, mut errors) = (Vec::new(), Vec::new());
+        for entry in self.path.read_dir()? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == RECORD_EXTENSION) {
+                match read_record(&path) {
+                    Ok(record) => records.extend((record.network_id == self.network_id).then_some(record)),
+                    Err(error) => errors.push(error.context(format!("cannot read {}", path.display()))),
                 }
             }
-            Ok(())
-        };
-        if let Err(error) = scan_directory() {
-            print_diagnostic(format!("warning: cannot list the unresolved payments: {error:#}"));
         }
-        others.sort_by_key(|record| record.signed_at_ms);
-        (selected, others)
+        records.sort_by_key(|record| record.signed_at_ms);
+        Ok((records, errors))
+    }
+
+    /// Makes this command the [`Holder::Repetition`] of `record`, which has no holder.
+    pub fn lock_record(&self, record: PaymentRecord) -> Result<LockedRecord> {
+        let file = File::open(self.get_path(record.transaction.hash, RECORD_EXTENSION))?;
+        file.lock_shared()?;
+        Ok(LockedRecord { record, _lock: file })
+    }
+
+    /// Keeps the command that follows the transaction with `hash` from signing its payment again.
+    pub fn record_cancellation(&self, hash: Hash) -> Result<()> {
+        let path = self.get_path(hash, CANCELLATION_EXTENSION);
+        File::create(&path).map(drop).with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Deletes the record of the transaction with `hash`, unless a running command holds it.
-    pub fn delete_record(&self, hash: Hash) {
-        if let (Some(locked), _) = self.select_record(|record| record.transaction.hash == hash) {
-            locked.delete();
+    pub fn delete_record(&self, hash: Hash) -> Result<()> {
+        match File::open(self.get_path(hash, RECORD_EXTENSION)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            file => find_holder(&file?)?.map_or_else(|| self.delete_files(hash), |_| Ok(())),
         }
     }
 
-    /// Returns `None` unless `path` is a record of this network that no running command holds.
-    fn lock_record(&self, path: &Path) -> Result<Option<LockedRecord>> {
-        let file = match File::open(path) {
-            _ if path.extension().is_none_or(|extension| extension != "json") => return Ok(None),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            result => result?,
-        };
-        match file.try_lock() {
-            Err(std::fs::TryLockError::WouldBlock) => return Ok(None),
-            result => result?,
+    /// The deletion is synced, because a record that reappeared would make the next equal command pay nothing.
+    fn delete_files(&self, hash: Hash) -> Result<()> {
+        for path in [RECORD_EXTENSION, CANCELLATION_EXTENSION].map(|extension| self.get_path(hash, extension)) {
+            if path.try_exists()? {
+                std::fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
+            }
         }
-        // A command deletes its record before it releases the lock.
-        if !path.exists() {
-            return Ok(None);
-        }
-        let record: PaymentRecord = serde_json::from_reader(io::BufReader::new(&file))?;
-        ensure!(record.version == RECORD_VERSION, "version {}, expected {RECORD_VERSION}", record.version);
-        let SignedTransaction { chain, first_block, ref raw, .. } = record.transaction;
-        let decoded = SignedTransaction { first_block, ..SignedTransaction::decode(chain, raw.clone())? };
-        ensure!(decoded == record.transaction, "the signed bytes do not match the hash, sender and nonce");
-        Ok((record.network_id == self.network_id).then(|| LockedRecord { record, path: path.into(), _lock: file }))
+        Ok(self.directory.sync_all()?)
     }
+
+    fn get_path(&self, hash: Hash, extension: &str) -> PathBuf {
+        self.path.join(format!("{hash}.{extension}"))
+    }
+}
+
+/// Returns the readable records and warns of the others. This suffices for a command that signs no new payment.
+pub fn list_readable_records(store: &Result<PaymentStore>) -> Vec<PaymentRecord> {
+    let print_warning = |error: &anyhow::Error| print_diagnostic(format!("warning: {error:#}"));
+    let store = store.as_ref().map_err(print_warning).ok();
+    let (records, errors) =
+        store.and_then(|store| store.list_records().inspect_err(print_warning).ok()).unwrap_or_default();
+    errors.iter().for_each(print_warning);
+    records
+}
+
+fn read_record(path: &Path) -> Result<PaymentRecord> {
+    let file = File::open(path)?;
+    let record: PaymentRecord = serde_json::from_reader(io::BufReader::new(&file))?;
+    ensure!(record.version == RECORD_VERSION, "version {}, expected {RECORD_VERSION}", record.version);
+    let SignedTransaction { chain, first_block, ref raw, .. } = record.transaction;
+    let decoded = SignedTransaction { first_block, ..SignedTransaction::decode(chain, raw.clone())? };
+    ensure!(decoded == record.transaction, "the signed bytes do not match the hash, sender and nonce");
+    Ok(PaymentRecord { holder: find_holder(&file)?, ..record })
+}
+
+/// The caller holds the directory's lock, without which a concurrent call would look like a holder.
+fn find_holder(file: &File) -> io::Result<Option<Holder>> {
+    let is_acquired = |result| match result {
+        Ok(()) => Ok(true),
+        Err(TryLockError::WouldBlock) => Ok(false),
+        Err(TryLockError::Error(error)) => Err(error),
+    };
+    if is_acquired(file.try_lock())? {
+        return Ok(None);
+    }
+    Ok(Some(if is_acquired(file.try_lock_shared())? { Holder::Repetition } else { Holder::Signer }))
 }
 
 /// A client that starts from the latencies of earlier commands, and stores its own when it is dropped.
@@ -187,9 +258,13 @@ fn get_state_directory() -> Result<PathBuf> {
     Ok(parent.context("neither XDG_STATE_HOME nor HOME is set")?.join("interlane"))
 }
 
+fn create_private_directory(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
 /// Only the owner can read the file, and `directory` if this creates it.
 fn write_temporary_file(directory: &Path, value: &impl Serialize) -> io::Result<NamedTempFile> {
-    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    create_private_directory(directory)?;
     let mut file = NamedTempFile::new_in(directory)?;
     file.write_all(&serde_json::to_vec(value)?)?;
     Ok(file)

@@ -11,7 +11,7 @@ use super::account::resolve_address;
 use super::format::{format_quantity, format_table, format_time, get_chain_name, report_omissions};
 use super::payment::UnresolvedPayment;
 use super::resume::warn_of_payments;
-use super::state::PaymentStore;
+use super::state::{PaymentStore, list_readable_records};
 use crate::output::print_diagnostic;
 
 #[derive(clap::Args)]
@@ -35,8 +35,8 @@ pub async fn show_status(args: Args) -> Result<()> {
     let client = args.common.create_client()?;
     let hash = parse::parse_hash(&args.query).ok();
     // This holds no record's lock, so that a repeated command can resume its payment meanwhile.
-    let (_, mut records) = PaymentStore::new(&client).select_record(|_| false);
-    let recorded = records.extract_if(.., |record| Some(record.transaction.hash) == hash).next();
+    let mut records = list_readable_records(&PaymentStore::open(&client));
+    let recorded = records.extract_if(.., |record| hash.is_some_and(|hash| record.has_hash(hash))).next();
     let recorded = recorded.as_ref().map(|record| &record.transaction);
     warn_of_payments(&records);
     let mut messages = find_messages(&client, &args, recorded).await?;
@@ -56,9 +56,15 @@ pub async fn show_status(args: Args) -> Result<()> {
     }
     args.common.print_result(json!(messages), format_messages(&client, &messages).await)?;
     if let Some(transaction) = recorded.filter(|_| messages.iter().all(|message| message.status.is_terminal())) {
-        PaymentStore::new(&client).delete_record(transaction.hash);
+        delete_record(&client, transaction.hash);
     }
     Ok(())
+}
+
+fn delete_record(client: &Client, hash: Hash) {
+    if let Err(error) = PaymentStore::open(client).and_then(|store| store.delete_record(hash)) {
+        print_diagnostic(format!("warning: {error:#}"));
+    }
 }
 
 async fn find_messages(
@@ -67,7 +73,14 @@ async fn find_messages(
     recorded: Option<&SignedTransaction>,
 ) -> Result<Vec<MessageStatus>> {
     if let Ok(hash) = parse::parse_hash(&args.query) {
-        return find_messages_by_hash(client, hash, args.wait || args.relay, recorded).await;
+        let hash = recorded.map_or(hash, |transaction| transaction.hash);
+        let result = find_messages_by_hash(client, hash, args.wait || args.relay, recorded).await;
+        let cause = result.as_ref().err().and_then(anyhow::Error::downcast_ref);
+        if let Some(ClientError::NonceTaken { .. } | ClientError::TransactionReverted(_)) = cause {
+            delete_record(client, hash);
+            return result.context("nothing was sent");
+        }
+        return result;
     }
     let wallet = resolve_address(&args.query, client.network())
         .context("the query is neither a hash of 64 hexadecimal digits nor a wallet")?;
@@ -85,6 +98,7 @@ async fn find_messages_by_hash(
 ) -> Result<Vec<MessageStatus>> {
     let search_error = match client.find_messages(hash).await {
         Ok(Some(messages)) => return Ok(messages),
+        Err(error @ ClientError::TransactionReverted(_)) => return Err(error.into()),
         result => result.err(),
     };
     let transaction = match recorded {
@@ -115,13 +129,10 @@ async fn find_messages_by_hash(
             let name = get_chain_name(client.network(), chain);
             anyhow!("transaction {hash} has not executed on {name}{}", report.unwrap_or_default())
         }
-        Err(error @ ClientError::NonceTaken { .. }) => {
-            PaymentStore::new(client).delete_record(hash);
-            return Err(error.into());
-        }
+        Err(error @ (ClientError::NonceTaken { .. } | ClientError::OutcomePruned { .. })) => return Err(error.into()),
         Err(error) => error.into(),
     };
-    Err(cause.context(UnresolvedPayment { hash, message_id: None }))
+    Err(cause.context(UnresolvedPayment::new(hash)))
 }
 
 /// A failure to name an asset only omits the amount, because it must not hide an outcome.

@@ -28,3 +28,12 @@ async fn concurrent_sends_are_distinct_and_a_taken_nonce_is_reported() {
     let result = other_client.execute_transaction(&conflicting).await;
     assert!(matches!(result, Err(ClientError::NonceTaken { nonce: 0, .. })), "{result:?}");
 }
+
+#[tokio::test]
+async fn more_balances_are_read_than_one_proof_holds() {
+    let devnet = TestDevnet::start().await;
+    let network = &devnet.devnet.network_file;
+    let (client, assets) = (Client::new(network.clone()).unwrap(), vec![Default::default(); 1025]);
+    let balances = client.get_balances(network.base.chain_id, &assets, network.accounts[0].address).await.unwrap();
+    assert_eq!(balances.iter().filter(|&&balance| balance > 0).count(), assets.len());
+}

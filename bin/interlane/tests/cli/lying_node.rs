@@ -9,6 +9,7 @@ use jsonrpsee::RpcModule;
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
 use jsonrpsee::server::{Server, ServerHandle};
+use jsonrpsee::types::ErrorObjectOwned;
 use serde_json::{Value, json};
 
 use crate::support::TestDevnet;
@@ -18,7 +19,7 @@ pub const BALANCE: &str = "interlane_getBalanceProof";
 pub const BALANCES: &str = "interlane_getBalancesProof";
 pub const RECEIPT: &str = "interlane_getTransactionProof";
 pub const STATUS: &str = "interlane_getMessageStatus";
-const DELIVERY: &str = "interlane_getDeliveryProof";
+pub const DELIVERY: &str = "interlane_getDeliveryProof";
 const OUTCOME: &str = "interlane_getOutcomeProof";
 const CHANNEL: &str = "interlane_getChannelProof";
 const HELD_OUTCOME: &str = "interlane_waitForOutcome";
@@ -26,21 +27,27 @@ pub const SUBMIT: &str = "eth_sendRawTransaction";
 
 type Answers = Vec<(&'static str, Value)>;
 
-/// A proxy of one honest endpoint, which gives fixed answers to some methods.
+/// A proxy of one honest endpoint, which gives fixed answers to some methods. `{"errorCode": N}` stands for an error.
 pub struct LyingNode {
     network: NetworkFile,
     rollup_index: usize,
     pub url: String,
     upstream: HttpClient,
     answers: Arc<Mutex<Answers>>,
+    pub called_methods: Arc<Mutex<Vec<&'static str>>>,
     _server: ServerHandle,
 }
 
 impl LyingNode {
     pub async fn start(network: &NetworkFile, rollup_index: usize) -> Self {
+        Self::start_with_delay(network, rollup_index, Duration::ZERO).await
+    }
+
+    pub async fn start_with_delay(network: &NetworkFile, rollup_index: usize, delay: Duration) -> Self {
         let upstream = HttpClient::builder().build(&network.rollups[rollup_index].rpc_urls[0]).unwrap();
         let answers = Arc::<Mutex<Answers>>::default();
-        let mut module = RpcModule::new((upstream.clone(), answers.clone()));
+        let called_methods = Arc::<Mutex<Vec<&str>>>::default();
+        let mut module = RpcModule::new((upstream.clone(), answers.clone(), called_methods.clone()));
         for method in [
             BALANCE,
             BALANCES,
@@ -63,21 +70,38 @@ impl LyingNode {
             "interlane_getSupply",
         ] {
             let registration = module.register_async_method(method, move |parameters, context, _| async move {
+                if !delay.is_zero() {
+                    tokio::time::sleep(delay).await;
+                }
                 let fixed = context.1.lock().unwrap().iter().find(|answer| answer.0 == method).cloned();
+                context.2.lock().unwrap().push(method);
                 match fixed {
-                    Some((_, answer)) => answer,
-                    None => context
+                    Some((_, answer)) => match answer["errorCode"].as_i64() {
+                        Some(code) => {
+                            Err(ErrorObjectOwned::owned(code as i32, format!("mock error {code}"), None::<()>))
+                        }
+                        None => Ok(answer),
+                    },
+                    None => Ok(context
                         .0
                         .request(method, parameters.parse::<Option<Vec<Value>>>().unwrap().unwrap_or_default())
                         .await
-                        .unwrap_or_default(),
+                        .unwrap_or_default()),
                 }
             });
             registration.unwrap();
         }
         let server = Server::builder().build("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", server.local_addr().unwrap());
-        Self { network: network.clone(), rollup_index, url, upstream, answers, _server: server.start(module) }
+        Self {
+            network: network.clone(),
+            rollup_index,
+            url,
+            upstream,
+            answers,
+            called_methods,
+            _server: server.start(module),
+        }
     }
 
     /// Returns the honest answer, once the node has one.

@@ -6,5 +6,7 @@ mod lying_node;
 mod missing_history;
 mod network_file;
 mod payments;
+mod retries;
+mod status;
 mod support;
 mod wallet;

@@ -16,7 +16,7 @@ use crate::support::{PROGRAM, TestDevnet};
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Repeats the request while the node is not ready.
-async fn call_method(url: &str, method: &str, parameters: Value) -> Result<Value, ClientError> {
+pub async fn call_method(url: &str, method: &str, parameters: Value) -> Result<Value, ClientError> {
     let (rpc, start) = (HttpClient::builder().build(url)?, std::time::Instant::now());
     loop {
         match rpc.request(method, parameters.as_array().unwrap().clone()).await.map_err(ClientError::from) {

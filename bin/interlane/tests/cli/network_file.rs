@@ -55,3 +55,21 @@ async fn commands_cope_with_missing_chains_and_print_no_secrets_or_controls() {
     custom.rollups.extend(network.rollups.last().cloned());
     assert_eq!(NetworkFile::read(&path).unwrap(), custom);
 }
+
+#[tokio::test]
+async fn an_unlisted_rollup_and_a_silent_ledger_are_named() {
+    let devnet = TestDevnet::start().await;
+    let [mut outdated, mut silent] = [(); 2].map(|()| devnet.devnet.network_file.clone());
+    outdated.rollups.pop();
+    silent.base.rpc_urls = vec![format!("http://127.0.0.1:{}", devnet.get_unused_port())];
+    for (network, command) in [
+        (&outdated, "balance --asset eth"),
+        (&outdated, "status 0"),
+        (&silent, "balance"),
+        (&silent, "balance --asset usdc"),
+    ] {
+        let output = devnet.run_on_new_machine(network, command).await;
+        assert!(String::from_utf8_lossy(&output.stderr).contains("the result omits"), "{command}: {output:?}");
+        expect_success(output);
+    }
+}

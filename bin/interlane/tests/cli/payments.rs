@@ -6,7 +6,6 @@ use std::process::{Output, Stdio};
 use futures::future::join_all;
 use interlane_api::{MessageStatus, NetworkFile, Role, Status};
 use interlane_client::{Cancellation, Client, ClientError, Deadline, SendRequest, Wallet};
-use interlane_node::{LogTarget, NodeProcess};
 use interlane_primitives::{Address, Hash};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -17,23 +16,23 @@ use crate::support::*;
 
 const RECIPIENT: Address = Address::repeat_byte(0xb0);
 
-fn format_send(amount: u128, options: &str) -> String {
+pub fn format_send(amount: u128, options: &str) -> String {
     format!(
         "send --from rollup-0 --to rollup-1 --recipient {RECIPIENT} --deadline never --amount {amount}wei {options}"
     )
 }
 
-async fn get_received_amount(network: &NetworkFile) -> u128 {
+pub async fn get_received_amount(network: &NetworkFile) -> u128 {
     let client = Client::new(network.clone()).unwrap();
     client.get_balance(network.rollups[1].chain_id, Address::ZERO, RECIPIENT).await.unwrap()
 }
 
-fn parse_output<T: serde::de::DeserializeOwned>(output: Output) -> T {
+pub fn parse_output<T: serde::de::DeserializeOwned>(output: Output) -> T {
     serde_json::from_str(&expect_success(output)).unwrap()
 }
 
 /// Returns the transaction hash that a command with `--json` has reported as unresolved.
-fn expect_unresolved(output: Output) -> Hash {
+pub fn expect_unresolved(output: Output) -> Hash {
     assert_eq!(output.status.code(), Some(3), "{output:?}");
     let json: Value = serde_json::from_slice(&output.stdout).unwrap();
     let hash = serde_json::from_value(json["transactionHash"].clone()).unwrap();
@@ -169,9 +168,7 @@ async fn an_interrupted_payment_is_resumed_or_cancelled() {
     // Repeating a command completes its payment.
     let repeated = time_out(1000).await;
     assert_eq!(time_out(1000).await, repeated);
-    for process in devnet.devnet.processes.iter_mut().filter(|process| process.node.role == Role::Sequencer) {
-        *process = NodeProcess::start(PROGRAM.as_ref(), &process.node, LogTarget::File).unwrap();
-    }
+    devnet.start_role(Role::Sequencer);
     let message: MessageStatus = devnet.run_json(&format_send(1000, "")).await;
     assert_eq!(message.queued.unwrap().transaction_hash, repeated);
     assert_eq!(devnet.run_json::<Value>("resume").await, json!([]));
@@ -202,4 +199,23 @@ async fn a_payment_behind_a_nonce_gap_is_cancelled() {
     let result = client.execute_transaction(&gapped).await;
     assert!(matches!(result, Err(ClientError::NonceTaken { nonce: 1, .. })), "{result:?}");
     assert_eq!(devnet.run_json::<Value>("channels").await, json!([]));
+}
+
+#[tokio::test]
+async fn an_endpoint_of_another_network_gets_no_transaction() {
+    let devnet = TestDevnet::start().await;
+    let mut network = devnet.devnet.network_file.clone();
+    let node = LyingNode::start(&network, 0).await;
+    let mut status = node.fetch_answer("interlane_getNodeStatus", json!([])).await;
+    status["networkId"] = json!(Hash::repeat_byte(1));
+    node.set_answers(vec![("interlane_getNodeStatus", status)]);
+    network.rollups[0].rpc_urls.splice(1.., [node.url.clone()]);
+    expect_success(devnet.run_on_new_machine(&network, &format_send(1, "")).await);
+    assert!(!node.called_methods.lock().unwrap().contains(&SUBMIT));
+}
+
+#[tokio::test]
+async fn the_whole_balance_is_sent_with_a_priority_fee() {
+    let devnet = TestDevnet::start().await;
+    expect_success(devnet.run_command("send --from rollup-0 --to rollup-1 --amount max --priority-fee 1").await);
 }

@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 
 use interlane_api::{NetworkFile, Role};
 use interlane_node::local::{Devnet, LocalSpec, PortReservation};
+use interlane_node::{LogTarget, NodeProcess};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -43,6 +44,12 @@ impl TestDevnet {
     pub async fn kill_role(&mut self, role: Role) {
         for process in self.devnet.processes.iter_mut().filter(|process| process.node.role == role) {
             process.kill().await;
+        }
+    }
+
+    pub fn start_role(&mut self, role: Role) {
+        for process in self.devnet.processes.iter_mut().filter(|process| process.node.role == role) {
+            *process = NodeProcess::start(PROGRAM.as_ref(), &process.node, LogTarget::File).unwrap();
         }
     }
 

@@ -36,6 +36,10 @@ impl Endpoints {
         Self(urls.iter().map(|url| Endpoint::new(url)).filter(|endpoint| ids.insert(endpoint.id)).collect())
     }
 
+    pub fn get_count(&self) -> usize {
+        self.0.len()
+    }
+
     /// Returns the size of a strict majority of the endpoints.
     pub fn get_majority(&self) -> usize {
         self.0.len() / 2 + 1
