@@ -140,13 +140,19 @@ impl NetworkFile {
         }
     }
 
-    /// Replaces the file at `path` atomically. If it holds private keys, only its owner can read it.
+    /// Replaces the file at `path` atomically, and keeps its mode, since its URLs may hold credentials. If it holds
+    /// private keys, only its owner can read it.
     pub fn write(&self, path: &Path) -> Result<(), NetworkFileError> {
         let replace_file = || -> io::Result<()> {
             let path = std::path::absolute(path)?;
             let permissions = PermissionsExt::from_mode(if self.accounts.is_empty() { 0o644 } else { 0o600 });
             let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
             let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+            if let Ok(replaced) = path.metadata()
+                && self.accounts.is_empty()
+            {
+                file.as_file().set_permissions(replaced.permissions())?;
+            }
             writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
             file.as_file().sync_all()?;
             file.persist(path)?;

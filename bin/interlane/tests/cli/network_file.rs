@@ -1,5 +1,7 @@
 //! Network files that are outdated, list stopped chains, or hold credentials and unprintable names.
 
+use std::os::unix::fs::PermissionsExt;
+
 use interlane_api::{MessageStatus, NetworkFile};
 use serde_json::{Value, json};
 
@@ -50,10 +52,13 @@ async fn commands_cope_with_missing_chains_and_print_no_secrets_or_controls() {
 
     let (mut custom, path) = (outdated, devnet.directory.path().join("custom.json"));
     custom.rollups[0].rpc_urls = vec!["https://proxy.invalid/42001".into()];
+    custom.accounts.clear();
     custom.write(&path).unwrap();
+    std::fs::set_permissions(&path, PermissionsExt::from_mode(0o600)).unwrap();
     expect_success(devnet.create_command("registry --update --network custom.json").output().await.unwrap());
     custom.rollups.extend(network.rollups.last().cloned());
     assert_eq!(NetworkFile::read(&path).unwrap(), custom);
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 #[tokio::test]
