@@ -196,3 +196,26 @@ test("a synchronous send outlasts a halt of the base layer, which refuses only n
   );
   assert.equal((await reply).result?.transactionHash, hash);
 });
+
+// viem detects a replacement only if it can read the transaction after its first request for the receipt.
+test("a held receipt ends while its replaced transaction can still be read", { todo: "STUCK-29" }, async (context) => {
+  signalRole("sequencer", "SIGSTOP");
+  context.after(() => signalRole("sequencer", "SIGCONT"));
+  const hash = await call("eth_sendRawTransaction", await signPayment(9, 1));
+  const transaction = call("eth_getTransactionReceipt", hash).then(() => call("eth_getTransactionByHash", hash));
+  const data = await call("interlane_encodeForcedTransaction", await signPayment(9, 1, 0n));
+  const fields = {
+    chainId: network.base.chainId,
+    nonce: 0,
+    to: network.gateway,
+    data,
+    gas: 2_000_000n,
+    maxFeePerGas: 1n,
+  };
+  const forcing = await privateKeyToAccount(network.accounts[9].privateKey).signTransaction(fields);
+  const [actual] = await Promise.all([
+    transaction,
+    getResult(network.base.rpcUrls[0], "eth_sendRawTransactionSync", forcing),
+  ]);
+  assert.equal(actual?.hash, hash);
+});

@@ -44,7 +44,9 @@ export async function recordWallet(network: DevnetFile) {
     const exchange = { rollup, method: call.method, params: call.params, response: {} };
     exchanges.push(exchange);
     const replacement = replacements[call.method]?.shift();
-    const { result, error } = replacement ?? (await postJson(network.rollups[rollup].rpcUrls[0], call));
+    // A replaced receipt is awaited too, so that viem's further requests do not race with finality.
+    const answer = await postJson(network.rollups[rollup].rpcUrls[0], call);
+    const { result, error } = replacement ?? answer;
     exchange.response = { result, error };
     response
       .setHeader("content-type", "application/json")
