@@ -153,7 +153,7 @@ impl Client {
         let force_later = async {
             sleep(self.get_retry_interval()).await;
             if transaction.chain != self.network().base.chain_id {
-                let result = self.pay_forcing_fee(payer, transaction, None).await;
+                let result = self.pay_forcing_fee(payer, transaction, None, last_failure).await;
                 result.unwrap_or_else(|error| last_failure.record_error(error));
             }
         };

@@ -11,7 +11,7 @@ use interlane_primitives::{Address, ChainId, Hash};
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
 use serde_json::json;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::client::LastFailure;
 use crate::verifier::check_field;
@@ -190,27 +190,39 @@ impl Client {
         signed_fee: Option<SignedTransaction>,
     ) -> Result<TransactionReceipt, ClientError> {
         let last_failure = LastFailure::default();
-        let execution =
-            self.observe_submission(transaction, &last_failure, self.pay_forcing_fee(payer, transaction, signed_fee));
+        let execution = self.observe_submission(
+            transaction,
+            &last_failure,
+            self.pay_forcing_fee(payer, transaction, signed_fee, &last_failure),
+        );
         self.limit_finalization_time(transaction.hash, &last_failure, execution).await
     }
 
-    /// Forces `transaction`, starting with `signed_fee` if there is one.
+    /// Forces `transaction`, starting with `signed_fee` if there is one. It retries until it can sign a fee.
     pub(crate) async fn pay_forcing_fee(
         &self,
         payer: &Wallet,
         transaction: &SignedTransaction,
         mut signed_fee: Option<SignedTransaction>,
+        last_failure: &LastFailure,
     ) -> Result<(), ClientError> {
         let &SignedTransaction { chain, sender, nonce, .. } = transaction;
+        let sign_fee = || async {
+            match self.fetch_sender_state(chain, sender).await?.account.nonce {
+                next_nonce if next_nonce > nonce => Ok(None),
+                next_nonce if next_nonce < nonce => Err(ClientError::NonceGap { next_nonce, nonce }),
+                _ => self.sign_forcing_fee(payer, transaction).await.map(Some),
+            }
+        };
         loop {
-            let fee = match signed_fee.take() {
-                Some(fee) => fee,
-                None => match self.fetch_sender_state(chain, sender).await?.account.nonce {
-                    next_nonce if next_nonce > nonce => return Ok(()),
-                    next_nonce if next_nonce < nonce => return Err(ClientError::NonceGap { next_nonce, nonce }),
-                    _ => self.sign_forcing_fee(payer, transaction).await?,
-                },
+            let fee = match if signed_fee.is_some() { Ok(signed_fee.take()) } else { sign_fee().await } {
+                Ok(Some(fee)) => fee,
+                Ok(None) => return Ok(()),
+                Err(error) => {
+                    last_failure.record_error(error);
+                    sleep(self.get_retry_interval()).await;
+                    continue;
+                }
             };
             match self.execute_transaction(&fee).await {
                 Ok(receipt) if receipt.is_success => return Ok(()),

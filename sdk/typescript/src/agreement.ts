@@ -18,8 +18,8 @@ const MEDIANS: Record<string, "lower" | "upper"> = {
   eth_maxPriorityFeePerGas: "lower",
   eth_estimateGas: "upper",
 };
-/** A node holds `eth_getTransactionReceipt` for this long while the transaction is in its pool. */
-const RECEIPT_HOLD_MS = 1000;
+/** A node holds `eth_getTransactionReceipt` for up to 8 s if the transaction was submitted to it, and otherwise for 1 s. */
+const RECEIPT_HOLD = { holdMs: 8000, expectedHoldMs: 1000 };
 const RETRY_DELAYS_MS = [0, 50, 150];
 /** One endpoint may give these alone: a false one can only get a transaction refused or reverted, which is reported. */
 const ESTIMATE_METHODS = ["eth_estimateGas", "eth_gasPrice"];
@@ -130,7 +130,7 @@ export async function fetchAgreedResult(
       subject: method,
       fetchReply: (connection) => fetchAnswer(connection, method, pinnedParams).catch(recordPruning),
       countMissing,
-      holdMs: method === "eth_getTransactionReceipt" ? RECEIPT_HOLD_MS : 0,
+      ...(method === "eth_getTransactionReceipt" && RECEIPT_HOLD),
     });
     const isCheckable = ESTIMATE_METHODS.includes(method) || (checkLoneResult && !answers[0].error);
     if (answers.length === 1 && !isCheckable) {

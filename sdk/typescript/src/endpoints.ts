@@ -38,6 +38,8 @@ export interface Query<T> {
   countReplies?(replies: T[]): number;
   /** How long a healthy node may hold the request. Its duration then says nothing about the node. */
   holdMs?: number;
+  /** How long a node usually holds it, after which another endpoint is asked. */
+  expectedHoldMs?: number;
 }
 
 /** All transports and clients of one `NetworkFile` share what they learn about its endpoints. */
@@ -82,6 +84,7 @@ export class Endpoints {
     minReplies = Infinity,
     countReplies,
     holdMs = 0,
+    expectedHoldMs = 0,
   }: Query<T>): Promise<T[]> {
     const unasked = this.#rankEndpoints();
     const fastestMs = unasked[0]?.latencyMs ?? 0;
@@ -95,7 +98,7 @@ export class Endpoints {
       const finishQuery = () => {
         isFinished = true;
         for (const [endpoint, { startMs, controller }] of running) {
-          const overdueMs = 2 * (performance.now() - startMs - holdMs);
+          const overdueMs = 2 * (performance.now() - startMs - expectedHoldMs);
           endpoint.recordLatency(Math.max(endpoint.latencyMs, overdueMs), endpoint.isHung);
           setTimeout(() => controller.abort(), ABORT_DELAY_MS);
         }
@@ -133,11 +136,12 @@ export class Endpoints {
         const isOnlySlowLeft = remaining.every(isSkippable);
         const isExhausted = unasked.length === 0 && (running.size === 0 || (isOverdue && isOnlySlowLeft));
         if (missingCount <= 0 || isExhausted) return finishQuery();
-        const isPrompt = ({ startMs }: { startMs: number }) => performance.now() - startMs < holdMs + hedgeDelayMs;
+        const isPrompt = ({ startMs }: { startMs: number }) =>
+          performance.now() - startMs < expectedHoldMs + hedgeDelayMs;
         const promptCount = isOverdue ? 0 : [...running.values()].filter(isPrompt).length;
         unasked.splice(0, Math.max(0, missingCount - promptCount)).forEach(startRequest);
         if (isOnlySlowLeft) hedgeTimer = setTimeout(advanceQuery, hedgeDelayMs, true);
-        else if (unasked.length > 0) hedgeTimer = setTimeout(advanceQuery, holdMs + hedgeDelayMs, true);
+        else if (unasked.length > 0) hedgeTimer = setTimeout(advanceQuery, expectedHoldMs + hedgeDelayMs, true);
       };
 
       advanceQuery(false);

@@ -180,3 +180,8 @@ test("hung endpoints do not extend a wait to the request timeout", { timeout: 60
     name: "TimeoutError",
   });
 });
+
+test("a receipt that a node holds for seconds does not time out", async (context) => {
+  const endpoints = await startEndpoints(context, [() => setTimeout(2500, null)], 1000);
+  assert.equal(await fetchAgreedResult(endpoints, "eth_getTransactionReceipt"), null);
+});

@@ -449,6 +449,13 @@ test("a payment that a node holds keeps its nonce after the retry interval", asy
   }
 });
 
+test("a cancellation is proved although no node can list the sender's messages", async (context) => {
+  await flushPayments();
+  const payment = await losePayment(context, createPayment());
+  const sender = createSender(await overrideSource(context, { interlane_getMessagesByWallet: refuseRequest }));
+  assert.deepEqual(await sender.cancelPayment(payment, { timeoutMs: 60_000 }), { status: "cancelled" });
+});
+
 test("a payment is not called cancelled if a browser wallet gave it another nonce", { todo: "KNOWN-2" }, async () => {
   await flushPayments();
   let sendLate!: () => Promise<Hash>;
@@ -484,4 +491,18 @@ test("without sequencers, a stuck payment is cancelled and a withdrawal is force
   const hash = await sender.sendMessage({ ...parameters, destination: network.base.name, force: true });
   assert.equal((await sender.waitForMessageOutcome({ hash })).status, "executed");
   await assert.rejects(reader.resumePayment(stuck), { name: "PaymentReplacedError" });
+});
+
+// The sequencers are still dead.
+test("a cancellation is forced again after the ledger has failed", async (context) => {
+  const startProxy = (url: string) => {
+    const eth_estimateGas = context.mock.fn(createProxy(url), refuseRequest, { times: 1 });
+    return startLyingEndpoint(context, createProxy(url, { eth_estimateGas }));
+  };
+  const sender = createSender({
+    ...network,
+    base: { ...network.base, rpcUrls: [await startProxy(network.base.rpcUrls[0])] },
+  });
+  const payment = await losePayment(context, createPayment());
+  assert.deepEqual(await sender.cancelPayment(payment, { timeoutMs: 60_000 }), { status: "cancelled" });
 });

@@ -44,11 +44,18 @@ impl UnresolvedPayment {
     pub fn new(hash: Hash) -> Self {
         Self { hash, message_id: None, is_pruned: false }
     }
+
+    /// Returns the payment of `message`, whose outcome is not final. Its id stands in for a pruned transaction's hash.
+    pub fn from_message(message: &MessageStatus) -> Self {
+        let hash = message.queued.as_ref().map_or(message.id, |step| step.transaction_hash);
+        Self { message_id: (message.status != Status::Pending).then_some(message.id), ..Self::new(hash) }
+    }
 }
 
 impl std::fmt::Display for UnresolvedPayment {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let resume = format!("`interlane resume {}`", self.hash);
+        let command = if self.message_id == Some(self.hash) { "status --wait" } else { "resume" };
+        let resume = format!("`interlane {command} {}`", self.hash);
         match self.message_id {
             Some(id) => write!(formatter, "message {id} was sent, so do not pay again; {resume} waits for its outcome"),
             None if self.is_pruned => write!(

@@ -43,15 +43,19 @@ pub async fn show_status(args: Args) -> Result<()> {
     if args.wait || args.relay {
         // A reorg can change a pending message's id, so wait for its transaction and search again.
         if let Some(MessageStatus { status: Status::Pending, source, queued: Some(step), .. }) = messages.first() {
-            client.wait_for_receipt(*source, step.transaction_hash).await?;
+            client
+                .wait_for_receipt(*source, step.transaction_hash)
+                .await
+                .context(UnresolvedPayment::from_message(&messages[0]))?;
             messages = find_messages(&client, &args, recorded).await?;
         }
         for message in messages.iter_mut().filter(|message| !message.status.is_terminal()) {
-            *message = if args.relay {
-                client.relay_message(message.source, message.id).await?
+            let result = if args.relay {
+                client.relay_message(message.source, message.id).await
             } else {
-                client.wait_for_outcome(message.source, message.id).await?
+                client.wait_for_outcome(message.source, message.id).await
             };
+            *message = result.context(UnresolvedPayment::from_message(message))?;
         }
     }
     args.common.print_result(json!(messages), format_messages(&client, &messages).await)?;

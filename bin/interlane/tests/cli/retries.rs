@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
 
-use crate::lying_node::{LyingNode, RECEIPT};
+use crate::lying_node::{BALANCE, LyingNode, RECEIPT};
 use crate::payments::{expect_unresolved, format_send, get_received_amount};
 use crate::support::*;
 
@@ -180,4 +180,24 @@ async fn only_cancel_deletes_the_record_of_a_pruned_payment() {
     assert_eq!(devnet.run_command(&format_send(1, "")).await.status.code(), Some(3));
     expect_failure(&devnet.run_command(&format!("cancel {hash}")).await, "too late");
     assert_eq!(devnet.run_json::<Value>("resume").await, json!([]));
+}
+
+#[tokio::test]
+async fn a_cancellation_is_forced_again_after_the_ledger_has_failed() {
+    let mut devnet = TestDevnet::start().await;
+    devnet.kill_role(Role::Sequencer).await;
+    let hash = expect_unresolved(devnet.run_command(&format_send(1, "--timeout 100ms --json")).await);
+    let [mut network, mut upstream] = [(); 2].map(|()| devnet.devnet.network_file.clone());
+    upstream.rollups[0] = network.base.clone();
+    let ledger = LyingNode::start(&upstream, 0).await;
+    ledger.set_answers(vec![(BALANCE, json!({ "errorCode": -32000 }))]);
+    network.base.rpc_urls = vec![ledger.url.clone()];
+    network.write(&devnet.devnet.get_network_path()).unwrap();
+    let mut child = devnet.create_command(&format!("cancel {hash}")).stdout(Stdio::null()).spawn().unwrap();
+    while !ledger.called_methods.lock().unwrap().contains(&BALANCE) {
+        assert!(child.try_wait().unwrap().is_none());
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    ledger.set_answers(Vec::new());
+    assert!(child.wait().await.unwrap().success());
 }

@@ -93,3 +93,12 @@ async fn relaying_turns_to_the_base_layer_with_a_long_finality_wait() {
     devnet.kill_role(Role::Relayer).await;
     expect_success(devnet.run_command(&format_send(1, "--force --relay")).await);
 }
+
+#[tokio::test]
+async fn a_wait_that_times_out_leaves_the_payment_unresolved() {
+    let mut devnet = TestDevnet::start().await;
+    devnet.kill_role(Role::Relayer).await;
+    let sent: MessageStatus = devnet.run_json(&format_send(1, "--no-wait")).await;
+    let output = devnet.run_command(&format!("status {} --wait --timeout 1s", sent.id)).await;
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+}
