@@ -46,6 +46,10 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), NodeError> 
 
 /// Writes `path` atomically and durably, and creates its missing directories.
 pub(crate) fn write_file(path: &Path, contents: &[u8], secrecy: Secrecy) -> Result<(), NodeError> {
+    // A start with an unchanged configuration must not need free space.
+    if secrecy == Secrecy::Public && std::fs::read(path).is_ok_and(|existing| existing == contents) {
+        return Ok(());
+    }
     let directory = resolve_path(path, Path::new("."))?;
     let write_contents = || -> io::Result<()> {
         interlane_runtime::Directory::open(&directory)?;

@@ -1,17 +1,23 @@
 //! Logs, and the HTTP endpoints `/metrics` and `/ready`.
 
 use std::{
+    collections::VecDeque,
     io::IsTerminal,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use axum::{Json, Router, body::Body, http::StatusCode, routing::get};
-use hyper_util::{client::legacy::Client, rt::TokioExecutor};
+use hyper_util::{
+    client::legacy::Client,
+    rt::{TokioExecutor, TokioIo},
+    service::TowerToHyperService,
+};
 use interlane_primitives::NodeId;
 use interlane_runtime::DiskHealth;
 use metrics_exporter_prometheus::PrometheusBuilder;
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinHandle;
 use tracing_subscriber::EnvFilter;
 
 use crate::{LogFormat, NodeError, ProcessSettings, Services};
@@ -24,6 +30,8 @@ const DURATION_BUCKETS: [f64; 24] = [
 /// Histogram samples are buffered for at most this long when nothing scrapes them.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// They are among the file descriptors that the RPC server leaves to the node.
+const MAX_CONNECTIONS: usize = 64;
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
 
 /// The body of `/ready`, whose status is 200 if the node is ready and 503 if not.
@@ -77,13 +85,8 @@ pub(crate) async fn start_server(
         let status = if not_ready_reason.is_none() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
         (status, Json(Readiness { node_id, not_ready_reason }))
     };
-    tokio::spawn(
-        axum::serve(
-            listener,
-            Router::new().route("/metrics", get(render_metrics)).route("/ready", get(report_readiness)),
-        )
-        .into_future(),
-    );
+    let router = Router::new().route("/metrics", get(render_metrics)).route("/ready", get(report_readiness));
+    tokio::spawn(serve_connections(listener, router));
     tokio::spawn(async move {
         loop {
             tokio::time::sleep(UPKEEP_INTERVAL).await;
@@ -91,6 +94,24 @@ pub(crate) async fn start_server(
         }
     });
     Ok(())
+}
+
+/// At the limit it closes the oldest connection, so that idle ones cannot keep a scraper out.
+async fn serve_connections(mut listener: tokio::net::TcpListener, router: Router) {
+    let mut tasks = VecDeque::<JoinHandle<_>>::new();
+    loop {
+        let (stream, _) = axum::serve::Listener::accept(&mut listener).await;
+        tasks.retain(|task| !task.is_finished());
+        if tasks.len() >= MAX_CONNECTIONS
+            && let Some(oldest) = tasks.pop_front()
+        {
+            oldest.abort();
+            oldest.await.ok();
+        }
+        let service = TowerToHyperService::new(router.clone());
+        let builder = hyper_util::server::conn::auto::Builder::new(TokioExecutor::new());
+        tasks.push_back(tokio::spawn(builder.serve_connection(TokioIo::new(stream), service).into_owned()));
+    }
 }
 
 async fn fetch_text(url: String) -> Result<String, String> {
@@ -113,5 +134,28 @@ pub async fn fetch_readiness(metrics_url: &str, node_id: NodeId) -> Result<(), S
     match serde_json::from_str::<Readiness>(&fetch_text(format!("{metrics_url}/ready")).await?) {
         Ok(readiness) if readiness.node_id == node_id => readiness.not_ready_reason.map_or(Ok(()), Err),
         _ => Err(format!("{metrics_url} does not belong to node {node_id}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn idle_connections_are_limited_and_exclude_no_scraper() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(serve_connections(listener, Router::new().route("/metrics", get(async || "value 1"))));
+        let mut streams = Vec::new();
+        for _ in 0..2 * MAX_CONNECTIONS {
+            streams.push(TcpStream::connect(address).await.unwrap());
+        }
+        for stream in &mut streams[..MAX_CONNECTIONS] {
+            tokio::time::timeout(Duration::from_secs(30), stream.read_u8()).await.expect("it is open").unwrap_err();
+        }
+        assert_eq!(fetch_metrics(&format!("http://{address}")).await.unwrap(), "value 1");
     }
 }

@@ -131,3 +131,15 @@ fn documented_node_configuration_parses_and_wrong_ones_are_refused() {
         assert_error(read_config(&text), &format!("{name} is 0, expected at least"));
     }
 }
+
+#[test]
+fn an_unchanged_file_is_not_written_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("genesis.json");
+    let write_value = |value: u8| {
+        interlane_node::files::write_json(&path, &value).unwrap();
+        std::os::unix::fs::MetadataExt::ino(&path.metadata().unwrap())
+    };
+    let [first, unchanged, changed] = [1, 1, 2].map(write_value);
+    assert!(first == unchanged && first != changed, "the inodes are {first}, {unchanged} and {changed}");
+}

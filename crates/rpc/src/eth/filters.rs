@@ -10,7 +10,7 @@ use interlane_api::ErrorCode;
 use interlane_primitives::Hashable;
 use parking_lot::Mutex;
 
-use super::logs::{LogCursor, get_page_bytes, scan_logs, validate_filter};
+use super::logs::{LogCursor, get_page_bytes, get_resume_number, scan_logs, validate_filter};
 use crate::caller::Caller;
 use crate::error::{Result, RpcError};
 use crate::quota::{Permit, Quota, Resource};
@@ -25,10 +25,18 @@ pub(super) struct InstalledFilter {
     /// Absent for a block filter.
     pub log_filter: Option<Filter>,
     cursor: Mutex<LogCursor>,
+    /// The first block that was finalized after the installation.
+    first_new_number: u64,
     _permit: Permit,
 }
 
 impl InstalledFilter {
+    /// Leaves the blocks from before the installation out of later polls, because the client has their logs.
+    pub fn skip_old_blocks(&self) {
+        let mut cursor = self.cursor.lock();
+        *cursor = LogCursor::at_block(self.first_new_number).max(*cursor);
+    }
+
     /// Returns what was finalized since the previous poll, and its estimated size.
     pub fn poll_changes(&self, view: &View) -> Result<(FilterChanges, usize)> {
         let mut cursor = self.cursor.lock();
@@ -51,11 +59,19 @@ impl InstalledFilter {
     }
 }
 
+struct Entry {
+    filter: Arc<InstalledFilter>,
+    last_use: Instant,
+    /// The newest block at the first check after `last_use`.
+    used_number: Option<u64>,
+    /// When a later block was first seen. ethers polls only after a new block, and an idle chain has none.
+    first_change: Option<Instant>,
+}
+
 /// One chain's filters.
 pub(crate) struct Filters {
     quota: Arc<Quota>,
-    /// Each with the time of its last use.
-    installed: Mutex<HashMap<U128, (Instant, Arc<InstalledFilter>)>>,
+    installed: Mutex<HashMap<U128, Entry>>,
 }
 
 impl Filters {
@@ -68,27 +84,64 @@ impl Filters {
         if log_filter.as_ref().is_some_and(|filter| filter.get_block_hash().is_some()) {
             return Err(RpcError::new(ErrorCode::InvalidParameters, "a polled filter cannot have a blockHash"));
         }
-        let _permit = Caller::get_current().acquire_permit(&self.quota)?;
-        let from_block = log_filter.as_ref().and_then(Filter::get_from_block);
-        let cursor = Mutex::new(LogCursor::at_block(from_block.unwrap_or(0).max(view.number() + 1)));
+        let first_new_number = view.number() + 1;
+        let start_number = log_filter.as_ref().and_then(get_resume_number).unwrap_or(first_new_number);
+        view.history.check_retained(start_number)?;
+        let acquire_permit = || Caller::get_current().acquire_permit(&self.quota);
+        let _permit = acquire_permit().or_else(|_| {
+            // An idle chain's abandoned filters do not expire.
+            self.installed.lock().retain(|_, entry| entry.last_use.elapsed() < IDLE_TIMEOUT);
+            acquire_permit()
+        })?;
+        let cursor = Mutex::new(LogCursor::at_block(start_number));
+        Ok(self.insert_filter(InstalledFilter { log_filter, cursor, first_new_number, _permit }))
+    }
+
+    fn insert_filter(&self, filter: InstalledFilter) -> U128 {
         let id = U128::from(rand::random::<u128>());
-        self.installed.lock().insert(id, (Instant::now(), Arc::new(InstalledFilter { log_filter, cursor, _permit })));
-        Ok(id)
+        self.installed.lock().insert(
+            id,
+            Entry { filter: filter.into(), last_use: Instant::now(), used_number: None, first_change: None },
+        );
+        id
     }
 
     /// Returns the filter with `id`, and restarts its timeout.
     pub(super) fn access(&self, id: U128) -> Result<Arc<InstalledFilter>> {
         let mut filters = self.installed.lock();
         let entry = filters.get_mut(&id).ok_or_else(|| RpcError::new(ErrorCode::InvalidInput, "filter not found"))?;
-        entry.0 = Instant::now();
-        Ok(entry.1.clone())
+        (entry.last_use, entry.used_number, entry.first_change) = (Instant::now(), None, None);
+        Ok(entry.filter.clone())
     }
 
     pub fn uninstall(&self, id: U128) -> bool {
         self.installed.lock().remove(&id).is_some()
     }
 
-    pub fn remove_expired(&self) {
-        self.installed.lock().retain(|_, (last_use, _)| last_use.elapsed() < IDLE_TIMEOUT);
+    /// Removes the filters that have left a new block unpolled for [`IDLE_TIMEOUT`].
+    pub fn remove_expired(&self, newest_number: u64, now: Instant) {
+        self.installed.lock().retain(|_, entry| {
+            *entry.used_number.get_or_insert(newest_number) >= newest_number
+                || now.duration_since(*entry.first_change.get_or_insert(now)) < IDLE_TIMEOUT
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_filter_expires_only_after_a_block_that_nobody_polls() {
+        let (filters, start) = (Filters::new(1), Instant::now());
+        let (cursor, _permit) = (LogCursor::at_block(8).into(), filters.quota.acquire_permit(&Arc::default()).unwrap());
+        let id = filters.insert_filter(InstalledFilter { log_filter: None, cursor, first_new_number: 8, _permit });
+        let remove_expired = |checks: [(u64, u32); 3]| {
+            checks.map(|(number, timeout_count)| filters.remove_expired(number, start + IDLE_TIMEOUT * timeout_count))
+        };
+        remove_expired([(7, 0), (7, 2), (8, 4)]);
+        assert!(filters.access(id).is_ok());
+        remove_expired([(8, 4), (9, 5), (9, 6)]);
+        assert!(filters.access(id).is_err());
     }
 }

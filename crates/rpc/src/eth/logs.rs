@@ -19,6 +19,8 @@ const MAX_REQUEST_VALUES: usize = 1000;
 const MAX_CLAUSE_BLOCKS: usize = 50_000;
 /// A scan reads no further block after this many bytes of blocks, whether or not their logs match.
 const MAX_SCANNED_BYTES: usize = 4 << 30;
+/// viem discards an answer over 10 MiB and polls again, which would skip a page.
+const MAX_PAGE_BYTES: usize = 8 << 20;
 
 /// The position of the first log that a scan has not covered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -48,7 +50,12 @@ pub struct LogPage {
 
 /// Returns the size of a page or of a filter's changes, which leaves room for the rest of a batch.
 pub(super) fn get_page_bytes(config: &Config) -> usize {
-    config.max_response_bytes as usize / 4
+    MAX_PAGE_BYTES.min(config.max_response_bytes as usize / 4)
+}
+
+/// Returns the block at which a filter or a subscription resumes. Libraries send block 0 if their caller names none.
+pub(super) fn get_resume_number(filter: &Filter) -> Option<u64> {
+    filter.get_from_block().filter(|&number| number > 0)
 }
 
 pub(super) fn check_value_count(actual: usize, subject: &str) -> Result<()> {

@@ -282,8 +282,12 @@ impl EthApiServer for Chain {
     }
 
     async fn get_filter_logs(&self, id: U128) -> RpcResult<Vec<Log>> {
-        let filter = self.filters().access(id)?.log_filter.clone();
-        self.get_logs(filter.ok_or_else(|| RpcError::new(ErrorCode::InvalidInput, "not a log filter"))?).await
+        let installed = self.filters().access(id)?;
+        let filter = installed.log_filter.clone();
+        let logs =
+            self.get_logs(filter.ok_or_else(|| RpcError::new(ErrorCode::InvalidInput, "not a log filter"))?).await?;
+        installed.skip_old_blocks();
+        Ok(logs)
     }
 
     fn uninstall_filter(&self, id: U128) -> RpcResult<bool> {

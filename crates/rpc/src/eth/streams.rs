@@ -14,7 +14,7 @@ use serde_json::{Value, from_value};
 
 use super::api::SubscriptionKind;
 use super::format::{format_header, format_log, format_receipt, iter_matching_logs, iter_receipt_positions};
-use super::logs::{check_value_count, validate_filter};
+use super::logs::{check_value_count, get_resume_number, validate_filter};
 use crate::caller::Caller;
 use crate::chain::{Chain, JobClass};
 use crate::error::Result;
@@ -41,6 +41,7 @@ pub(super) async fn run_subscription(
 ) -> SubscriptionResult {
     let error = match kind {
         SubscriptionKind::NewHeads => {
+            drop(argument);
             let owned_chain = chain.clone();
             let add_headers = move |blocks: &Blocks, step: &mut StepBuilder| {
                 step.add_items(blocks.iter().map(|(stored, block)| get_shared_header(&owned_chain, stored, block)))
@@ -52,23 +53,23 @@ pub(super) async fn run_subscription(
         }
         SubscriptionKind::Logs => match from_value::<Option<Filter>>(argument).map(Option::unwrap_or_default) {
             Ok(filter) => {
-                let validity = validate_filter(&filter);
+                let from_block = validate_filter(&filter).map(|()| get_resume_number(&filter));
                 let add_logs = move |blocks: &Blocks, step: &mut StepBuilder| {
                     step.add_items(blocks.iter().flat_map(|(_, block)| {
                         iter_matching_logs(block, &filter).map(|(position, log)| format_log(block, position, log))
                     }))
                 };
-                return stream_new_blocks(chain, pending, extensions, validity, add_logs).await;
+                return stream_new_blocks(chain, pending, extensions, from_block, add_logs).await;
             }
             Err(error) => error,
         },
         SubscriptionKind::TransactionReceipts => match from_value(argument).map(Option::unwrap_or_default) {
             Ok(ReceiptFilter { transaction_hashes: hashes }) => {
-                let validity = check_value_count(hashes.len(), "transaction hashes");
+                let from_block = check_value_count(hashes.len(), "transaction hashes").map(|()| None);
                 let add_receipts = move |blocks: &Blocks, step: &mut StepBuilder| {
                     step.add_items(blocks.iter().flat_map(|(_, block)| iter_receipt_items(block, &hashes)))
                 };
-                return stream_new_blocks(chain, pending, extensions, validity, add_receipts).await;
+                return stream_new_blocks(chain, pending, extensions, from_block, add_receipts).await;
             }
             Err(error) => error,
         },
@@ -113,15 +114,15 @@ fn iter_receipt_items(block: &ChainBlock, hashes: &HashSet<Hash>) -> impl Iterat
     })
 }
 
-/// Sends the items of each new block, unless `validity`, that of the subscription's filter, is an error.
+/// Sends the items of each block from `from_block`, or else of each new one. An error is that of an invalid filter.
 async fn stream_new_blocks(
     chain: &Chain,
     pending: PendingSubscriptionSink,
     extensions: &Extensions,
-    validity: Result<()>,
+    from_block: Result<Option<u64>>,
     add_items: impl Fn(&Blocks, &mut StepBuilder) -> Result<()> + Send + 'static,
 ) -> SubscriptionResult {
-    let start = validity.and_then(|()| Start::at_block(chain, None));
+    let start = from_block.and_then(|from_block| Start::at_block(chain, from_block));
     let stream = stream_blocks(chain, pending, JobClass::BulkStream, start, add_items);
     Caller::from_extensions(extensions).run_call(stream).await
 }

@@ -87,9 +87,22 @@ impl<S: AsyncRead + Unpin> AsyncRead for Connection<S> {
 }
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for Connection<S> {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[io::IoSlice::new(bytes)])
+    }
+
+    /// Otherwise hyper copies each answer into a buffer that never shrinks.
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
         self.check_timeout()?;
-        let result = match Pin::new(&mut self.stream).poll_write(context, bytes) {
+        let result = match Pin::new(&mut self.stream).poll_write_vectored(context, slices) {
             Poll::Ready(result) => result.inspect(|&byte_count| self.memory.release_sent_bytes(byte_count)),
             Poll::Pending => {
                 let timeout = self.write_timeout;
@@ -145,6 +158,21 @@ mod tests {
         assert_eq!(connection.read_u8().await.unwrap_err().kind(), io::ErrorKind::TimedOut);
         // A lower bound holds on a machine of any speed.
         assert!(start.elapsed() >= idle_timeout);
+    }
+
+    #[tokio::test]
+    async fn hyper_sends_an_answer_without_a_copy() {
+        let (connection, mut peer) = create_connection(Duration::from_secs(600), Duration::from_secs(600));
+        let answer = hyper::body::Bytes::from(vec![0; 1 << 20]);
+        let body = Mutex::new(Some(http_body_util::Full::new(answer.clone())));
+        let service = hyper::service::service_fn(move |_| {
+            std::future::ready(io::Result::Ok(hyper::Response::new(body.lock().take().unwrap())))
+        });
+        let builder = hyper::server::conn::http1::Builder::new();
+        tokio::spawn(builder.serve_connection(hyper_util::rt::TokioIo::new(connection), service));
+        peer.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        peer.read_exact(&mut [0; 256]).await.unwrap();
+        assert!(!answer.is_unique(), "hyper has copied the answer into its own buffer");
     }
 
     /// Returns a connection with a blocked write and one unread byte, and its peer.

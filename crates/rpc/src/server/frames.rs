@@ -2,17 +2,21 @@
 //!
 //! soketto allocates and fills a frame's declared length before the payload
 //! arrives. So counting received bytes would let a 14-byte header take `max_request_bytes`.
+//! It also forgets a fragmented message at a pong, so pongs are removed here.
 
 use std::io;
+use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use jsonrpsee::types::ErrorObjectOwned;
 use jsonrpsee::types::error::reject_too_big_request;
 use soketto::Parsing;
-use soketto::base::{Codec, Header};
+use soketto::base::{Codec, Header, OpCode};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
+use tokio::time::{Sleep, sleep};
 
 use super::message::format_refusal;
 use crate::memory::Reservation;
@@ -21,6 +25,10 @@ use crate::memory::Reservation;
 const FRAME_OVERHEAD_BYTES: usize = 16;
 /// The start of a refused message, in which its id is looked for.
 const REFUSED_PREFIX_BYTES: usize = 256;
+/// A peer is disconnected after one such interval in which it sends nothing, and accepts nothing but pings.
+const LIVENESS_INTERVAL: Duration = Duration::from_secs(150);
+const PING_FRAME_BYTES: usize = 2;
+const OPCODE_MASK: u8 = 0x0f;
 
 /// The reservation of each message, or the response that refuses it, in order. The read buffer bounds their number.
 pub(super) type MessageReservations = mpsc::UnboundedReceiver<Result<Reservation, String>>;
@@ -37,26 +45,51 @@ struct RefusedFrame {
 pub(super) struct TrackedStream<S> {
     stream: S,
     frames: FrameTracker,
+    liveness_deadline: Pin<Box<Sleep>>,
+    is_peer_active: bool,
 }
 
 impl<S> TrackedStream<S> {
     pub fn new(stream: S, reservation: Reservation, max_message_bytes: usize) -> (Self, MessageReservations) {
         let (frames, reservations) = FrameTracker::new(reservation, max_message_bytes);
-        (Self { stream, frames }, reservations)
+        (
+            Self { stream, frames, liveness_deadline: Box::pin(sleep(LIVENESS_INTERVAL)), is_peer_active: false },
+            reservations,
+        )
     }
 }
 
 impl<S: AsyncRead + Unpin> futures::AsyncRead for TrackedStream<S> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, bytes: &mut [u8]) -> Poll<io::Result<usize>> {
-        let mut buffer = ReadBuf::new(bytes);
-        ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
-        Poll::Ready(self.frames.inspect_frames(buffer.filled()).map(|()| buffer.filled().len()))
+        loop {
+            let mut buffer = ReadBuf::new(bytes);
+            if Pin::new(&mut self.stream).poll_read(context, &mut buffer)?.is_pending() {
+                ready!(self.liveness_deadline.as_mut().poll(context));
+                if !std::mem::take(&mut self.is_peer_active) {
+                    return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+                }
+                self.liveness_deadline.set(sleep(LIVENESS_INTERVAL));
+                continue;
+            }
+            self.is_peer_active = true;
+            let (mut length, pong_ranges) = (buffer.filled().len(), self.frames.inspect_frames(buffer.filled())?);
+            for range in pong_ranges.iter().rev() {
+                bytes.copy_within(range.end..length, range.start);
+                length -= range.len();
+            }
+            if length > 0 || pong_ranges.is_empty() {
+                return Poll::Ready(Ok(length));
+            }
+        }
     }
 }
 
 impl<S: AsyncWrite + Unpin> futures::AsyncWrite for TrackedStream<S> {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
+        let byte_count = ready!(Pin::new(&mut self.stream).poll_write(context, bytes))?;
+        // A slow reader sees a ping only after everything before it.
+        self.is_peer_active |= byte_count > PING_FRAME_BYTES;
+        Poll::Ready(Ok(byte_count))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
@@ -80,6 +113,7 @@ struct FrameTracker {
     /// The declared length of the current message's frames so far.
     message_bytes: usize,
     is_last_frame: bool,
+    is_pong: bool,
 }
 
 impl FrameTracker {
@@ -94,15 +128,25 @@ impl FrameTracker {
             remaining_payload_bytes: 0,
             message_bytes: 0,
             is_last_frame: false,
+            is_pong: false,
         };
         (tracker, reservations)
     }
 
-    /// An error means that the connection must close.
-    fn inspect_frames(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+    /// Returns the ranges of `bytes` that belong to pongs. An error means that the connection must close.
+    fn inspect_frames(&mut self, mut bytes: &[u8]) -> io::Result<Vec<Range<usize>>> {
+        let (total_length, mut pong_ranges) = (bytes.len(), Vec::<Range<usize>>::new());
         while let Some(&byte) = bytes.first() {
             let payload_length = self.remaining_payload_bytes.min(bytes.len());
             self.remaining_payload_bytes -= payload_length;
+            if payload_length == 0 && self.partial_header.is_empty() {
+                self.is_pong = byte & OPCODE_MASK == u8::from(OpCode::Pong);
+            }
+            if self.is_pong {
+                let offset = total_length - bytes.len();
+                let start = pong_ranges.pop_if(|last| last.end == offset).map_or(offset, |last| last.start);
+                pong_ranges.push(start..offset + payload_length.max(1));
+            }
             let payload = &bytes[..payload_length];
             bytes = &bytes[payload_length.max(1)..];
             if payload_length == 0 {
@@ -117,7 +161,7 @@ impl FrameTracker {
                 self.complete_messages.send(Ok(self.reservation.take_bytes())).ok();
             }
         }
-        Ok(())
+        Ok(pong_ranges)
     }
 
     fn continue_refusal(&mut self, mut frame: RefusedFrame, payload: &[u8]) -> io::Result<()> {
@@ -179,7 +223,7 @@ mod tests {
         let (mut tracker, mut reservations) = FrameTracker::new(memory.create_reservation(), 2 * MEBIBYTE);
         let has_capacity = || memory.create_reservation().add_bytes(2 * MEBIBYTE).is_ok();
         let header = [encode_frame(LAST_TEXT_FRAME, 5), encode_header(LAST_TEXT_FRAME, 2 * MEBIBYTE)].concat();
-        header.chunks(3).for_each(|bytes| tracker.inspect_frames(bytes).unwrap());
+        header.chunks(3).for_each(|bytes| drop(tracker.inspect_frames(bytes).unwrap()));
         assert!(!has_capacity());
         tracker.inspect_frames(&vec![0; 2 * MEBIBYTE]).unwrap();
         drop(reservations.try_recv().unwrap());

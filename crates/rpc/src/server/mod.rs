@@ -9,6 +9,7 @@ mod connection;
 mod frames;
 mod http;
 mod message;
+mod parameters;
 mod proxy;
 mod refusal;
 mod router;
@@ -57,6 +58,8 @@ const RESERVED_DESCRIPTORS: u64 = 1_500;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds a request's head, and what a connection reads ahead of the memory budget.
 const MAX_READ_BUFFER_BYTES: usize = 64 << 10;
+/// Otherwise a socket is writable only once a third of its buffer of megabytes is free, and a slow reader times out.
+const MAX_UNSENT_SOCKET_BYTES: u32 = 64 << 10;
 /// Connections over the limit that are being told so. Further ones are closed at once.
 const MAX_REFUSED_CONNECTIONS: usize = 256;
 
@@ -110,6 +113,7 @@ fn compute_connection_limit(config: &Config) -> usize {
 fn register_stream(stream: TcpStream) -> io::Result<tokio::net::TcpStream> {
     // Only latency depends on it.
     stream.set_nodelay(true).ok();
+    socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)?;
     tokio::net::TcpStream::from_std(stream)
 }
 
@@ -248,5 +252,27 @@ impl Server {
             };
             self.router.node.runtime.run_blocking(remove_expired).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_blocked_socket_is_writable_after_a_short_read() {
+        let (listener, socket) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), tokio::net::TcpSocket::new_v4().unwrap());
+        socket.set_recv_buffer_size(128 << 10).unwrap();
+        let mut peer = socket.connect(listener.local_addr().unwrap()).await.unwrap();
+        let stream = register_stream(listener.accept().await.unwrap().0.into_std().unwrap()).unwrap();
+        let mut sent_bytes = 0;
+        while tokio::time::timeout(Duration::from_millis(500), stream.writable()).await.is_ok() {
+            sent_bytes += stream.try_write(&[0; 4096]).unwrap_or(0);
+        }
+        peer.read_exact(&mut vec![0; sent_bytes.min(512 << 10)]).await.unwrap();
+        tokio::time::timeout(Duration::from_secs(30), stream.writable()).await.expect("it is still blocked").unwrap();
     }
 }

@@ -4,10 +4,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use hyper::StatusCode;
+use hyper::header::ORIGIN;
 use interlane_api::{ErrorCode, InterlaneApiServer};
 use interlane_primitives::ChainId;
 use jsonrpsee::core::server::Methods;
 use parking_lot::RwLock;
+use percent_encoding::percent_decode_str;
 use soketto::handshake::http::is_upgrade_request;
 
 use super::http::{self, HttpRequest, HttpResponse};
@@ -30,15 +32,24 @@ impl Router {
     }
 
     pub async fn route_request(&self, peer: Peer, request: HttpRequest) -> HttpResponse {
-        let session = match self.find_route(request.uri().path().trim_matches('/')) {
+        let path = percent_decode_str(request.uri().path().trim_matches('/')).decode_utf8_lossy();
+        let session = match self.find_route(&path) {
             Ok((chain, methods)) => Session::new(peer, chain, methods),
             Err(error) => return refuse_request(request, StatusCode::NOT_FOUND, error.0, ()).await,
         };
-        if is_upgrade_request(&request) {
+        if !is_upgrade_request(&request) {
+            http::answer_request(session, request).await
+        } else if self.has_allowed_origin(&request) {
             websocket::upgrade_connection(session, request)
         } else {
-            http::answer_request(session, request).await
+            http::describe_invalid_request(StatusCode::FORBIDDEN, "the request's origin is not in cors_origins")
         }
+    }
+
+    /// Browsers apply no CORS check to a WebSocket. Other clients need not send an origin.
+    fn has_allowed_origin(&self, request: &HttpRequest) -> bool {
+        let mut origins = self.node.config.cors_origins.iter();
+        request.headers().get(ORIGIN).is_none_or(|actual| origins.any(|origin| origin == "*" || origin == actual))
     }
 
     /// Returns the route of the chain with the id or name `path`. An empty path selects a node's only chain.

@@ -18,19 +18,24 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::answer::{Answer, AnswerBudget};
 use super::message::{Call, Message, Request, create_error_response, parse_message};
+use super::parameters::{check_parameters, estimate_retained_bytes};
 use crate::budget::Decision;
 use crate::caller::Caller;
 use crate::chain::Chain;
 use crate::client_head::ClientHead;
 use crate::clients::Client;
-use crate::memory::ConnectionMemory;
+use crate::memory::{ConnectionMemory, Reservation};
 
 pub(super) const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 pub(super) const SEND_METHOD: &str = "eth_sendRawTransaction";
 pub(super) const SYNC_SEND_METHOD: &str = "eth_sendRawTransactionSync";
 
 /// The notifications of one subscription. Dropping it ends the subscription.
-pub(super) type Notifications = mpsc::Receiver<Box<RawValue>>;
+pub(super) struct Notifications {
+    pub receiver: mpsc::Receiver<Box<RawValue>>,
+    /// Counts the subscription's parameters.
+    _reservation: Reservation,
+}
 
 /// Subscription ids in the form that Ethereum clients expect.
 #[derive(Debug)]
@@ -148,7 +153,7 @@ impl Session {
             // Only registered names become labels, so that clients cannot create metrics.
             let (start, method) = (Instant::now(), self.methods.method_with_name(&call.method));
             let response = match method {
-                Some((_, callback)) => self.run_method(callback, Params::new(call.params), budget).await,
+                Some((_, callback)) => self.run_method(callback, call, budget).await,
                 None => describe_unavailable_method("Method not found"),
             };
             let label = method.map_or("unknown", |(name, _)| name);
@@ -167,9 +172,14 @@ impl Session {
     async fn run_method(
         &self,
         callback: &MethodCallback,
-        params: Params<'_>,
+        call: &Call<'_>,
         budget: &AnswerBudget<'_>,
     ) -> MethodResponse {
+        let is_retained = matches!(callback, MethodCallback::Subscription(_)) || call.method == "eth_newFilter";
+        if let Err(error) = check_parameters(call.params.unwrap_or_default(), is_retained) {
+            return create_error_response(error);
+        }
+        let params = Params::new(call.params);
         let (connection_id, max_bytes) = (self.peer.connection_id, self.chain.config().max_response_bytes as usize);
         match (callback, &self.subscriptions) {
             (MethodCallback::Sync(method), _) => method(Id::Null, params, max_bytes, Extensions::new()),
@@ -196,6 +206,10 @@ impl Session {
         let Some(subscription_permit) = subscriptions.acquire() else {
             return create_error_response(reject_too_many_subscriptions(subscriptions.max()));
         };
+        let mut reservation = self.peer.memory.create_reservation();
+        if let Err(error) = reservation.add_bytes(estimate_retained_bytes(params.as_str().unwrap_or_default())) {
+            return create_error_response(error);
+        }
         let (mut extensions, (sender, mut notifications)) = (Extensions::new(), mpsc::channel(1));
         extensions.insert(Caller::get_current());
         let state =
@@ -205,7 +219,7 @@ impl Session {
         if response.is_success() {
             // jsonrpsee sends a copy of the response before the first notification.
             notifications.recv().await;
-            budget.add_subscription(notifications);
+            budget.add_subscription(Notifications { receiver: notifications, _reservation: reservation });
         }
         response
     }

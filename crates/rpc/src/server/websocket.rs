@@ -11,7 +11,7 @@ use soketto::connection::Error;
 use soketto::handshake::http::Server;
 use soketto::{Incoming, Receiver, Sender};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval};
 
 use super::frames::{MessageReservations, TrackedStream};
 use super::http::{HttpRequest, HttpResponse, describe_invalid_request};
@@ -25,8 +25,6 @@ const MAX_CONCURRENT_CALLS: usize = 256;
 /// Messages that wait for the socket. Their bytes count against the memory budget.
 const MAX_OUTGOING_MESSAGES: usize = 256;
 const MAX_PING_INTERVAL: Duration = Duration::from_secs(30);
-/// A peer that sends neither a message nor a pong for this long is disconnected.
-const RECEIVE_TIMEOUT: Duration = Duration::from_secs(150);
 
 type Stream = BufReader<BufWriter<TrackedStream<TokioIo<Upgraded>>>>;
 type Outgoing = mpsc::Sender<String>;
@@ -87,7 +85,7 @@ async fn read_messages(
     loop {
         let call_permit = call_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         let mut message = Vec::new();
-        match timeout(RECEIVE_TIMEOUT, receiver.receive(&mut message)).await.map_err(std::io::Error::from)? {
+        match receiver.receive(&mut message).await {
             Ok(Incoming::Data(_)) => {
                 let reservation =
                     reservations.try_recv().map_err(std::io::Error::other)?.map_err(std::io::Error::other)?;
@@ -141,7 +139,7 @@ async fn answer_message(
 
 async fn forward_notifications(mut notifications: Notifications, outgoing: Outgoing) {
     let forward_all = async {
-        while let Some(notification) = notifications.recv().await {
+        while let Some(notification) = notifications.receiver.recv().await {
             outgoing.send(Box::<str>::from(notification).into()).await.ok();
         }
     };
