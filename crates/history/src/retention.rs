@@ -1,8 +1,10 @@
-//! Deletes old blocks, one segment at a time.
+//! Deletes old blocks, one segment at a time, and records since when outbox entries have been resolved.
+
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_execution::BlockHeader;
-use interlane_primitives::{ChainId, codec};
+use interlane_primitives::{ChainId, QueueId, codec};
 use interlane_runtime::WriteBatch;
 
 use crate::block_codec::decode_receipts;
@@ -43,6 +45,32 @@ impl SegmentUse {
 }
 
 impl History {
+    /// Stores that `counts` entries of each queue were resolved by `timestamp_ms`, unless the last sample is less than
+    /// `interval_ms` older. Returns the newest sample from before `before_timestamp_ms`, and deletes the older ones.
+    pub fn sample_resolved_counts(
+        &self,
+        counts: &BTreeMap<QueueId, u64>,
+        timestamp_ms: u64,
+        interval_ms: u64,
+        before_timestamp_ms: u64,
+    ) -> Result<BTreeMap<QueueId, u64>> {
+        let (Tables { store, metadata, .. }, mut batch) = (&self.storage.tables, WriteBatch::new());
+        let build_key = |timestamp_ms: u64| Metadata::ResolvedCounts.build_key(&timestamp_ms.to_be_bytes());
+        let recent_keys = build_key(timestamp_ms.saturating_sub(interval_ms) + 1)..=build_key(u64::MAX);
+        if metadata.scan_range(recent_keys).next().transpose()?.is_none() {
+            batch.insert(metadata, build_key(timestamp_ms), encode_value(counts));
+        }
+        let mut newest_row = None;
+        for row in metadata.scan_range(build_key(0)..build_key(before_timestamp_ms)) {
+            if let Some((key, _)) = newest_row.replace(row?) {
+                batch.remove(metadata, key);
+            }
+        }
+        store.commit(batch)?;
+        store.sync()?;
+        newest_row.map_or(Ok(BTreeMap::new()), |(_, value)| decode_value(&value))
+    }
+
     /// Deletes the segments whose blocks are all older than `before_timestamp_ms`. Outbox queues are not affected.
     pub fn prune_blocks(&self, before_timestamp_ms: u64) -> Result<()> {
         let mut segments = self.storage.log.list_segments();

@@ -22,6 +22,8 @@ pub(crate) enum Metadata {
     LastRecord,
     /// How many entries of a queue are stored below its retained ones.
     QueuePrefix,
+    /// The resolved count of each queue, by the timestamp of the sample.
+    ResolvedCounts,
 }
 
 impl Metadata {

@@ -1,12 +1,10 @@
 //! Periodic work: gauges, expiry of cached batches and states, and pruning.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_history::HistoryError;
-use interlane_primitives::QueueId;
-use interlane_runtime::Instant;
 use metrics::gauge;
 use tracing::warn;
 
@@ -50,26 +48,10 @@ fn record_gauges(handle: &ChainHandle) {
         .set(input_number.saturating_sub(progress.get_committed_number()) as f64);
 }
 
-/// Samples of the resolved counts, oldest first. An outbox entry proves its message's outcome, so its retention starts
-/// when the message is resolved, however long it has waited.
-#[derive(Default)]
-struct ConsumptionHistory(VecDeque<(Instant, BTreeMap<QueueId, u64>)>);
-
-impl ConsumptionHistory {
-    /// Records the current `counts`, and returns the newest sample that is `retention` old, once.
-    fn advance(&mut self, counts: BTreeMap<QueueId, u64>, retention: Duration, now: Instant) -> BTreeMap<QueueId, u64> {
-        if self.0.back().is_none_or(|&(sampled_at, _)| now >= sampled_at + retention / CONSUMPTION_SAMPLE_COUNT) {
-            self.0.push_back((now, counts));
-        }
-        let old_samples = std::iter::from_fn(|| self.0.pop_front_if(|(sampled_at, _)| now >= *sampled_at + retention));
-        old_samples.last().map(|(_, counts)| counts).unwrap_or_default()
-    }
-}
-
 /// Deletes the blocks that are older than `retention`, and the outbox entries that were resolved as long ago.
+/// An entry proves its message's outcome, so its retention starts at the resolution, however long it has waited.
 pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
     let mut clock = RetentionClock::new(retention);
-    let mut consumption = ConsumptionHistory::default();
     loop {
         node.context.runtime.sleep((retention / 8).clamp(Duration::from_secs(1), Duration::from_secs(60))).await;
         let mut histories = BTreeMap::new();
@@ -87,17 +69,18 @@ pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
             .iter()
             .map(|(&queue, &(_, consumed_returns))| (queue, node.consumed.get_resolved_count(queue, consumed_returns)))
             .collect();
-        let old_counts = consumption.advance(counts, retention, node.context.runtime.now());
 
         // The genesis or an old head would hold the cutoff back for a whole retention period.
         if node.context.base.check_feed().is_err() {
             continue;
         }
-        let before_ms =
-            clock.update_cutoff_ms(node.context.base.get_finalized().header.timestamp_ms, node.context.runtime.now());
+        let timestamp_ms = node.context.base.get_finalized().header.timestamp_ms;
+        let before_ms = clock.update_cutoff_ms(timestamp_ms, node.context.runtime.now());
         let pruner = node.clone();
         let prune_all = move || -> Result<(), HistoryError> {
             pruner.history.prune_blocks(before_ms)?;
+            let interval_ms = (retention / CONSUMPTION_SAMPLE_COUNT).as_millis() as u64;
+            let old_counts = pruner.history.sample_resolved_counts(&counts, timestamp_ms, interval_ms, before_ms)?;
             let mut producers = BTreeMap::new();
             for (queue, (history, _)) in histories {
                 history.prune_queue(queue, old_counts.get(&queue).copied().unwrap_or(0), before_ms)?;

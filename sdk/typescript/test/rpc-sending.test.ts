@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { JsonRpcProvider, Wallet, WebSocketProvider } from "ethers";
-import { keccak256, numberToHex, zeroHash } from "viem";
+import { encodeFunctionData, erc20Abi, keccak256, numberToHex, zeroHash } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import WebSocket from "ws";
 import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
@@ -218,4 +218,28 @@ test("a held receipt ends while its replaced transaction can still be read", { t
     getResult(network.base.rpcUrls[0], "eth_sendRawTransactionSync", forcing),
   ]);
   assert.equal(actual?.hash, hash);
+});
+
+// ethers polls a filter again only after a further block, and an idle chain makes none.
+test("ethers reports a log that is finalized during a poll of its filter", { todo: "WRONG-27" }, async (context) => {
+  const [provider, token] = [new JsonRpcProvider(url, undefined, { pollingInterval: 500 }), network.assets[1].address];
+  context.after(() => provider.destroy());
+  const account = privateKeyToAccount(network.accounts[4].privateKey);
+  const data = encodeFunctionData({ abi: erc20Abi, functionName: "transfer", args: [account.address, 1n] });
+  const fields = { chainId: rollup.chainId, nonce: 1, to: token, data, gas: 100_000n, maxFeePerGas: 1n };
+  const sendRequest = provider.send.bind(provider);
+  let receipt: any;
+  provider.send = async (method, params) => {
+    const result = await sendRequest(method, params);
+    if (method === "eth_getFilterChanges" && !receipt) {
+      receipt = await call("eth_sendRawTransactionSync", await account.signTransaction(fields));
+      await sleep(300);
+    }
+    return result;
+  };
+  const logs: any[] = [];
+  await provider.on({ address: token }, (log) => logs.push(log));
+  await waitUntil("the transfer", () => receipt);
+  await sleep(8_000);
+  assert.equal(logs[0]?.transactionHash, receipt.logs[0].transactionHash);
 });

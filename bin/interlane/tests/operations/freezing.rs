@@ -54,6 +54,13 @@ async fn a_rollup_loses_a_key_is_frozen_and_resumes_with_other_verifiers() {
     let expiring = SendRequest { deadline: Deadline::After(lifetime), ..payment.clone() };
     let expiring_id = wait_until(async || client.send_message(&wallet, &expiring).await).await;
     let waiting_id = client.send_message(&wallet, &payment).await.unwrap();
+    let transfer = TransactionRequest {
+        chain: payment.destination,
+        to: Some(Address::repeat_byte(1)),
+        value: 1,
+        input: Default::default(),
+    };
+    let transaction = client.sign_transaction(&get_wallet(1), transfer.clone()).await.unwrap();
     draft_change(&workspace, &["freeze --rollup rollup-1"]).await;
     assert!(submit_change(&workspace).await.rules.find_freeze(payment.destination).is_some());
     let _relayer = workspace.start_daemon("relay --network devnet/network.json");
@@ -67,13 +74,8 @@ async fn a_rollup_loses_a_key_is_frozen_and_resumes_with_other_verifiers() {
     let reverse = SendRequest { source: payment.destination, destination: payment.source, ..payment.clone() };
     let message = client.send_message(&wallet, &payment).await.unwrap_err().to_string();
     assert!(message.contains("ChainFrozen"), "{message}");
-    let transfer = TransactionRequest {
-        chain: reverse.source,
-        to: Some(Address::repeat_byte(1)),
-        value: 1,
-        input: Default::default(),
-    };
-    let transaction = client.sign_transaction(&get_wallet(1), transfer).await.unwrap();
+    let message = client.sign_transaction(&get_wallet(1), transfer).await.unwrap_err().to_string();
+    assert!(message.contains("is frozen"), "{message}");
     let message = client.submit_transaction(&transaction).await.unwrap_err().to_string();
     assert!(message.contains("is frozen"), "{message}");
 

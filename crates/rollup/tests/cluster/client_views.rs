@@ -234,3 +234,20 @@ fn a_call_that_the_only_batcher_refuses_is_not_repeated_once_its_transactions_ar
         assert_eq!(call_count.load(Ordering::Relaxed), expected);
     });
 }
+
+#[test]
+fn a_node_that_restarts_within_each_retention_period_prunes_its_outbox() {
+    let configure = |config: &mut interlane_rollup::Config| config.retention = Some(Duration::from_secs(6));
+    run_configured_cluster(configure, async |mut cluster| {
+        cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 40).await;
+        cluster.sleep_ms(1_000).await;
+        let delivery = cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
+        cluster.get_chain(OPERATOR, DESTINATION).submit_delivery(delivery.clone()).await.unwrap();
+        for _ in 0..4 {
+            cluster.start_host(OPERATOR).await;
+            cluster.sleep_ms(3_000).await;
+        }
+        let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
+        assert_eq!(history.get_queue_indexes(delivery.queue()), 32..40);
+    });
+}
