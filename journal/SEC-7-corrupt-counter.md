@@ -1,0 +1,11 @@
+# SEC-7: a corrupt counter hung the nodes of other chains
+
+Found by a model tester of 8b6a3d3 (Byzantine faults). A rollup committed a consumed count of 2^64 - 1.
+
+**Cause.** The source's node woke the waiters of each nonce up to that count.
+
+**Fix.** A step of over 4,096 wakes all waiters instead.
+
+**Test.** `a_corrupt_counter_is_published_in_bounded_time`. The tester's case `byzantine/corrupt-counter-hangs-nodes.mjs` passes.
+
+**Cost.** None known.

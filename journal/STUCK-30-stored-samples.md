@@ -1,0 +1,11 @@
+# STUCK-30: restarts stopped the pruning of outboxes
+
+Found by a model tester of operations. A node whose uptime stayed below `retention_ms` kept every outbox entry.
+
+**Cause.** Entries are pruned below a sample of the resolved counts that is a retention period old, and the samples were in memory.
+
+**Fix.** The history stores them by base timestamp, and the cutoff for blocks selects the sample.
+
+**Test.** `a_node_that_restarts_within_each_retention_period_prunes_its_outbox`.
+
+**Cost.** About 17 metadata rows, and one sync for each round of pruning.
