@@ -18,7 +18,7 @@ use crate::batch_store::BatchRecord;
 use crate::client::{QUERY_TIMEOUT, fetch_member_heights, fetch_retained_batches};
 use crate::node::StorageNode;
 use crate::retention::Progress;
-use crate::snapshot_repair::copy_snapshots;
+use crate::snapshot_repair::{copy_snapshots, holds_group_snapshots};
 use crate::uploads::store_records;
 
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -73,8 +73,13 @@ fn create_filter(node: &StorageNode) -> ChainFilter {
     ChainFilter::select_with_future_chains(&registry, |spec| node.find_rollup(&registry, spec.id).is_ok())
 }
 
-/// Returns the height up to which other nodes confirm that repair need not, or cannot, read the base blocks.
-async fn fetch_skippable_height(node: &StorageNode) -> Height {
+/// Returns the value that f+1 of the `sorted` heights reach, so also that of a correct node.
+fn find_confirmed_height(sorted: &[Height]) -> Height {
+    sorted[sorted.len() - 1 - get_fault_tolerance(sorted.len())]
+}
+
+/// Returns the height up to which the validators confirm that repair cannot read the base blocks.
+async fn fetch_pruned_height(node: &StorageNode) -> Height {
     let calls =
         node.client.validators().iter().map(|&validator| node.network.call(validator, &GetBaseStatus, QUERY_TIMEOUT));
     let statuses = join_all(calls).await.into_iter();
@@ -84,20 +89,27 @@ async fn fetch_skippable_height(node: &StorageNode) -> Height {
         // A validator that does not answer may be the one that keeps everything.
         return earliest_heights[0];
     }
-    let find_confirmed = |sorted: &[Height]| sorted[sorted.len() - 1 - get_fault_tolerance(sorted.len())];
-    let groups = join_all(node.iter_groups().map(|group| fetch_member_heights(&node.network, group))).await;
-    groups.iter().map(|heights| find_confirmed(heights)).min().unwrap_or(0).max(find_confirmed(&earliest_heights))
+    find_confirmed_height(&earliest_heights)
 }
 
-/// Advances the progress over the blocks up to `max_height` whose inputs the stored snapshots replace.
-fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState, max_height: Height) {
+/// Advances the progress over the blocks that other nodes have released, and whose inputs the stored snapshots replace.
+async fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState) {
+    let pruned_height = fetch_pruned_height(node).await;
+    let mut max_height = pruned_height;
+    if node.config.retention_ms.is_some() {
+        let groups = join_all(node.iter_groups().map(|group| fetch_member_heights(&node.network, group))).await;
+        max_height = max_height.max(groups.iter().map(|heights| find_confirmed_height(heights)).min().unwrap_or(0));
+    }
     let records = latest.chains.iter().map(|chain| (chain.record.commitment.chain, chain.record.input.number));
     let height = latest.header.block().height.min(max_height);
     let mut skipped = Progress { height, block_numbers: records.collect(), ..Progress::default() };
-    for (_, spec) in node.iter_rollups(&latest.registry) {
+    for (_, spec) in Vec::from_iter(node.iter_rollups(&latest.registry)) {
         let coverage = node.snapshots.get_coverage(spec);
         if skipped.block_numbers.get(&spec.id).is_none_or(|&number| number > coverage.block_number) {
-            skipped.height = skipped.height.min(coverage.base_height);
+            // Validators prune past a snapshot, or the genesis, while its rollup has no later input.
+            let was_idle =
+                coverage.base_height < pruned_height && holds_group_snapshots(node, &latest.registry, spec).await;
+            skipped.height = skipped.height.min(if was_idle { pruned_height } else { coverage.base_height });
         }
     }
     let mut progress = node.progress.lock();
@@ -107,15 +119,15 @@ fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState, max_height: 
 }
 
 async fn follow_blocks(node: &Arc<StorageNode>, may_skip: bool) -> Result<Infallible, RepairError> {
-    let mut skippable_height = 0;
     if may_skip {
         // Peers and validators delete only what a snapshot replaces.
         copy_snapshots(node, |_| true).await;
-        skippable_height = fetch_skippable_height(node).await;
     }
     let filter = create_filter(node);
     let latest = node.client.fetch_latest_state(&filter).await?;
-    skip_covered_blocks(node, &latest, skippable_height);
+    if may_skip {
+        skip_covered_blocks(node, &latest).await;
+    }
     let commitments = latest.chains.iter().map(|chain| chain.record.commitment);
     let committed_numbers = commitments.map(|commitment| (commitment.chain, commitment.block_number)).collect();
     let mut height = node.progress.lock().height;

@@ -85,6 +85,19 @@ pub(crate) async fn copy_chain_snapshots(
     result.and(Err(RepairError::MissingSnapshots(spec.id)))
 }
 
+/// Returns whether this node holds, or covers, every snapshot of the chain `spec` that f+1 members list. That includes
+/// those of former verifiers, which it does not copy.
+pub(crate) async fn holds_group_snapshots(node: &StorageNode, registry: &Registry, spec: &ChainSpec) -> bool {
+    let group = &registry.storage_groups[usize::from(spec.storage_group)];
+    let listing = fetch_snapshot_listing(&node.network, group, spec.id).await;
+    let covered_number = node.snapshots.get_coverage(spec).block_number;
+    let mut confirmed = listing.snapshots.iter().filter(|listed| listed.is_confirmed).map(|listed| &listed.descriptor);
+    listing.has_quorum
+        && confirmed.all(|descriptor| {
+            descriptor.value.block_number <= covered_number || node.snapshots.is_superseded(descriptor)
+        })
+}
+
 async fn copy_snapshot(
     node: &Arc<StorageNode>,
     spec: &ChainSpec,

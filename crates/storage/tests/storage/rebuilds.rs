@@ -5,6 +5,7 @@ use std::time::Duration;
 use interlane_network::Direction;
 use interlane_runtime::simulation::Simulation;
 use interlane_storage::{certify_batches, list_snapshots};
+use interlane_wire::base::{GetBaseStatus, SubscribeBase};
 use interlane_wire::storage::GetBatches;
 
 use crate::harness::{CHAIN, Group, TIMEOUT, create_batch};
@@ -126,6 +127,32 @@ fn a_member_fetches_what_its_index_lists_beyond_the_end_of_a_segment() {
             for seed in 0..3 {
                 assert!(group.has_batch(0, &create_batch(seed)).await, "batch {seed}");
             }
+        });
+    }
+}
+
+#[test]
+fn a_rebuilt_member_skips_pruned_blocks_that_precede_the_first_input_after_a_snapshot() {
+    for retention_ms in [Some(0), None] {
+        Simulation::run(6, |simulation| async move {
+            let group = Group::start(simulation.clone(), retention_ms).await;
+            simulation.sleep(MAINTENANCE_DELAY).await;
+            let earliest_height = group.order_batch(&create_batch(0)).await - 20;
+            simulation.wipe_disk("base-3");
+            let start = group.start_prepared_member(3, |network| {
+                network.intercept_responses::<GetBaseStatus>(Direction::Incoming, move |_, mut status| {
+                    status.earliest_height = earliest_height;
+                    Some(status)
+                });
+                network.intercept_requests::<SubscribeBase>(Direction::Outgoing, move |_, mut request| {
+                    // The blocks that it then receives do not extend the feed, which fails as it does for pruned ones.
+                    request.start_height = request.start_height.max(earliest_height);
+                    Some(request)
+                });
+            });
+            let member = start.await;
+            simulation.wait_until(TIMEOUT, || member.get_readiness().is_ok()).await;
+            assert!(group.has_batch(3, &create_batch(0)).await);
         });
     }
 }
