@@ -1,0 +1,70 @@
+/** Right behavior that nodes still lack. Each test is expected to fail, and names its entry of the README's known issues. */
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
+import { getResult } from "./support/rpc.js";
+import { createWallet } from "./support/wallet.js";
+
+const STATE_MEMORY_MIB = 16;
+/** Creation code that deploys 24 KiB of hashes of its own address. */
+const HASHES_CODE = "0x305f525f5b602081209060200190815261600081106004575ff3" as const;
+
+const { network } = await startDevnet(
+  "--settings",
+  join(repositoryRoot, "sdk/typescript/test/support/small-state.toml"),
+);
+const [url] = network.rollups[0].rpcUrls;
+const wallet = createWallet(network, { ...network.rollups[0], rpcUrls: [url] });
+const operator = network.nodes.find(({ name }) => name === "operator-0")!;
+const transfer = { to: network.accounts[1].address, value: 1n };
+const fetchReadiness = (node: typeof operator) => fetch(`${node.metricsUrl}/ready`).catch(() => null);
+
+/** The devnet stops the new processes too. */
+async function restartNodes(nodes: (typeof operator)[]) {
+  nodes.forEach(({ pid }) => process.kill(pid, "SIGKILL"));
+  for (const node of nodes) {
+    await waitUntil("the exit", async () => !(await fetchReadiness(node)));
+    const child = spawn(node.command[0], node.command.slice(1), { stdio: "ignore" });
+    child.unref();
+    node.pid = child.pid!;
+  }
+  for (const node of nodes) await waitUntil("readiness", async () => (await fetchReadiness(node))?.ok);
+}
+
+test("a wait for two confirmations ends on an idle chain", { todo: "KNOWN-17" }, async () => {
+  const hash = await wallet.sendTransaction(transfer);
+  const { blockNumber } = await wallet.waitForTransactionReceipt({ hash });
+  await sleep(5_000);
+  assert.ok(BigInt(await getResult(url, "eth_blockNumber")) > blockNumber, "no block follows the transaction's");
+});
+
+test("a restarted node stays near its memory limit with three times as much code", { todo: "KNOWN-8" }, async () => {
+  const readMemoryMib = () =>
+    Number(readFileSync(`/proc/${operator.pid}/status`, "utf8").match(/RssAnon:\s*(\d+)/)![1]) / 1024;
+  const [initialMib, firstNonce] = [readMemoryMib(), await wallet.getTransactionCount(wallet.account)];
+  for (let nonce = firstNonce; nonce < firstNonce + 2_048; nonce++) {
+    const fields = { chainId: wallet.chain.id, nonce, data: HASHES_CODE, gas: 5_500_000n, gasPrice: 100n };
+    await getResult(url, "eth_sendRawTransaction", await wallet.account.signTransaction(fields));
+  }
+  await waitUntil(
+    "the deployments",
+    async () => (await wallet.getTransactionCount(wallet.account)) === firstNonce + 2_048,
+  );
+  await sleep(3_000);
+  await restartNodes([operator]);
+  const growthMib = readMemoryMib() - initialMib;
+  assert.ok(growthMib < 2 * STATE_MEMORY_MIB, `the memory grew by ${growthMib} MiB`);
+});
+
+test("an acknowledged transaction has a status after its node restarts", { todo: "KNOWN-3" }, async () => {
+  const sequencers = network.nodes.filter(({ role }) => role === "sequencer");
+  sequencers.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
+  const hash = await wallet.sendTransaction(transfer);
+  await restartNodes([operator, ...sequencers]);
+  assert.notEqual(await getResult(url, "interlane_getTransactionStatus", hash), null);
+});
