@@ -36,6 +36,8 @@ fn documented_limits_equal_the_constants() {
         MAX_BATCH_GAS.into(),
         MAX_FORCED_BYTES as u128,
         MAX_FORCED_GAS.into(),
+        interlane_wire::base::MAX_ATTESTED_COMMITMENTS as u128,
+        MAX_REPORT_RELEASES as u128,
         MAX_SLOT_BYTES as u128,
         MAX_BODY_BYTES as u128,
         MAX_CHAINS as u128,
