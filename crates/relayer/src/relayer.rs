@@ -118,6 +118,7 @@ impl Relayer {
                 validators: client.validators().into(),
                 timeout: timeouts.get_request_timeout(),
                 payee: config.payee,
+                parameters,
             },
             config,
             timeouts,

@@ -8,7 +8,8 @@ use futures::future::select_ok;
 use interlane_channel::ProvenDelivery;
 use interlane_follower::ViewWatch;
 use interlane_network::{Encoded, Network, NetworkError};
-use interlane_primitives::{Address, BlockRef, Delivery, NodeId, codec};
+use interlane_primitives::limits::{MAX_DELIVERY_BYTES, MAX_DELIVERY_ENTRIES, MAX_DELIVERY_GAS};
+use interlane_primitives::{Address, BlockRef, Delivery, NodeId, Parameters, codec};
 use interlane_wire::base::PostDeliveries;
 use interlane_wire::rollup::{GetDeliveries, QueueRange};
 use interlane_wire::sequencer::SubmitDeliveries;
@@ -32,11 +33,13 @@ pub(crate) struct Transfers {
     /// The timeout of a request, apart from the time for its bytes.
     pub timeout: Duration,
     pub payee: Option<Address>,
+    /// Those of the genesis.
+    pub parameters: Parameters,
 }
 
 impl Transfers {
     /// Returns the deliveries for `ranges` from whichever of `nodes` first proves them all, with that node. If none
-    /// does, returns the most that one has proved. A node may use another header of `base` than `header`.
+    /// does, returns the most that one has proved. A node may use another recent header of `base` than `header`.
     pub async fn fetch_deliveries(
         self,
         nodes: Vec<NodeId>,
@@ -48,17 +51,31 @@ impl Transfers {
         let attempt = |node| {
             self.request_deliveries(node, request).map(move |mut deliveries| {
                 let view = base.get_view();
+                let finalized = &view.finalized().header;
+                // A correct node's header is at most a quarter of the window old, and batchers refuse one past a half.
+                let max_age = self.parameters.get_effective(finalized).proof_window.saturating_mul(3) / 8;
                 deliveries.retain(|proven| {
                     let header = proven.delivery().header;
-                    view.get_chains_root(header).is_some_and(|root| proven.check_header(header.hash, root).is_ok())
+                    finalized.height.saturating_sub(header.height) <= max_age
+                        && view
+                            .get_chains_root(header)
+                            .is_some_and(|root| proven.check_header(header.hash, root).is_ok())
                 });
-                if deliveries.len() == request.ranges.len() { Ok((Some(node), deliveries)) } else { Err(deliveries) }
+                let is_complete = deliveries.len() == request.ranges.len()
+                    && !deliveries
+                        .iter()
+                        .zip(&request.ranges)
+                        .any(|(proven, range)| is_truncated(proven.delivery(), range));
+                if is_complete { Ok((Some(node), deliveries)) } else { Err(deliveries) }
             })
         };
         // A hung node must not hold up a range that the others cannot prove either, as after a reorg.
         let should_give_up = |failures: &[&_], unfinished_count| failures.len() > unfinished_count;
         let result = self.network.hedge_requests::<GetDeliveries, _, _, _>(nodes, attempt, should_give_up).await;
-        result.unwrap_or_else(|partial| (None, partial.into_iter().max_by_key(Vec::len).unwrap_or_default()))
+        let measure_answer = |deliveries: &Vec<ProvenDelivery>| {
+            (deliveries.len(), deliveries.iter().map(|proven| proven.delivery().entries.len()).sum::<usize>())
+        };
+        result.unwrap_or_else(|partial| (None, partial.into_iter().max_by_key(measure_answer).unwrap_or_default()))
     }
 
     /// Returns the well-formed deliveries that `node` provides. Their headers are not checked.
@@ -123,4 +140,14 @@ impl Transfers {
     fn compute_timeout(&self, byte_count: usize) -> Duration {
         self.timeout + Duration::from_millis((byte_count / BYTES_PER_MILLISECOND) as u64)
     }
+}
+
+/// Returns whether `delivery` omits committed entries of `range`, although it is below a quarter of every size limit.
+///
+/// A correct node does that only before a very large message, so the delivery is used if no other node has a longer one.
+fn is_truncated(delivery: &Delivery, range: &QueueRange) -> bool {
+    delivery.end() < range.end.min(delivery.channel.record.get_head(range.queue.kind).leaf_count)
+        && delivery.entries.len() < MAX_DELIVERY_ENTRIES / 4
+        && delivery.compute_declared_gas() < MAX_DELIVERY_GAS / 4
+        && codec::get_encoded_length(delivery) < MAX_DELIVERY_BYTES / 4
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use interlane_follower::VerificationError;
 use interlane_primitives::{Bytes, ChainId, Delivery, Hash, Header, codec, hash_value};
-use interlane_rollup::{ChainHandle, RollupHandle};
+use interlane_rollup::RollupHandle;
 use interlane_wire::base::{Checkpoint, GetBaseStatus, GetCheckpoint, GetHeaders, PostDeliveries};
 use interlane_wire::rollup::{GetChannels, GetOutcomeProof, GetOutcomes};
 use interlane_wire::sequencer::SubmitDeliveries;
@@ -137,29 +137,25 @@ async fn call_chain_node<M: Method>(rollup: RollupHandle, chain: ChainId, reques
     Err(Refusal::Unavailable(format!("no node of chain {chain} answered {}", M::NAME)))
 }
 
-/// Returns the one delivery that a replica sends at a time, with its consumer.
-fn find_consumer(
-    rollup: &RollupHandle,
-    deliveries: Vec<Arc<Delivery>>,
-) -> Result<(ChainHandle, Arc<Delivery>), Refusal> {
+/// Returns the one delivery that a replica sends at a time.
+fn take_single_delivery(deliveries: Vec<Arc<Delivery>>) -> Result<Arc<Delivery>, Refusal> {
     let [delivery] = <[_; 1]>::try_from(deliveries)
         .map_err(|deliveries| Refusal::Invalid(format!("expected 1 delivery, actual {}", deliveries.len())))?;
-    let consumer = delivery.queue().consumer;
-    let chain = rollup
-        .get_chain(consumer)
-        .ok_or_else(|| Refusal::NotFound(format!("this replica does not follow chain {consumer}")))?;
-    Ok((chain, delivery))
+    Ok(delivery)
 }
 
 async fn submit_deliveries(
     rollup: RollupHandle,
     request: SubmitDeliveries,
 ) -> Result<Vec<Result<(), Refusal>>, Refusal> {
-    let (chain, delivery) = find_consumer(&rollup, request.0)?;
+    let delivery = take_single_delivery(request.0)?;
+    let consumer = delivery.queue().consumer;
+    let chain = rollup
+        .get_chain(consumer)
+        .ok_or_else(|| Refusal::NotFound(format!("this replica does not follow chain {consumer}")))?;
     Ok(vec![chain.submit_delivery(delivery).await])
 }
 
 async fn force_deliveries(rollup: RollupHandle, request: PostDeliveries) -> Result<(), Refusal> {
-    let (chain, delivery) = find_consumer(&rollup, request.0)?;
-    chain.force_delivery(delivery).await
+    rollup.force_delivery(take_single_delivery(request.0)?).await
 }

@@ -88,6 +88,11 @@ impl RollupHandle {
         self.0.submissions.timeout_count.load(Ordering::Relaxed)
     }
 
+    /// Like [`ChainHandle::force_delivery`]. The node need not host the delivery's consumer.
+    pub async fn force_delivery(&self, delivery: Arc<Delivery>) -> Result<(), Refusal> {
+        deliveries::force_delivery(&self.0.context, delivery).await
+    }
+
     /// Returns the node's endpoint.
     pub fn network(&self) -> &Network {
         &self.0.context.network

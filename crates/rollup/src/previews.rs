@@ -85,7 +85,9 @@ fn apply_update(node: &Arc<Node>, sequencer: NodeId, update: SequencerUpdate) {
                 if let Some(handle) = node.get_chain(chain)
                     && slot.batches.iter().all(|batch| batch.chain == chain)
                 {
-                    handle.tracker().update_progress_if(|progress| progress.add_preview(slot, is_from_leader, now));
+                    handle
+                        .tracker()
+                        .update_progress_if(|progress| progress.add_preview(slot, sequencer, is_from_leader, now));
                 }
             }
         }

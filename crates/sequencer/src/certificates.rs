@@ -14,19 +14,23 @@ use crate::fair_shares::{FairShares, VirtualTime};
 
 /// Encoded size of the certificates that one sequencer was the first to send.
 const MAX_SOURCE_BYTES: usize = 256 << 20;
+/// Unordered batches that one peer has uploaded, and separately those that it has forwarded. Each slot sorts them all.
+const MAX_SOURCE_BATCHES: usize = 32_768;
 
 /// A certificate's position in the order of arrival, and a batch's index in its manifest.
 pub(crate) type BatchKey = (u64, u16);
 
 /// How a sequencer first learned of a certificate.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Origin {
     /// It uploaded the batches.
     Own,
     /// From the sequencer that uploaded them.
     Uploader,
-    /// From another sequencer, or in a slot.
+    /// From another sequencer, or in a slot of one that does not lead.
     Forwarded,
+    /// In a slot of the leader.
+    LeaderSlot,
 }
 
 pub(crate) struct PooledCertificate {
@@ -38,7 +42,7 @@ pub(crate) struct PooledCertificate {
     pub origin: Origin,
     /// By batch index.
     start_times: Vec<VirtualTime>,
-    /// Checked on first use, so only the leader checks most certificates.
+    /// Checked on first use, so a certificate that is ordered at once is checked only by the leader.
     is_valid: OnceLock<bool>,
 }
 
@@ -73,6 +77,8 @@ pub(crate) struct CertificatePool {
     unordered: BTreeMap<ChainId, BTreeMap<BatchKey, Arc<PooledCertificate>>>,
     shares: BTreeMap<ChainId, FairShares>,
     source_bytes: BTreeMap<NodeId, usize>,
+    /// The number of batches in `unordered`, by their certificate's source and origin.
+    unordered_counts: BTreeMap<(NodeId, Origin), usize>,
     last_sequence: u64,
 }
 
@@ -90,6 +96,12 @@ impl CertificatePool {
         if let Some(pooled) = self.certificates.get(&key) {
             return Some(pooled.clone());
         }
+        // A certificate that was refused in the leader's slot would look unordered when its uploader shares it.
+        if matches!(origin, Origin::Uploader | Origin::Forwarded)
+            && self.unordered_counts.get(&(source, origin)).is_some_and(|&count| count >= MAX_SOURCE_BATCHES)
+        {
+            return None;
+        }
         let (source_bytes, batch_count) =
             (self.source_bytes.entry(source).or_default(), certificate.manifest.batches.len());
         if *source_bytes > MAX_SOURCE_BYTES || batch_count > MAX_MANIFEST_BATCHES {
@@ -97,7 +109,7 @@ impl CertificatePool {
         }
         *source_bytes += codec::get_encoded_length(&certificate);
         self.last_sequence += 1;
-        let uploader = (origin != Origin::Forwarded).then_some(source);
+        let uploader = matches!(origin, Origin::Own | Origin::Uploader).then_some(source);
         let assign_start_time = |batch: &BatchInfo| {
             let shares = self.shares.entry(batch.chain).or_default();
             shares.expiry_height = shares.expiry_height.max(key.0);
@@ -120,17 +132,17 @@ impl CertificatePool {
     }
 
     pub fn mark_unordered(&mut self, pooled: &Arc<PooledCertificate>, index: u16) {
-        self.unordered
-            .entry(pooled.get_batch(index).chain)
-            .or_default()
-            .insert((pooled.sequence, index), pooled.clone());
+        let batches = self.unordered.entry(pooled.get_batch(index).chain).or_default();
+        if batches.insert((pooled.sequence, index), pooled.clone()).is_none() {
+            *self.unordered_counts.entry((pooled.source, pooled.origin)).or_default() += 1;
+        }
     }
 
     pub fn mark_ordered(&mut self, pooled: &PooledCertificate, index: u16) {
         let chain = pooled.get_batch(index).chain;
         self.shares.entry(chain).and_modify(|shares| shares.record_ordered(pooled.get_start_time(index)));
-        if let Some(batches) = self.unordered.get_mut(&chain) {
-            batches.remove(&(pooled.sequence, index));
+        if self.unordered.get_mut(&chain).and_then(|batches| batches.remove(&(pooled.sequence, index))).is_some() {
+            *self.unordered_counts.entry((pooled.source, pooled.origin)).or_default() -= 1;
         }
     }
 
@@ -148,9 +160,40 @@ impl CertificatePool {
         self.shares.retain(|_, shares| shares.expiry_height >= height);
         self.unordered.retain(|_, batches| {
             batches.retain(|_, pooled| {
-                pooled.certificate.manifest.expiry_height >= height && pooled.is_valid.get() != Some(&false)
+                let is_retained =
+                    pooled.certificate.manifest.expiry_height >= height && pooled.is_valid.get() != Some(&false);
+                if !is_retained {
+                    *self.unordered_counts.entry((pooled.source, pooled.origin)).or_default() -= 1;
+                }
+                is_retained
             });
             !batches.is_empty()
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interlane_primitives::Manifest;
+
+    use super::*;
+
+    #[test]
+    fn the_unordered_batches_of_each_source_are_bounded() {
+        let insert_certificate = |pool: &mut CertificatePool, source_byte, expiry_height| {
+            let batch = BatchInfo { chain: ChainId(1), digest: Hash::ZERO, usage: Usage::default(), min_anchor: 0 };
+            let manifest = Manifest { storage_group: 0, expiry_height, batches: vec![batch; MAX_MANIFEST_BATCHES] };
+            let certificate = Arc::new(AvailabilityCertificate { manifest, signatures: Vec::new() });
+            let source = NodeId(Hash::repeat_byte(source_byte));
+            pool.insert_certificate(certificate, source, Origin::Uploader, MAX_BATCH_USAGE, Instant::default())
+        };
+        let mut pool = CertificatePool::default();
+        let pooled = Vec::from_iter((1..100).filter_map(|height| insert_certificate(&mut pool, 1, height)));
+        assert_eq!(pool.unordered()[&ChainId(1)].len(), MAX_SOURCE_BATCHES);
+        assert!(insert_certificate(&mut pool, 2, 100).is_some());
+
+        pool.remove_expired(2);
+        (0..MAX_MANIFEST_BATCHES as u16).for_each(|index| pool.mark_ordered(&pooled[1], index));
+        assert_eq!((101..200).filter_map(|height| insert_certificate(&mut pool, 1, height)).count(), 2);
     }
 }

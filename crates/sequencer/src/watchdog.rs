@@ -1,6 +1,6 @@
-//! Votes against a leader that exits, is silent or leaves batches unordered.
+//! Votes against a leader that exits, is silent, leaves batches unordered or shares slots that the base layer never gets.
 //!
-//! Both timeouts count base blocks, not time, so a stalled base layer or a paused voter accuses nobody. Silence is
+//! The timeouts count base blocks, not time, so a stalled base layer or a paused voter accuses nobody. Silence is
 //! judged by what the base layer accepted, so it also covers a leader that is cut off or signs invalid slots. With slow
 //! base blocks that costs several of them, so missed heartbeats of the leader are a reason to vote too.
 
@@ -24,6 +24,8 @@ const MAX_SHARED_CERTIFICATES: usize = 64;
 /// The longest time between two slots of a running leader, and the time between checks of that.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_MISSED_HEARTBEATS: u64 = 3;
+/// Limits the wait for a slot's inclusion, in censorship timeouts. By default it equals `max_anchor_lag`.
+const MAX_INCLUSION_TIMEOUTS: u64 = 8;
 
 #[derive(Default)]
 pub(crate) struct Watchdog {
@@ -35,6 +37,8 @@ pub(crate) struct Watchdog {
     empty_epoch_count: u64,
     /// For each batch that the leader could order: the base blocks of this epoch for which that has been so.
     waiting_blocks: BTreeMap<BatchKey, u64>,
+    /// The same for each slot, by number and hash, that was pending and is not known to be on the base layer.
+    unconfirmed_slots: BTreeMap<(u64, Hash), u64>,
     /// The earliest time of the next request for slots and of the next count of waiting blocks.
     next_count_at: Instant,
     /// The epoch id and slot hash at the last check of the heartbeat.
@@ -53,6 +57,7 @@ impl Watchdog {
         if head.epoch.id != self.previous_head.epoch.id {
             self.empty_epoch_count += 1;
             self.waiting_blocks.clear();
+            self.unconfirmed_slots.clear();
         }
         self.previous_head = head.clone();
         // After a partition, hundreds of blocks arrive before the leader can answer one request.
@@ -76,10 +81,15 @@ impl Watchdog {
         let silence_limit = count_silence_blocks(sequencer) + self.empty_epoch_count;
         let start_height = *self.start_height.get_or_insert(head.height);
         let is_censoring = is_due && self.check_censorship(sequencer, &order_book, start_height);
+        let has_unconfirmed_slot = is_due && self.check_inclusion(sequencer, &order_book);
         let active_height = head.epoch.last_active_height.max(start_height);
         let is_silent = head.height >= active_height + silence_limit;
-        let reasons =
-            [(is_silent, "silence"), (is_censoring, "censorship"), (order_book.has_new_leader_key(), "new_key")];
+        let reasons = [
+            (is_silent, "silence"),
+            (is_censoring, "censorship"),
+            (has_unconfirmed_slot, "unconfirmed_slot"),
+            (order_book.has_new_leader_key(), "new_key"),
+        ];
         if let Some((_, reason)) = reasons.into_iter().find(|&(applies, _)| applies) {
             post_vote(sequencer, &order_book, reason);
         }
@@ -97,12 +107,27 @@ impl Watchdog {
         }
     }
 
+    /// Returns whether a slot that the leader has shared has not reached the base layer while its anchor was valid.
+    ///
+    /// A pending slot hides its batches, and those that no longer fit their chain's cap, from the censorship check.
+    fn check_inclusion(&mut self, sequencer: &Sequencer, order_book: &OrderBook) -> bool {
+        let timeout_blocks = count_censorship_blocks(sequencer);
+        let max_anchor_lag = sequencer.parameters().get_effective(order_book.head()).max_anchor_lag;
+        let limit = max_anchor_lag.clamp(timeout_blocks, timeout_blocks.saturating_mul(MAX_INCLUSION_TIMEOUTS));
+        self.unconfirmed_slots.retain(|&(number, hash), _| order_book.is_unconfirmed(number, hash));
+        self.unconfirmed_slots.values_mut().for_each(|block_count| *block_count += 1);
+        for id in order_book.iter_nonempty_pending_ids() {
+            self.unconfirmed_slots.entry(id).or_default();
+        }
+        self.unconfirmed_slots.values().any(|&block_count| block_count >= limit)
+    }
+
     /// Returns whether a batch has waited for the whole timeout.
     ///
     /// At each half of the timeout its certificate goes to all leaders again, so that neither a lost notification nor a
     /// batcher that omits the leader ends an epoch.
     fn check_censorship(&mut self, sequencer: &Sequencer, order_book: &OrderBook, start_height: Height) -> bool {
-        let limit = count_blocks(sequencer, sequencer.config.censorship_timeout_ms).max(4);
+        let limit = count_censorship_blocks(sequencer);
         let lifetime = sequencer.parameters().get_effective(order_book.head()).certificate_lifetime;
         let previous = std::mem::take(&mut self.waiting_blocks);
         let mut overdue = BTreeMap::new();
@@ -155,6 +180,10 @@ pub(crate) fn post_vote(sequencer: &Sequencer, order_book: &OrderBook, reason: &
 /// Returns the base blocks without a slot after which a leader counts as silent.
 pub(crate) fn count_silence_blocks(sequencer: &Sequencer) -> u64 {
     count_blocks(sequencer, sequencer.config.silence_timeout_ms).max(2)
+}
+
+fn count_censorship_blocks(sequencer: &Sequencer) -> u64 {
+    count_blocks(sequencer, sequencer.config.censorship_timeout_ms).max(4)
 }
 
 fn count_blocks(sequencer: &Sequencer, duration_ms: u64) -> u64 {

@@ -159,6 +159,14 @@ async fn replicas_of_one_rollup_pass_on_deliveries_and_outcome_queries() {
         assert_eq!(client.wait_for_outcome(payment.source, id).await.unwrap().status, Status::Executed);
     }
 
+    let withdrawal = SendRequest { destination: client.network().genesis.registry.chains[0].id, ..payment };
+    let id = client.send_message(&get_wallet(0), &withdrawal).await.unwrap();
+    let other = HttpClient::builder().build(other_url).unwrap();
+    let proof =
+        wait_until(async || other.get_delivery_proof(withdrawal.destination, QueueKind::Messages, 0, 1).await).await;
+    wait_until(async || call_method(&url, "interlane_forceDelivery", json!([proof])).await).await;
+    assert_eq!(client.wait_for_outcome(withdrawal.source, id).await.unwrap().status, Status::Executed);
+
     let command = "replica --network devnet --data-dir refused";
     workspace.assert_failure(&format!("{command} --rollup 42000"), "base ledger").await;
     workspace.assert_failure(&format!("{command} --allocations absent"), "no allocation file").await;

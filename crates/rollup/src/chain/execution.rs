@@ -6,6 +6,7 @@ use futures::FutureExt;
 use interlane_execution::{ChainState, ExecutionError};
 use interlane_primitives::Height;
 use interlane_runtime::JobClass;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tracing::{debug, warn};
 
 use super::job::{ExecutionJob, HashingPolicy, ReadyInput};
@@ -17,6 +18,10 @@ use crate::inputs::ChainInput;
 
 /// Blocks whose batches are fetched and recovered ahead of execution.
 const PREFETCHED_BLOCKS: u64 = 32;
+/// One chain's running jobs that began with a preview. A job cannot be cancelled when its preview is displaced.
+const MAX_PREVIEW_JOBS: usize = 1;
+/// A preview that declares more gas is not appended to a running job, whose earlier blocks would wait for it.
+const MAX_APPENDED_PREVIEW_GAS: u64 = 50_000_000;
 
 enum Step {
     Execute { parent: ChainState, input: Arc<ChainInput> },
@@ -27,9 +32,10 @@ enum Step {
 impl ChainDriver {
     /// Follows the chain's inputs. Returns when the next one is older than the feed's window.
     pub(super) async fn execute_inputs(self: &Arc<Self>) -> Result<(), Halt> {
+        let preview_permits = Arc::new(Semaphore::new(MAX_PREVIEW_JOBS));
         loop {
             match self.chain.wait_until(|progress| find_next_step(progress, &self.batches)).await {
-                Step::Execute { parent, input } => self.execute_input(parent, input).await?,
+                Step::Execute { parent, input } => self.execute_input(parent, input, &preview_permits).await?,
                 Step::RollBack { last_number } => self.roll_back(last_number),
                 Step::Replay => return Ok(()),
             }
@@ -37,7 +43,12 @@ impl ChainDriver {
     }
 
     /// Executes `input` and its ready successors, or returns without a block if `input` is no longer the next step.
-    async fn execute_input(self: &Arc<Self>, parent: ChainState, input: Arc<ChainInput>) -> Result<(), Halt> {
+    async fn execute_input(
+        self: &Arc<Self>,
+        parent: ChainState,
+        input: Arc<ChainInput>,
+        preview_permits: &Arc<Semaphore>,
+    ) -> Result<(), Halt> {
         let (cursor, headers) = (input.cursor, &self.node.headers);
         self.prefetch_batches(cursor.number);
         // The anchor of a preview may never be finalized, and the batches of an old input may be pruned.
@@ -59,11 +70,22 @@ impl ChainDriver {
         };
         let first = ReadyInput { input, batches };
         loop {
+            let is_ordered = |progress: &Progress| {
+                progress.inputs().get_confirmed_tip().number >= cursor.number && !progress.inputs().contradicts(cursor)
+            };
+            let run_job = async {
+                let permit = tokio::select! {
+                    biased;
+                    () = self.chain.wait_until(|progress| is_ordered(progress).then_some(())) => None,
+                    permit = preview_permits.clone().acquire_owned() => permit.ok(),
+                };
+                self.start_live_job(parent.clone(), first.clone(), permit).await
+            };
             // A running job outlasts the window, however long it takes. Only another input makes its result useless.
             let result = tokio::select! {
                 biased;
                 () = self.chain.wait_until(|progress| progress.inputs().contradicts(cursor).then_some(())) => return Ok(()),
-                result = self.start_live_job(parent.clone(), first.clone()) => result,
+                result = run_job => result,
             };
             let error = match result {
                 Ok(blocks) => {
@@ -95,12 +117,13 @@ impl ChainDriver {
         self: &Arc<Self>,
         parent: ChainState,
         first: ReadyInput,
+        preview_permit: Option<OwnedSemaphorePermit>,
     ) -> impl Future<Output = Result<Vec<Arc<PendingBlock>>, ExecutionError>> {
         let view = ExecutionView { headers: self.node.headers.clone(), registry: self.node.get_registry() };
         let hashing = HashingPolicy::NewestBlock(self.chain.clone());
         let (job, driver) = (ExecutionJob { runtime: self.node.runtime.clone(), parent, view, hashing }, self.clone());
         self.chain.run_job(JobClass::Execution, move || {
-            let mut first = Some(first);
+            let (mut first, _permit) = (Some(first), preview_permit);
             job.execute_blocks(|parent| first.take().or_else(|| driver.find_ready_input(parent)))
         })
     }
@@ -108,6 +131,9 @@ impl ChainDriver {
     /// Returns the input after `parent`, if it needs no waiting.
     fn find_ready_input(&self, parent: &ChainState) -> Option<ReadyInput> {
         let input = find_next_input(&self.chain.read_progress(), parent, &self.batches)?;
+        if input.base_height.is_none() && input.input.content.compute_charge().gas > MAX_APPENDED_PREVIEW_GAS {
+            return None;
+        }
         let batches = self.batches.request_batches(&input.input).into_iter().map(FutureExt::now_or_never);
         Some(ReadyInput { batches: batches.collect::<Option<_>>()?, input })
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use interlane_execution::{ChainState, ExecutedBlock, MAX_UNHASHED_BLOCKS, StateChanges};
 use interlane_follower::BaseEvent;
 use interlane_primitives::{
-    BlockRef, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, Height, Inclusion, InputCursor,
+    BlockRef, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, Height, Inclusion, InputCursor, NodeId,
     Parameters, SlotInput,
 };
 use interlane_runtime::Instant;
@@ -205,8 +205,8 @@ impl Progress {
     }
 
     /// See [`InputChain::add_preview`].
-    pub fn add_preview(&mut self, slot: SlotInput, is_from_leader: bool, now: Instant) -> bool {
-        self.inputs.add_preview(slot, is_from_leader, now)
+    pub fn add_preview(&mut self, slot: SlotInput, sender: NodeId, is_from_leader: bool, now: Instant) -> bool {
+        self.inputs.add_preview(slot, sender, is_from_leader, now)
     }
 
     pub fn push_block(&mut self, block: Arc<PendingBlock>) {

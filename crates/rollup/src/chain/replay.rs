@@ -1,7 +1,7 @@
 //! Replays finalized inputs, from a base feed of the chain's own.
 //!
 //! The unit of work is a span of consecutive blocks: one request fetches its batches, and one job recovers their
-//! senders. The feed is read only a few spans ahead, so a long replay takes bounded memory.
+//! senders. The feed is read only a few spans and one input window ahead, so a long replay takes bounded memory.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use super::job::{ExecutionJob, HashingPolicy, MAX_JOB_BLOCKS, ReadyInput};
 use super::{ChainDriver, FinalizedBlock, Halt, PendingBlock};
 use crate::batches::{BatchError, list_batches};
 use crate::headers::{ExecutionView, FinalizedHeaders};
-use crate::inputs::ChainInput;
+use crate::inputs::{ChainInput, get_window_length};
 
 /// A span ends with the base block that brings it to this size, which is about 3,000 transfers, or to this many blocks.
 const SPAN_BYTES: u64 = 512 * 1024;
@@ -141,7 +141,7 @@ impl Replay {
         priority: Priority,
         is_end: impl Fn(FeedPosition) -> bool,
     ) -> Result<bool, ReplayError> {
-        while self.prefetched.len() < PREFETCHED_SPANS && self.end.is_none() {
+        while self.prefetched.len() < PREFETCHED_SPANS && self.end.is_none() && self.can_read_ahead(&[]) {
             let span = self.read_span(&is_end).await?;
             let digests = span.blocks.iter().flat_map(|input| list_batches(&input.input)).map(|info| info.digest);
             let preparation = self.driver.clone().prepare_span(digests.collect(), self.peer_timeout, priority);
@@ -174,9 +174,18 @@ impl Replay {
         true
     }
 
+    /// Returns whether `headers` would, after the next base block, still hold every header that the unexecuted inputs
+    /// can refer to. Those are the prefetched inputs and then `new_inputs`.
+    fn can_read_ahead(&self, new_inputs: &[Arc<ChainInput>]) -> bool {
+        let mut inputs = self.prefetched.iter().flat_map(|next| &next.span.blocks).chain(new_inputs);
+        let window_length = get_window_length(&self.driver.node.parameters);
+        let oldest_height = inputs.next().and_then(|input| input.base_height);
+        oldest_height.is_none_or(|height| self.headers.get_newest_height() < height.saturating_add(window_length))
+    }
+
     async fn read_span(&mut self, is_end: impl Fn(FeedPosition) -> bool) -> Result<Span<ChainInput>, ReplayError> {
         let (mut span, mut byte_count) = (Span { blocks: Vec::new(), commitments: Vec::new() }, 0);
-        while byte_count < SPAN_BYTES && span.blocks.len() < SPAN_BLOCKS {
+        while byte_count < SPAN_BYTES && span.blocks.len() < SPAN_BLOCKS && self.can_read_ahead(&span.blocks) {
             if is_end(self.position) {
                 self.end = Some(FeedEnd::Accepted);
                 break;

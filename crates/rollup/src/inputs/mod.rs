@@ -1,18 +1,24 @@
 //! The inputs that a chain should execute: those on the base layer, then those that sequencers have announced.
 //!
 //! The base layer always wins. Announced slots are previews, which are placed after the base layer's last input and
-//! placed again whenever that changes.
+//! placed again whenever that changes. A pool does not resubmit what a preview has executed, so a sequencer whose
+//! preview the base layer does not confirm is ignored for a while.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use interlane_primitives::{BlockInput, Hash, Header, Height, InputCursor, Parameters, SlotInput, Usage};
+use interlane_primitives::{
+    BlockInput, Hash, Header, Height, InputContent, InputCursor, NodeId, Parameters, SlotInput, Usage,
+};
 use interlane_runtime::Instant;
 
 use crate::window::compute_work;
 
 /// Batches in one chain's previews. About 100 arrive per second, and each is kept while its anchor is valid.
 const MAX_PREVIEWED_BATCHES: usize = 65_536;
+/// How long a sequencer's previews of a chain are ignored after a false one.
+const PREVIEW_BAN_DURATION: Duration = Duration::from_secs(60);
 
 /// Returns for how many base blocks after its finalization an unexecuted input is kept. A chain that is further
 /// behind reads its inputs from the validators again.
@@ -43,8 +49,9 @@ impl ChainInput {
 struct Preview {
     slot: SlotInput,
     received_at: Instant,
-    /// Ends a preview whose anchor is invented.
-    expiry_height: Height,
+    sender: NodeId,
+    /// The height of the base head at `received_at`.
+    received_height: Height,
 }
 
 /// A window of one chain's inputs, which ends at the newest preview.
@@ -60,6 +67,8 @@ pub(crate) struct InputChain {
     /// By slot number and epoch id. A new leader's slots can arrive before the header that opens its epoch.
     previews: BTreeMap<(u64, Hash), Preview>,
     previewed_batch_count: usize,
+    /// The senders of false previews, with the end of their bans.
+    banned_senders: BTreeMap<NodeId, Instant>,
     epoch_id: Hash,
     slot_tip_number: u64,
     head_height: Height,
@@ -76,6 +85,7 @@ impl InputChain {
             speculative_usage: Usage::default(),
             previews: BTreeMap::new(),
             previewed_batch_count: 0,
+            banned_senders: BTreeMap::new(),
             epoch_id: Hash::ZERO,
             slot_tip_number: 0,
             head_height: 0,
@@ -127,15 +137,41 @@ impl InputChain {
         for input in inputs {
             self.confirmed.push_back(ChainInput::new(input.clone(), Some(header.height), now));
         }
+        self.remove_obsolete_previews(header, inputs, now);
         self.epoch_id = header.epoch.id;
         self.slot_tip_number = header.slot_tip.number;
-        let lowest_anchor = header.finalized.height.saturating_sub(self.parameters.max_anchor_lag);
-        // A preview outlives its inclusion, because the same slot is posted again after a reorg.
-        self.previews
-            .retain(|_, preview| preview.slot.anchor.height >= lowest_anchor && preview.expiry_height > header.height);
-        self.previewed_batch_count = self.previews.values().map(|preview| preview.slot.batches.len()).sum();
         self.head_height = header.height;
         self.rebuild_speculative();
+    }
+
+    /// Removes the previews that expire with the new block of `header` and `inputs`, and bans the senders of those that
+    /// it shows to be false.
+    fn remove_obsolete_previews(&mut self, header: &Header, inputs: &[BlockInput], now: Instant) {
+        let lowest_anchor = header.finalized.height.saturating_sub(self.parameters.max_anchor_lag);
+        // It ends a preview whose anchor is invented. A raised `max_anchor_lag` must not prolong a false preview.
+        let lifetime = self.genesis_parameters.max_anchor_lag;
+        let is_expired = |preview: &Preview| {
+            preview.slot.anchor.height < lowest_anchor || preview.received_height + lifetime <= header.height
+        };
+        let is_false = |preview: &&Preview| {
+            let Preview { slot, received_height, .. } = preview;
+            let is_match = |input: &BlockInput| matches!(&input.content, InputContent::Batches(batches) if *batches == slot.batches);
+            if slot.slot_number > header.slot_tip.number {
+                // A correct preview that was far ahead of this node's base feed expires too.
+                is_expired(preview) && slot.anchor.height <= received_height + lifetime / 2
+            } else {
+                slot.slot_number > self.slot_tip_number && !inputs.iter().any(is_match)
+            }
+        };
+        self.banned_senders.retain(|_, end| now < *end);
+        if (header.epoch.id, header.height) == (self.epoch_id, self.head_height + 1) {
+            let current = self.previews.values().filter(|preview| preview.slot.epoch_id == self.epoch_id);
+            self.banned_senders
+                .extend(current.filter(is_false).map(|preview| (preview.sender, now + PREVIEW_BAN_DURATION)));
+        }
+        // A preview outlives its inclusion, because the same slot is posted again after a reorg.
+        self.previews.retain(|_, preview| !is_expired(preview) && !self.banned_senders.contains_key(&preview.sender));
+        self.previewed_batch_count = self.previews.values().map(|preview| preview.slot.batches.len()).sum();
     }
 
     /// Empties the window, and moves its start to the finalized cursor `start`.
@@ -143,6 +179,7 @@ impl InputChain {
         *self = Self {
             previews: std::mem::take(&mut self.previews),
             previewed_batch_count: self.previewed_batch_count,
+            banned_senders: std::mem::take(&mut self.banned_senders),
             head_height: self.head_height,
             parameters: self.parameters,
             ..Self::new(self.genesis_parameters, start)
@@ -150,7 +187,7 @@ impl InputChain {
     }
 
     /// Adds a preview. Only the leader's version replaces an earlier one. Returns whether it was new.
-    pub fn add_preview(&mut self, slot: SlotInput, is_from_leader: bool, now: Instant) -> bool {
+    pub fn add_preview(&mut self, slot: SlotInput, sender: NodeId, is_from_leader: bool, now: Instant) -> bool {
         let key = (slot.slot_number, slot.epoch_id);
         let is_accepted = match self.previews.get(&key) {
             Some(known) => is_from_leader && known.slot != slot,
@@ -158,15 +195,18 @@ impl InputChain {
         };
         // Other sequencers cannot use up the leader's share.
         let capacity = MAX_PREVIEWED_BATCHES * if is_from_leader { 2 } else { 1 };
-        if !is_accepted || !(1..=capacity.saturating_sub(self.previewed_batch_count)).contains(&slot.batches.len()) {
+        if !is_accepted
+            || self.banned_senders.contains_key(&sender)
+            || !(1..=capacity.saturating_sub(self.previewed_batch_count)).contains(&slot.batches.len())
+        {
             return false;
         }
         self.previewed_batch_count += slot.batches.len();
         let is_last = self.previews.last_key_value().is_none_or(|(last, _)| *last < key);
-        self.previews.insert(
-            key,
-            Preview { slot, received_at: now, expiry_height: self.head_height + self.parameters.max_anchor_lag },
-        );
+        let preview = Preview { slot, received_at: now, sender, received_height: self.head_height };
+        if let Some(replaced) = self.previews.insert(key, preview) {
+            self.banned_senders.insert(replaced.sender, now + PREVIEW_BAN_DURATION);
+        }
         if is_last {
             self.extend_speculative(key);
         } else {

@@ -5,6 +5,8 @@ use interlane_primitives::{BatchInfo, BlockRef, ChainId, Epoch, ForcedBatch, Inp
 use super::*;
 
 const EPOCH: Hash = Hash::repeat_byte(1);
+const LEADER: NodeId = NodeId(Hash::repeat_byte(2));
+const BATCHER: NodeId = NodeId(Hash::repeat_byte(3));
 
 fn create_slot(slot_number: u64, digest_byte: u8) -> SlotInput {
     let usage = Usage { bytes: 100, gas: 21_000 };
@@ -22,7 +24,7 @@ fn create_chain(previews: &[SlotInput]) -> InputChain {
     let mut chain = InputChain::new(Parameters::default(), InputCursor::default());
     chain.apply_base_block(&create_header(1, 0), &[], Instant::default());
     for slot in previews {
-        assert!(chain.add_preview(slot.clone(), false, Instant::default()));
+        assert!(chain.add_preview(slot.clone(), BATCHER, false, Instant::default()));
     }
     chain
 }
@@ -41,17 +43,18 @@ fn previews_are_ordered_by_slot_number() {
 
 #[test]
 fn base_input_replaces_a_preview_of_the_same_slot() {
-    let mut chain = create_chain(&[create_slot(1, 1), create_slot(2, 2)]);
+    let mut chain = create_chain(&[create_slot(1, 1)]);
+    assert!(chain.add_preview(create_slot(2, 2), LEADER, true, Instant::default()));
     chain.apply_base_block(&create_header(2, 1), &derive_inputs(&[create_slot(1, 9)]).0, Instant::default());
     assert_eq!(chain.get_tip(), derive_inputs(&[create_slot(1, 9), create_slot(2, 2)]).1);
-    assert!(!chain.add_preview(create_slot(1, 1), true, Instant::default()));
+    assert!(!chain.add_preview(create_slot(1, 1), LEADER, true, Instant::default()));
 }
 
 #[test]
 fn only_the_leader_replaces_a_preview() {
     let mut chain = create_chain(&[create_slot(1, 1)]);
-    assert!(!chain.add_preview(create_slot(1, 2), false, Instant::default()));
-    assert!(chain.add_preview(create_slot(1, 3), true, Instant::default()));
+    assert!(!chain.add_preview(create_slot(1, 2), BATCHER, false, Instant::default()));
+    assert!(chain.add_preview(create_slot(1, 3), LEADER, true, Instant::default()));
     assert_eq!(chain.get_tip(), derive_inputs(&[create_slot(1, 3)]).1);
 }
 
@@ -101,9 +104,9 @@ fn reset_keeps_the_limit_on_previewed_batches() {
     full.batches = vec![full.batches[0]; MAX_PREVIEWED_BATCHES];
     let mut chain = create_chain(&[full]);
     chain.reset(InputCursor::default());
-    let was_accepted = chain.add_preview(create_slot(2, 2), false, Instant::default());
+    let was_accepted = chain.add_preview(create_slot(2, 2), BATCHER, false, Instant::default());
     chain.apply_base_block(&create_header(2, 0), &[], Instant::default());
-    assert!(!chain.add_preview(create_slot(3, 3), false, Instant::default()) && !was_accepted);
+    assert!(!chain.add_preview(create_slot(3, 3), BATCHER, false, Instant::default()) && !was_accepted);
 }
 
 #[test]
@@ -111,6 +114,26 @@ fn other_sequencers_cannot_displace_the_previews_of_the_leader() {
     let mut full = create_slot(9, 9);
     full.batches = vec![full.batches[0]; MAX_PREVIEWED_BATCHES];
     let mut chain = create_chain(&[full]);
-    assert!(chain.add_preview(create_slot(1, 1), true, Instant::default()));
-    assert!(!chain.add_preview(create_slot(2, 2), false, Instant::default()));
+    assert!(chain.add_preview(create_slot(1, 1), LEADER, true, Instant::default()));
+    assert!(!chain.add_preview(create_slot(2, 2), BATCHER, false, Instant::default()));
+}
+
+#[test]
+fn only_a_false_preview_bans_its_sender_and_the_ban_ends() {
+    for (digest_byte, is_false) in [(1, false), (9, true)] {
+        let (mut chain, now) = (create_chain(&[create_slot(1, 1)]), Instant::default());
+        chain.apply_base_block(&create_header(2, 1), &derive_inputs(&[create_slot(1, digest_byte)]).0, now);
+        (3..200).for_each(|height| chain.apply_base_block(&create_header(height, 1), &[], now));
+        assert_eq!(chain.add_preview(create_slot(2, 2), BATCHER, false, now), !is_false);
+        chain.apply_base_block(&create_header(200, 1), &[], now + PREVIEW_BAN_DURATION);
+        assert!(chain.add_preview(create_slot(3, 3), BATCHER, false, now + PREVIEW_BAN_DURATION));
+    }
+}
+
+#[test]
+fn a_lagging_base_feed_bans_no_sender() {
+    let slot = SlotInput { anchor: BlockRef { height: 300, ..BlockRef::default() }, ..create_slot(300, 1) };
+    let mut chain = create_chain(&[slot]);
+    (2..200).for_each(|height| chain.apply_base_block(&create_header(height, height), &[], Instant::default()));
+    assert!(chain.add_preview(create_slot(301, 2), BATCHER, false, Instant::default()));
 }

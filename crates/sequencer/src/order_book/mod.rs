@@ -132,6 +132,19 @@ impl OrderBook {
         self.iter_known_pending().map(|known| &known.slot)
     }
 
+    /// Returns the numbers and hashes of the pending slots that affect [`Self::select_batches`].
+    pub fn iter_nonempty_pending_ids(&self) -> impl Iterator<Item = (u64, Hash)> {
+        let slots = self.iter_known_pending().filter(|known| !known.slot.entries.is_empty());
+        slots.map(|known| (known.tip.number, known.tip.hash))
+    }
+
+    /// Returns whether the slot with `number` and `hash` is not known to be on the base layer, and is not forgotten.
+    pub fn is_unconfirmed(&self, number: u64, hash: Hash) -> bool {
+        number > self.finalized_tips[0].1
+            && (number > self.head().slot_tip.number
+                || self.chain.get(&number).is_none_or(|known| known.tip.hash != hash))
+    }
+
     fn iter_known_pending(&self) -> impl DoubleEndedIterator<Item = &Arc<KnownSlot>> {
         self.chain.range(self.head().slot_tip.number + 1..).map(|(_, known)| known)
     }
@@ -161,9 +174,10 @@ impl OrderBook {
         {
             return false;
         }
+        let origin = if signer == self.head().epoch.leader { Origin::LeaderSlot } else { Origin::Forwarded };
         let mut batches = Vec::new();
         for entry in &slot.entries {
-            if let Some(pooled) = self.insert_certificate(entry.certificate.clone(), signer, Origin::Forwarded, now) {
+            if let Some(pooled) = self.insert_certificate(entry.certificate.clone(), signer, origin, now) {
                 let batch_count = entry.certificate.manifest.batches.len();
                 let indexes = entry.batch_indexes.iter().filter(|&&index| usize::from(index) < batch_count);
                 batches.extend(indexes.map(|&index| (pooled.clone(), index)));

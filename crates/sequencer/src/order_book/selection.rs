@@ -43,13 +43,12 @@ impl OrderBook {
         for (chain, batches) in self.certificates.unordered().iter().filter(|(_, batches)| !batches.is_empty()) {
             let Some(&index) = self.chain_indexes.get(chain).filter(|_| !self.is_frozen(*chain)) else { continue };
             let mut usage = self.get_uncommitted(index).saturating_add(pending.get(chain).copied().unwrap_or_default());
-            let mut batches = Vec::from_iter(batches);
+            let orderable =
+                batches.iter().filter(|(key, pooled)| self.is_orderable(pooled, pooled.get_batch(key.1), index));
+            let mut batches = Vec::from_iter(orderable);
             batches.sort_by_key(|(key, pooled)| pooled.get_start_time(key.1));
             for (&key, pooled) in batches {
                 let batch = pooled.get_batch(key.1);
-                if !self.is_orderable(pooled, batch, index) {
-                    continue;
-                }
                 // Only deliveries may fill the last quarter of the cap.
                 let cap = self.get_cap_quarters(if holds_deliveries(batch) { 4 } else { 3 });
                 // Smaller batches must not take the room that this one waits for.
@@ -65,10 +64,11 @@ impl OrderBook {
 
     fn is_orderable(&self, pooled: &PooledCertificate, batch: &BatchInfo, index: ChainIndex) -> bool {
         let (manifest, registry) = (&pooled.certificate.manifest, self.view.registry());
-        !self.is_expiring(pooled)
+        // Validity comes first, because the pool removes the batches of a certificate that is known to be invalid.
+        pooled.is_valid(self.network_id, registry)
+            && !self.is_expiring(pooled)
             && batch.min_anchor <= self.head().finalized.height
             && manifest.storage_group == registry.chains[usize::from(index.0)].storage_group
-            && pooled.is_valid(self.network_id, registry)
     }
 
     /// A certificate that expired on its way to the base layer would invalidate its slot and every later one.
