@@ -8,20 +8,33 @@ use interlane_client::{ClientError, TransactionReceipt};
 use interlane_contracts::IGateway::IGatewayEvents;
 use interlane_primitives::{ChainId, GATEWAY_ADDRESS, Hash};
 use jsonrpsee::http_client::HttpClient;
+use parking_lot::Mutex;
+use quick_cache::unsync::Cache;
 use serde::Serialize;
 
 use crate::Explorer;
 use crate::search::{MAX_CONCURRENT_LOOKUPS, SearchResult};
 use crate::tracking::{MessageKey, TrackedMessage};
 
+const MAX_CACHED_TRANSACTIONS: usize = 4096;
+
 /// What a proved receipt says.
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 #[serde(rename_all = "camelCase")]
 pub(crate) struct TransactionSummary {
     chain: ChainId,
     is_success: bool,
     /// The messages that it sent, delivered or paid back.
     message_count: usize,
+}
+
+/// The proved receipts of recently shown transactions, with their messages. They outlive an outage.
+pub(crate) struct ProvedTransactions(Mutex<Cache<Hash, (TransactionSummary, Vec<MessageKey>)>>);
+
+impl Default for ProvedTransactions {
+    fn default() -> Self {
+        Self(Mutex::new(Cache::new(MAX_CACHED_TRANSACTIONS)))
+    }
 }
 
 /// What one chain has under a hash.
@@ -47,6 +60,10 @@ fn decode_message_key(chain: ChainId, log: &Log) -> Option<MessageKey> {
 impl Explorer {
     /// Searches every chain for `hash`. A proved answer ends the search, whatever the other chains say.
     pub(crate) async fn find_hash(&self, hash: Hash) -> SearchResult {
+        let known_transaction = self.proved_transactions.0.lock().get(&hash).cloned();
+        if let Some((summary, keys)) = known_transaction {
+            return self.describe_transaction(summary, keys).await;
+        }
         let known_source = self.proved_messages.get(hash).map(|known| known.message.source);
         let chains = known_source.map_or_else(|| self.list_chains(), |source| vec![source]);
         let search_chain = |chain| self.search_chain(chain, hash).map(move |finding| (chain, finding)).boxed();
@@ -66,9 +83,13 @@ impl Explorer {
             }
         }
         if result.is_empty() {
-            let (transaction, unlisted_chains) =
-                tokio::join!(self.client.find_transaction(hash), self.list_unlisted_chains());
+            let (transaction, drop_report, unlisted_chains) = tokio::join!(
+                self.client.find_transaction(hash),
+                self.client.find_drop_report(hash),
+                self.list_unlisted_chains()
+            );
             result.unresolved_chain = transaction.ok().flatten().map(|transaction| transaction.chain);
+            result.drop_reason = drop_report.and_then(|report| report.reason).map(|reason| reason.to_string());
             result.unavailable_chains.extend(unlisted_chains);
         }
         result
@@ -91,9 +112,14 @@ impl Explorer {
         if let Some(&key) = keys.iter().find(|(_, id)| *id == receipt.hash) {
             keys = vec![key];
         }
+        let summary = TransactionSummary { chain, is_success: receipt.is_success, message_count: keys.len() };
+        self.proved_transactions.0.lock().insert(receipt.hash, (summary.clone(), keys.clone()));
+        self.describe_transaction(summary, keys).await
+    }
+
+    async fn describe_transaction(&self, summary: TransactionSummary, keys: Vec<MessageKey>) -> SearchResult {
         let mut result = SearchResult::default();
-        result.transaction =
-            Some(TransactionSummary { chain, is_success: receipt.is_success, message_count: keys.len() });
+        result.transaction = Some(summary);
         for ((source, _), tracked) in self.track_messages(keys).await {
             match tracked {
                 Ok(Some(tracked)) => result.messages.push(tracked),

@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
+use crate::hash_lookup::ProvedTransactions;
 use crate::overview::Overview;
 use crate::search::SearchQueue;
 use crate::tracking::ProvedMessages;
@@ -54,6 +55,7 @@ struct Explorer {
     viewer_activity: watch::Sender<()>,
     searches: SearchQueue,
     proved_messages: ProvedMessages,
+    proved_transactions: ProvedTransactions,
 }
 
 /// Serves the explorer of `network` on `listener`. It returns only on an error.
@@ -65,6 +67,7 @@ pub async fn serve(listener: TcpListener, network: NetworkFile) -> io::Result<()
         viewer_activity: watch::Sender::new(()),
         searches: SearchQueue::default(),
         proved_messages: ProvedMessages::default(),
+        proved_transactions: ProvedTransactions::default(),
     });
     let mut router =
         Router::new().route("/api/overview", get(get_overview)).route("/api/search", get(search::search_messages));

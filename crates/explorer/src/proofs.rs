@@ -5,7 +5,7 @@ use futures::future::join_all;
 use interlane_api::{
     ChainProof, ChannelProof, DeliveryProof, Encoded, InterlaneApiClient, MessageStatus, OutcomeProof, Status,
 };
-use interlane_client::ClientError;
+use interlane_client::{ClientError, Outcome};
 use interlane_primitives::{BlockRef, Hash, LogCertificate, QueueKind, codec};
 use jsonrpsee::http_client::HttpClient;
 use serde::Serialize;
@@ -83,9 +83,17 @@ impl Explorer {
         Ok(Some(summarize_proof("interlane_getOutcomeProof", statement, path, answer)))
     }
 
-    async fn prove_returned(&self, rpc: HttpClient, message: &MessageStatus) -> ProofResult {
+    async fn find_return_proof(&self, message: &MessageStatus) -> ProofResult {
+        let Some(Outcome::Returned { index, .. }) = self.fetch_outcome(message).await? else { return Ok(None) };
+        self.client.query_nodes(message.source, |rpc| self.prove_returned(rpc, message, index)).await
+    }
+
+    async fn prove_returned(&self, rpc: HttpClient, message: &MessageStatus, return_index: u64) -> ProofResult {
         let Some(Encoded(path)) = rpc.get_channel_proof(message.destination).await? else { return Ok(None) };
         let paid_count = self.verifier.verify_channel(message.source, message.destination, &path)?.consumed_returns;
+        if paid_count <= return_index {
+            return Ok(None);
+        }
         let statement = format!("The source has paid every return of the channel below index {paid_count}.");
         Ok(Some(summarize_proof("interlane_getChannelProof", statement, path.clone(), Encoded(path))))
     }
@@ -100,7 +108,7 @@ impl Explorer {
         let requests = [
             self.client.query_nodes(message.source, |rpc| self.prove_queued(rpc, message)).boxed(),
             self.client.query_nodes(message.destination, |rpc| self.prove_delivered(rpc, message)).boxed(),
-            self.client.query_nodes(message.source, |rpc| self.prove_returned(rpc, message)).boxed(),
+            self.find_return_proof(message).boxed(),
         ];
         let mut running = Vec::new();
         for ((proof, request), has_step) in proofs.iter_mut().zip(requests).zip(has_step) {

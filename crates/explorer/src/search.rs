@@ -54,6 +54,8 @@ pub(crate) struct SearchResult {
     pub transaction: Option<TransactionSummary>,
     /// The chain of a signed transaction that a node has, and whose result is not proved.
     pub unresolved_chain: Option<ChainId>,
+    /// Why some node says that it dropped the transaction. This is not proved.
+    pub drop_reason: Option<String>,
     pub wallet: Option<WalletSummary>,
     /// The chains that gave no usable answer, and may have what is missing.
     pub unavailable_chains: BTreeSet<ChainId>,
@@ -77,7 +79,11 @@ impl SearchResult {
     /// Returns whether every chain has answered, from its whole history, that it has nothing.
     fn is_absent(&self) -> bool {
         let is_exhaustive = self.unavailable_chains.is_empty() && self.pruned_chains.is_empty();
-        is_exhaustive && self.is_empty() && self.unresolved_chain.is_none() && self.wallet.is_none()
+        is_exhaustive
+            && self.is_empty()
+            && self.unresolved_chain.is_none()
+            && self.drop_reason.is_none()
+            && self.wallet.is_none()
     }
 }
 

@@ -1,7 +1,7 @@
 //! Follows proved messages. A proved status is irrevocable, so the latest one outlives any outage or lagging node.
 
 use interlane_api::{InterlaneApiClient, MessageStatus, Status};
-use interlane_client::ClientError;
+use interlane_client::{ClientError, Outcome};
 use interlane_primitives::{ChainId, MessageId};
 use jsonrpsee::http_client::HttpClient;
 use parking_lot::Mutex;
@@ -95,10 +95,10 @@ impl Explorer {
             (result, None) => return result.map(|_| None),
         };
         tracked.unavailable_chain = match tracked.message.status {
-            Status::Sent => match self.is_delivered(&tracked.message).await {
-                Ok(false) => None,
+            Status::Sent => match self.fetch_outcome(&tracked.message).await {
+                Ok(None) => None,
                 // The delivery was finalized just now, or the destination has just come back.
-                Ok(true) => match self.client.get_message(source, id).await {
+                Ok(Some(_)) => match self.client.get_message(source, id).await {
                     Ok(Some(message)) if message.status > Status::Sent => {
                         return Ok(Some(self.proved_messages.advance_status(message.into())));
                     }
@@ -120,12 +120,13 @@ impl Explorer {
         proved.proofs
     }
 
-    async fn is_delivered(&self, message: &MessageStatus) -> Result<bool, ClientError> {
+    /// Returns what the destination has provably done with `message`.
+    pub(crate) async fn fetch_outcome(&self, message: &MessageStatus) -> Result<Option<Outcome>, ClientError> {
         let &MessageStatus { source, destination, nonce, .. } = message;
         let request = |rpc: HttpClient| async move {
             let Some(proof) = rpc.get_outcome_proof(source, nonce).await? else { return Ok(None) };
             Ok(Some(self.verifier.verify_outcome(source, destination, nonce, proof.0)?))
         };
-        Ok(self.client.query_nodes(destination, request).await?.is_some())
+        self.client.query_nodes(destination, request).await
     }
 }

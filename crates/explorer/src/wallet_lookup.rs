@@ -88,8 +88,9 @@ impl Explorer {
     pub(crate) async fn find_wallet(&self, wallet: Address, limit: usize, next_limit: usize) -> SearchResult {
         // The backlogs are read first, so that a message that is delivered meanwhile is found in either place.
         let scan = timeout(SCAN_TIMEOUT, self.scan_backlogs(wallet)).await;
-        let (mut keys, is_backlog_scanned) = scan.unwrap_or_default();
-        keys.truncate(limit);
+        let (backlogs, is_backlog_scanned) = scan.unwrap_or_default();
+        let mut has_older_messages = backlogs.iter().any(|backlog| backlog.len() > limit);
+        let mut keys = Vec::from_iter(backlogs.into_iter().flat_map(|backlog| backlog.into_iter().rev().take(limit)));
         let fetch_reports = |chain| {
             let reports = self.collect_answers(chain, move |rpc| fetch_report(rpc, wallet, limit));
             reports.map(move |reports| (chain, reports)).boxed()
@@ -101,7 +102,6 @@ impl Explorer {
         let mut result = SearchResult::default();
         result.unavailable_chains.extend(unlisted_chains);
         let (mut timestamps, mut pending_chains) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
-        let mut has_older_messages = false;
         for (chain, reports) in answers {
             let reports = reports.inspect_err(|error| result.record_failure(chain, error)).unwrap_or_default();
             // One complete list is not enough, because it may be the false one.
@@ -141,8 +141,8 @@ impl Explorer {
         result
     }
 
-    /// Returns the undelivered messages to `recipient`, and whether the scan covered every backlog.
-    async fn scan_backlogs(&self, recipient: Address) -> (Vec<MessageKey>, bool) {
+    /// Returns each channel's undelivered messages to `recipient`, oldest first, and whether the scan covered every backlog.
+    async fn scan_backlogs(&self, recipient: Address) -> (Vec<Vec<MessageKey>>, bool) {
         let Partial { value: mut channels, failures } = self.client.list_available_channels().await;
         channels.retain(|channel| channel.backlog > 0);
         channels.sort_by_key(|channel| Reverse(channel.backlog));
@@ -150,7 +150,7 @@ impl Explorer {
         let (mut keys, mut is_complete) = (Vec::new(), failures.is_empty() && channels.len() <= MAX_SCANNED_CHANNELS);
         for scan in join_all(scans.collect::<Vec<_>>()).await {
             let (channel_keys, is_channel_complete) = scan.unwrap_or_default();
-            keys.extend(channel_keys);
+            keys.push(channel_keys);
             is_complete &= is_channel_complete;
         }
         (keys, is_complete)

@@ -52,9 +52,12 @@ function listGaps({ unavailableChains, prunedChains }, getChainName) {
   ];
 }
 
-function listWalletNotes({ messages, wallet }, getChainName) {
+function listWalletNotes({ messages, wallet, unavailableChains }, getChainName) {
   return [
-    messages.length === 0 && "No finalized message from or to this address was found.",
+    messages.length === 0 &&
+      (unavailableChains.length > 0
+        ? "The search for this address is incomplete."
+        : "No finalized message from or to this address was found."),
     wallet.pendingChains.length > 0 &&
       `This address has transactions on ${formatChains(wallet.pendingChains, getChainName)} that are not final yet, and may be payments.`,
     !wallet.isBacklogScanned && "Not every undelivered message was examined, so an incoming payment may be missing.",
@@ -63,7 +66,10 @@ function listWalletNotes({ messages, wallet }, getChainName) {
   ];
 }
 
-function listHashNotes({ messages, transaction, unresolvedChain, unavailableChains, prunedChains }, getChainName) {
+function listHashNotes(
+  { messages, transaction, unresolvedChain, dropReason, unavailableChains, prunedChains },
+  getChainName,
+) {
   if (transaction) {
     const chain = getChainName(transaction.chain);
     if (transaction.messageCount > 0)
@@ -83,13 +89,18 @@ function listHashNotes({ messages, transaction, unresolvedChain, unavailableChai
       UNSEEN_TRANSACTION_NOTE,
     ];
   }
-  const isExhaustive = unavailableChains.length + prunedChains.length === 0;
-  return [
-    isExhaustive
-      ? "No chain has a message or transaction with this hash yet."
-      : "The search for this hash is incomplete.",
-    UNSEEN_TRANSACTION_NOTE,
-  ];
+  if (dropReason != null) {
+    return [
+      `A node reports that it dropped this transaction: ${dropReason}.`,
+      "That is not proved. Before paying again, cancel it with the wallet that signed it.",
+    ];
+  }
+  return unavailableChains.length + prunedChains.length === 0
+    ? ["No chain has a message or transaction with this hash yet.", UNSEEN_TRANSACTION_NOTE]
+    : [
+        "The search for this hash is incomplete.",
+        "Its transaction may have executed, or may still, so do not pay again. This page keeps searching.",
+      ];
 }
 
 export function renderResult(result, context) {

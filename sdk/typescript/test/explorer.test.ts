@@ -198,6 +198,67 @@ test("an address with many payments offers the older ones, to concurrent searche
   assert.deepEqual(new Set((await Promise.all(searches)).map(({ status }) => status)), new Set([200]));
 });
 
+test("an address with many undelivered payments lists the newest, and offers the older ones", async () => {
+  const recipient = createAddress();
+  let hash!: Hash;
+  await pauseNodes("relayer", Infinity, async () => {
+    for (let index = 0; index < 27; index++) hash = await wallet.sendMessage({ ...payment, recipient, amount: 1n });
+    const [{ id }] = await wallet.interlane.waitForMessages({ chain: source.chain.id, hash });
+    await page.goto(`${network.explorerUrl}#query=${recipient}`);
+    await waitForText("#result tr", id.slice(0, 10));
+    await waitForText("#result", "This address has older messages");
+  });
+  await wallet.waitForMessageOutcome({ hash });
+});
+
+test("a cancelled payment's hash shows the nodes' report", async () => {
+  const nonce = await source.getTransactionCount({ address: source.account.address, blockTag: "pending" });
+  const hash = await source.sendTransaction({ to: payment.recipient, nonce: nonce + 1 });
+  await wallet.cancelPayment((await wallet.interlane.findPayment({ chain: source.chain.id, hash }))!);
+  await page.goto(`${network.explorerUrl}#query=${hash}`);
+  await waitForText("#result", "A node reports that it dropped this transaction");
+});
+
+test("an outage of the source denies neither a shown transaction nor an address's payments", async (context) => {
+  const recipient = createAddress();
+  const hash = await wallet.sendMessage({ ...payment, recipient });
+  let isAvailable = true;
+  const addSwitch = async ({ rpcUrls }: NetworkFile["base"]) => [
+    await startLyingEndpoint(context, (method, params) =>
+      isAvailable ? createProxy(rpcUrls[0])(method, params) : Promise.reject({ code: -32002, message: "not ready" }),
+    ),
+  ];
+  await openExplorer(context, await replaceEndpoints(network, addSwitch));
+  await submitSearch(hash);
+  await waitForText(".status", "executed");
+  isAvailable = false;
+  await page.reload();
+  await waitForText(".status", "executed");
+  await submitSearch(recipient);
+  await waitForText("#result", "The search for this address is incomplete");
+});
+
+test("a proof from before a return is not offered for it", async (context) => {
+  const [url] = network.rollups[0].rpcUrls;
+  await sendPayment();
+  const oldProof = await getResult(url, "interlane_getChannelProof", shopWallet.chain.id);
+  const overrides: Record<string, Answer> = {};
+  const proxyUrl = await startLyingEndpoint(context, createProxy(url, overrides));
+  const { id } = await sendPayment({ payload: "0x01" });
+  await waitUntil("the return", async () => (await getResult(url, "interlane_getMessageStatus", id))?.returned);
+  // The first request establishes the status, and the second is for the proof that the page offers.
+  overrides.interlane_getChannelProof = context.mock.fn(() => oldProof, createProxy(url), { times: 1 });
+  await openExplorer(
+    context,
+    await replaceEndpoints(network, ({ rpcUrls }) => (rpcUrls[0] === url ? [proxyUrl] : rpcUrls)),
+  );
+  const searchMessage = async (): Promise<any> => (await fetch(`${page.url()}api/search?query=${id}`)).json();
+  const { messages, proofs } = await searchMessage();
+  assert.deepEqual([messages[0].status, proofs[2]], ["returned", null]);
+  delete overrides.interlane_getChannelProof;
+  assert.notEqual((await searchMessage()).proofs[2].encoding, oldProof);
+});
+
 test("one lying endpoint can neither invent a payment nor hide one", async (context) => {
   const [recipient, inventedId] = [createAddress(), generatePrivateKey()];
   const [real, unrelated] = [await sendPayment({ recipient }), await sendPayment()];
@@ -272,6 +333,23 @@ test("a rollup that the network file lacks is named, and its payments are not de
   await waitForText("#errors", `The channels of chain ${source.chain.id} (not in the explorer's network file)`);
   await submitSearch(hash);
   await waitForText("#result", new RegExp(`search for this hash is incomplete.*chain ${source.chain.id}`));
+});
+
+test("a payment that no sequencer orders causes a notice", { todo: "WRONG-17" }, async () => {
+  await page.goto(network.explorerUrl);
+  const [hash, hasNotice] = await pauseNodes("sequencer", Infinity, async () => {
+    const hash = await wallet.sendMessage(payment);
+    const notice = page.locator("#errors", { hasText: "sequencer" }).waitFor({ timeout: 12_000 });
+    return [
+      hash,
+      await notice.then(
+        () => true,
+        () => false,
+      ),
+    ] as const;
+  });
+  await wallet.waitForMessageOutcome({ hash });
+  assert.ok(hasNotice, "no notice names the sequencers");
 });
 
 test("a frozen explorer shows the age of its data", async (context) => {
