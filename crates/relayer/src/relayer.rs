@@ -81,8 +81,8 @@ pub(crate) struct Relayer {
     event_sender: mpsc::Sender<OutboxEvent>,
     events: mpsc::Receiver<OutboxEvent>,
     requests: FuturesUnordered<BoxFuture<'static, Completion>>,
-    /// The batchers that have failed a request, and have not answered a probe since.
-    failed_batchers: BTreeSet<NodeId>,
+    /// The batchers that have failed a request or proved slow, each with the number of recoveries that it must complete.
+    failed_batchers: BTreeMap<NodeId, u32>,
     /// The batchers whose exit is awaited. One that restarts between two requests fails none, but loses ranges.
     watched_batchers: BTreeSet<NodeId>,
     /// The batchers that are being compared with others after a slow submission.
@@ -128,7 +128,7 @@ impl Relayer {
             event_sender,
             events,
             requests: FuturesUnordered::new(),
-            failed_batchers: BTreeSet::new(),
+            failed_batchers: BTreeMap::new(),
             watched_batchers: BTreeSet::new(),
             compared_batchers: BTreeSet::new(),
             predecessor_exit_signal: Arc::default(),
@@ -193,31 +193,34 @@ impl Relayer {
     pub async fn run_until_next_block(&mut self) {
         loop {
             tokio::select! {
-                biased;
-                view = self.base.wait_for_change() => return self.apply_view(view),
-                () = self.predecessor_exit_signal.notified() => self.replace_predecessor(),
-                Some(event) = self.events.recv() => self.apply_event(event),
-                Some(completion) = self.requests.next() => match completion {
-                    Completion::Fetch { producer, fetch, range_count, winner, deliveries } => {
-                        self.complete_fetch(producer, fetch, range_count, winner, deliveries);
-                    }
-                    Completion::Submission { route, sent_at, deliveries, result } => {
-                        self.compare_slow_batcher(route, sent_at, &deliveries);
-                        self.complete_submission(route, deliveries, result);
-                    }
-                    Completion::Exit { batcher } => {
-                        self.watched_batchers.remove(&batcher);
-                        self.record_batcher_failure(batcher, Vec::new());
-                    }
-                    Completion::Comparison { batcher, rivals, is_slow } => {
-                        self.compared_batchers.remove(&batcher);
-                        if is_slow {
-                            self.record_batcher_failure(batcher, rivals);
-                        }
-                    }
-                    Completion::Recovery { batcher } => drop(self.failed_batchers.remove(&batcher)),
-                },
+                           biased;
+                           view = self.base.wait_for_change() => return self.apply_view(view),
+                           () = self.predecessor_exit_signal.notified() => self.replace_predecessor(),
+                           Some(event) = self.events.recv() => self.apply_event(event),
+                           Some(completion) = self.requests.next() => match completion {
+                               Completion::Fetch { producer, fetch, range_count, winner, deliveries } => {
+                                   self.complete_fetch(producer, fetch, range_count, winner, deliveries);
+                               }
+                               Completion::Submission { route, sent_at, deliveries, result } => {
+                                   self.compare_slow_batcher(route, sent_at, &deliveries);
+                                   self.complete_submission(route, deliveries, result);
+                               }
+                               Completion::Exit { batcher } => {
+                                   self.watched_batchers.remove(&batcher);
+                                   self.record_batcher_failure(batcher, Vec::new());
+                               }
+                               Completion::Comparison { batcher, rivals, is_slow } => {
+                                   self.compared_batchers.remove(&batcher);
+                                   if is_slow {
+                                       self.record_batcher_failure(batcher, rivals);
+                                   }
+                               }
+                               Completion::Recovery { batcher } => {
+            self.failed_batchers.entry(batcher).and_modify(|recovery_count| *recovery_count -= 1);
+            self.failed_batchers.retain(|_, recovery_count| *recovery_count > 0);
             }
+                           },
+                       }
         }
     }
 
@@ -504,7 +507,10 @@ impl Relayer {
 
     /// Avoids `batcher` until it answers again, and about as fast as `rivals`.
     fn record_batcher_failure(&mut self, batcher: NodeId, rivals: Vec<NodeId>) {
-        if self.failed_batchers.insert(batcher) {
+        let recovery_count = self.failed_batchers.entry(batcher).or_default();
+        // A timeout starts a comparison too, whose result must outlast the first probe that succeeds.
+        if *recovery_count == 0 || !rivals.is_empty() {
+            *recovery_count += 1;
             self.requests.push(wait_for_recovery(self.transfers.clone(), batcher, rivals).boxed());
         }
     }
@@ -514,7 +520,7 @@ impl Relayer {
         let transfers = self.transfers.clone();
         let (Route::Batcher(batcher), Some(delivery)) = (route, deliveries.first()) else { return };
         if transfers.network.runtime().now() - sent_at <= MAX_BATCHER_DISADVANTAGE
-            || self.failed_batchers.contains(&batcher)
+            || self.failed_batchers.contains_key(&batcher)
             || !self.compared_batchers.insert(batcher)
         {
             return;
@@ -561,11 +567,11 @@ impl Relayer {
 }
 
 /// Returns the routes into `consumer`, by preference. The ledger has no batchers.
-fn list_routes(view: &BaseView, failed_batchers: &BTreeSet<NodeId>, consumer: ChainId) -> Vec<Route> {
+fn list_routes(view: &BaseView, failed_batchers: &BTreeMap<NodeId, u32>, consumer: ChainId) -> Vec<Route> {
     let registry = view.registry();
     let batchers = registry.find_chain(consumer).into_iter().flat_map(|(_, spec)| registry.iter_batchers(spec));
     batchers
-        .filter(|batcher| !failed_batchers.contains(batcher))
+        .filter(|batcher| !failed_batchers.contains_key(batcher))
         .map(Route::Batcher)
         .chain([Route::Validators])
         .collect()
