@@ -9,18 +9,19 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use interlane_network::{NetworkError, Subscription};
-use interlane_primitives::{Hashable, NodeId, get_fault_tolerance};
+use interlane_primitives::{NodeId, get_fault_tolerance};
 use interlane_runtime::Sleep;
 use interlane_wire::Refusal;
 use interlane_wire::base::{BaseUpdate, SubscribeBase};
 use tracing::{debug, warn};
 
-use crate::{BaseClient, BaseEvent, BaseView, FeedError, FetchError, LightClient, VerificationError};
+use crate::update_queue::{ProvedHashes, UpdateQueue};
+use crate::{BaseClient, BaseEvent, BaseView, FeedError, FetchError, VerificationError};
 
 /// Pause between a failed subscription and the next.
 const RETRY_DELAY: Duration = Duration::from_millis(25);
-/// Consecutive blocks without a certificate that one validator may send.
-const MAX_UNCERTIFIED_UPDATES: usize = 1024;
+/// Keeps a validator that floods the feed from starving the other sources.
+const MAX_UPDATES_PER_POLL: usize = 1024;
 
 /// One subscription of a feed.
 struct Source {
@@ -30,35 +31,13 @@ struct Source {
     timer: Sleep,
     /// The validator's chunk count when `timer` last expired. A large update that is still arriving is no silence.
     chunk_count: u64,
-    /// A chain of updates. All are authentic once the last one has a certificate.
-    updates: VecDeque<BaseUpdate>,
+    updates: UpdateQueue,
 }
 
 impl Source {
     /// Creates a source that subscribes after `timer`.
     fn new(timer: Sleep) -> Self {
-        Self { subscription: None, timer, chunk_count: 0, updates: VecDeque::new() }
-    }
-
-    fn push_update(&mut self, update: BaseUpdate, light_client: &LightClient) -> Result<(), VerificationError> {
-        let height = update.header.height;
-        self.updates.retain(|earlier| earlier.header.height < height);
-        let is_linked = self.updates.back().is_none_or(|last| last.header.compute_hash() == update.header.parent_hash);
-        if !is_linked || self.updates.len() >= MAX_UNCERTIFIED_UPDATES {
-            return Err(VerificationError::BrokenLink { height });
-        }
-        if let Some(certificate) = &update.certificate {
-            light_client.verify_certificate(update.header.compute_hash(), certificate)?;
-            // No ancestor has a later version, so this also covers the updates that the certificate authenticates.
-            update.header.rules.version.check_supported()?;
-        }
-        self.updates.push_back(update);
-        Ok(())
-    }
-
-    fn pop_authentic_update(&mut self) -> Option<BaseUpdate> {
-        self.updates.back()?.certificate.as_ref()?;
-        self.updates.pop_front()
+        Self { subscription: None, timer, chunk_count: 0, updates: UpdateQueue::default() }
     }
 }
 
@@ -67,6 +46,8 @@ pub struct BaseFeed {
     client: BaseClient,
     view: BaseView,
     sources: Vec<Source>,
+    /// Blocks above the head that need no certificate.
+    proved_hashes: ProvedHashes,
     /// The validators without a subscription, in the order in which they are tried.
     idle_validators: VecDeque<NodeId>,
     /// The validators whose head the view has reached.
@@ -83,6 +64,7 @@ impl BaseFeed {
             sources: (0..=get_fault_tolerance(idle_validators.len())).map(create_source).collect(),
             client,
             view,
+            proved_hashes: ProvedHashes::new(),
             idle_validators,
             reached_validators: BTreeSet::new(),
             failures: BTreeMap::new(),
@@ -122,8 +104,7 @@ impl BaseFeed {
         let silence_timeout = Duration::from_secs(1) + 4 * self.client.light_client().parameters().block_time();
         let source_count = self.sources.len();
         let source = &mut self.sources[index];
-        // The bound keeps a validator that floods the feed with old blocks from starving the other sources.
-        for _ in 0..MAX_UNCERTIFIED_UPDATES {
+        for _ in 0..MAX_UPDATES_PER_POLL {
             let Some(validator) = source.subscription.as_ref().map(Subscription::peer) else {
                 ready!(source.timer.poll_unpin(context));
                 let validator = self.idle_validators.pop_front().expect("validators are no fewer than sources");
@@ -132,7 +113,7 @@ impl BaseFeed {
                 source.timer = self.client.runtime().sleep(silence_timeout);
                 continue;
             };
-            let (update, is_authentic) = match source.pop_authentic_update() {
+            let (update, is_authentic) = match source.updates.pop_authentic_update() {
                 Some(update) => (update, true),
                 None => match source.subscription.as_mut().map(|subscription| subscription.poll_next(context)) {
                     Some(Poll::Ready(update)) => (update?, false),
@@ -152,8 +133,19 @@ impl BaseFeed {
             let is_new = update.header.log_index > self.view.head().header.log_index;
             if is_new && !is_authentic {
                 // Another source may have passed the queued updates, and their successors were then dropped as old.
-                source.updates.retain(|queued| queued.header.log_index > self.view.head().header.log_index);
-                source.push_update(update, self.client.light_client())?;
+                let head_index = self.view.head().header.log_index;
+                source.updates.remove_updates_through(head_index);
+                while let Some(passed) = self.proved_hashes.first_entry().filter(|entry| *entry.key() <= head_index) {
+                    passed.remove();
+                }
+                source.updates.push_update(update, self.client.light_client(), &self.proved_hashes)?;
+                if let Some(mut hashes) = source.updates.get_proved_hashes() {
+                    self.proved_hashes.append(&mut hashes);
+                    *source = Source::new(self.client.runtime().sleep(Duration::ZERO));
+                    self.idle_validators.push_front(validator);
+                } else if source.updates.has_overflowed() {
+                    source.timer = self.client.runtime().sleep(silence_timeout);
+                }
                 continue;
             }
             source.timer = self.client.runtime().sleep(silence_timeout);

@@ -19,6 +19,10 @@ const ENTRY_COUNT: usize = 20;
 
 /// Returns the updates for log entries 1 to `ENTRY_COUNT`. Every third one has no certificate.
 fn record_log(network: &TestNetwork) -> Vec<BaseUpdate> {
+    record_entries(network, ENTRY_COUNT, |log_index| !log_index.is_multiple_of(3))
+}
+
+fn record_entries(network: &TestNetwork, entry_count: usize, has_certificate: fn(usize) -> bool) -> Vec<BaseUpdate> {
     let id = network.id();
     let certificates = CertificateVerifier::new(id, &network.genesis.validators);
     let mut settlement = Settlement::from_genesis(&network.genesis).unwrap();
@@ -33,14 +37,14 @@ fn record_log(network: &TestNetwork) -> Vec<BaseUpdate> {
         let prove_chain = |(index, inputs)| ChainUpdate { chain: settlement.prove_record(index).unwrap(), inputs };
         BaseUpdate {
             header: transition.block.header,
-            certificate: (!log_index.is_multiple_of(3))
+            certificate: has_certificate(log_index)
                 .then(|| certificates.sign_certificate(&network.validators[..3], 1, settlement.head().hash)),
             chains: transition.inputs.into_iter().map(prove_chain).collect(),
             registry: None,
-            is_head: log_index == ENTRY_COUNT,
+            is_head: log_index == entry_count,
         }
     };
-    (1..=ENTRY_COUNT).map(append_entry).collect()
+    (1..=entry_count).map(append_entry).collect()
 }
 
 #[test]
@@ -120,6 +124,23 @@ fn a_feed_finalizes_the_true_chain_whatever_one_validator_sends() {
             );
             assert!(simulation.runtime().timeout(Duration::from_secs(5), feed.next()).await.is_err());
             assert!(feed.has_caught_up());
+        });
+    }
+}
+
+#[test]
+fn a_feed_reads_a_long_run_without_certificates_whatever_one_validator_sends() {
+    for seed in 0..4 {
+        Simulation::run(seed, |simulation| async move {
+            let network = TestNetwork::new(1);
+            let log = record_entries(&network, 3000, |log_index| !(15..2990).contains(&log_index));
+            let mut altered = log.clone();
+            altered[2000].header.timestamp_ms += 1;
+            let mut feed = start_feed(&simulation, &network, [Some(altered), None, None, Some(log.clone())]);
+            for expected in &log {
+                let event = simulation.runtime().timeout(Duration::from_secs(60), feed.next()).await;
+                assert_eq!(event.unwrap().unwrap().block.header, expected.header);
+            }
         });
     }
 }

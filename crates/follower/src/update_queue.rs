@@ -1,0 +1,124 @@
+//! One validator's updates, until a certificate authenticates them through their hash links.
+//!
+//! Anyone can invent updates without a certificate, so the queue holds few. Of a longer run it keeps only hashes, with
+//! which the feed then accepts those blocks from any validator.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use interlane_primitives::{BlockRef, Hash, codec};
+use interlane_wire::base::BaseUpdate;
+
+use crate::{LightClient, VerificationError};
+
+const MAX_QUEUED_UPDATES: usize = 1024;
+/// The decompressed size of the queued updates without a certificate.
+const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// A longer run without a certificate is read once more for each part of this length.
+const MAX_HASH_COUNT: usize = 65_536;
+
+/// The hashes of committed entries, by log index.
+pub(crate) type ProvedHashes = BTreeMap<u64, Hash>;
+
+#[derive(Default)]
+pub(crate) struct UpdateQueue {
+    /// The log indexes and blocks at the start of the run.
+    blocks: VecDeque<(u64, BlockRef)>,
+    last_block: Option<(u64, BlockRef)>,
+    /// The whole run with the size of each update, or nothing after an overflow.
+    updates: VecDeque<(BaseUpdate, usize)>,
+    has_overflowed: bool,
+    is_authentic: bool,
+}
+
+impl UpdateQueue {
+    /// Returns whether the queue has discarded the updates of its run.
+    pub fn has_overflowed(&self) -> bool {
+        self.has_overflowed
+    }
+
+    /// Returns the hashes of the discarded updates, once a certificate has authenticated them.
+    pub fn get_proved_hashes(&self) -> Option<ProvedHashes> {
+        let hashes = self.blocks.iter().map(|&(log_index, block)| (log_index, block.hash));
+        (self.has_overflowed && self.is_authentic).then(|| hashes.collect())
+    }
+
+    /// Forgets the updates up to `log_index`.
+    pub fn remove_updates_through(&mut self, log_index: u64) {
+        if self.last_block.is_none_or(|(last_index, _)| last_index <= log_index) {
+            (self.last_block, self.has_overflowed) = (None, false);
+        }
+        self.blocks.drain(..self.blocks.partition_point(|&(index, _)| index <= log_index));
+        self.updates.retain(|(update, _)| update.header.log_index > log_index);
+    }
+
+    pub fn push_update(
+        &mut self,
+        update: BaseUpdate,
+        light_client: &LightClient,
+        proved_hashes: &ProvedHashes,
+    ) -> Result<(), VerificationError> {
+        let (log_index, block) = (update.header.log_index, update.header.compute_ref());
+        if self.last_block.is_some_and(|(_, last)| last.height >= block.height) {
+            self.blocks.truncate(self.blocks.partition_point(|(_, earlier)| earlier.height < block.height));
+            self.updates.truncate(self.blocks.len());
+            self.last_block = self.blocks.back().copied();
+        }
+        if self.last_block.is_some_and(|(_, last)| last.hash != update.header.parent_hash) {
+            return Err(VerificationError::BrokenLink { height: block.height });
+        }
+        if let Some(certificate) = &update.certificate {
+            light_client.verify_certificate(block.hash, certificate)?;
+            // No ancestor has a later version, so this also covers the updates that the certificate authenticates.
+            update.header.rules.version.check_supported()?;
+        }
+        self.is_authentic = update.certificate.is_some() || proved_hashes.get(&log_index) == Some(&block.hash);
+        self.last_block = Some((log_index, block));
+        if self.blocks.len() < MAX_HASH_COUNT {
+            self.blocks.push_back((log_index, block));
+        }
+        if !self.has_overflowed {
+            let get_length = || codec::get_encoded_length(&(&update.header, &update.chains, &update.registry));
+            let byte_count = if self.is_authentic { 0 } else { get_length() };
+            self.updates.push_back((update, byte_count));
+            let total_bytes: usize = self.updates.iter().map(|(_, byte_count)| byte_count).sum();
+            if !self.is_authentic && (self.updates.len() > MAX_QUEUED_UPDATES || total_bytes > MAX_QUEUED_BYTES) {
+                (self.updates, self.has_overflowed) = (VecDeque::new(), true);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn pop_authentic_update(&mut self) -> Option<BaseUpdate> {
+        self.is_authentic.then(|| self.updates.pop_front())?.map(|(update, _)| update)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interlane_primitives::{Bytes, ChainId, ChainIndex, ForcedBatch, Hashable, InputContent, Item};
+    use interlane_settlement::Settlement;
+    use interlane_settlement::testing::TestNetwork;
+    use interlane_wire::base::ChainUpdate;
+
+    use super::*;
+
+    #[test]
+    fn large_updates_without_a_certificate_are_not_kept() {
+        let network = TestNetwork::new(1);
+        let client = LightClient::new(&network.genesis).unwrap();
+        let mut chain = Settlement::from_genesis(&network.genesis).unwrap().prove_record(ChainIndex(1)).unwrap();
+        let (mut queue, mut header) = (UpdateQueue::default(), client.genesis_header().clone());
+        let transaction = Bytes::from(vec![0; 8 << 20]);
+        for index in 1..=8 {
+            (header.parent_hash, header.height, header.log_index) = (header.compute_hash(), index, index);
+            let batch = ForcedBatch { chain: ChainId(1), gas: 0, items: vec![Item::Transaction(transaction.clone())] };
+            let input = chain.record.input.advance(0, header.finalized, InputContent::Forced(batch));
+            let chains = vec![ChainUpdate { chain: chain.clone(), inputs: vec![input] }];
+            let update =
+                BaseUpdate { header: header.clone(), certificate: None, chains, registry: None, is_head: false };
+            queue.push_update(update, &client, &ProvedHashes::new()).unwrap();
+            assert!(queue.pop_authentic_update().is_none());
+        }
+        assert!(transaction.is_unique(), "the queue holds 64 MiB of updates");
+    }
+}
