@@ -13,5 +13,6 @@ the recorded synced length: zeros there would pass as a torn write, and cut ackn
 
 **Tests.** The simulated disk has `FileDamage::FailReads`. `an_unreadable_sector_loses_only_its_own_records`, `an_unreadable_manifest_is_rewritten` and
 `either_identity_file_restores_an_unreadable_other_one` each failed without the fix. With `--files '^data'`, the case passed for all 27 kinds of file.
+The vote mark is covered by `a_validator_serves_its_blocks_once_it_is_ready_after_damage_to_any_file`, and the case passes with its default files.
 
 **Cost.** None on an intact disk.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_log::MAX_CERTIFICATE_DISTANCE;
 use interlane_primitives::{Bytes, Hash, Header, Height, Registry, codec};
 use interlane_runtime::{Keyspace, RecordLocation, Runtime, SCAN_INTERVAL, SegmentLog, SegmentScan, Store, WriteBatch};
 use interlane_settlement::Settlement;
@@ -45,7 +46,8 @@ impl From<&CommittedBlock> for HeaderRecord {
 type BlockIndex = (HeaderRecord, RecordLocation);
 type SnapshotIndex = (SnapshotInfo, RecordLocation);
 
-/// Holds a snapshot, the consecutive finalized blocks after it, and their snapshots. Every method blocks on the disk.
+/// Holds a snapshot, the consecutive finalized blocks after it, and their snapshots. Without retention, it also holds
+/// the blocks from before an imported snapshot. Every method blocks on the disk.
 pub(crate) struct Archive {
     store: Store,
     keyspace: Keyspace,
@@ -121,23 +123,34 @@ impl Archive {
         Ok(())
     }
 
-    /// Replaces the contents with `settlement`, a snapshot from other validators.
-    pub fn import_snapshot(&self, settlement: &Settlement, log_floor: &CertifiedHeader) -> io::Result<()> {
+    /// Continues from `settlement`, a snapshot from other validators. It deletes the earlier blocks unless `keeps_blocks`.
+    pub fn import_snapshot(
+        &self,
+        settlement: &Settlement,
+        log_floor: &CertifiedHeader,
+        keeps_blocks: bool,
+    ) -> io::Result<()> {
         let height = settlement.head().height;
-        let mut batch = self.prepare_removal(height)?;
+        // A block above the archived height is a remnant of a crash, and its record may have been overwritten.
+        let first_removed_height = if keeps_blocks { height.min(self.get_archived_height() + 1) } else { 0 };
+        let mut batch = self.prepare_removal(first_removed_height, height)?;
         batch.insert(&self.keyspace, LOG_FLOOR_KEY, encode_value(log_floor));
         self.commit_snapshot(batch, settlement)?;
         self.archived_height.store(height, Ordering::SeqCst);
-        self.prune_below(height).map(drop)
+        if keeps_blocks { Ok(()) } else { self.prune_below(height).map(drop) }
     }
 
     /// Deletes what precedes the snapshot at `height`, and returns that snapshot.
     pub fn prune_below(&self, height: Height) -> io::Result<SnapshotInfo> {
         let (info, location): SnapshotIndex = self.read_value(&create_key(SNAPSHOT_PREFIX, height))?;
-        self.store.commit(self.prepare_removal(height)?)?;
+        self.store.commit(self.prepare_removal(0, height)?)?;
         self.store.sync()?;
         self.segments.remove_segments_below(location.segment)?;
         Ok(info)
+    }
+
+    pub fn contains_block(&self, height: Height) -> io::Result<bool> {
+        Ok(self.keyspace.get(create_key(BLOCK_PREFIX, height))?.is_some())
     }
 
     pub fn read_header(&self, height: Height) -> io::Result<HeaderRecord> {
@@ -172,6 +185,13 @@ impl Archive {
         self.keyspace.get(LOG_FLOOR_KEY)?.map(|bytes| decode_value(&bytes)).transpose()
     }
 
+    /// Returns the log index up to which neither this validator nor one that joins from its snapshots needs entries.
+    pub fn read_pruned_log_index(&self) -> io::Result<u64> {
+        let oldest_index = self.scan_snapshots().next().transpose()?.map_or(0, |(info, _)| info.log_index);
+        let floor_index = self.read_log_floor()?.map_or(0, |floor| floor.header.log_index);
+        Ok(oldest_index.saturating_sub(MAX_CERTIFICATE_DISTANCE).max(floor_index.saturating_sub(1)))
+    }
+
     /// Returns the snapshots by increasing height.
     pub fn scan_snapshots(&self) -> impl DoubleEndedIterator<Item = io::Result<SnapshotIndex>> + use<> {
         scan_snapshots(&self.keyspace)
@@ -192,12 +212,13 @@ impl Archive {
         self.store.sync()
     }
 
-    /// Stops serving the blocks up to `height`, and returns the removal of their keys and of the earlier snapshots.
-    fn prepare_removal(&self, height: Height) -> io::Result<WriteBatch> {
+    /// Stops serving the blocks up to `height`, and returns the removal of the earlier snapshots and of those blocks
+    /// from `first_height` on.
+    fn prepare_removal(&self, first_height: Height, height: Height) -> io::Result<WriteBatch> {
         self.pruned_height.store(height, Ordering::SeqCst);
         let mut batch = WriteBatch::new();
-        for (prefix, end) in [(BLOCK_PREFIX, height + 1), (SNAPSHOT_PREFIX, height)] {
-            for entry in self.keyspace.scan_range(create_key(prefix, 0)..create_key(prefix, end)) {
+        for (prefix, start, end) in [(BLOCK_PREFIX, first_height, height + 1), (SNAPSHOT_PREFIX, 0, height)] {
+            for entry in self.keyspace.scan_range(create_key(prefix, start)..create_key(prefix, end)) {
                 batch.remove(&self.keyspace, entry?.0);
             }
         }

@@ -49,7 +49,7 @@ fn perform_write(validator: &Validator, write: &ArchiveWrite) -> io::Result<()> 
         ArchiveWrite::Prune(height) if *height <= archive.get_pruned_height() => {}
         ArchiveWrite::Prune(height) => validator.log.prune_below(archive.prune_below(*height)?.log_index),
         ArchiveWrite::Import { snapshot, completion } => {
-            archive.import_snapshot(&snapshot.0, &snapshot.1)?;
+            archive.import_snapshot(&snapshot.0, &snapshot.1, validator.config.retention_ms.is_none())?;
             completion.notify_one();
         }
     }

@@ -31,7 +31,7 @@ pub use config::Config;
 use interlane_follower::BaseClient;
 use interlane_log::{Log, LogError};
 use interlane_network::Network;
-use interlane_primitives::{Block, Body, CertificateError, Genesis, Hashable, Header, NetworkId};
+use interlane_primitives::{Block, Body, CertificateError, Genesis, Header, NetworkId};
 use interlane_settlement::{ConfigurationError, Settlement};
 use tokio::sync::mpsc;
 
@@ -91,12 +91,14 @@ pub async fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> 
         genesis_block: Arc::new(Block { header: genesis_state.header().clone(), body: Body::default() }),
         block_time: genesis.parameters.block_time(),
         timeout_margin: config.get_timeout_margin(&genesis.parameters),
+        pruned_index: archive.read_pruned_log_index()?,
+        keeps_all_entries: config.retention_ms.is_none(),
     };
     let proposal_handler = Arc::new(ProposalHandler::default());
     let log = Log::start(network, log_config, proposal_handler.clone()).await?;
     // The process may have stopped between the import of a snapshot and the log's own record of it.
     if let Some(floor) = archive.read_log_floor()? {
-        log.skip_to_entry(floor.header.compute_hash(), &floor.certificate)?;
+        log.skip_to_entry(&floor.header, &floor.certificate)?;
     }
 
     let (archive_writes, archive_receiver) = mpsc::channel(archiver::QUEUE_CAPACITY);
@@ -125,6 +127,8 @@ pub async fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> 
     runtime.spawn(commitment_age::report_commitment_ages(validator.clone()));
     if let Some(retention_ms) = config.retention_ms {
         runtime.spawn(retention::enforce_retention(validator.clone(), retention_ms));
+    } else {
+        runtime.spawn(snapshot_sync::recompute_skipped_blocks(validator.clone()));
     }
     Ok(Handle(validator))
 }

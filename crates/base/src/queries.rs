@@ -9,7 +9,6 @@ use interlane_wire::base::{
     BaseStatus, BaseUpdate, ChainFilter, Checkpoint, GetBlocks, GetCheckpoint, GetHeaders, SubscribeBase,
 };
 
-use crate::archive::Archive;
 use crate::chain::{CommittedBlock, FinalizedState};
 use crate::validator::{Validator, convert_read_error};
 
@@ -85,7 +84,7 @@ impl Validator {
 
     fn get_block(&self, height: Height) -> Result<Arc<CommittedBlock>, Refusal> {
         let recent = self.chain.read().get_block(height).cloned();
-        recent.map_or_else(|| self.read_archive(height, Archive::read_block).map(Arc::new), Ok)
+        recent.map_or_else(|| self.read_archived_block(height).map(Arc::new), Ok)
     }
 
     pub fn get_checkpoint(&self, request: GetCheckpoint) -> Result<Checkpoint, Refusal> {

@@ -32,7 +32,7 @@ pub(crate) async fn enforce_retention(validator: Arc<Validator>, retention_ms: u
 
 impl Validator {
     /// Returns the height up to which no rollup needs blocks, nor a ledger that is rebuilt from `ledger_height`.
-    pub async fn fetch_prunable_height(&self, registry: &Registry, ledger_height: Height) -> Height {
+    async fn fetch_prunable_height(&self, registry: &Registry, ledger_height: Height) -> Height {
         let parameters = *self.get_head().settlement.parameters();
         // Executing an input needs the headers that its proofs may cite.
         let header_count = parameters.max_unfinalized_blocks + parameters.max_anchor_lag + parameters.proof_window;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use interlane_follower::BaseClient;
 use interlane_log::Log;
 use interlane_network::Network;
-use interlane_primitives::{ChainId, Genesis, Hash, Hashable, Height, NodeId, get_quorum};
+use interlane_primitives::{Bytes, ChainId, Genesis, Hash, Hashable, Header, Height, NodeId, get_quorum};
 use interlane_runtime::{Instant, Runtime};
 use interlane_wire::Refusal;
 use parking_lot::{Mutex, RwLock};
@@ -18,7 +18,7 @@ use crate::Config;
 use crate::archive::{Archive, HeaderRecord};
 use crate::archiver::ArchiveWrite;
 use crate::branch::Branch;
-use crate::chain::{Chain, SNAPSHOT_INTERVAL};
+use crate::chain::{Chain, CommittedBlock, SNAPSHOT_INTERVAL};
 use crate::clock::BlockClock;
 use crate::pools::Pools;
 use crate::query_permits::QueryPermits;
@@ -100,6 +100,7 @@ impl Validator {
 
     /// Succeeds if the validator could take the place of a peer that fails.
     pub fn get_readiness(&self) -> Result<(), String> {
+        self.log.check_entries()?;
         if !self.log.is_voting() {
             return Err("the validator is waiting for the other validators before it votes".into());
         }
@@ -117,6 +118,10 @@ impl Validator {
         if unarchived_count > SNAPSHOT_INTERVAL {
             return Err(format!("the validator has not stored {unarchived_count} finalized blocks"));
         }
+        self.log.check_copies()?;
+        if self.can_recompute_skipped_blocks() {
+            return Err("the validator has not recomputed the blocks that its snapshot skipped".into());
+        }
         self.clock.lock().check_votes()
     }
 
@@ -129,13 +134,29 @@ impl Validator {
             let header = self.client.light_client().genesis_header().clone();
             return Ok(HeaderRecord { hash: header.compute_hash(), header, certificate: None });
         }
-        self.read_archive(height, Archive::read_header)
+        let mut record = self.read_archive(height, Archive::read_header)?;
+        self.add_late_certificate(&record.header, &mut record.certificate)?;
+        Ok(record)
+    }
+
+    pub fn read_archived_block(&self, height: Height) -> Result<CommittedBlock, Refusal> {
+        let mut block = self.read_archive(height, Archive::read_block)?;
+        self.add_late_certificate(&block.header, &mut block.certificate)?;
+        Ok(block)
+    }
+
+    /// The log may have fetched the `certificate` of `header` after the block was archived.
+    fn add_late_certificate(&self, header: &Header, certificate: &mut Option<Bytes>) -> Result<(), Refusal> {
+        if certificate.is_none() {
+            *certificate = self.log.read_certificate(header.log_index).map_err(convert_read_error)?;
+        }
+        Ok(())
     }
 
     /// Calls `read` if the archive holds `height`.
-    pub fn read_archive<T>(&self, height: Height, read: fn(&Archive, Height) -> io::Result<T>) -> Result<T, Refusal> {
+    fn read_archive<T>(&self, height: Height, read: fn(&Archive, Height) -> io::Result<T>) -> Result<T, Refusal> {
         let earliest = self.archive.get_pruned_height() + 1;
-        if height < earliest {
+        if height < earliest && !self.archive.contains_block(height).map_err(convert_read_error)? {
             Err(Refusal::Pruned(format!("base height {height} is below the earliest retained height {earliest}")))
         } else if height > self.archive.get_archived_height() {
             Err(Refusal::Unavailable(format!("the validator has not reached base height {height}")))

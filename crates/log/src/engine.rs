@@ -15,26 +15,25 @@ use commonware_cryptography::certificate::{ConstantProvider, Scheme as _};
 use commonware_cryptography::{Digested, Digestible, Sha256, Signer};
 use commonware_parallel::Sequential;
 use commonware_runtime::buffer::paged::{CacheRef, page_size};
-use commonware_storage::archive::prunable;
-use commonware_storage::translator::EightCap;
 use commonware_utils::ordered::Set;
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
 use interlane_network::Network;
 use parking_lot::Mutex;
 
 use crate::adapter::{
-    BLOCK_ARCHIVE, BlobStore, CERTIFICATE_ARCHIVE, Channel, CheckedArchive, Context, JOURNAL_PARTITION,
-    MARSHAL_PARTITION_PREFIX, Transport, check_completeness, scan_archives,
+    BlobStore, Channel, Context, JOURNAL_PARTITION, MARSHAL_PARTITION_PREFIX, MarshalArchive, Transport,
 };
 use crate::application::ApplicationAdapter;
 use crate::certificate::Scheme;
 use crate::entry::Entry;
 use crate::peer_exit::watch_peer_exits;
 use crate::progress::{ActivityReporter, EntryReporter, Progress};
+use crate::received_votes::ReceivedVotes;
 use crate::rejoin::{JournalSummary, RejoinGuard, VotingStart};
+use crate::store::EntryStore;
 use crate::view_timeouts::ViewTimeouts;
 use crate::vote_mark::VoteMark;
-use crate::{Application, Config, LogError};
+use crate::{Application, Config, LogError, MAX_CERTIFICATE_DISTANCE};
 
 pub(crate) const REPLAY_BUFFER_BYTES: NonZeroUsize = NZUsize!(1024 * 1024);
 pub(crate) const WRITE_BUFFER_BYTES: NonZeroUsize = NZUsize!(16 * 1024);
@@ -71,6 +70,7 @@ pub(crate) async fn start_engine(
     config: Config,
     application: Arc<dyn Application>,
     progress: Arc<Progress>,
+    store: Arc<EntryStore>,
 ) -> Result<Marshal, LogError> {
     let runtime = network.runtime();
     let keys = config.validators.iter().map(|&id| id.to_public_key().ok_or(LogError::InvalidValidatorKey(id)));
@@ -80,6 +80,7 @@ pub(crate) async fn start_engine(
         .ok_or(LogError::NotValidator(network.node_id()))?;
     let vote_mark = Arc::new(VoteMark::open(runtime, network.network_id(), network.node_id())?);
     let context = Context::new(runtime.clone(), BlobStore::open(runtime)?);
+    let received_votes = ReceivedVotes::serve_peers(network, context.blobs(), &config.validators)?;
     let leaders = validators.iter().map(Into::into).collect();
     let view_timeouts =
         ViewTimeouts::new(config.clone(), context.clone(), progress.clone(), leaders, network.node_id());
@@ -88,7 +89,7 @@ pub(crate) async fn start_engine(
         network: network.clone(),
         context: context.clone(),
         scheme: scheme.clone(),
-        transport: Transport::new(network, validators, vote_mark.clone(), view_timeouts.clone()),
+        transport: Transport::new(network, validators, vote_mark.clone(), received_votes, view_timeouts.clone()),
         view_timeouts,
         page_cache: CacheRef::new(page_size(1024), NZUsize!(1024)),
         genesis: Entry::from_block(config.genesis_block.clone()),
@@ -98,7 +99,7 @@ pub(crate) async fn start_engine(
     };
     let guard = RejoinGuard { context, network: network.clone(), scheme, vote_mark, progress };
     let journal = guard.read_journal(engine.page_cache.clone()).await?;
-    let marshal = engine.start_marshal().await?;
+    let marshal = engine.start_marshal(store).await;
     runtime.spawn(Box::pin(engine.run_simplex(guard, journal, marshal.clone(), application)));
     Ok(marshal)
 }
@@ -108,29 +109,12 @@ impl Engine {
         NonZeroDuration::new_panic(self.config.timeout_margin * 3 + FETCH_RETRY_DELAY)
     }
 
-    fn configure_archive<C>(&self, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
-        prunable::Config {
-            translator: EightCap,
-            metadata_partition: format!("{name}-metadata"),
-            key_partition: format!("{name}-keys"),
-            key_page_cache: self.page_cache.clone(),
-            value_partition: format!("{name}-values"),
-            compression: None,
-            codec_config,
-            items_per_section: NZU64!(crate::ENTRIES_PER_SECTION),
-            key_write_buffer: WRITE_BUFFER_BYTES,
-            value_write_buffer: WRITE_BUFFER_BYTES,
-            replay_buffer: REPLAY_BUFFER_BYTES,
-        }
-    }
-
-    async fn start_marshal(&self) -> Result<Marshal, LogError> {
+    async fn start_marshal(&self, store: Arc<EntryStore>) -> Marshal {
         let context = || self.context.clone();
         let public_key = self.network.key().as_private_key().public_key();
-        let certificate_config = self.configure_archive(CERTIFICATE_ARCHIVE, self.scheme.participants().len());
-        let certificates = CheckedArchive::open(context(), CERTIFICATE_ARCHIVE, certificate_config).await?;
-        let blocks = CheckedArchive::open(context(), BLOCK_ARCHIVE, self.configure_archive(BLOCK_ARCHIVE, ())).await?;
-        let ranges = [blocks.list_ranges(), certificates.list_ranges()];
+        let runtime = self.network.runtime();
+        let keeps_all_entries = self.config.keeps_all_entries;
+        let archive = MarshalArchive { runtime: runtime.clone(), store: store.clone(), keeps_all_entries };
         let marshal_config = marshal::Config {
             provider: ConstantProvider::new(self.scheme.clone()),
             epocher: self.epocher.clone(),
@@ -148,10 +132,22 @@ impl Engine {
             max_pending_acks: NZUsize!(64),
             strategy: Sequential,
         };
-        let (actor, mailbox, floor) = marshal::core::Actor::init(context(), certificates, blocks, marshal_config).await;
+        let (actor, mailbox, floor) =
+            marshal::core::Actor::init(context(), archive.clone(), archive, marshal_config).await;
         let processed_index = floor.processed().map_or(0, |processed| processed.height().get());
-        check_completeness(&self.context, &ranges, processed_index)?;
-        self.network.runtime().spawn(scan_archives(context(), mailbox.clone()));
+        store.raise_synced_index(processed_index);
+        self.progress.tip_index.send_replace(processed_index);
+        store.verify_newest_values();
+        runtime.spawn(store.clone().scan_values(runtime.clone()));
+        // After losing its own files, marshal would wait for the pruned entries, and fill no later gap.
+        let pruned_index = store.get_pruned_index();
+        if processed_index < pruned_index {
+            let indexes = (pruned_index + 1..).take(1 + MAX_CERTIFICATE_DISTANCE as usize);
+            let mut indexes = indexes.filter(|&index| store.entries.contains_index(index));
+            if let Some(finalization) = indexes.find_map(|index| store.certificates.read_value(index).ok()?) {
+                mailbox.set_floor(finalization);
+            }
+        }
 
         let broadcast_config = buffered::Config {
             public_key: public_key.clone(),
@@ -178,8 +174,8 @@ impl Engine {
         let backfill_channel = self.transport.open_channel(Channel::Backfill);
         self.network.runtime().spawn(self.transport.clone().expire_backfill_requests(self.get_fetch_timeout().get()));
         let backfill = marshal::resolver::p2p::init(context(), backfill_config, backfill_channel);
-        actor.start(EntryReporter(self.progress.clone()), buffer, backfill);
-        Ok(mailbox)
+        actor.start(EntryReporter(self.progress.clone(), store), buffer, backfill);
+        mailbox
     }
 
     async fn run_simplex(

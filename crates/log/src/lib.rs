@@ -14,25 +14,35 @@ mod peer_exit;
 mod progress;
 mod received_votes;
 mod rejoin;
+mod repair;
 mod slow_leaders;
+mod store;
 mod timeout_backoff;
+mod tip_sync;
+mod transfer;
 mod view_timeouts;
 mod vote_mark;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-pub use adapter::{LOG_DIRECTORY, has_unpruned_log, set_log_aside};
+pub use adapter::{LOG_DIRECTORY, set_log_aside};
 pub use application::{Ancestry, Application};
 use commonware_consensus::types::Height;
 use commonware_storage::journal;
 use futures::future::BoxFuture;
 use interlane_network::Network;
-use interlane_primitives::{Block, Bytes, CertificateError, CertificateVerifier, Hash, NodeId};
+use interlane_primitives::{Block, Bytes, CertificateError, CertificateVerifier, Hashable, Header, NodeId};
+use interlane_wire::log::MAX_LOG_ENTRIES;
+pub use store::has_unpruned_log;
 
 use crate::certificate::{decode_finalization, encode_finalization};
 use crate::progress::Progress;
+use crate::repair::Repair;
+use crate::store::EntryStore;
+use crate::transfer::EntryTransfer;
 
 /// The log is pruned in sections of this many entries. It is part of the stored format.
 pub const ENTRIES_PER_SECTION: u64 = 1024;
@@ -52,6 +62,10 @@ pub struct Config {
     /// How late a proposal may be before its view is skipped. A view that takes three times as long is skipped too,
     /// so it must exceed the validators' round trip plus a disk sync.
     pub timeout_margin: Duration,
+    /// The application needs no entry up to this index. The log also remembers what it has pruned or skipped.
+    pub pruned_index: u64,
+    /// Whether the replica deletes no entry, and fetches those that it has skipped once a peer has them.
+    pub keeps_all_entries: bool,
 }
 
 impl Config {
@@ -93,8 +107,8 @@ pub struct CommittedEntry {
 pub struct Log {
     marshal: engine::Marshal,
     progress: Arc<Progress>,
-    verifier: Arc<CertificateVerifier>,
-    validator_count: usize,
+    transfer: Arc<EntryTransfer>,
+    repair: Arc<Repair>,
     certification_timeout: Duration,
 }
 
@@ -111,12 +125,25 @@ impl Log {
             if config.timeout_margin.is_zero() {
                 return Err(LogError::ZeroTimeoutMargin);
             }
-            let verifier = Arc::new(CertificateVerifier::new(network.network_id(), &config.validators));
-            let validator_count = config.validators.len();
-            let certification_timeout = config.get_certification_timeout();
+            let verifier = CertificateVerifier::new(network.network_id(), &config.validators);
+            let peers = config.validators.iter().copied().filter(|&peer| peer != network.node_id()).collect();
+            let (certification_timeout, keeps_all_entries) =
+                (config.get_certification_timeout(), config.keeps_all_entries);
             let progress = Arc::new(Progress::default());
-            let marshal = engine::start_engine(network, config, application, progress.clone()).await?;
-            Ok(Self { marshal, progress, verifier, validator_count, certification_timeout })
+            let directory = network.runtime().open_directory(LOG_DIRECTORY)?;
+            let store = Arc::new(EntryStore::open(directory, config.validators.len(), config.pruned_index)?);
+            let marshal = engine::start_engine(network, config, application, progress.clone(), store.clone()).await?;
+            let transfer = Arc::new(EntryTransfer {
+                network: network.clone(),
+                peers,
+                verifier,
+                store,
+                progress: progress.clone(),
+            });
+            transfer.serve_peers();
+            tip_sync::start_tip_sync(&transfer, &marshal);
+            let repair = Repair::start(transfer.clone(), keeps_all_entries);
+            Ok(Self { marshal, progress, transfer, repair, certification_timeout })
         })
     }
 
@@ -128,6 +155,50 @@ impl Log {
         let (entry, finalization) = futures::join!(self.marshal.get_block(index), self.marshal.get_finalization(index));
         let certificate = finalization.as_ref().map(encode_finalization);
         Some(CommittedEntry { block: entry?.inner().block.clone(), certificate })
+    }
+
+    /// Returns the certificate of entry `index`, which may arrive after the entry. It blocks on the disk.
+    pub fn read_certificate(&self, index: u64) -> std::io::Result<Option<Bytes>> {
+        Ok(self.transfer.store.certificates.read_value(index)?.as_ref().map(encode_finalization))
+    }
+
+    /// Succeeds unless an unpruned entry is known to be damaged. The error names its file.
+    pub fn check_entries(&self) -> Result<(), String> {
+        self.transfer.store.check_entries().map_err(|cause| {
+            format!(
+                "{cause}; the validator fetches them once a peer has them, or restore `{LOG_DIRECTORY}` from a backup"
+            )
+        })
+    }
+
+    /// Succeeds unless a peer may hold the only copy of skipped entries or of certificates.
+    pub fn check_copies(&self) -> Result<(), String> {
+        self.repair.check_copies()
+    }
+
+    /// Returns whether the replica holds every entry since the genesis.
+    pub fn is_complete(&self) -> bool {
+        self.transfer.store.is_complete()
+    }
+
+    /// Returns what `peer` claims to be the first few entries at `indexes`, and at least one. Nothing is verified.
+    pub async fn fetch_entries(&self, peer: NodeId, indexes: RangeInclusive<u64>) -> Result<Vec<Arc<Block>>, String> {
+        let answer = self.transfer.fetch_entries(peer, &Vec::from_iter(indexes.take(MAX_LOG_ENTRIES)), true).await?;
+        answer
+            .into_iter()
+            .map(|(index, entry)| entry.block.ok_or_else(|| format!("log entry {index} is missing")))
+            .collect()
+    }
+
+    /// Stores the entries from `first_index` up to `last`, a header that is known to be committed, from `peer`.
+    pub async fn copy_ancestors(&self, peer: NodeId, first_index: u64, last: &Header) -> Result<(), String> {
+        let (last_index, hash) = (last.log_index, last.compute_hash());
+        let block = self.fetch_entries(peer, last_index..=last_index).await?.remove(0);
+        let result = self.transfer.write_durably(move |transfer| transfer.store_block(block, hash)).await;
+        result.map_err(|error| error.to_string())?;
+        self.transfer.copy_entries(peer, first_index..last_index).await?;
+        let gap = self.transfer.store.entries.iter_gaps(first_index..=last_index).last();
+        gap.map_or(Ok(()), |gap| Err(format!("log entry {} is missing or invalid", gap.end())))
     }
 
     /// Returns the newest entry at or shortly below `index` that has a certificate, to which a peer can skip.
@@ -167,11 +238,13 @@ impl Log {
         self.progress.is_voting.load(Ordering::Relaxed)
     }
 
-    /// Stops fetching, and may delete, the entries below the one that `certificate` commits.
-    pub fn skip_to_entry(&self, header_hash: Hash, certificate: &[u8]) -> Result<(), CertificateError> {
+    /// Continues from `header`, which `certificate` commits, without the entries below it.
+    pub fn skip_to_entry(&self, header: &Header, certificate: &[u8]) -> Result<(), CertificateError> {
+        let header_hash = header.compute_hash();
         // Marshal panics on an invalid floor.
-        self.verifier.verify(header_hash, certificate)?;
-        if let Some(finalization) = decode_finalization(header_hash, certificate, self.validator_count) {
+        self.transfer.verifier.verify(header_hash, certificate)?;
+        if let Some(finalization) = decode_finalization(header_hash, certificate, self.transfer.peers.len() + 1) {
+            self.repair.record_skip(header.log_index.saturating_sub(1));
             self.marshal.set_floor(finalization);
         }
         Ok(())

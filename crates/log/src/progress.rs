@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use crate::certificate::{Certificate, Scheme};
 use crate::entry::Entry;
+use crate::store::EntryStore;
 use crate::view_timeouts::ViewTimeouts;
 use crate::vote_mark::VoteKind;
 
@@ -51,7 +52,7 @@ impl Progress {
 
 /// Receives marshal's updates. Readers pull entries by index, so an acknowledgement promises nothing about them.
 #[derive(Clone)]
-pub(crate) struct EntryReporter(pub Arc<Progress>);
+pub(crate) struct EntryReporter(pub Arc<Progress>, pub Arc<EntryStore>);
 
 impl Reporter for EntryReporter {
     type Activity = Update<Entry>;
@@ -60,6 +61,7 @@ impl Reporter for EntryReporter {
         let index = match update {
             Update::Tip(_, index, _) => index.get(),
             Update::Block(entry, acknowledgement) => {
+                self.1.raise_synced_index(entry.height().get());
                 let mut acknowledgements = self.0.acknowledgements.lock();
                 acknowledgements.push(acknowledgement);
                 if acknowledgements.len() >= ACKNOWLEDGEMENT_BATCH_SIZE {

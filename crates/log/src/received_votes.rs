@@ -1,35 +1,86 @@
 //! The newest votes of each other validator, from which it learns whether all of its own files are an old copy.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use interlane_network::Network;
-use interlane_primitives::NodeId;
+use interlane_primitives::{NodeId, codec};
+use interlane_runtime::File;
 use interlane_wire::log::{GetReceivedVotes, MAX_RECEIVED_VOTES};
 use parking_lot::Mutex;
 
-/// Encoded votes by sender, newest first. They are unverified, since only their sender reads them.
+use crate::adapter::BlobStore;
+use crate::vote_mark::{VoteId, VoteKind};
+
+const VOTE_KINDS: [VoteKind; 3] = [VoteKind::Notarize, VoteKind::Nullify, VoteKind::Finalize];
+/// A running log syncs its journal much more often. A halted one does not.
+const SYNC_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A sender's vote of one kind with the highest view.
+struct HighestVote {
+    /// It is part of the journal, so it is durable before this validator sends another vote of its own.
+    file: Arc<dyn File>,
+    vote: Option<(u64, Bytes)>,
+}
+
 #[derive(Default)]
-pub(crate) struct ReceivedVotes(Mutex<BTreeMap<NodeId, VecDeque<Bytes>>>);
+struct SenderVotes {
+    highest: BTreeMap<VoteKind, HighestVote>,
+    /// Newest first.
+    recent: VecDeque<Bytes>,
+}
+
+/// Encoded votes by sender. They are unverified, since only their sender reads them.
+pub(crate) struct ReceivedVotes(Mutex<BTreeMap<NodeId, SenderVotes>>);
 
 impl ReceivedVotes {
-    /// Creates an empty record, and answers [`GetReceivedVotes`] from it.
-    pub fn serve_peers(network: &Network) -> Arc<Self> {
-        let votes = Arc::<Self>::default();
-        let shared = votes.clone();
-        network.serve_calls(move |peer, GetReceivedVotes| {
-            std::future::ready(Ok(shared.0.lock().get(&peer).into_iter().flatten().cloned().collect()))
+    /// Opens the record of the votes of `validators`, and answers [`GetReceivedVotes`] from it.
+    pub fn serve_peers(network: &Network, blobs: &BlobStore, validators: &[NodeId]) -> io::Result<Arc<Self>> {
+        let mut senders = BTreeMap::<NodeId, SenderVotes>::new();
+        for (&validator, kind) in validators.iter().flat_map(|validator| VOTE_KINDS.map(|kind| (validator, kind))) {
+            let file = blobs.open_journal_file("received-votes", &codec::encode(&(validator, kind)))?;
+            let bytes = file.read_at(0, file.get_length()? as usize)?;
+            let vote = BorshDeserialize::deserialize(&mut &bytes[..]).ok();
+            senders.entry(validator).or_default().highest.insert(kind, HighestVote { file, vote });
+        }
+        let (runtime, file) = (network.runtime().clone(), blobs.open_journal_file("received-votes", &[])?);
+        network.runtime().spawn(async move {
+            loop {
+                runtime.sleep(SYNC_INTERVAL).await;
+                let file = file.clone();
+                runtime.run_blocking(move || file.sync()).await.ok();
+            }
         });
-        votes
+        let votes = Arc::new(Self(Mutex::new(senders)));
+        let shared = votes.clone();
+        network.serve_calls(move |peer, GetReceivedVotes| std::future::ready(Ok(shared.list_votes(peer))));
+        Ok(votes)
     }
 
-    pub fn insert_vote(&self, validator: NodeId, vote: &Bytes) {
+    fn list_votes(&self, validator: NodeId) -> Vec<Bytes> {
+        let senders = self.0.lock();
+        let Some(SenderVotes { highest, recent }) = senders.get(&validator) else { return Vec::new() };
+        let highest = Vec::from_iter(highest.values().filter_map(|highest| Some(&highest.vote.as_ref()?.1)));
+        let recent = recent.iter().filter(|vote| !highest.contains(vote));
+        highest.iter().copied().chain(recent).take(MAX_RECEIVED_VOTES).cloned().collect()
+    }
+
+    pub fn insert_vote(&self, validator: NodeId, id: VoteId, vote: &Bytes) {
         let mut senders = self.0.lock();
-        let votes = senders.entry(validator).or_default();
-        if !votes.contains(vote) {
-            votes.push_front(vote.clone());
-            votes.truncate(MAX_RECEIVED_VOTES);
+        let Some(SenderVotes { highest, recent }) = senders.get_mut(&validator) else { return };
+        if !recent.contains(vote) {
+            recent.push_front(vote.clone());
+            recent.truncate(MAX_RECEIVED_VOTES);
+        }
+        if let Some(highest) = highest.get_mut(&id.kind)
+            && highest.vote.as_ref().is_none_or(|&(view, _)| view < id.view)
+        {
+            let bytes = codec::encode(highest.vote.insert((id.view, vote.clone())));
+            highest.file.write_at(0, &bytes).expect("the file is in memory, and is never removed");
         }
     }
 }

@@ -4,11 +4,12 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use alloy_primitives::hex;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{NetworkId, NodeId, codec};
-use interlane_runtime::{File, Runtime, decode_with_checksum, encode_with_checksum};
+use interlane_runtime::{Directory, File, Runtime, decode_with_checksum, encode_with_checksum};
 use parking_lot::Mutex;
 
 /// The file holds two copies of the version, the votes and a checksum.
@@ -49,8 +50,22 @@ fn decode_votes(bytes: &[u8]) -> Option<RecordedVotes> {
     checked_votes.or_else(|| codec::decode_versioned(UNCHECKED_FORMAT_VERSION, bytes).ok())
 }
 
+/// Returns when the file `name` was created, if its file system records that. No tool can copy this time to a new file.
+fn read_creation_time_ns(directory: &Directory, name: &str) -> Option<u128> {
+    let created_at = directory.path().join(name).metadata().and_then(|metadata| metadata.created()).ok()?;
+    Some(created_at.duration_since(UNIX_EPOCH).ok()?.as_nanos())
+}
+
+/// Returns the name of the manifest that holds the creation time of the mark `name`.
+fn format_origin_name(name: &str) -> String {
+    format!("origin-of-{name}.v1")
+}
+
 pub(crate) struct VoteMark {
     runtime: Runtime,
+    directory: Directory,
+    name: String,
+    is_copy: bool,
     file: Arc<dyn File>,
     votes: Mutex<Option<RecordedVotes>>,
 }
@@ -60,19 +75,43 @@ impl VoteMark {
     pub fn open(runtime: &Runtime, network_id: NetworkId, node: NodeId) -> io::Result<Self> {
         let name = format!("vote-mark-{}-{}", hex::encode(&network_id.0[..8]), hex::encode(&node.0[..8]));
         let directory = runtime.open_key_directory()?;
-        let bytes = directory.read_file(&name)?.unwrap_or_default();
-        // An unreadable mark counts as missing, which only delays voting.
-        let votes = decode_votes(&bytes);
-        if votes.is_none() && !bytes.is_empty() {
+        // A damaged mark counts as missing, which only delays voting.
+        let bytes = directory.read_replaceable_file(&name)?;
+        let votes = bytes.as_deref().and_then(decode_votes);
+        if votes.is_none() && bytes.as_ref().is_some_and(|bytes| !bytes.is_empty()) {
             tracing::warn!(path = %directory.path().join(&name).display(), "ignoring a corrupt vote mark");
+        }
+        let origin: Option<Option<u128>> = directory.read_manifest(&format_origin_name(&name))?;
+        let is_copy = origin.flatten().is_some_and(|time_ns| Some(time_ns) != read_creation_time_ns(&directory, &name));
+        if is_copy && votes.is_some() {
+            tracing::warn!("the vote mark is a copy, so voting needs the answers of a quorum of other validators");
         }
         // Overwriting the mark is atomic only if that keeps its length.
         let encoded = votes.as_ref().map(encode_votes).unwrap_or_default();
-        if encoded != bytes {
+        if bytes.as_ref() != Some(&encoded) {
             directory.write_file(&name, &encoded)?;
         }
         let file = directory.open_file(&name)?;
-        Ok(Self { runtime: runtime.clone(), file, votes: Mutex::new(votes) })
+        let mark = Self { runtime: runtime.clone(), directory, name, is_copy, file, votes: Mutex::new(votes) };
+        if !is_copy && origin != Some(read_creation_time_ns(&mark.directory, &mark.name)) {
+            mark.write_origin()?;
+        }
+        Ok(mark)
+    }
+
+    fn write_origin(&self) -> io::Result<()> {
+        let time_ns = read_creation_time_ns(&self.directory, &self.name);
+        self.directory.write_manifest(&format_origin_name(&self.name), &time_ns)
+    }
+
+    /// Returns whether the mark is known to have been copied, as from a backup. An image of a whole disk is not.
+    pub fn is_copy(&self) -> bool {
+        self.is_copy
+    }
+
+    /// Records that later starts may take the mark for the original.
+    pub fn accept_copy(&self) -> io::Result<()> {
+        if self.is_copy { self.write_origin() } else { Ok(()) }
     }
 
     /// Returns the recorded votes, or `None` if the mark is missing.
@@ -121,6 +160,30 @@ mod tests {
             assert_eq!(decode_votes(&bytes[..length]), (length >= bytes.len() / 2).then_some(VOTES), "length {length}");
         }
         assert_eq!(decode_votes(&vec![0; bytes.len()]), None);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_mark_from_a_backup_is_a_copy_until_it_is_accepted() -> io::Result<()> {
+        let open_mark = |path: &std::path::Path| {
+            let config =
+                interlane_runtime::RuntimeConfig { data_directory: path.join("data"), key_directory: path.join("key") };
+            VoteMark::open(&Runtime::new(config).unwrap(), NetworkId::default(), NodeId::default()).unwrap()
+        };
+        let (original, backup) = (tempfile::tempdir()?, tempfile::tempdir()?);
+        open_mark(original.path()).record_vote(VOTES[0])?;
+        assert!(!open_mark(original.path()).is_copy());
+        // File times have the resolution of the kernel's tick.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        std::fs::create_dir(backup.path().join("key"))?;
+        for entry in std::fs::read_dir(original.path().join("key"))?.flatten() {
+            std::fs::copy(entry.path(), backup.path().join("key").join(entry.file_name()))?;
+        }
+        for _ in 0..2 {
+            assert_eq!(open_mark(backup.path()).is_copy(), backup.path().metadata()?.created().is_ok());
+        }
+        open_mark(backup.path()).accept_copy()?;
+        assert!(!open_mark(backup.path()).is_copy());
+        Ok(())
     }
 
     #[test]

@@ -142,8 +142,8 @@ pub fn is_panic_caught() -> bool {
     IS_PANIC_CAUGHT.get()
 }
 
-/// Runs `parse`, in which a library may panic on a damaged file. Returns `None` after a panic.
-pub(crate) fn catch_panic<T>(parse: impl FnOnce() -> T) -> Option<T> {
+/// Runs `parse`, which may panic on a damaged file or on a peer's invented data. Returns `None` after a panic.
+pub fn catch_panic<T>(parse: impl FnOnce() -> T) -> Option<T> {
     let previous = IS_PANIC_CAUGHT.replace(true);
     let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(parse));
     IS_PANIC_CAUGHT.set(previous);

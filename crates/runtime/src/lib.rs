@@ -29,7 +29,7 @@ pub use directory::Directory;
 pub use exit::ExitRequest;
 pub use file_system::File;
 pub use handle::{Runtime, RuntimeConfig};
-pub use health::{Damage, DiskHealth, ResourceError, is_panic_caught, is_resource_error};
+pub use health::{Damage, DiskHealth, ResourceError, catch_panic, is_panic_caught, is_resource_error};
 pub use job_class::{CpuShare, JobClass};
 pub use job_pool::start_job_threads;
 pub use priority::{Priority, add_thread_niceness};

@@ -1,7 +1,9 @@
 //! What validators exchange to replicate the log. Each ignores these methods from any other peer.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::Bytes;
+use interlane_primitives::{Block, Bytes, Hash};
 
 crate::define_methods! {
     150: ConsensusMessage => (),
@@ -9,11 +11,15 @@ crate::define_methods! {
     152: BackfillMessage => (),
     153: GetHighestCertificate => Option<Bytes>,
     154: GetReceivedVotes => Vec<Bytes>; max_elements = MAX_RECEIVED_VOTES,
+    155: GetLogEntries => Vec<LogEntry>; max_elements = MAX_LOG_ENTRIES,
+    156: GetNewestFinalization => Option<(Hash, Bytes)>,
     160: HasIntactLog => bool,
 }
 
 /// Votes in one answer to [`GetReceivedVotes`].
 pub const MAX_RECEIVED_VOTES: usize = 8;
+/// Entries in one answer to [`GetLogEntries`].
+pub const MAX_LOG_ENTRIES: usize = 256;
 
 /// Notification: a small message of simplex, in the library's encoding.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -38,9 +44,31 @@ pub struct BackfillMessage(pub Bytes);
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetHighestCertificate;
 
-/// Call: the newest distinct votes that the validator has received from the caller, since it started.
+/// Call: the newest distinct votes that the validator has received from the caller.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetReceivedVotes;
+
+/// Call: what the validator holds at the first of these log indexes, in the same order.
+///
+/// The answer ends at a size limit, or before the first index that the validator has not reached.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetLogEntries {
+    pub indexes: Vec<u64>,
+    /// Otherwise the answer has only certificates.
+    pub includes_blocks: bool,
+}
+
+/// The parts of a committed entry that a validator holds.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LogEntry {
+    pub block: Option<Arc<Block>>,
+    /// An encoded `LogCertificate`.
+    pub certificate: Option<Bytes>,
+}
+
+/// Call: the header hash and the encoded `LogCertificate` of the validator's newest committed entry.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetNewestFinalization;
 
 /// Call: whether the validator holds the log, knows of no damage to its data, and is not being rebuilt.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

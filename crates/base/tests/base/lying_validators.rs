@@ -80,6 +80,8 @@ pub async fn start_replica(cluster: &mut Cluster, index: usize, application: Arc
     cluster.validators.remove(&index);
     let genesis = cluster.client.light_client().genesis_header().clone();
     let config = Config {
+        pruned_index: 0,
+        keeps_all_entries: true,
         validators: cluster.keys.genesis.validators.clone(),
         genesis_block: Arc::new(Block { header: genesis.clone(), body: Body::default() }),
         block_time: cluster.keys.genesis.parameters.block_time(),

@@ -1,34 +1,45 @@
 //! Validators that lose their disks while their peers prune.
 
+use std::time::Duration;
+
 use interlane_base::Config;
 use interlane_network::Direction;
 use interlane_primitives::Height;
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
-use interlane_wire::base::{GetBaseStatus, GetBlocks, ListSettlementSnapshots};
+use interlane_wire::base::{GetBaseStatus, GetBlocks, GetSettlementSnapshot, ListSettlementSnapshots, SnapshotInfo};
 use interlane_wire::storage::GetRebuildHeight;
 
-use crate::cluster::{Cluster, HOSTS};
+use crate::cluster::{Cluster, HOSTS, TIMEOUT, follow_from_genesis};
 
 /// With the headers that its proofs may cite, the rollup needs the blocks above height 1280.
 const REBUILD_HEIGHT: Height = 1500;
 const EARLIEST_HEIGHT: Height = 1281;
 
+fn serve_rebuild_height(cluster: &Cluster, index: usize, height: Height) {
+    cluster.validators[&index].1.serve_calls(move |_, GetRebuildHeight| std::future::ready(Ok(height)));
+}
+
 async fn restart_validator(cluster: &mut Cluster, index: usize, retention_ms: Option<u64>) {
     cluster.config = Config { retention_ms, ..Config::default() };
     cluster.start_validator(index).await;
-    cluster.validators[&index].1.serve_calls(|_, GetRebuildHeight| std::future::ready(Ok(REBUILD_HEIGHT)));
+    serve_rebuild_height(cluster, index, REBUILD_HEIGHT);
     cluster.wait_until_ready().await;
 }
 
-/// Returns a cluster in which the validators with a retention have pruned all that the rollup does not need.
-async fn start_pruned_cluster(simulation: Simulation, retentions_ms: [Option<u64>; 4]) -> Cluster {
+async fn start_cluster(simulation: Simulation, retentions_ms: [Option<u64>; 4]) -> Cluster {
     let mut keys = TestNetwork::new(1);
     (keys.genesis.parameters.proof_window, keys.genesis.parameters.max_unfinalized_blocks) = (100, 20);
     let mut cluster = Cluster::start_with(simulation, keys, Config::default()).await;
     for (index, retention_ms) in retentions_ms.into_iter().enumerate() {
         restart_validator(&mut cluster, index, retention_ms).await;
     }
+    cluster
+}
+
+/// Returns a cluster in which the validators with a retention have pruned all that the rollup does not need.
+async fn start_pruned_cluster(simulation: Simulation, retentions_ms: [Option<u64>; 4]) -> Cluster {
+    let mut cluster = start_cluster(simulation, retentions_ms).await;
     cluster.finalize_blocks(2100).await;
     cluster
 }
@@ -62,7 +73,7 @@ fn rebuilt_validator_without_retention_copies_the_history_of_the_one_peer_that_h
         cluster.validators[&1].1.intercept_requests(
             Direction::Outgoing,
             move |_, message: interlane_wire::log::BackfillMessage| {
-                (runtime.now() - start > std::time::Duration::from_secs(4)).then_some(message)
+                (runtime.now() - start > Duration::from_secs(4)).then_some(message)
             },
         );
         restart_validator(&mut cluster, 0, None).await;
@@ -80,5 +91,122 @@ fn peer_that_hides_its_old_snapshots_cannot_make_a_rebuilt_validator_skip_needed
         simulation.wipe_disk(HOSTS[0]);
         restart_validator(&mut cluster, 0, Some(1)).await;
         assert_holds_blocks_from(&cluster, 0, EARLIEST_HEIGHT).await;
+    });
+}
+
+#[test]
+fn rebuilt_validator_serves_the_certificates_of_the_entries_that_it_fetched_by_hash() {
+    Simulation::run(4, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        cluster.finalize_blocks(1500).await;
+        simulation.wipe_disk(HOSTS[0]);
+        restart_validator(&mut cluster, 0, None).await;
+        let entry_count = cluster.events.len();
+        cluster.finalize_blocks(100).await;
+        HOSTS[1..].iter().for_each(|host| simulation.kill_process(host));
+        let mut feed = follow_from_genesis(&cluster.client);
+        for expected in &cluster.events[..entry_count] {
+            let block = simulation.runtime().timeout(TIMEOUT, feed.next()).await.unwrap().unwrap().block;
+            assert!(block.certificate.is_some() || expected.block.certificate.is_none(), "{}", block.header.height);
+        }
+    });
+}
+
+/// Returns a halted cluster. Validators 0 and 1 have pruned to different heights, both above the head of validator 2.
+async fn halt_with_unequal_pruning(simulation: &Simulation) -> Cluster {
+    let mut cluster = start_cluster(simulation.clone(), [Some(1), Some(40_000), Some(1), Some(1)]).await;
+    cluster.finalize_blocks(300).await;
+    simulation.kill_process(HOSTS[2]);
+    let mut earliest_heights = [0; 2];
+    while earliest_heights[1] <= EARLIEST_HEIGHT || earliest_heights[0] == earliest_heights[1] {
+        for index in [0, 1, 3] {
+            serve_rebuild_height(&cluster, index, Height::MAX);
+        }
+        cluster.finalize_blocks(64).await;
+        for (index, height) in earliest_heights.iter_mut().enumerate() {
+            *height = cluster.call(index, &GetBaseStatus).await.unwrap().earliest_height;
+        }
+    }
+    simulation.kill_process(HOSTS[3]);
+    cluster.validators.remove(&3);
+    [0, 1].into_iter().for_each(|index| serve_rebuild_height(&cluster, index, 0));
+    cluster
+}
+
+#[test]
+fn validator_resumes_a_halted_log_from_the_snapshot_that_only_one_peer_has() {
+    Simulation::run(5, |simulation| async move {
+        let mut cluster = halt_with_unequal_pruning(&simulation).await;
+        let expected_height = cluster.call(1, &GetBaseStatus).await.unwrap().earliest_height;
+        restart_validator(&mut cluster, 2, Some(1)).await;
+        assert_holds_blocks_from(&cluster, 2, expected_height).await;
+    });
+}
+
+#[test]
+fn altered_snapshot_that_only_one_peer_lists_is_refused() {
+    Simulation::run(6, |simulation| async move {
+        let mut cluster = halt_with_unequal_pruning(&simulation).await;
+        let height = cluster.call(1, &GetBaseStatus).await.unwrap().earliest_height - 1;
+        let (liar, request) = (cluster.validators[&1].1.clone(), GetSettlementSnapshot { height });
+        let mut snapshot = cluster.validators[&0].1.call(liar.node_id(), &request, TIMEOUT).await.unwrap();
+        let mut state = snapshot.state.to_vec();
+        *state.last_mut().unwrap() = 1;
+        interlane_settlement::Settlement::decode_snapshot(&state).unwrap();
+        let hash = SnapshotInfo::hash_state(&state);
+        snapshot.state = state.into();
+        liar.divert_calls(move |request: GetSettlementSnapshot| {
+            (request.height == height).then(|| std::future::ready(Ok(snapshot.clone())))
+        });
+        liar.intercept_responses::<ListSettlementSnapshots>(Direction::Outgoing, move |_, mut snapshots| {
+            snapshots[0].hash = hash;
+            Some(snapshots)
+        });
+        cluster.start_validator(2).await;
+        simulation.sleep(Duration::from_secs(10)).await;
+        assert!(cluster.validators[&2].0.get_head().height < height);
+    });
+}
+
+#[test]
+fn validator_without_retention_keeps_its_blocks_after_an_outage_beyond_the_retention_of_its_peers() {
+    Simulation::run(7, |simulation| async move {
+        let mut cluster = start_cluster(simulation.clone(), [None, Some(1), Some(1), Some(1)]).await;
+        cluster.finalize_blocks(300).await;
+        simulation.kill_process(HOSTS[0]);
+        cluster.finalize_blocks(900).await;
+        cluster.finalize_blocks(1000).await;
+        for _ in 0..2 {
+            restart_validator(&mut cluster, 0, None).await;
+            assert_holds_blocks_from(&cluster, 0, EARLIEST_HEIGHT).await;
+            assert_eq!(cluster.call(0, &GetBlocks { start_height: 1, count: 256 }).await.unwrap().len(), 256);
+        }
+    });
+}
+
+#[test]
+fn rebuilt_validator_fetches_the_history_that_it_skipped_while_its_only_source_was_away() {
+    Simulation::run(8, |simulation| async move {
+        let mut cluster = start_pruned_cluster(simulation.clone(), [None, None, Some(1), Some(1)]).await;
+        simulation.wipe_disk(HOSTS[0]);
+        simulation.set_link_blocked(HOSTS[1], HOSTS[0], true);
+        cluster.config = Config::default();
+        cluster.start_validator(0).await;
+        cluster.finalize_blocks(900).await;
+        assert_holds_blocks_from(&cluster, 0, EARLIEST_HEIGHT).await;
+
+        simulation.heal_partitions();
+        let (validator, network) = cluster.validators[&0].clone();
+        let health = network.runtime().disk_health();
+        simulation.wait_until(TIMEOUT, || health.get_damage().is_some() || validator.get_readiness().is_ok()).await;
+        assert!(health.get_damage().is_some(), "the validator is ready without the first blocks");
+        // A node's disk monitor takes this step.
+        let directory = simulation.start_process(HOSTS[0]).open_data_directory().unwrap();
+        assert!(interlane_log::has_unpruned_log(&directory).unwrap());
+        for name in ["store", "base"] {
+            directory.move_entry(name, &directory, &format!("old-{name}")).unwrap();
+        }
+        restart_validator(&mut cluster, 0, None).await;
+        assert_holds_blocks_from(&cluster, 0, 0).await;
     });
 }

@@ -10,6 +10,7 @@ use interlane_primitives::Hash;
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
 use interlane_wire::base::{ChainFilter, GetBaseStatus, GetCheckpoint, GetSettlementSnapshot};
+use interlane_wire::log::ConsensusMessage;
 use interlane_wire::storage::GetRebuildHeight;
 
 use crate::cluster::{Cluster, HOSTS, assert_refused, follow_from_genesis};
@@ -109,6 +110,30 @@ fn retention_respects_the_rebuild_height_and_an_empty_validator_joins_despite_a_
         // With one validator down, the commitment of the input from before the snapshot needs the new one's vote.
         simulation.kill_process(HOSTS[liar]);
         assert_eq!(cluster.commit_root(Hash::ZERO).await.block_number, 1);
+    });
+}
+
+#[test]
+fn forced_rejoin_resumes_a_log_whose_highest_certificate_is_a_notarization() {
+    Simulation::run(7, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        for delay_ms in [60, 110, 160, 400] {
+            cluster.finalize_blocks(200).await;
+            let is_finalize_vote =
+                |message: &ConsensusMessage| matches!(message, ConsensusMessage::Vote(bytes) if bytes[0] == 2);
+            for (_, network) in cluster.validators.values() {
+                network.intercept_requests(Direction::Outgoing, move |_, message| {
+                    (!is_finalize_vote(&message)).then_some(message)
+                });
+            }
+            simulation.sleep(Duration::from_millis(delay_ms)).await;
+            HOSTS.iter().for_each(|host| simulation.kill_process(host));
+            for host in &HOSTS[2..] {
+                simulation.wipe_disk(host);
+                simulation.start_process(host).open_key_directory().unwrap().write_file("force-rejoin", b"").unwrap();
+            }
+            cluster.start_all_validators().await;
+        }
     });
 }
 

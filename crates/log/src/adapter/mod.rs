@@ -10,9 +10,8 @@ mod storage;
 mod transport;
 mod write_ahead_log;
 
-pub(crate) use archive::{BLOCK_ARCHIVE, CERTIFICATE_ARCHIVE, CheckedArchive, check_completeness, scan_archives};
-pub use archive::{has_unpruned_log, set_log_aside};
+pub(crate) use archive::MarshalArchive;
 pub(crate) use context::Context;
-pub use storage::LOG_DIRECTORY;
 pub(crate) use storage::{BlobStore, JOURNAL_PARTITION, MARSHAL_PARTITION_PREFIX};
+pub use storage::{LOG_DIRECTORY, set_log_aside};
 pub(crate) use transport::{Channel, Inbound, Transport};

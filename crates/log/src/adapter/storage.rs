@@ -1,12 +1,11 @@
 //! The blobs of the consensus library, as files named `<partition>.<blob name in hexadecimal>`.
 //!
-//! The archive of committed entries is in ordinary files. The vote journal and marshal's caches are synced several
-//! times in each view, so each is a [`MemoryDirectory`]; they are separate so that a vote never waits for a block.
+//! The vote journal and marshal's caches are synced several times in each view, so each is a [`MemoryDirectory`]. They
+//! are separate so that a vote never waits for a block.
 
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use alloy_primitives::hex;
@@ -16,61 +15,58 @@ use rand::Rng;
 
 use super::Context;
 use super::memory_directory::MemoryDirectory;
+use super::write_ahead_log;
 
 pub(crate) const JOURNAL_PARTITION: &str = "journal";
 pub(crate) const MARSHAL_PARTITION_PREFIX: &str = "marshal";
 /// The log's subdirectory of the data directory. The suffix is the version of the stored format. The library's own blobs are
 /// all unversioned.
 pub const LOG_DIRECTORY: &str = "log-v1";
-/// Holds what the library's recovery has cut from the archives, until that proves to be a torn write.
-const TRUNCATED_DIRECTORY: &str = "truncated";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct BlobStore {
     directory: Directory,
-    /// With the prefix of the partitions that each one holds.
-    memory_directories: Vec<(&'static str, Arc<MemoryDirectory>)>,
-    is_recovering: AtomicBool,
+    journal: Arc<MemoryDirectory>,
+    marshal: Arc<MemoryDirectory>,
 }
 
 impl BlobStore {
     pub fn open(runtime: &Runtime) -> io::Result<Self> {
         let directory = runtime.open_directory(LOG_DIRECTORY)?;
-        let mut memory_directories = Vec::new();
-        for prefix in [JOURNAL_PARTITION, MARSHAL_PARTITION_PREFIX] {
-            memory_directories
-                .push((prefix, MemoryDirectory::open(&directory, prefix, runtime.create_rng().random())?));
-        }
-        Ok(Self { directory, memory_directories, is_recovering: true.into() })
+        let open_directory = |name| MemoryDirectory::open(&directory, name, runtime.create_rng().random());
+        Ok(Self {
+            journal: open_directory(JOURNAL_PARTITION)?,
+            marshal: open_directory(MARSHAL_PARTITION_PREFIX)?,
+            directory,
+        })
     }
 
     pub fn directory(&self) -> &Directory {
         &self.directory
     }
 
-    /// Ends the recovery of the archives. If they are complete, what it has cut from them was never synced.
-    pub fn finish_recovery(&self, is_complete: bool) -> io::Result<()> {
-        self.is_recovering.store(false, Ordering::Relaxed);
-        if is_complete { self.directory.remove_subdirectory(TRUNCATED_DIRECTORY) } else { Ok(()) }
+    /// Opens a file that each sync of the vote journal makes durable, as does a sync of any other such file.
+    pub fn open_journal_file(&self, partition_suffix: &str, name: &[u8]) -> io::Result<Arc<dyn File>> {
+        self.journal.open_file(format_file_name(&format!("{JOURNAL_PARTITION}-{partition_suffix}"), name))
     }
 
-    /// Truncates or extends `file`, the archive's file `name`. The recovery cuts a section at its first corrupt entry,
-    /// so the rest is kept in a file named by its offset: it may be the last copy.
-    fn resize_archive_file(&self, name: &str, file: &dyn File, length: u64) -> io::Result<()> {
-        let removed_length = file.get_length()?.saturating_sub(length) as usize;
-        if removed_length > 0 && self.is_recovering.load(Ordering::Relaxed) {
-            let directory = self.directory.open_subdirectory(TRUNCATED_DIRECTORY)?;
-            directory.write_file(&format!("{name}.{length}"), &file.read_at(length, removed_length)?)?;
-        }
-        file.set_length(length)
-    }
-
-    fn find_memory_directory(&self, partition: &str) -> Option<&Arc<MemoryDirectory>> {
-        self.memory_directories.iter().find(|(prefix, _)| partition.starts_with(prefix)).map(|(_, memory)| memory)
+    fn get_directory(&self, partition: &str) -> &Arc<MemoryDirectory> {
+        if partition.starts_with(JOURNAL_PARTITION) { &self.journal } else { &self.marshal }
     }
 }
 
-pub(super) fn format_file_name(partition: &str, blob_name: &[u8]) -> String {
+/// Moves the log from `data_directory` to `destination`. After a crash the call may be repeated.
+///
+/// The vote journal stays, so that the validator can vote as soon as it has the entries.
+pub fn set_log_aside(data_directory: &Directory, destination: &Directory) -> io::Result<()> {
+    if !destination.contains_entry(LOG_DIRECTORY)? {
+        data_directory.move_entry(LOG_DIRECTORY, destination, LOG_DIRECTORY)?;
+    }
+    let (old, new) = (destination.open_subdirectory(LOG_DIRECTORY)?, data_directory.open_subdirectory(LOG_DIRECTORY)?);
+    write_ahead_log::list_file_names(JOURNAL_PARTITION).iter().try_for_each(|name| old.move_entry(name, &new, name))
+}
+
+fn format_file_name(partition: &str, blob_name: &[u8]) -> String {
     format!("{partition}.{}", hex::encode(blob_name))
 }
 
@@ -99,15 +95,6 @@ where
     }
 }
 
-fn open_durable_file(directory: &Directory, name: &str) -> io::Result<Arc<dyn File>> {
-    let file = directory.open_file(name)?;
-    // The library assumes that whatever it reads during recovery is durable.
-    if file.get_length()? > 0 {
-        file.sync().map_err(io::Error::other)?;
-    }
-    Ok(file)
-}
-
 impl Storage for Context {
     type Blob = Blob;
 
@@ -117,22 +104,9 @@ impl Storage for Context {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Blob, u64, BlobVersion), Error> {
-        let (runtime, name) = (self.runtime().clone(), format_file_name(partition, name));
-        let open_on_disk = || {
-            let (directory, name) = (self.blobs().directory.clone(), name.clone());
-            runtime.run_blocking(move || open_durable_file(&directory, &name))
-        };
-        let memory = self.blobs().find_memory_directory(partition);
-        let file = match memory {
-            Some(memory) => memory.open_file(name.clone())?,
-            None => retry_while_refused(&runtime, open_on_disk).await?,
-        };
+        let file = self.blobs().get_directory(partition).open_file(format_file_name(partition, name))?;
         let length = file.get_length()?;
-        Ok((
-            Blob { context: self.clone(), file, archive_file_name: memory.is_none().then_some(name) },
-            length,
-            *versions.end(),
-        ))
+        Ok((Blob { runtime: self.runtime().clone(), file }, length, *versions.end()))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
@@ -141,38 +115,21 @@ impl Storage for Context {
             None => self.scan(partition).await?,
         };
         for name in names {
-            let (directory, name) = (self.blobs().directory.clone(), format_file_name(partition, &name));
-            match self.blobs().find_memory_directory(partition) {
-                Some(memory) => memory.remove_file(&name)?,
-                None => {
-                    let remove_file = || {
-                        let (directory, name) = (directory.clone(), name.clone());
-                        self.runtime().run_blocking(move || directory.remove_file(&name))
-                    };
-                    retry_while_refused(self.runtime(), remove_file).await?
-                }
-            }
+            self.blobs().get_directory(partition).remove_file(&format_file_name(partition, &name))?;
         }
         Ok(())
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
         let prefix = format_file_name(partition, &[]);
-        let files = match self.blobs().find_memory_directory(partition) {
-            Some(memory) => memory.list_files(),
-            None => {
-                retry_while_refused(self.runtime(), || std::future::ready(self.blobs().directory.list_files())).await?
-            }
-        };
+        let files = self.blobs().get_directory(partition).list_files();
         Ok(files.iter().filter_map(|file| hex::decode(file.strip_prefix(&prefix)?).ok()).collect())
     }
 }
 
 pub(crate) struct Blob {
-    context: Context,
+    runtime: Runtime,
     file: Arc<dyn File>,
-    /// `None` for a file in memory.
-    archive_file_name: Option<String>,
 }
 
 impl commonware_runtime::Blob for Blob {
@@ -200,18 +157,12 @@ impl commonware_runtime::Blob for Blob {
         buffers: impl Into<IoBufs> + Send,
         options: WriteOptions,
     ) -> Result<(), Error> {
-        let bytes = buffers.into().coalesce();
-        retry_while_refused(self.context.runtime(), || std::future::ready(self.file.write_at(offset, bytes.as_ref())))
-            .await?;
+        self.file.write_at(offset, buffers.into().coalesce().as_ref())?;
         if options.contains(WriteOptions::SYNC) { self.sync().await } else { Ok(()) }
     }
 
     async fn resize(&self, length: u64) -> Result<(), Error> {
-        let resize_file = || match &self.archive_file_name {
-            Some(name) => self.context.blobs().resize_archive_file(name, &*self.file, length),
-            None => self.file.set_length(length),
-        };
-        retry_while_refused(self.context.runtime(), || std::future::ready(resize_file())).await
+        Ok(self.file.set_length(length)?)
     }
 
     async fn sync(&self) -> Result<(), Error> {
@@ -219,22 +170,11 @@ impl commonware_runtime::Blob for Blob {
     }
 
     async fn start_sync(&self) -> Handle<()> {
-        let (runtime, file, is_in_memory) =
-            (self.context.runtime().clone(), self.file.clone(), self.archive_file_name.is_none());
-        Handle::from_future(retry_while_refused(self.context.runtime(), move || {
-            let (file, health) = (file.clone(), runtime.disk_health().clone());
-            let sync = runtime.run_blocking(move || file.sync());
-            async move {
-                match sync.await {
-                    // The kernel may discard dirty pages after a failed sync, so only a file that is written anew may
-                    // retry.
-                    Err(error) if !is_in_memory => {
-                        health.report_fatal_write_error(format!("cannot sync {error}"));
-                        std::future::pending().await
-                    }
-                    result => result,
-                }
-            }
+        let (runtime, file) = (self.runtime.clone(), self.file.clone());
+        // A failed sync may be retried, because the directory is then written anew.
+        Handle::from_future(retry_while_refused(&self.runtime, move || {
+            let file = file.clone();
+            runtime.run_blocking(move || file.sync())
         }))
     }
 }

@@ -72,13 +72,14 @@ impl Transport {
         network: &Network,
         validators: Set<PublicKey>,
         vote_mark: Arc<VoteMark>,
+        received_votes: Arc<ReceivedVotes>,
         view_timeouts: Arc<Mutex<ViewTimeouts>>,
     ) -> Self {
         let shared = Arc::new(Shared {
             network: network.clone(),
             validators,
             vote_mark,
-            received_votes: ReceivedVotes::serve_peers(network),
+            received_votes,
             view_timeouts,
             backfill_requests: BackfillRequests::new(network),
             queues: Mutex::default(),
@@ -132,11 +133,13 @@ impl Shared {
     fn enqueue_message(&self, channel: Channel, peer: NodeId, bytes: Bytes) {
         let carries_blocks = matches!(channel, Channel::Block | Channel::Backfill);
         let max_length = MAX_CONTROL_MESSAGE_BYTES + if carries_blocks { MAX_ENTRY_BYTES } else { 0 };
-        if channel == Channel::Vote && bytes.len() <= max_length && self.queues.lock().contains_key(&(channel, peer)) {
-            self.received_votes.insert_vote(peer, &bytes);
-            if let Ok(vote) = decode_vote(bytes.clone()) {
-                self.view_timeouts.lock().record_peer_vote(peer, vote);
-            }
+        if channel == Channel::Vote
+            && bytes.len() <= max_length
+            && self.queues.lock().contains_key(&(channel, peer))
+            && let Ok(vote) = decode_vote(bytes.clone())
+        {
+            self.received_votes.insert_vote(peer, vote, &bytes);
+            self.view_timeouts.lock().record_peer_vote(peer, vote);
         }
         let enqueue = |(key, queue): &PeerQueue| {
             bytes.len() <= max_length && queue.try_send((key.clone(), bytes.clone().into())).is_ok()

@@ -83,10 +83,10 @@ impl RejoinGuard {
             |votes: &[VoteId]| marked_votes.is_some() && votes.iter().all(|vote| journal.covers_vote(vote));
         if is_current(&known_votes) {
             // The mark may have been restored together with the journal.
-            known_votes.extend(self.fetch_sent_votes().await);
+            known_votes.extend(self.fetch_sent_votes(is_forced).await);
         }
         let last_voted_view = known_votes.iter().map(|vote| vote.view).max().unwrap_or(0);
-        if is_current(&known_votes) {
+        let start = if is_current(&known_votes) {
             self.serve_peers(None);
             VotingStart::FromJournal
         } else if is_forced {
@@ -97,7 +97,11 @@ impl RejoinGuard {
             self.serve_peers((last_voted_view > 0).then_some(Err(refusal)));
             let floor = self.wait_for_safe_floor(last_voted_view, certificates, marshal).await;
             floor.map_or(VotingStart::FromJournal, VotingStart::AfterFinalization)
+        };
+        if let Err(error) = self.vote_mark.accept_copy() {
+            tracing::warn!(%error, "cannot record the origin of the vote mark, so the next start takes it for a copy");
         }
+        start
     }
 
     /// Returns whether [`FORCE_REJOIN_FILE`] existed. It applies to one start only.

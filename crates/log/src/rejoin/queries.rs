@@ -21,6 +21,10 @@ use crate::certificate::Scheme;
 use crate::vote_mark::VoteId;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The wait for the peers beyond those that must answer. The slowest may be the only one that has seen later votes.
+const LATE_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
+/// The same after a forced rejoin, for which an operator starts all validators.
+const FORCED_LATE_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const ATTEMPTS_PER_WARNING: u64 = 200;
 
 impl RejoinGuard {
@@ -36,18 +40,17 @@ impl RejoinGuard {
         self.progress.highest_certificate.lock().as_ref().map(|certificate| certificate.view().get())
     }
 
-    /// Returns the votes of this key that peers remember. It waits for only as many peers as the log needs to advance.
-    pub(super) async fn fetch_sent_votes(&self) -> Vec<VoteId> {
-        let check_answer = |answer| match answer {
-            Ok(votes) => Ok(votes),
-            // A peer without the handler remembers no votes.
-            Err(NetworkError::Refused(_)) => Ok(Vec::new()),
-            Err(error) => Err(error.to_string()),
-        };
-        let queries = FuturesUnordered::from_iter(
+    /// Returns the votes of this key that peers remember. It waits for as many peers as the log needs to advance, and
+    /// for one more if its files are a copy: all of the former may have been restored too, or stopped at that time.
+    pub(super) async fn fetch_sent_votes(&self, is_forced: bool) -> Vec<VoteId> {
+        let check_answer = |answer: Result<_, NetworkError>| answer.map_err(|error| error.to_string());
+        let mut queries = FuturesUnordered::from_iter(
             self.iter_peers().map(|peer| self.query_peer(peer, GetReceivedVotes, check_answer)),
         );
-        let votes = queries.take(self.get_quorum() - 1).concat().await;
+        let required_count = self.get_quorum() - usize::from(is_forced || !self.vote_mark.is_copy());
+        let mut votes = queries.by_ref().take(required_count).concat().await;
+        let timeout = if is_forced { FORCED_LATE_ANSWER_TIMEOUT } else { LATE_ANSWER_TIMEOUT };
+        votes.extend(queries.take_until(self.context.runtime().sleep(timeout)).concat().await);
         votes.into_iter().filter_map(|bytes| self.verify_own_vote(bytes)).collect()
     }
 

@@ -106,6 +106,11 @@ impl Cluster {
         cluster
     }
 
+    /// Stops comparing new votes with those sent so far, so that a test can check what conflicting votes lead to.
+    pub fn forget_votes(&self) {
+        self.votes.lock().clear();
+    }
+
     pub fn list_validators(&self) -> Vec<NodeId> {
         self.keys.iter().map(NodeKey::id).collect()
     }
@@ -127,6 +132,8 @@ impl Cluster {
             genesis_block: create_block(Header::default(), 0),
             block_time: BLOCK_TIME,
             timeout_margin: Duration::from_millis(150),
+            pruned_index: 0,
+            keeps_all_entries: true,
         };
         let application = Arc::new(PaddedBlocks {
             padding_bytes: self.padding_bytes.clone(),

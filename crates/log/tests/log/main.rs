@@ -33,7 +33,7 @@ fn f05_certificate_needs_a_quorum_of_distinct_signers_on_this_header_and_network
             let mut certificate = codec::decode(&bytes).unwrap();
             alter(&mut certificate);
             assert!(verifier.verify(hash, &codec::encode(&certificate)).is_err());
-            assert!(cluster.logs[&0].skip_to_entry(hash, &codec::encode(&certificate)).is_err());
+            assert!(cluster.logs[&0].skip_to_entry(&entry.block.header, &codec::encode(&certificate)).is_err());
         }
     });
 }
@@ -101,6 +101,95 @@ fn proposer_restored_with_its_vote_mark_does_not_vote_twice_in_its_view() {
         assert!(!cluster.logs[&index].is_voting());
 
         simulation.heal_partitions();
+        cluster.wait_for_agreement().await;
+    });
+}
+
+#[test]
+fn restored_replica_does_not_vote_twice_after_the_only_peers_that_answer_have_lost_power() {
+    Simulation::run(9, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        for step in 0..10 {
+            read_tip_within_view(&simulation, &cluster, 3 * step).await;
+            let image = simulation.copy_disk(HOSTS[0]);
+            simulation.sleep(Duration::from_millis(200)).await;
+            simulation.set_isolated(HOSTS[3], true);
+            HOSTS[1..3].iter().for_each(|host| simulation.cut_power(host));
+            simulation.restore_machine(HOSTS[0], &image);
+            for index in 0..3 {
+                cluster.start_replica(index).await;
+            }
+            simulation.sleep(Duration::from_secs(3)).await;
+            assert!(!cluster.logs[&0].is_voting());
+            simulation.heal_partitions();
+            cluster.wait_for_agreement().await;
+        }
+    });
+}
+
+/// Gives the vote mark of replica `index` another creation time than the recorded one, as a copy of its files has.
+fn mark_as_copy(simulation: &Simulation, index: usize) {
+    let directory = simulation.start_process(HOSTS[index]).open_key_directory().unwrap();
+    let name = directory.list_files().unwrap().into_iter().find(|name| name.starts_with("vote-mark")).unwrap();
+    directory.write_manifest(&format!("origin-of-{name}.v1"), &Some(1_u128)).unwrap();
+}
+
+/// Restores replicas 0 and 1 to a time when replica 3 was down, and starts all three while replica 2 is isolated.
+fn restore_two_replicas(are_files_copied: bool) {
+    Simulation::run(10, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        simulation.kill_process(HOSTS[3]);
+        simulation.sleep(Duration::from_secs(1)).await;
+        let images = [0, 1].map(|index| simulation.copy_disk(HOSTS[index]));
+        let committed = cluster.read_header(2, cluster.logs[&2].get_tip_index() + 10).await;
+        simulation.set_isolated(HOSTS[2], true);
+        for (index, image) in images.iter().enumerate() {
+            simulation.restore_machine(HOSTS[index], image);
+            if are_files_copied {
+                mark_as_copy(&simulation, index);
+            }
+        }
+        cluster.forget_votes();
+        for index in [0, 1, 3] {
+            cluster.start_replica(index).await;
+        }
+        simulation.sleep(Duration::from_secs(10)).await;
+        let rival = cluster.logs[&3].get_entry(committed.log_index).await;
+        assert!(rival.is_none(), "LOSS-10: the restored replicas have committed a second history");
+        simulation.heal_partitions();
+        HOSTS.iter().for_each(|host| simulation.kill_process(host));
+        for index in [0, 1] {
+            request_forced_rejoin(&simulation, index);
+        }
+        assert_survives_restart(&mut cluster, &committed).await;
+    });
+}
+
+#[test]
+fn two_replicas_restored_from_copied_files_commit_no_second_history() {
+    restore_two_replicas(true);
+}
+
+// Expected to fail: LOSS-10 in the README's known issues.
+#[test]
+#[should_panic(expected = "LOSS-10")]
+fn two_replicas_restored_from_disk_images_commit_no_second_history() {
+    restore_two_replicas(false);
+}
+
+#[test]
+fn replicas_with_copied_files_resume_once_all_answer_or_when_forced() {
+    Simulation::run(11, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        let committed = cluster.wait_for_agreement().await;
+        (0..4).for_each(|index| mark_as_copy(&simulation, index));
+        assert_survives_restart(&mut cluster, &committed).await;
+
+        simulation.kill_process(HOSTS[3]);
+        cluster.logs.remove(&3);
+        mark_as_copy(&simulation, 0);
+        request_forced_rejoin(&simulation, 0);
+        cluster.start_replica(0).await;
         cluster.wait_for_agreement().await;
     });
 }

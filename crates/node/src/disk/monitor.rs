@@ -7,15 +7,17 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use interlane_api::Role;
+use interlane_log::has_unpruned_log;
 use interlane_primitives::get_fault_tolerance;
 use interlane_runtime::{
-    Damage, Directory, ExitRequest, FIRST_SCAN_DELAY, ResourceError, Runtime, SCAN_INTERVAL, ScanPace, scan_store,
+    Damage, Directory, ExitRequest, FIRST_SCAN_DELAY, ResourceError, Runtime, SCAN_INTERVAL, STORE_DIRECTORY, ScanPace,
+    scan_store,
 };
 use interlane_wire::log::HasIntactLog;
 use rand::RngCore;
 use tracing::{error, info, warn};
 
-use super::rebuild::{RebuildPlan, finish_rebuild, remove_rebuilt_copy};
+use super::rebuild::{RebuildPlan, finish_rebuild, remove_rebuilding_copies, remove_rebuilt_copy};
 use crate::{NodeSetup, Services};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -36,6 +38,7 @@ struct Monitor {
     data_directory: Directory,
     services: Arc<OnceLock<Services>>,
     is_rebuilding: AtomicBool,
+    has_seen_store: AtomicBool,
 }
 
 /// Starts the monitor and the scan of the store. The caller sets the returned cell once the services have started.
@@ -51,6 +54,7 @@ pub(crate) fn start_monitor(
         data_directory,
         services: services.clone(),
         is_rebuilding: is_rebuilding.into(),
+        has_seen_store: false.into(),
     });
     if setup.role == Role::Base {
         let monitor = monitor.clone();
@@ -75,11 +79,21 @@ impl Monitor {
             && !self.is_rebuilding.load(Ordering::Relaxed)
     }
 
+    /// Open files outlive their directory, so the node would go on confirming writes that no restart finds.
+    fn has_lost_store(&self) -> bool {
+        let Ok(has_store) = self.data_directory.contains_entry(STORE_DIRECTORY) else { return false };
+        self.has_seen_store.fetch_or(has_store, Ordering::Relaxed) && !has_store
+    }
+
     async fn run_checks(self: Arc<Self>) {
         let mut failure_count = 0;
         let mut copy_expiry = Some(self.runtime.now() + REBUILT_COPY_LIFETIME);
         while self.runtime.get_exit_request().is_none() {
             self.runtime.sleep(CHECK_INTERVAL).await;
+            if self.has_lost_store() {
+                error!(directory = %self.data_directory.path().display(), "the store has disappeared; restarting");
+                return self.runtime.request_exit(ExitRequest::Restart);
+            }
             match self.resolve_reports().await {
                 Ok(()) => failure_count = 0,
                 Err(cause) => {
@@ -146,19 +160,30 @@ impl Monitor {
         let key_directory = self.runtime.open_key_directory().map_err(|error| error.to_string())?;
         let is_key_error = resource_error.is_some_and(|error| error.path.parent() == Some(key_directory.path()));
         let mut rng = self.runtime.create_rng();
-        self.access_disk(move |data_directory| {
+        let write_probe = move |data_directory: &Directory| {
             let (directory, length) =
                 if is_key_error { (&key_directory, KEY_PROBE_BYTES) } else { (data_directory, DATA_PROBE_BYTES) };
             // A file system may compress anything else.
             let mut contents = vec![0; length];
             rng.fill_bytes(&mut contents);
-            let result = directory.write_file(PROBE_FILE, &contents).and_then(|()| directory.remove_file(PROBE_FILE));
-            if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
-                remove_rebuilt_copy(data_directory)?;
-            }
-            result
-        })
-        .await
+            Ok(directory.write_file(PROBE_FILE, &contents).and_then(|()| directory.remove_file(PROBE_FILE)))
+        };
+        let result = self.access_disk(write_probe).await?;
+        let is_full =
+            |error: &io::Error| matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        // The refused write may be larger than the probe.
+        if result.as_ref().is_err_and(is_full) || resource_error.is_some_and(ResourceError::is_disk_full) {
+            self.remove_damaged_copies().await?;
+        }
+        result.map_err(|error| error.to_string())
+    }
+
+    /// Frees the space of what has been set aside. A log stays until it is rebuilt, or the peers can supply it.
+    async fn remove_damaged_copies(&self) -> Result<(), String> {
+        let may_have_log = self.setup.role == Role::Base && self.is_rebuilding.load(Ordering::Relaxed);
+        let removes_logs = may_have_log && self.check_peers().await.is_ok();
+        self.access_disk(remove_rebuilt_copy).await?;
+        self.access_disk(move |directory| remove_rebuilding_copies(directory, removes_logs)).await
     }
 
     async fn schedule_rebuild(&self, damage: Damage) -> Result<(), String> {
@@ -174,7 +199,8 @@ impl Monitor {
     async fn check_peers(&self) -> Result<(), String> {
         let NodeSetup { network, genesis, settings, .. } = &self.setup;
         // Entries are certified, but a snapshot is trusted only if f+1 validators list it.
-        let prunes_log = settings.base.retention_ms.or(settings.retention_ms).is_some();
+        let prunes_log = settings.base.retention_ms.or(settings.retention_ms).is_some()
+            || !self.access_disk(has_unpruned_log).await?;
         let expected = if prunes_log { get_fault_tolerance(genesis.validators.len()) + 1 } else { 1 };
         let peers = genesis.validators.iter().filter(|&&peer| peer != network.node_id());
         let answers = join_all(peers.map(|&peer| network.call(peer, &HasIntactLog, PEER_TIMEOUT))).await;

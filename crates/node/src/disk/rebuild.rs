@@ -46,7 +46,10 @@ impl RebuildPlan {
         let mut names = path.iter().map(|name| name.to_string_lossy().into_owned());
         let (entry, file_name) = (names.next().unwrap_or(STORE_DIRECTORY.into()), names.next().unwrap_or_default());
         let mut entries = Vec::from(STORE_ENTRIES.map(String::from));
-        if entry != LOG_DIRECTORY && !entries.contains(&entry) {
+        // The log replaces damaged entries itself, and recovers from the loss of any one of its other files.
+        if entry == LOG_DIRECTORY && !file_name.is_empty() {
+            entries = vec![format!("{entry}/{file_name}")];
+        } else if entry != LOG_DIRECTORY && !entries.contains(&entry) {
             entries = vec![entry];
         // The store can be recomputed from the log only if that starts at the genesis.
         } else if entry == LOG_DIRECTORY || (role == Role::Base && !has_unpruned_log(data_directory)?) {
@@ -70,11 +73,13 @@ impl RebuildPlan {
 
     fn move_entries(&self, data_directory: &Directory, destination: &Directory) -> io::Result<()> {
         self.entries.iter().try_for_each(|entry| match entry.as_str() {
-            LOG_DIRECTORY => set_log_aside(data_directory, destination, &self.file_name),
+            LOG_DIRECTORY => set_log_aside(data_directory, destination),
             // Only a lost manifest leaves an earlier attempt's copy in the way.
-            _ if data_directory.contains_entry(entry)? => destination
-                .remove_subdirectory(entry)
-                .and_then(|()| data_directory.move_entry(entry, destination, entry)),
+            _ if data_directory.contains_entry(entry)? => {
+                let new_name = entry.replace('/', "-");
+                destination.remove_subdirectory(entry)?;
+                data_directory.move_entry(entry, destination, &new_name)
+            }
             _ => Ok(()),
         })
     }
@@ -139,4 +144,15 @@ pub(super) fn finish_rebuild(data_directory: &Directory) -> io::Result<()> {
 /// Deletes what the last finished rebuild has set aside.
 pub(super) fn remove_rebuilt_copy(data_directory: &Directory) -> io::Result<()> {
     data_directory.remove_subdirectory(&format!("{DAMAGED_DIRECTORY}/{REBUILT_DIRECTORY}"))
+}
+
+/// Deletes what the current rebuild has set aside, except a log and its store unless `removes_logs`.
+pub(super) fn remove_rebuilding_copies(data_directory: &Directory, removes_logs: bool) -> io::Result<()> {
+    for attempt in 1..=MAX_ATTEMPT_COUNT {
+        let path = format!("{DAMAGED_DIRECTORY}/{REBUILDING_DIRECTORY}/{attempt}");
+        if removes_logs || !data_directory.contains_entry(&format!("{path}/{LOG_DIRECTORY}"))? {
+            data_directory.remove_subdirectory(&path)?;
+        }
+    }
+    Ok(())
 }

@@ -104,12 +104,24 @@ impl Cluster {
         let blocks = network.call(self.keys.genesis.validators[index], &request, TIMEOUT).await;
         assert_eq!(blocks.map(|blocks| blocks.len()).ok(), Some(16), "{case}");
     }
+
+    async fn assert_all_recover(&mut self, case: &str) {
+        self.wait_until(|cluster| (0..HOSTS.len()).all(|index| cluster.get_readiness(index).is_ok())).await;
+        for index in 0..HOSTS.len() {
+            self.assert_serves_first_blocks(index, case).await;
+        }
+    }
+
+    async fn wait_until_pruned(&mut self, hosts: &[&str]) {
+        let path = BLOCK_VALUES.into();
+        self.wait_until(|cluster| hosts.iter().all(|host| !cluster.simulation.list_files(host).contains(&path))).await;
+    }
 }
 
 #[test]
 fn a_validator_serves_its_blocks_once_it_is_ready_after_damage_to_any_file() {
     std::thread::scope(|scope| {
-        for kind_index in 0..5 {
+        for kind_index in 0..6 {
             scope.spawn(move || {
                 Simulation::run(kind_index as u64, |simulation| damage_each_file(simulation, kind_index))
             });
@@ -125,6 +137,7 @@ async fn damage_each_file(simulation: Simulation, kind_index: usize) {
         FileDamage::Truncate { offset: 3001 },
         FileDamage::Delete,
         FileDamage::Revert(Box::new(simulation.copy_disk(HOSTS[0]))),
+        FileDamage::FailReads { offset: 100 },
     ];
     for path in simulation.list_files(HOSTS[0]) {
         let case = format!("damage {kind_index} to {path}");
@@ -147,12 +160,13 @@ fn validators_with_a_pruned_log_are_rebuilt_in_turn() {
         cluster
             .wait_until(|_| HOSTS.iter().all(|host| !simulation.list_files(host).contains(&BLOCK_VALUES.into())))
             .await;
-        for (index, prefix) in ["data/store", "data/log-v1/archive-blocks-keys", "data/base/0"].into_iter().enumerate()
+        for (index, prefix) in
+            ["data/store", "data/log-v1/archive-blocks-values", "data/base/0"].into_iter().enumerate()
         {
             let path = simulation.list_files(HOSTS[index]).into_iter().rfind(|path| path.starts_with(prefix)).unwrap();
             cluster.restart_with_damage(index, &path, &FileDamage::Delete);
             cluster.wait_until(|cluster| cluster.get_readiness(index).is_ok()).await;
-            assert!(cluster.has_set_data_aside(index), "{path}");
+            assert_eq!(cluster.has_set_data_aside(index), !path.contains("log-v1"), "{path}");
             cluster.run_for(Duration::from_secs(1)).await;
         }
     });
@@ -173,7 +187,9 @@ fn no_validator_gives_up_its_log_while_all_copies_are_damaged() {
         // Flipping the bit again gives the others one intact copy.
         cluster.restart_with_damage(3, BLOCK_VALUES, &FLIP);
         cluster.wait_until(|cluster| (0..HOSTS.len()).all(|index| cluster.get_readiness(index).is_ok())).await;
-        assert_eq!([0, 1, 2, 3].map(|index| cluster.has_set_data_aside(index)), [true, true, true, false]);
+        for index in 0..HOSTS.len() {
+            cluster.assert_serves_first_blocks(index, "one intact copy").await;
+        }
     });
 }
 
@@ -181,12 +197,97 @@ fn no_validator_gives_up_its_log_while_all_copies_are_damaged() {
 fn entries_that_follow_a_corrupt_one_are_kept_when_the_log_is_opened() {
     Simulation::run(1, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone(), None).await;
-        simulation.set_isolated(HOSTS[0], true);
+        HOSTS.iter().for_each(|host| simulation.set_isolated(host, true));
+        cluster.run_for(Duration::from_secs(1)).await;
         cluster.restart_with_damage(0, BLOCK_VALUES, &FLIP);
         cluster.run_for(Duration::from_secs(5)).await;
         assert!(cluster.get_readiness(0).unwrap_err().starts_with(&format!("{BLOCK_VALUES} is damaged")));
-        let tail_prefix = BLOCK_VALUES.replace("log-v1", "log-v1/truncated");
-        assert!(simulation.list_files(HOSTS[0]).iter().any(|path| path.starts_with(&tail_prefix)));
+
+        // Only this validator has the later entries now, and only the others have the corrupt one.
+        let length = FileDamage::Truncate { offset: 6001 };
+        (1..HOSTS.len()).for_each(|index| cluster.restart_with_damage(index, BLOCK_VALUES, &length));
+        simulation.heal_partitions();
+        cluster.assert_all_recover("truncated peers").await;
+    });
+}
+
+#[test]
+fn validators_with_damage_in_different_entries_repair_each_other() {
+    Simulation::run(1, |simulation| async move {
+        let mut cluster = Cluster::start(simulation, None).await;
+        for kind in ["blocks-values", "certificates-values", "blocks-index", "certificates-index"] {
+            let path = BLOCK_VALUES.replace("blocks-values", kind);
+            for index in 0..HOSTS.len() {
+                let step_bytes = if kind.ends_with("index") { 100 } else { 1000 };
+                let damage = FileDamage::FlipBit { bit_offset: 8 * step_bytes * (1 + index as u64) };
+                cluster.restart_with_damage(index, &path, &damage);
+            }
+            cluster.assert_all_recover(kind).await;
+        }
+        // The entries are their own index.
+        let path = BLOCK_VALUES.replace("values", "index");
+        (0..HOSTS.len()).for_each(|index| cluster.restart_with_damage(index, &path, &FileDamage::Delete));
+        cluster.assert_all_recover("no index").await;
+    });
+}
+
+#[test]
+fn the_only_validator_without_retention_keeps_its_log_when_a_recent_entry_is_damaged() {
+    Simulation::run(1, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone(), Some(1000)).await;
+        cluster.retention_ms = None;
+        cluster.processes[0] = cluster.start_process(0);
+        cluster.wait_until_pruned(&HOSTS[1..]).await;
+        cluster.restart_with_damage(0, "data/log-v1/archive-blocks-values.0000000000000400", &FLIP);
+        cluster.wait_until(|cluster| cluster.get_readiness(0).is_ok()).await;
+        cluster.assert_serves_first_blocks(0, "pruned peers").await;
+    });
+}
+
+#[test]
+fn a_pruned_validator_that_has_lost_the_state_of_marshal_fills_later_gaps() {
+    Simulation::run(1, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone(), Some(1000)).await;
+        cluster.wait_until_pruned(&HOSTS).await;
+        simulation.kill_process(HOSTS[0]);
+        cluster.run_for(Duration::from_secs(3)).await;
+        simulation.damage_file(HOSTS[0], "data/log-v1/marshal-0.wal", &FileDamage::Delete);
+        cluster.restart_with_damage(0, "data/log-v1/marshal-1.wal", &FileDamage::Delete);
+        cluster.run_for(Duration::from_secs(5)).await;
+        assert!(cluster.get_height(0) + 2 >= cluster.get_height(1));
+    });
+}
+
+#[test]
+fn a_rebuild_that_fills_the_disk_deletes_what_it_has_set_aside() {
+    Simulation::run(1, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone(), None).await;
+        simulation.set_isolated(HOSTS[0], true);
+        cluster.restart_with_damage(0, "data/store", &FLIP);
+        cluster.run_for(Duration::from_secs(2)).await;
+        let has_copy = |_: &Cluster| simulation.list_files(HOSTS[0]).iter().any(|path| path.contains("rebuilding/1/"));
+        assert!(has_copy(&cluster));
+        simulation.set_disk_full(HOSTS[0], true);
+        simulation.heal_partitions();
+        cluster.wait_until(|cluster| !has_copy(cluster)).await;
+        simulation.set_disk_full(HOSTS[0], false);
+        cluster.assert_all_recover("full disk").await;
+    });
+}
+
+#[test]
+fn a_validator_whose_store_disappears_restarts_and_no_check_creates_a_log_directory() {
+    Simulation::run(1, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone(), None).await;
+        let runtime = cluster.processes[0].runtime.clone();
+        let directory = runtime.open_data_directory().unwrap();
+        directory.move_entry("store", &directory, "lost-store").unwrap();
+        simulation.wait_until(Duration::from_secs(1), || runtime.get_exit_request().is_some()).await;
+        let temporary = tempfile::tempdir().unwrap();
+        let empty = interlane_runtime::Directory::open(temporary.path()).unwrap();
+        assert!(interlane_log::has_unpruned_log(&empty).unwrap() && !empty.contains_entry("log-v1").unwrap());
+        cluster.processes[0] = cluster.start_process(0);
+        cluster.assert_all_recover("lost data").await;
     });
 }
 

@@ -1,0 +1,180 @@
+//! Fetches what marshal does not: damaged entries, skipped ones, and the certificates of entries that it has stored.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_primitives::{NodeId, get_quorum};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+
+use crate::ENTRIES_PER_SECTION;
+use crate::transfer::EntryTransfer;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// An entry that only a descendant has committed has no certificate, so a running replica often lacks a few new ones.
+const MAX_UNREQUESTED_CERTIFICATES: usize = 16;
+
+pub(crate) struct Repair {
+    transfer: Arc<EntryTransfer>,
+    /// The index up to which each peer has supplied every certificate that it has and this replica lacked.
+    requested_indexes: Mutex<BTreeMap<NodeId, u64>>,
+    /// The peers that hold entries which this replica has skipped, or that have not answered since the skip.
+    possible_sources: Mutex<BTreeSet<NodeId>>,
+    keeps_all_entries: bool,
+}
+
+fn count_damage(count: u64) {
+    metrics::counter!("interlane_corrupt_segments_total", "log" => "log").increment(count);
+}
+
+impl Repair {
+    /// Starts the tasks, which run until the process stops.
+    pub fn start(transfer: Arc<EntryTransfer>, keeps_all_entries: bool) -> Arc<Self> {
+        let (requested_indexes, possible_sources) = Default::default();
+        let repair = Arc::new(Self { transfer, requested_indexes, possible_sources, keeps_all_entries });
+        let runtime = repair.transfer.network.runtime();
+        runtime.spawn(repair.clone().restore_damaged_entries());
+        for &peer in &repair.transfer.peers {
+            runtime.spawn(repair.clone().copy_missing_certificates(peer));
+        }
+        if keeps_all_entries {
+            runtime.spawn(repair.clone().restore_skipped_entries());
+        }
+        repair
+    }
+
+    /// Records that the replica continues after `index`, without the entries up to there.
+    pub fn record_skip(&self, index: u64) {
+        if self.transfer.store.raise_pruned_index(index) && self.keeps_all_entries {
+            self.possible_sources.lock().extend(&self.transfer.peers);
+        }
+    }
+
+    /// Succeeds unless a peer may hold the only copy of skipped entries or of certificates.
+    pub fn check_copies(&self) -> Result<(), String> {
+        let EntryTransfer { store, peers, progress, .. } = &*self.transfer;
+        let (pruned_index, tip_index) = (store.get_pruned_index(), *progress.tip_index.borrow());
+        if let Some(peer) = self.possible_sources.lock().first() {
+            return Err(format!(
+                "the validator has no retention_ms and lacks log entries up to {pruned_index}, which validator {peer} \
+                 may hold"
+            ));
+        }
+        let is_current = |requested_index: u64| {
+            let gaps = store.certificates.iter_gaps(requested_index.max(pruned_index) + 1..=tip_index);
+            gaps.flatten().nth(MAX_UNREQUESTED_CERTIFICATES).is_none()
+        };
+        let requested_indexes = self.requested_indexes.lock().clone();
+        let actual = peers.iter().filter(|peer| is_current(requested_indexes.get(peer).copied().unwrap_or(0))).count();
+        let expected = get_quorum(peers.len() + 1) - 1;
+        if actual < expected {
+            return Err(format!(
+                "the validator has copied the log certificates of {actual} other validators, and needs {expected}"
+            ));
+        }
+        Ok(())
+    }
+
+    async fn restore_damaged_entries(self: Arc<Self>) {
+        let EntryTransfer { store, network, progress, .. } = &*self.transfer;
+        let (runtime, mut peers) = (network.runtime(), self.transfer.peers.clone());
+        loop {
+            let Err(cause) = store.check_entries() else {
+                runtime.sleep(CHECK_INTERVAL).await;
+                continue;
+            };
+            count_damage(1);
+            tracing::error!(cause, "found damaged data");
+            let mut previous_gaps = Vec::new();
+            while store.check_entries().is_err() {
+                let gaps = Vec::from_iter(store.entries.iter_gaps(store.get_required_range()));
+                if std::mem::replace(&mut previous_gaps, gaps.clone()) == gaps {
+                    runtime.sleep(RETRY_DELAY).await;
+                } else if let Err(error) = self.restore_slots(&gaps).await {
+                    tracing::warn!(%error, "cannot restore the log's index");
+                }
+                progress.tip_index.send_modify(|_| {});
+                peers.shuffle(&mut runtime.create_rng());
+                for &peer in &peers {
+                    if let Err(cause) = self.transfer.copy_entries(peer, gaps.clone().into_iter().flatten()).await {
+                        tracing::debug!(%peer, cause, "cannot copy log entries");
+                    }
+                }
+            }
+            tracing::info!("restored the damaged log entries");
+        }
+    }
+
+    /// Finds the entries in `gaps` of which only the index is damaged.
+    async fn restore_slots(&self, gaps: &[RangeInclusive<u64>]) -> io::Result<()> {
+        let sections = gaps.iter().flat_map(|gap| gap.start() / ENTRIES_PER_SECTION..=gap.end() / ENTRIES_PER_SECTION);
+        let sections = BTreeSet::from_iter(sections);
+        self.transfer
+            .write_durably(move |transfer| {
+                let entries = &transfer.store.entries;
+                sections.into_iter().try_for_each(|section| entries.restore_slots(section * ENTRIES_PER_SECTION))
+            })
+            .await
+    }
+
+    async fn restore_skipped_entries(self: Arc<Self>) {
+        let EntryTransfer { network, peers, .. } = &*self.transfer;
+        loop {
+            for &peer in peers {
+                if let Err(cause) = self.copy_skipped_entries(peer).await {
+                    tracing::debug!(%peer, cause, "cannot copy skipped log entries");
+                }
+            }
+            network.runtime().sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Copies entries below the pruned index, newest first, until `peer` has no more.
+    async fn copy_skipped_entries(&self, peer: NodeId) -> Result<(), String> {
+        let store = &self.transfer.store;
+        while let Some(gap) = store.entries.iter_gaps(1..=store.get_pruned_index()).last() {
+            let first_index = gap.end().saturating_sub(ENTRIES_PER_SECTION / 4).max(*gap.start());
+            if self.transfer.copy_entries(peer, first_index..=*gap.end()).await? == 0 {
+                break;
+            }
+            self.possible_sources.lock().insert(peer);
+        }
+        let pruned_index = store.get_pruned_index();
+        if pruned_index > 0 && store.entries.iter_gaps(1..=pruned_index).next().is_none() {
+            let result = self.transfer.write_durably(move |transfer| transfer.store.reset_pruned_index(pruned_index));
+            result.await.map_err(|error| error.to_string())?;
+        }
+        self.possible_sources.lock().remove(&peer);
+        Ok(())
+    }
+
+    /// Asks `peer` once for each missing certificate, and again whenever one has been found damaged.
+    async fn copy_missing_certificates(self: Arc<Self>, peer: NodeId) {
+        let (store, runtime) = (&self.transfer.store, self.transfer.network.runtime());
+        let (mut requested_index, mut damage_count) = (0, store.certificates.get_damage_count());
+        loop {
+            let new_damage_count = store.certificates.get_damage_count() - damage_count;
+            if new_damage_count > 0 {
+                (requested_index, damage_count) = (0, damage_count + new_damage_count);
+                if peer == self.transfer.peers[0] {
+                    count_damage(new_damage_count);
+                }
+            }
+            let (first_index, last_index) = store.get_required_range().into_inner();
+            let range = first_index.max(requested_index + 1)..=last_index;
+            let answered_index = self.transfer.copy_certificates(peer, range).await.unwrap_or_else(|cause| {
+                tracing::debug!(%peer, cause, "cannot copy log certificates");
+                None
+            });
+            requested_index = answered_index.unwrap_or(requested_index);
+            self.requested_indexes.lock().insert(peer, requested_index);
+            if answered_index.is_none() {
+                runtime.sleep(CHECK_INTERVAL).await;
+            }
+        }
+    }
+}

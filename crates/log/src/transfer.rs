@@ -1,0 +1,189 @@
+//! Copies committed entries and certificates between validators, by log index.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use commonware_codec::EncodeSize;
+use interlane_network::Network;
+use interlane_primitives::{Block, CertificateVerifier, Hash, Hashable, NodeId};
+use interlane_wire::Refusal;
+use interlane_wire::log::{GetLogEntries, LogEntry, MAX_LOG_ENTRIES};
+use tokio::sync::Mutex;
+
+use crate::certificate::{decode_finalization, encode_finalization};
+use crate::entry::Entry;
+use crate::progress::Progress;
+use crate::store::EntryStore;
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// An answer ends with the entry that reaches this size.
+const MAX_ANSWER_BYTES: usize = 1 << 20;
+
+pub(crate) struct EntryTransfer {
+    pub network: Network,
+    /// The other validators.
+    pub peers: Vec<NodeId>,
+    pub verifier: CertificateVerifier,
+    pub store: Arc<EntryStore>,
+    pub progress: Arc<Progress>,
+}
+
+impl EntryTransfer {
+    /// Answers [`GetLogEntries`], one request of each validator at a time.
+    pub fn serve_peers(self: &Arc<Self>) {
+        let (transfer, locks) = (self.clone(), Vec::from_iter(self.peers.iter().map(|_| Arc::new(Mutex::new(())))));
+        self.network.serve_calls(move |peer, request: GetLogEntries| {
+            let lock = transfer.peers.iter().position(|&validator| validator == peer).map(|index| locks[index].clone());
+            let (transfer, runtime) = (transfer.clone(), transfer.network.runtime().clone());
+            let indexes = Vec::from_iter(request.indexes.iter().copied().take(MAX_LOG_ENTRIES));
+            let request = GetLogEntries { indexes, ..request };
+            async move {
+                let lock = lock.ok_or_else(|| Refusal::Invalid(format!("node {peer} is not a validator")))?;
+                let _guard = lock.lock().await;
+                let answer = runtime.run_blocking(move || transfer.read_answer(&request)).await;
+                answer.map_err(|_| Refusal::Unavailable("the validator cannot read its log".into()))
+            }
+        });
+    }
+
+    fn read_answer(&self, request: &GetLogEntries) -> io::Result<Vec<LogEntry>> {
+        let EntryStore { entries, certificates, .. } = &*self.store;
+        let (synced_index, mut answer, mut byte_count) = (*self.store.get_required_range().end(), Vec::new(), 0);
+        for &index in &request.indexes {
+            let entry = if request.includes_blocks { entries.read_value(index)? } else { None };
+            if index > synced_index && entry.is_none() {
+                break;
+            }
+            byte_count += entry.as_ref().map_or(0, Entry::encode_size);
+            let certificate = certificates.read_value(index)?.as_ref().map(encode_finalization);
+            answer.push(LogEntry { block: entry.map(|entry| entry.block), certificate });
+            if byte_count >= MAX_ANSWER_BYTES {
+                break;
+            }
+        }
+        Ok(answer)
+    }
+
+    /// Returns the unverified answer of `peer` for at least the first of `indexes`.
+    pub async fn fetch_entries(
+        &self,
+        peer: NodeId,
+        indexes: &[u64],
+        includes_blocks: bool,
+    ) -> Result<Vec<(u64, LogEntry)>, String> {
+        let request = GetLogEntries { indexes: indexes.to_vec(), includes_blocks };
+        let answer = self.network.call_with_idle_timeout(peer, &request, IDLE_TIMEOUT).await;
+        let answer = Vec::from_iter(request.indexes.into_iter().zip(answer.map_err(|error| error.to_string())?));
+        if answer.is_empty() { Err("the validator has not reached the requested entry".into()) } else { Ok(answer) }
+    }
+
+    /// Runs `write` on another thread, and then syncs the store.
+    pub async fn write_durably<T: Send + 'static>(
+        self: &Arc<Self>,
+        write: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (transfer, health) = (self.clone(), self.network.runtime().disk_health().clone());
+        let report_error = move |error: &io::Error| health.report_fatal_write_error(format!("cannot sync {error}"));
+        let write_and_sync = move || {
+            let result = write(&transfer);
+            transfer.store.sync().inspect_err(report_error).and(result)
+        };
+        self.network.runtime().run_blocking(write_and_sync).await
+    }
+
+    /// Stores the missing entries among the increasing `indexes` that `peer` can prove, and returns their count.
+    pub async fn copy_entries(
+        self: &Arc<Self>,
+        peer: NodeId,
+        mut indexes: impl DoubleEndedIterator<Item = u64>,
+    ) -> Result<usize, String> {
+        let (mut pending, mut total_count) = (Vec::new(), 0);
+        loop {
+            // Each entry authenticates its predecessor, so the newest comes first.
+            let missing = indexes.by_ref().rev().filter(|&index| !self.store.entries.contains_index(index));
+            pending.extend(missing.take(MAX_LOG_ENTRIES - pending.len()));
+            if pending.is_empty() {
+                return Ok(total_count);
+            }
+            let answer = self.fetch_entries(peer, &pending, true).await?;
+            pending.drain(..answer.len());
+            let store_answer = |transfer: &Self| {
+                answer.into_iter().map(|(index, entry)| transfer.store_entry(index, entry).map(usize::from)).sum()
+            };
+            let stored_count: usize = self.write_durably(store_answer).await.map_err(|error| error.to_string())?;
+            self.progress.tip_index.send_modify(|_| {});
+            if stored_count == 0 && !pending.is_empty() {
+                return Err("a partial answer has no committed entry".into());
+            }
+            total_count += stored_count;
+        }
+    }
+
+    /// Requests the first missing certificates in `range` from `peer`. Returns the last index that it has answered
+    /// for, or `None` if none is missing.
+    pub async fn copy_certificates(
+        self: &Arc<Self>,
+        peer: NodeId,
+        range: RangeInclusive<u64>,
+    ) -> Result<Option<u64>, String> {
+        let indexes = Vec::from_iter(self.store.certificates.iter_gaps(range).flatten().take(MAX_LOG_ENTRIES));
+        if indexes.is_empty() {
+            return Ok(None);
+        }
+        let answer = self.fetch_entries(peer, &indexes, false).await?;
+        let last_index = answer.last().map(|&(index, _)| index);
+        let store_answer = move |transfer: &Self| {
+            for (index, LogEntry { certificate, .. }) in answer {
+                if let Some(certificate) = certificate.filter(|_| !transfer.store.certificates.contains_index(index))
+                    && let Some(hash) = transfer.find_committed_hash(index)?
+                {
+                    transfer.store_certificate(index, hash, &certificate)?;
+                }
+            }
+            Ok(last_index)
+        };
+        self.write_durably(store_answer).await.map_err(|error| error.to_string())
+    }
+
+    /// Returns the hash of entry `index`, if the store has that entry, its successor or its certificate.
+    fn find_committed_hash(&self, index: u64) -> io::Result<Option<Hash>> {
+        let EntryStore { entries, certificates, .. } = &*self.store;
+        if let Some(finalization) = certificates.read_value(index)? {
+            Ok(Some(Hash::from_slice(&finalization.proposal.payload)))
+        } else if let Some(entry) = entries.read_value(index)? {
+            Ok(Some(entry.block.header.compute_hash()))
+        } else {
+            Ok(entries.read_value(index + 1)?.map(|successor| successor.block.header.log_parent_hash))
+        }
+    }
+
+    /// Stores `certificate` if it commits `hash`, the hash of a header whose log index is `index`.
+    pub fn store_certificate(&self, index: u64, hash: Hash, certificate: &[u8]) -> io::Result<()> {
+        if !self.store.certificates.contains_index(index)
+            && self.verifier.verify(hash, certificate).is_ok()
+            && let Some(finalization) = decode_finalization(hash, certificate, self.peers.len() + 1)
+        {
+            self.store.certificates.insert_value(index, &finalization)?;
+        }
+        Ok(())
+    }
+
+    /// Stores `entry` and returns `true`, if it is provably the committed entry `index`.
+    fn store_entry(&self, index: u64, entry: LogEntry) -> io::Result<bool> {
+        let Some(block) = entry.block.filter(|block| block.header.log_index == index) else { return Ok(false) };
+        if let Some(certificate) = entry.certificate {
+            self.store_certificate(index, block.header.compute_hash(), &certificate)?;
+        }
+        self.find_committed_hash(index)?.map_or(Ok(false), |hash| self.store_block(block, hash))
+    }
+
+    /// Stores `block` and returns `true`, if it is the entry whose header has `committed_hash`.
+    pub fn store_block(&self, block: Arc<Block>, committed_hash: Hash) -> io::Result<bool> {
+        if block.header.compute_hash() != committed_hash || block.body.compute_hash() != block.header.body_hash {
+            return Ok(false);
+        }
+        self.store.entries.insert_value(block.header.log_index, Entry::from_block(block).inner()).map(|()| true)
+    }
+}
