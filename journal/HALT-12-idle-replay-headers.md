@@ -14,6 +14,6 @@ the next base block removes it, or by a peer's consumed count, until that call's
 
 **Test.** `a_replay_does_not_load_the_headers_of_an_idle_period`. Without the fix it saw a request for 436 headers, with a limit of 80.
 
-**Case.** Not rerun.
+**Case.** The tester's `8-replay-of-quiet-rollup-loads-all-headers.mjs` exits 0: 86 MiB against 95 MiB at 100,000 base blocks.
 
 **Cost.** A sparse chain's batches are fetched in more requests, up to one for each block. Not measured.
