@@ -64,7 +64,8 @@ export function defineToolTests({ directory, network, networkPath }: Awaited<Ret
     const project = join(directory, "forge");
     for (const name of ["src", "examples"])
       cpSync(join(repositoryRoot, "contracts", name), join(project, name), { recursive: true });
-    cpSync(join(packageRoot, "test/tools/Deploy.s.sol"), join(project, "script/Deploy.s.sol"));
+    for (const name of ["Deploy.s.sol", "Pay.s.sol"])
+      cpSync(join(packageRoot, "test/tools", name), join(project, "script", name));
     writeFileSync(
       join(project, "foundry.toml"),
       `[profile.default]\noffline = true\nsolc = '${join(packageRoot, "test/tools/solc.cjs")}'\n`,
@@ -118,5 +119,26 @@ export function defineToolTests({ directory, network, networkPath }: Awaited<Ret
       await runTool(source, "forge", "script", "script/Deploy.s.sol", "--broadcast", ...signing),
       /ONCHAIN EXECUTION COMPLETE & SUCCESSFUL/,
     );
+
+    const [token, recipient] = [network.assets[1], Wallet.createRandom().address];
+    const call = ["--sig", "run(address,uint64,address)", token.address, String(destination.chainId), recipient];
+    assert.match(
+      await runTool(
+        source,
+        "forge",
+        "script",
+        "script/Pay.s.sol",
+        ...call,
+        "--broadcast",
+        "--skip-simulation",
+        ...signing,
+      ),
+      /ONCHAIN EXECUTION COMPLETE & SUCCESSFUL/,
+    );
+    assert.equal(
+      await runTool(source, "cast", "call", token.address, "balanceOf(address)(uint256)", recipient),
+      String(100 * token.decimals + token.symbol.length),
+    );
+    await waitUntil("the payment", async () => (await runTool(destination, "cast", "balance", recipient)) === "7");
   });
 }
