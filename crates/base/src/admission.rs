@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use interlane_channel::{DeliveryError, ProvenDelivery, check_proof_window};
+use interlane_execution::check_item_version;
 use interlane_primitives::limits::{MAX_SLOT_BYTES, MAX_V1_ASSETS};
 use interlane_primitives::{
-    ApprovedChange, Delivery, EpochVote, FaultRequest, Hashable, NodeId, Signed, Slot, SlotHeader, codec, hash_totals,
+    ApprovedChange, Delivery, EpochVote, FaultRequest, Hashable, Item, NodeId, Signed, Slot, SlotHeader, codec,
+    hash_totals,
 };
-use interlane_settlement::{SettlementError, preview_change};
+use interlane_settlement::{Settlement, SettlementError, preview_change};
 use interlane_wire::Refusal;
 use interlane_wire::base::{CompressedAttestation, PostChange, PostFault, PostLedgerTransactions};
 
@@ -17,6 +19,12 @@ use crate::validator::Validator;
 
 fn refuse_invalid(error: impl ToString) -> Refusal {
     Refusal::Invalid(error.to_string())
+}
+
+/// Checks that the anchor of the block after `head` has rules that can decode `item`.
+fn check_forced_item(item: &Item, head: &Settlement) -> Result<(), Refusal> {
+    let version = head.registry().rules.get_version_at(head.header().finalized.height);
+    check_item_version(item, version).map_err(refuse_invalid)
 }
 
 impl Validator {
@@ -117,6 +125,7 @@ impl Validator {
         let head = self.get_head();
         let admit_transaction = |raw| {
             let transaction = LedgerTransaction::decode(peer, raw, self.ledger_id()).map_err(refuse_invalid)?;
+            transaction.forced.iter().try_for_each(|forced| check_forced_item(&forced.item, &head.settlement))?;
             self.pools.forced.lock().insert_transaction(transaction, &head.settlement)
         };
         apply_to_all(request.0, admit_transaction)
@@ -128,6 +137,7 @@ impl Validator {
         }
         let (head, height, consumer) = (self.get_head(), delivery.header.height, delivery.queue().consumer);
         head.settlement.find_chain(consumer).ok_or_else(|| refuse_invalid(SettlementError::UnknownChain(consumer)))?;
+        check_forced_item(&Item::Delivery(delivery.clone()), &head.settlement)?;
         let anchor_height = head.settlement.header().finalized.height.max(height);
         check_proof_window(height, anchor_height, head.settlement.parameters().proof_window).map_err(refuse_invalid)?;
         let header = self.get_header(height)?;

@@ -1,15 +1,16 @@
 //! The state after a log entry that is committed or only proposed.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use interlane_channel::{ProvenDelivery, check_proof_window};
-use interlane_primitives::{Block, Bytes, ForcedBatch, Height, Item, QueueId};
+use interlane_primitives::{Block, Bytes, ChainId, ForcedBatch, Height, Item, QueueId};
 use interlane_runtime::Instant;
 use interlane_settlement::{Settlement, Transition};
 use interlane_wire::base::ChainUpdate;
 
+use crate::paid_items::list_paid_items;
 use crate::validator::Validator;
 
 /// The forced items of one block, which the settlement state does not remember.
@@ -18,6 +19,15 @@ pub(crate) struct PostedItems {
     pub ledger_transactions: HashSet<Bytes>,
     /// The ranges that are consumed if they continue their queues, in execution order.
     pub ranges: Vec<(QueueId, Range<u64>)>,
+    /// The block that each forced batch makes. It has every consumer in `ranges`.
+    pub blocks: BTreeMap<ChainId, ForcedBlock>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ForcedBlock {
+    pub number: u64,
+    /// The declared gas of the items that ledger transactions pay for.
+    pub paid_gas: u64,
 }
 
 /// The end of one branch of the log.
@@ -56,7 +66,7 @@ impl Validator {
         let mut posted = parent.posted.clone();
         posted.retain(|items| pooled_heights.contains(&items.height));
         if !block.body.forced.is_empty() {
-            posted.push(Arc::new(self.collect_posted_items(&parent.settlement, &block)));
+            posted.push(Arc::new(self.collect_posted_items(&parent.settlement, &block, &settlement)));
         }
         let branch = Branch {
             chains: Arc::new(chains.collect()),
@@ -68,7 +78,15 @@ impl Validator {
         (Arc::new(branch), block)
     }
 
-    fn collect_posted_items(&self, parent: &Settlement, block: &Block) -> PostedItems {
+    /// `block` leads from `parent` to `settlement`.
+    fn collect_posted_items(&self, parent: &Settlement, block: &Block, settlement: &Settlement) -> PostedItems {
+        let has_rollup_batch = block.body.forced.iter().any(|batch| batch.chain != self.ledger_id());
+        let paid_items = has_rollup_batch.then(|| list_paid_items(&block.body.forced, &parent.registry().chains));
+        let describe_block = |batch: &ForcedBatch| {
+            let number = settlement.get_record(settlement.find_chain(batch.chain)?)?.input.number;
+            let items = paid_items.iter().filter_map(|items| items.get(&batch.chain)).flatten();
+            Some((batch.chain, ForcedBlock { number, paid_gas: items.map(|item| item.declared_gas).sum() }))
+        };
         let ledger_batch = block.body.forced.iter().find(|batch| batch.chain == self.ledger_id());
         let ledger_transactions =
             ledger_batch.into_iter().flat_map(|batch| &batch.items).filter_map(|item| match item {
@@ -79,6 +97,7 @@ impl Validator {
             height: block.header.height,
             ledger_transactions: ledger_transactions.collect(),
             ranges: block.body.forced.iter().flat_map(|batch| self.list_valid_ranges(parent, batch)).collect(),
+            blocks: block.body.forced.iter().filter_map(describe_block).collect(),
         }
     }
 

@@ -133,7 +133,7 @@ impl DeliveryPool {
         queues.filter(|(queue, active)| is_stale(queue, active)).map(|(queue, _)| *queue).collect()
     }
 
-    /// Returns the highest count that [`Self::set_consumed_count`] has recorded for `queue`.
+    /// Returns the recorded consumed count of `queue`.
     pub fn get_consumed_count(&self, queue: QueueId) -> Option<u64> {
         self.consumed_counts.get(&queue).copied()
     }
@@ -159,6 +159,12 @@ impl DeliveryPool {
         if active.is_idle() {
             consumer.queues.remove(&queue);
         }
+    }
+
+    /// Like [`Self::set_consumed_count`], but also lowers the count, for an owner that predicts it.
+    pub fn replace_consumed_count(&mut self, queue: QueueId, consumed_count: u64, now_ms: u64) {
+        self.consumed_counts.remove(&queue);
+        self.set_consumed_count(queue, consumed_count, now_ms);
     }
 
     /// Drops the deliveries whose header fails `is_valid`, after a reorg or as the proof window moves.

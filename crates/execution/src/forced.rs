@@ -44,6 +44,15 @@ impl ForcedItem {
     }
 }
 
+/// Checks that the rules `version` can decode `item`. Otherwise a chain would skip the whole batch that holds it.
+pub fn check_item_version(item: &Item, version: RulesVersion) -> Result<(), TransactionError> {
+    let (RulesVersion(required), RulesVersion(active)) = (item.get_rules_version(), version);
+    if required > active {
+        return Err(describe_error(format!("its encoding needs rules version {required}, active version {active}")));
+    }
+    Ok(())
+}
+
 fn describe_error(error: impl ToString) -> TransactionError {
     TransactionError::InvalidForcedItem(error.to_string())
 }

@@ -2,8 +2,8 @@
 
 use std::sync::LazyLock;
 
-use interlane_primitives::limits::DELIVERY_ENTRY_GAS;
 pub use interlane_primitives::limits::MAX_TRANSACTION_GAS;
+use interlane_primitives::limits::{DELIVERY_ENTRY_GAS, MAX_BLOCK_RELEASES};
 use revm::context_interface::cfg::GasParams;
 use revm::primitives::hardfork::SpecId;
 
@@ -32,6 +32,9 @@ pub const PRECOMPILE_BYTE_GAS: u64 = 8;
 pub const TOKEN_WRITE_GAS: u64 = 12_000;
 /// The source's own work for a send.
 pub const QUEUE_GAS: u64 = 12_000;
+/// A block that declares at most this skips no item for [`MAX_BLOCK_RELEASES`], because no release costs less than a send.
+pub const RELEASE_CAP_GAS: u64 = MAX_BLOCK_RELEASES * (PRECOMPILE_CALL_GAS + QUEUE_GAS);
+const _: () = assert!(DELIVERY_ENTRY_GAS >= PRECOMPILE_CALL_GAS + QUEUE_GAS);
 /// Each byte of a payload, on the destination.
 pub const PAYLOAD_BYTE_GAS: u64 = 16;
 /// How many times the gas of messages' fees a gas limit allows for, so that it holds until the price ratio has doubled.

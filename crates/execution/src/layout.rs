@@ -5,7 +5,7 @@ use interlane_primitives::{Address, Amount, AssetIndex, AssetTotals, Hash};
 use sha2::{Digest, Sha256};
 
 /// How many recent block hashes the state keeps for the `BLOCKHASH` instruction.
-const BLOCK_HASH_COUNT: u64 = 256;
+pub(crate) const BLOCK_HASH_COUNT: u64 = 256;
 
 /// The kinds of trie entries. A key is `SHA-256(kind || fields)` with its last byte replaced by the kind, so that a
 /// snapshot's missing code is detected and an auditor can sum balances without knowing any address.

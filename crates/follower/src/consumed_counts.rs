@@ -41,7 +41,7 @@ pub async fn refresh_stale_queues<F: Future<Output = ()> + Send + 'static>(
     }
 }
 
-/// Returns the finalized consumed count of each of `queues`, which share one consumer, from a node of it.
+/// Returns a finalized block number of the one consumer of `queues`, and the consumed count of each after that block.
 ///
 /// It asks two random nodes and takes the first valid answer, so that one silent node costs no timeout.
 ///
@@ -53,7 +53,7 @@ pub async fn fetch_consumed_counts(
     queues: &[QueueId],
     timeout: Duration,
     get_chains_root: impl Fn(BlockRef) -> Option<Hash>,
-) -> Option<Vec<(QueueId, u64)>> {
+) -> Option<(u64, Vec<(QueueId, u64)>)> {
     let (_, spec) = registry.find_chain(queues.first()?.consumer)?;
     let nodes =
         spec.operators.iter().chain(&spec.verifiers).copied().choose_multiple(&mut network.runtime().create_rng(), 2);
@@ -74,5 +74,5 @@ pub async fn fetch_consumed_counts(
         let channel = proofs.channels.iter().find(|channel| channel.record.peer == queue.producer);
         (queue, channel.map_or(0, |channel| channel.record.get_consumed_count(queue.kind)))
     };
-    Some(queues.iter().map(read_count).collect())
+    Some((proofs.chain.record.commitment.block_number, queues.iter().map(read_count).collect()))
 }

@@ -33,7 +33,7 @@ async fn fetch_counts(sequencer: Arc<Sequencer>, queues: Vec<QueueId>) {
     let counts = fetch_consumed_counts(&sequencer.network, &registry, &queues, timeout, get_chains_root).await;
     let now_ms = get_finalized_time_ms(&sequencer.base.get_view(), sequencer.parameters());
     let mut batcher = sequencer.batcher.lock();
-    for (queue, count) in counts.unwrap_or_default() {
+    for (queue, count) in counts.into_iter().flat_map(|(_, counts)| counts) {
         batcher.deliveries.set_consumed_count(queue, count, now_ms);
     }
     sequencer.batch_signal.notify_one();

@@ -4,18 +4,20 @@ use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use interlane_channel::{DeliveryPool, GasWindow};
+use interlane_execution::gas::RELEASE_CAP_GAS;
 use interlane_execution::{ForcedItem, TransactionError, UnrecoveredTransaction};
 use interlane_primitives::limits::{
-    DELIVERY_ENTRY_GAS, MAX_BODY_BYTES, MAX_FORCED_BYTES, MAX_FORCED_GAS, MAX_MESSAGE_GAS,
+    DELIVERY_ENTRY_GAS, MAX_BODY_BYTES, MAX_DELIVERY_GAS, MAX_FORCED_BYTES, MAX_FORCED_GAS, MAX_MESSAGE_GAS,
 };
 use interlane_primitives::{
-    Address, BlockRef, Bytes, ChainId, ChainIndex, ForcedBatch, Height, Item, NodeId, Usage, codec,
+    Address, BlockRef, Bytes, ChainId, ChainIndex, ForcedBatch, Height, Item, NodeId, QueueId, Usage, codec,
 };
 use interlane_settlement::{BlockBuilder, Settlement};
 use interlane_wire::Refusal;
 
 use super::issuance::IssuanceTracker;
-use crate::branch::{Branch, PostedItems};
+use super::posted_ranges::{PostedRanges, advance_count, is_committed};
+use crate::branch::{Branch, ForcedBlock, PostedItems};
 use crate::chain::CommittedBlock;
 
 /// The transactions that one validator's ledger node has admitted, and that force no item.
@@ -29,6 +31,8 @@ const MAX_DELIVERY_POOL_BYTES: usize = 32 << 20;
 const BLOCK_BYTES: u64 = MAX_BODY_BYTES as u64 / 4;
 /// Deliveries are free, so they get at most half of a chain's forced batch, and half of [`BLOCK_BYTES`].
 const DELIVERY_BUDGET: Usage = Usage { bytes: MAX_FORCED_BYTES as u64 / 2, gas: MAX_FORCED_GAS / 2 };
+/// In a rollup's batch, free deliveries leave the gas of the largest paid item.
+const ROLLUP_DELIVERY_GAS: u64 = RELEASE_CAP_GAS - MAX_DELIVERY_GAS;
 /// The length prefix of a batch's items.
 const EMPTY_BATCH_USAGE: Usage = Usage { bytes: 4, gas: 0 };
 
@@ -87,8 +91,13 @@ pub(crate) struct ForcedPool {
     /// The origin of each, and the height at which that last submitted it.
     known_transactions: HashMap<Bytes, (NodeId, Height)>,
     quotas: BTreeMap<NodeId, OriginQuota>,
-    /// Its consumed counts are finalized ones. Proposals take from a copy, so it never has a range in flight.
+    /// Its consumed counts include `posted_ranges`. Proposals take from a copy, so it never has a range in flight.
     pub deliveries: DeliveryPool,
+    pub posted_ranges: PostedRanges,
+    /// The finalized blocks with paid items that their rollups have not committed.
+    paid_blocks: Vec<(ChainId, ForcedBlock)>,
+    /// The last base block that `paid_blocks` covers.
+    finalized_height: Height,
     pub(super) issuance: IssuanceTracker,
 }
 
@@ -99,6 +108,9 @@ impl Default for ForcedPool {
             known_transactions: HashMap::new(),
             quotas: BTreeMap::new(),
             deliveries: DeliveryPool::new(MAX_DELIVERY_POOL_BYTES, u64::MAX),
+            posted_ranges: PostedRanges::default(),
+            paid_blocks: Vec::new(),
+            finalized_height: 0,
             issuance: IssuanceTracker::default(),
         }
     }
@@ -122,6 +134,12 @@ impl ForcedPool {
         self.known_transactions.insert(transaction.raw.clone(), (transaction.origin, height));
         self.transactions.push_back((transaction, target));
         Ok(())
+    }
+
+    /// Records that `queue` had `consumed_count` after its consumer's finalized block `block_number`.
+    pub fn record_proved_count(&mut self, queue: QueueId, block_number: u64, consumed_count: u64) {
+        let predicted_count = self.posted_ranges.apply_proof(queue, block_number, consumed_count);
+        self.deliveries.replace_consumed_count(queue, predicted_count, 0);
     }
 
     /// Adds what the branch `parent` has not posted.
@@ -175,7 +193,8 @@ impl ForcedPool {
 
     /// A transaction and the item that it pays for go into the same block, or neither does.
     ///
-    /// Each origin stops once it has used an equal share of the capacity, so a faulty validator cannot starve the others.
+    /// Each origin stops once it has used an equal share of the ledger's capacity, or of a rollup's gas window, so a
+    /// faulty validator cannot starve the others.
     fn select_transactions(&self, selection: &mut Selection, parent: &Branch) {
         let ledger = parent.settlement.registry().chains[0].id;
         let posted: HashSet<_> = parent.posted.iter().flat_map(|items| &items.ledger_transactions).collect();
@@ -188,6 +207,8 @@ impl ForcedPool {
             pending.iter().map(|transaction| (transaction.origin, Usage::default())).collect();
         let (capacity, origin_count) = (selection.get_capacity(ledger), origin_usages.len().max(1) as u64);
         let share = Usage { bytes: capacity.bytes / origin_count, gas: capacity.gas / origin_count };
+        let mut allowances = BTreeMap::<(ChainId, NodeId), u64>::new();
+        let mut window_shares = BTreeMap::<ChainId, u64>::new();
         for transaction in pending {
             let origin_usage = origin_usages.entry(transaction.origin).or_default();
             if !origin_usage.fits_within(share) || !selection.has_target_capacity(transaction) {
@@ -201,11 +222,34 @@ impl ForcedPool {
                 break;
             }
             if let Some(forced) = forced {
+                let window_share = *window_shares.entry(forced.chain).or_insert_with(|| {
+                    let window_gas = self.compute_paid_gas(parent, forced.chain);
+                    window_gas.min(selection.get_capacity(forced.chain).gas).div_ceil(origin_count)
+                });
+                let allowance = allowances.entry((forced.chain, transaction.origin)).or_insert(window_share);
+                if *allowance == 0 {
+                    continue;
+                }
+                *allowance = allowance.saturating_sub(forced.declared_gas);
                 selection.add_item(forced.chain, forced.item.clone(), forced.declared_gas);
             }
             selection.add_item(ledger, item, transaction.gas_limit);
             *origin_usage = origin_usage.saturating_add(usage);
         }
+    }
+
+    /// Returns the unused gas of the window for paid items of `rollup` after `parent`. An origin's last item may exceed it.
+    ///
+    /// Only uncommitted paid items fill the window, so neither a leader nor a backlog of messages can close it.
+    fn compute_paid_gas(&self, parent: &Branch, rollup: ChainId) -> u64 {
+        let settlement = &parent.settlement;
+        let unfinalized = parent.posted.iter().filter(|items| items.height > self.finalized_height);
+        let finalized = self.paid_blocks.iter().filter(|(chain, _)| *chain == rollup).map(|(_, block)| block);
+        let blocks = finalized.chain(unfinalized.filter_map(|items| items.blocks.get(&rollup)));
+        let uncommitted = blocks.filter(|block| !is_committed(settlement, rollup, block.number));
+        let fees = settlement.registry().rules.get_fee_parameters(rollup);
+        let window_gas = GasWindow::compute_size(settlement.parameters(), &fees).div_ceil(2);
+        window_gas.saturating_sub(uncommitted.map(|block| block.paid_gas).sum())
     }
 
     /// Removes the items of the newly finalized `blocks`, and those whose header or submission has left the proof window.
@@ -214,8 +258,15 @@ impl ForcedPool {
         let heights = first.header.height..=last.header.height;
         for items in head.posted.iter().filter(|items| heights.contains(&items.height)) {
             consume_ranges(&mut self.deliveries, items);
+            for (queue, range) in &items.ranges {
+                self.posted_ranges.insert_range(*queue, items.blocks[&queue.consumer].number, range.clone());
+            }
+            self.paid_blocks.extend(items.blocks.iter().map(|(&chain, &block)| (chain, block)));
             self.remove_transactions(|raw| items.ledger_transactions.contains(raw));
         }
+        self.finalized_height = last.header.height;
+        self.paid_blocks
+            .retain(|(chain, block)| block.paid_gas > 0 && !is_committed(&head.settlement, *chain, block.number));
         let lowest_height = last.header.height.saturating_sub(head.settlement.parameters().proof_window);
         self.deliveries.retain_headers(|header| header.height >= lowest_height);
         // A ledger node keeps submitting what can still pay. An item whose transaction cannot would be forced for free.
@@ -248,13 +299,17 @@ fn compute_delivery_gas(settlement: &Settlement, consumer: ChainId) -> (u64, u64
     let reserved_gas = fees.target_gas_per_second.saturating_mul(parameters.block_time_ms).div_ceil(4 * 1000);
     let gas = GasWindow::compute_size(parameters, &fees).saturating_sub(uncommitted_gas).max(reserved_gas);
     let max_gas = if uncommitted_gas == 0 { u64::MAX } else { gas.max(MAX_MESSAGE_GAS + DELIVERY_ENTRY_GAS) };
-    (gas.min(DELIVERY_BUDGET.gas), max_gas.min(DELIVERY_BUDGET.gas))
+    let is_ledger = settlement.find_chain(consumer) == Some(ChainIndex::LEDGER);
+    let budget_gas = if is_ledger { DELIVERY_BUDGET.gas } else { ROLLUP_DELIVERY_GAS };
+    (gas.min(budget_gas), max_gas.min(budget_gas))
 }
 
 fn consume_ranges(deliveries: &mut DeliveryPool, items: &PostedItems) {
     for (queue, range) in &items.ranges {
-        if range.start <= deliveries.get_consumed_count(*queue).unwrap_or(0) {
-            deliveries.set_consumed_count(*queue, range.end, 0);
+        let predicted_count = advance_count(deliveries.get_consumed_count(*queue).unwrap_or(0), range);
+        // An unknown count must stay unknown, so that it is requested.
+        if predicted_count > 0 {
+            deliveries.set_consumed_count(*queue, predicted_count, 0);
         }
     }
 }
@@ -273,9 +328,14 @@ struct Selection<'a> {
 
 impl Selection<'_> {
     fn get_capacity(&self, chain: ChainId) -> Usage {
-        let limit = self.parent.find_chain(chain).map(|index| self.builder.get_forced_capacity(index));
+        let Some(index) = self.parent.find_chain(chain) else { return Usage::default() };
+        let mut limit = self.builder.get_forced_capacity(index);
+        // The ledger makes at most one release for each transaction or entry, and its batch holds too few for the cap.
+        if index != ChainIndex::LEDGER {
+            limit.gas = limit.gas.min(RELEASE_CAP_GAS);
+        }
         let used = self.batches.get(&chain).map_or(EMPTY_BATCH_USAGE, |(_, usage)| *usage);
-        let capacity = limit.unwrap_or_default().saturating_sub(used);
+        let capacity = limit.saturating_sub(used);
         Usage { bytes: capacity.bytes.min(self.remaining_bytes), ..capacity }
     }
 

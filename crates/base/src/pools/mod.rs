@@ -8,6 +8,7 @@ mod budget;
 mod control;
 mod forced;
 mod issuance;
+mod posted_ranges;
 mod slots;
 
 use std::sync::Arc;

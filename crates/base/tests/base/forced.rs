@@ -7,16 +7,20 @@ use std::time::Duration;
 use alloy_sol_types::SolCall;
 use interlane_channel::{Channels, ChannelsUpdater, MemoryOutboxStore, build_delivery};
 use interlane_execution::abi::{GATEWAY_ADDRESS, IGateway};
+use interlane_execution::gas::{PRECOMPILE_CALL_GAS, QUEUE_GAS};
 use interlane_execution::{UnsignedTransaction, Wallet};
 use interlane_follower::{BaseBlock, BaseView};
+use interlane_primitives::limits::{MAX_BLOCK_RELEASES, MAX_TRANSACTION_GAS};
 use interlane_primitives::{
     Address, ApprovedChange, AssetIndex, AssetSpec, Bytes, ChainId, ChainIndex, Hash, Hashable, Item, Message,
-    QueueEntries, QueueKind, RegistryChange, RegistryOperation, derive_asset_address,
+    MessageTerms, QueueEntries, QueueKind, RegistryChange, RegistryOperation, RulesSchedule, codec,
+    derive_asset_address,
 };
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
 use interlane_wire::base::{ChainFilter, PostChange, PostDeliveries, PostLedgerTransactions};
 use interlane_wire::rollup::{ChannelProofs, GetChannels};
+use parking_lot::Mutex;
 
 use crate::cluster::{Cluster, ROLLUP, ROLLUP_INDEX, assert_refused};
 
@@ -56,19 +60,19 @@ async fn list_delivered_nonces(cluster: &Cluster) -> Vec<u64> {
 struct Withdrawals {
     channels: Channels,
     store: MemoryOutboxStore,
+    /// The answer of the ledger's nodes.
+    ledger_proofs: Arc<Mutex<ChannelProofs>>,
 }
 
 impl Withdrawals {
     /// Commits the outbox, and has the ledger's nodes answer that they have consumed nothing.
     async fn commit(cluster: &mut Cluster) -> Self {
         let genesis = cluster.client.light_client().get_genesis_state(&ChainFilter::All);
+        let (header, chain) = (genesis.header.block(), genesis.chains[0].clone());
+        let ledger_proofs = Arc::new(Mutex::new(ChannelProofs { header, chain, channels: Vec::new() }));
         for (_, network) in cluster.validators.values() {
-            let proofs = ChannelProofs {
-                header: genesis.header.block(),
-                chain: genesis.chains[0].clone(),
-                channels: Vec::new(),
-            };
-            network.serve_calls(move |_, _: GetChannels| std::future::ready(Ok(proofs.clone())));
+            let proofs = ledger_proofs.clone();
+            network.serve_calls(move |_, _: GetChannels| std::future::ready(Ok(proofs.lock().clone())));
         }
         let mut updater = ChannelsUpdater::new(Channels::new(cluster.keys.id(), ROLLUP), 0);
         for nonce in 0..10 {
@@ -80,7 +84,7 @@ impl Withdrawals {
         store.extend(appends);
         cluster.order_slot().await;
         cluster.commit_root(channels.outbox_root()).await;
-        Self { channels, store }
+        Self { channels, store, ledger_proofs }
     }
 
     /// Proves `range` against `block`, which has the commitment.
@@ -277,5 +281,132 @@ fn idle_ledger_gets_one_block_whose_anchor_counts_an_added_asset() {
         cluster.finalize_blocks(20).await;
         let input = cluster.feed.view().get_record(ChainIndex::LEDGER).unwrap().input;
         assert_eq!((input.number, input.anchor.height >= height), (1, true));
+    });
+}
+
+#[test]
+fn delivery_that_its_consumer_skipped_is_posted_again() {
+    Simulation::run(8, |simulation| async move {
+        let mut cluster = Cluster::start(simulation).await;
+        let withdrawals = Withdrawals::commit(&mut cluster).await;
+        let block = cluster.feed.view().head().clone();
+        cluster.simulation.sleep(PROPAGATION_DELAY).await;
+        cluster.broadcast(&withdrawals.prove_range(&block, 0..4));
+        cluster.finalize_blocks(10).await;
+        commit_ledger(&mut cluster).await;
+        let committed = cluster.feed.view().head().clone();
+        // This range stays uncommitted, and must not keep the wrong count in effect.
+        cluster.broadcast(&withdrawals.prove_range(&block, 4..6));
+        cluster.finalize_blocks(20).await;
+        assert_eq!(list_delivered_nonces(&cluster).await, Vec::from_iter(0..6));
+
+        let chain = committed.find_chain(ChainIndex::LEDGER).unwrap().chain.clone();
+        *withdrawals.ledger_proofs.lock() = ChannelProofs { header: committed.to_ref(), chain, channels: Vec::new() };
+        cluster.finalize_blocks(20).await;
+        for _ in 0..2 {
+            cluster.broadcast(&withdrawals.prove_range(&block, 0..6));
+            cluster.finalize_blocks(20).await;
+        }
+        assert_eq!(list_delivered_nonces(&cluster).await, Vec::from_iter((0..6).chain(0..6)));
+    });
+}
+
+pub async fn start_version_1_cluster(simulation: Simulation) -> Cluster {
+    let mut keys = TestNetwork::new(2);
+    keys.genesis.registry.rules = RulesSchedule::default();
+    Cluster::start_with(simulation, keys, Default::default()).await
+}
+
+/// Returns a delivery without a valid proof, which rules version 1 cannot decode.
+pub fn create_version_2_item(cluster: &Cluster) -> Item {
+    let genesis = cluster.client.light_client().get_genesis_state(&ChainFilter::All);
+    let mut updater = ChannelsUpdater::new(Channels::new(cluster.keys.id(), LEDGER), 0);
+    let message = Message { source: LEDGER, destination: ROLLUP, ..Message::default() };
+    updater.send(ROLLUP_INDEX, message.clone()).unwrap();
+    let ((channels, appends), mut store) = (updater.finish(), MemoryOutboxStore::default());
+    store.extend(appends);
+    let (chain, channel) = (genesis.chains[0].clone(), channels.prove_record(ROLLUP_INDEX).unwrap());
+    let mut delivery =
+        build_delivery(&store, genesis.header.block(), chain, channel, QueueKind::Messages, 0..1).unwrap();
+    let terms = Some(MessageTerms { fee: 0, release_index: 0 });
+    delivery.entries = QueueEntries::Messages(vec![Message { terms, ..message }]);
+    Item::Delivery(Arc::new(delivery))
+}
+
+#[test]
+fn item_of_newer_rules_never_joins_a_forced_batch() {
+    Simulation::run(9, |simulation| async move {
+        let mut cluster = start_version_1_cluster(simulation).await;
+        let item = create_version_2_item(&cluster);
+        let call = IGateway::forceIncludeCall { chainId: ROLLUP.0, item: codec::encode(&item).into() };
+        let transaction = sign_transaction(LEDGER, 1, GATEWAY_ADDRESS, call.abi_encode());
+        post_transactions(&cluster, vec![force_transaction(ROLLUP, 0, 0), transaction]);
+        cluster.finalize_blocks(5).await;
+        let expected = Item::Transaction(sign_transaction(ROLLUP, 0, Address::ZERO, Vec::new()));
+        assert_eq!(list_forced_items(&cluster, ROLLUP).await, [expected]);
+
+        let Item::Delivery(delivery) = item else { unreachable!() };
+        assert_refused(cluster.call(0, &PostDeliveries(vec![delivery])).await, "needs rules version 2");
+    });
+}
+
+/// Returns a call of the wallet `wallet_index` that forces a transaction with the maximum gas limit.
+fn force_maximum_gas(wallet_index: u8) -> Bytes {
+    let wallet = Wallet::from_private_key(Hash::repeat_byte(wallet_index)).unwrap();
+    let fields =
+        UnsignedTransaction { gas_limit: MAX_TRANSACTION_GAS, to: Some(GATEWAY_ADDRESS), ..Default::default() };
+    let transaction = wallet.sign_transaction(UnsignedTransaction { chain: ROLLUP, ..fields.clone() }).into();
+    let input = IGateway::forceTransactionCall { chainId: ROLLUP.0, transaction }.abi_encode().into();
+    wallet.sign_transaction(UnsignedTransaction { chain: LEDGER, gas_limit: 600_000, input, ..fields })
+}
+
+#[test]
+fn paid_items_wait_for_their_gas_window_and_each_origin_has_a_share_of_it() {
+    Simulation::run(10, |simulation| async move {
+        let mut cluster = Cluster::start(simulation).await;
+        post_transactions(&cluster, (2..102).map(force_maximum_gas).collect());
+        cluster.finalize_blocks(20).await;
+        // The window is 275,000,000 gas.
+        assert_eq!(list_forced_items(&cluster, ROLLUP).await.len(), 17);
+
+        let transaction = force_transaction(ROLLUP, 0, 0);
+        let request = PostLedgerTransactions(vec![transaction.clone()]);
+        cluster.validators[&1].1.broadcast(cluster.client.validators(), &request);
+        cluster.commit_root(Hash::ZERO).await;
+        cluster.finalize_blocks(5).await;
+        assert!(list_forced_items(&cluster, LEDGER).await.contains(&Item::Transaction(transaction)));
+        assert_eq!(list_forced_items(&cluster, ROLLUP).await.len(), 35);
+    });
+}
+
+#[test]
+fn forced_batch_has_too_little_gas_to_reach_the_release_cap() {
+    Simulation::run(11, |simulation| async move {
+        let mut keys = TestNetwork::new(2);
+        // The gas window then holds all of the items.
+        keys.genesis.parameters.block_time_ms = 400;
+        let mut cluster = Cluster::start_with(simulation, keys, Default::default()).await;
+        post_transactions(&cluster, (2..62).map(force_maximum_gas).collect());
+        cluster.finalize_blocks(6).await;
+        assert_eq!(list_forced_items(&cluster, ROLLUP).await.len(), 60);
+        for batch in cluster.replay_blocks(0).await.into_iter().flat_map(|block| block.body.forced) {
+            assert!(batch.gas / (PRECOMPILE_CALL_GAS + QUEUE_GAS) <= MAX_BLOCK_RELEASES, "gas {}", batch.gas);
+        }
+    });
+}
+
+// Expected to fail: SEC-24 in the README's known issues.
+#[test]
+#[should_panic(expected = "SEC-24")]
+fn calls_with_one_nonce_through_two_validators_force_one_item() {
+    Simulation::run(12, |simulation| async move {
+        let mut cluster = Cluster::start(simulation).await;
+        for index in 0..2 {
+            let request = PostLedgerTransactions(vec![force_transaction(ROLLUP, 0, index)]);
+            cluster.validators[&index].1.broadcast(cluster.client.validators(), &request);
+        }
+        cluster.finalize_blocks(5).await;
+        let item_count = list_forced_items(&cluster, ROLLUP).await.len();
+        assert!(item_count <= 1, "SEC-24: one fee forced {item_count} items");
     });
 }

@@ -8,6 +8,7 @@ use interlane_primitives::{Address, AssetIndex, Hash, Message};
 use revm::Database;
 use revm::state::{AccountInfo, Bytecode, EvmState};
 
+use super::block_hashes::BlockHashCache;
 use crate::layout::{self, Account, decode_balance};
 use crate::prefetch::KeyPredictor;
 use crate::registry_view::RegistryView;
@@ -37,11 +38,13 @@ pub struct StateDatabase {
     predictor: KeyPredictor,
     /// The size of the code that revm has loaded since it was last released.
     loaded_code_bytes: usize,
+    block_hashes: BlockHashCache,
 }
 
 impl StateDatabase {
     pub fn new(parent: ChainState, registry: Arc<RegistryView>) -> Self {
-        Self { parent, registry, loaded: Vec::new(), predictor: KeyPredictor::default(), loaded_code_bytes: 0 }
+        let (loaded, predictor, block_hashes) = Default::default();
+        Self { parent, registry, loaded, predictor, loaded_code_bytes: 0, block_hashes }
     }
 
     pub fn reserve_entries(&mut self, entry_count: usize) {
@@ -180,6 +183,6 @@ impl Database for StateDatabase {
         if number >= self.parent.header().number {
             return Ok(self.parent.block_hash());
         }
-        Ok(self.parent.0.trie.get(&layout::derive_block_hash_key(number)))
+        Ok(self.block_hashes.get_or_read(number, || self.parent.0.trie.get(&layout::derive_block_hash_key(number))))
     }
 }

@@ -1,6 +1,7 @@
 //! One revm instance with the gateway and the assets as precompiles. Its journal holds a whole block's changes.
 
 mod balances;
+mod block_hashes;
 mod computation;
 mod database;
 mod gateway;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use interlane_execution::{Transaction, UnrecoveredTransaction};
+use interlane_execution::{Transaction, UnrecoveredTransaction, check_item_version};
 use interlane_primitives::{Bytes, ChainId, ChainIndex, Hash};
 use interlane_recovery::compute_keccak_hashes;
 use interlane_runtime::JobClass;
@@ -127,12 +127,13 @@ impl Admission {
         if self.chain.index() != ChainIndex::LEDGER {
             return Ok(None);
         }
-        match transaction.validate_for_ledger()?.map(|forced| forced.chain) {
-            Some(chain) if chain == self.chain.id() || self.node.get_registry().find_chain(chain).is_none() => {
-                Err(AdmissionError::UnknownRollup(chain))
-            }
-            forced_chain => Ok(forced_chain),
+        let Some(forced) = transaction.validate_for_ledger()? else { return Ok(None) };
+        let registry = self.node.get_registry();
+        if forced.chain == self.chain.id() || registry.find_chain(forced.chain).is_none() {
+            return Err(AdmissionError::UnknownRollup(forced.chain));
         }
+        check_item_version(&forced.item, registry.rules.get_current_version())?;
+        Ok(Some(forced.chain))
     }
 
     /// Adds `candidates` to the pool and answers `requests`.

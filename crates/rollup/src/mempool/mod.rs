@@ -7,6 +7,7 @@
 mod capacity;
 mod dropped;
 mod fees;
+mod forced_calls;
 mod generations;
 mod refusals;
 mod schedule;
@@ -112,6 +113,8 @@ struct SenderQueue {
     gapped_bytes: usize,
     /// The targets of the transactions that force an item, by nonce.
     forced_chains: BTreeMap<u64, ChainId>,
+    /// The last nonce whose cost was checked against a state in which all lower nonces had executed.
+    checked_nonce: Option<u64>,
     /// What [`Shares`] has recorded for the sender.
     share: Share,
 }
@@ -136,6 +139,7 @@ impl SenderQueue {
             byte_count: 0,
             gapped_bytes: 0,
             forced_chains: BTreeMap::new(),
+            checked_nonce: None,
             share: Share::default(),
         }
     }
@@ -277,6 +281,9 @@ impl Mempool {
         queue.byte_count += footprint;
         queue.first_block = queue.first_block.min(finalized_number + 1);
         queue.forced_chains.extend(forced_chain.map(|chain| (nonce, chain)));
+        if nonce == state.nonce {
+            queue.checked_nonce = Some(nonce);
+        }
         let next_nonce = queue.next_nonce;
         if nonce > next_nonce.max(state.nonce) {
             queue.gapped_at.insert(nonce, now);
@@ -464,6 +471,8 @@ impl Mempool {
             queue.set_state_nonce(queue.state_nonce.max(nonce + 1));
             if nonce >= queue.next_nonce {
                 self.release_from(sender, nonce + 1, now);
+            } else if queue.is_held(queue.state_nonce) {
+                self.schedule_balance_check(sender, now);
             }
         }
     }
@@ -500,6 +509,9 @@ impl Mempool {
                 if state.nonce < queue.timer_nonce {
                     queue.timeout_count += 1;
                     resubmitted_count += usize::from(self.resubmit_sender(sender, state, now));
+                } else if queue.is_held(state.nonce) {
+                    queue.timeout_count = 0;
+                    self.resubmit_sender(sender, state, now);
                 } else {
                     queue.timeout_count = 0;
                     let missing_nonce = queue.find_missing_nonce(state.nonce);
@@ -569,6 +581,7 @@ impl Mempool {
         }
         if let Some(queue) = self.senders.get_mut(&sender) {
             queue.set_state_nonce(state.nonce);
+            queue.checked_nonce = Some(state.nonce);
         }
         self.release_from(sender, state.nonce, now)
     }
@@ -607,11 +620,15 @@ impl Mempool {
             let (end_nonce, taken_count) = (end_nonce.min(queue.next_nonce), transactions.len());
             let (was_in_flight, mut is_complete) = (queue.sent_nonce > queue.state_nonce, true);
             let first_nonce = queue.sent_nonce.max(queue.state_nonce).min(end_nonce);
-            let mut underpriced_nonce = None;
+            let (mut underpriced_nonce, mut held_nonce) = (None, None);
             for (nonce, transaction) in queue.transactions.range(first_nonce..end_nonce) {
                 let Transaction { ref raw, ref signer_hint, gas_limit, max_fee_per_gas, .. } = **transaction;
                 if max_fee_per_gas < self.base_fee.into() {
                     underpriced_nonce = Some(*nonce);
+                    break;
+                }
+                if queue.is_held(*nonce) {
+                    held_nonce = Some(*nonce);
                     break;
                 }
                 is_complete = work < allowance.work && raw.len() <= remaining_bytes;
@@ -623,10 +640,12 @@ impl Mempool {
                 transactions.push(AdmittedTransaction { raw: raw.clone(), signer_hint: signer_hint.clone() });
             }
             if is_complete {
-                queue.sent_nonce = queue.sent_nonce.max(underpriced_nonce.unwrap_or(end_nonce));
+                queue.sent_nonce = queue.sent_nonce.max(underpriced_nonce.or(held_nonce).unwrap_or(end_nonce));
                 self.schedule.remove_next();
             }
-            if queue.timer_deadline.is_none() || (!was_in_flight && transactions.len() > taken_count) {
+            if held_nonce == Some(queue.state_nonce) {
+                self.schedule_balance_check(sender, now);
+            } else if queue.timer_deadline.is_none() || (!was_in_flight && transactions.len() > taken_count) {
                 self.start_timer(sender, now);
             }
             if let Some(nonce) = underpriced_nonce {

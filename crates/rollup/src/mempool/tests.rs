@@ -516,3 +516,35 @@ fn a_freeze_frees_the_nonce_of_a_transaction_that_forces_an_item() {
     insert_nonces(&mut pool, [0]).unwrap();
     assert_eq!(take_nonces(&mut pool), [0, 1]);
 }
+
+#[test]
+fn forced_call_is_sent_only_if_the_state_after_its_lower_nonces_can_pay() {
+    let (mut pool, now) = (create_pool(), Instant::default());
+    pool.limits.capacity_bytes *= FORCED_CHAIN_DIVISOR;
+    let insert_call = |pool: &mut Mempool, nonce, state_nonce| {
+        pool.insert(Candidate { forced_chain: Some(2.into()), ..create_candidate(nonce, 10, state_nonce) }, now)
+            .unwrap()
+    };
+    [1, 2, 0].into_iter().for_each(|nonce| insert_call(&mut pool, nonce, 0));
+    assert_eq!(take_nonces(&mut pool), [0]);
+
+    pool.apply_executed([(SENDER, 0)].into_iter(), now);
+    assert_eq!(fire_timers(&mut pool, 0, create_state(1)), 0);
+    assert_eq!(take_nonces(&mut pool), [1]);
+
+    // Another node's transaction uses nonce 1, and spends the balance.
+    insert_call(&mut pool, 3, 1);
+    pool.apply_executed([(SENDER, 1)].into_iter(), now);
+    assert!(take_nonces(&mut pool).is_empty());
+    fire_timers(&mut pool, 0, Account { balance: 9, ..create_state(2) });
+    assert!(take_nonces(&mut pool).is_empty());
+    assert_eq!(find_cause(&pool, 2, 10), Some(DropCause::InsufficientFunds));
+
+    insert_call(&mut pool, 2, 2);
+    assert_eq!(take_nonces(&mut pool), [2]);
+    assert_eq!(fire_timers(&mut pool, 2, create_state(2)), 1);
+    assert_eq!(take_nonces(&mut pool), [2]);
+    // A snapshot advances the state without `apply_executed`.
+    fire_timers(&mut pool, 5, create_state(3));
+    assert_eq!(take_nonces(&mut pool), [3]);
+}

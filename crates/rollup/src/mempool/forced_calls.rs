@@ -1,0 +1,29 @@
+//! On the ledger, a call that forces an item is *held* until its sender's lower nonces have executed.
+//!
+//! Validators post the item with the call, before the ledger has charged for it. A lower nonce can be used through another
+//! node, by a transaction that spends the balance, so only the state just before the call shows that it can pay.
+
+use std::cmp::Reverse;
+
+use interlane_primitives::Address;
+use interlane_runtime::Instant;
+
+use super::{Mempool, SenderQueue};
+
+impl SenderQueue {
+    pub(super) fn is_held(&self, nonce: u64) -> bool {
+        self.forced_chains.contains_key(&nonce) && self.checked_nonce != Some(nonce)
+    }
+}
+
+impl Mempool {
+    /// Makes the timer of `sender` due, without a timeout. It reads the state, and releases or drops the held call.
+    pub(super) fn schedule_balance_check(&mut self, sender: Address, now: Instant) {
+        let Some(queue) = self.senders.get_mut(&sender) else { return };
+        queue.timer_nonce = 0;
+        if queue.timer_deadline.is_none_or(|deadline| deadline > now) {
+            queue.timer_deadline = Some(now);
+            self.timers.push(Reverse((now, sender)));
+        }
+    }
+}

@@ -1,0 +1,15 @@
+# SEC-10: an item of newer rules voided a forced batch
+
+Found by a model tester of 8b6a3d3, of the governance and the execution part.
+
+**Symptom.** Under rules version 1, a junk delivery in the encoding of version 2 made the rollup skip everyone's forced items.
+
+**Cause.** Execution skips a batch that its rules cannot decode, while admission decoded by the newest rules.
+
+**Fix.** `check_item_version` refuses such an item at the ledger node's admission, and at the validator's, for paid items and for
+free deliveries. Execution is unchanged. The deposit that stayed stuck afterwards is SEC-9.
+
+**Test.** `item_of_newer_rules_never_joins_a_forced_batch`. The tester's cases `governance/version-2-item-voids-batch.mjs` and
+`execution/forced-item-of-newer-rules.mjs` pass unchanged.
+
+**Open.** Validators do not make the check when they vote, so under version 1 a faulty proposer can still void its own block's batch.
