@@ -16,20 +16,17 @@ impl Chain {
     ///
     /// If it cannot read one, subscriptions read the blocks themselves, and calls search again at their deadline.
     pub fn run_announcer(self) -> impl Future<Output = ()> {
-        let subscribe = |chain: &Self| {
-            let mut finalized = chain.get_handle().ok()?.subscribe_finalized();
-            let last_number = *finalized.borrow_and_update();
-            Some((finalized, last_number))
-        };
+        let subscribe = |chain: &Self| Some(chain.get_handle().ok()?.subscribe_finalized());
         // Before the task starts, because a waiter can register at once.
         let mut subscription = subscribe(&self);
+        let mut last_number = subscription.as_mut().map_or(0, |finalized| *finalized.borrow_and_update());
         async move {
             loop {
-                while let Some((finalized, last_number)) = &mut subscription
+                while let Some(finalized) = &mut subscription
                     && finalized.changed().await.is_ok()
                 {
-                    let newest_number = *finalized.borrow_and_update();
-                    let first_number = std::mem::replace(last_number, newest_number) + 1;
+                    let newest_number = last_number.max(*finalized.borrow_and_update());
+                    let first_number = std::mem::replace(&mut last_number, newest_number) + 1;
                     if let Err(error) = self.announce_blocks(first_number, newest_number).await {
                         tracing::debug!(chain = %self.id(), %error, "cannot read a block for the calls that wait");
                         self.message_waiters().wake_all(|| 0);
@@ -37,6 +34,8 @@ impl Chain {
                 }
                 tokio::time::sleep(RETRY_DELAY).await;
                 subscription = subscribe(&self);
+                // The chain may have come back and finalized blocks during the delay.
+                subscription.iter_mut().for_each(|finalized| finalized.mark_changed());
                 self.message_waiters().wake_all(|| 0);
             }
         }

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use jsonrpsee::Extensions;
 use parking_lot::Mutex;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::Instant;
 
 use crate::client_head::ClientHead;
@@ -19,6 +19,14 @@ tokio::task_local! {
     static CURRENT: Arc<Caller>;
 }
 
+/// What the calls of one WebSocket connection share.
+#[derive(Default)]
+pub(crate) struct WebSocketState {
+    pub head: Arc<ClientHead>,
+    /// Closes the connection, which is the only end of a subscription that Ethereum libraries notice.
+    pub close_request: Notify,
+}
+
 /// The context of one request or batch.
 pub(crate) struct Caller {
     /// The entries of a batch share their timeouts, which start here.
@@ -26,7 +34,7 @@ pub(crate) struct Caller {
     pub memory: Arc<ConnectionMemory>,
     pub client: Arc<Client>,
     /// Absent over HTTP.
-    pub websocket_head: Option<Arc<ClientHead>>,
+    pub websocket: Option<Arc<WebSocketState>>,
     /// Whether this is a batch that has sent transactions.
     pub has_sent_batch: AtomicBool,
     /// One of the concurrent calls of a WebSocket connection.
@@ -39,7 +47,7 @@ impl Caller {
     pub fn new(
         memory: Arc<ConnectionMemory>,
         client: Arc<Client>,
-        websocket_head: Option<Arc<ClientHead>>,
+        websocket: Option<Arc<WebSocketState>>,
         call_permit: Option<OwnedSemaphorePermit>,
     ) -> Arc<Self> {
         let (answer, call_permit) = (Mutex::new(memory.create_reservation()), Mutex::new(call_permit));
@@ -47,7 +55,7 @@ impl Caller {
             received_at: Instant::now(),
             memory,
             client,
-            websocket_head,
+            websocket,
             has_sent_batch: false.into(),
             call_permit,
             answer,

@@ -5,6 +5,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use interlane_execution::ChainBlock;
 use interlane_history::{ChainHistory, FinalizedHeader};
@@ -24,6 +25,9 @@ use crate::size::estimate_block_bytes;
 const MAX_STEP_BYTES: usize = 8 << 20;
 /// What a block counts for beside its receipts.
 const HEADER_BYTES: usize = 2048;
+/// The limit of [`wait_until_ready`].
+const READINESS_TIMEOUT: Duration = Duration::from_secs(8);
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Consecutive finalized blocks.
 pub(crate) type Blocks = [(FinalizedHeader, Arc<ChainBlock>)];
@@ -95,6 +99,21 @@ impl StepBuilder {
     }
 }
 
+/// Holds a request to subscribe while the chain is unready. Ethereum libraries repeat it only on a new connection, so
+/// the connection is closed after [`READINESS_TIMEOUT`].
+pub(crate) async fn wait_until_ready(chain: &Chain, caller: &Caller) {
+    while chain.get_view().is_err() {
+        if caller.received_at.elapsed() > READINESS_TIMEOUT {
+            return close_connection(caller);
+        }
+        tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+    }
+}
+
+fn close_connection(caller: &Caller) {
+    caller.websocket.iter().for_each(|state| state.close_request.notify_one());
+}
+
 /// Accepts `pending` unless `start` is an error, and sends what `add_items` makes of each run of new blocks.
 ///
 /// `add_items` gets the same blocks again if their items did not fit one step, or the memory budget.
@@ -119,35 +138,45 @@ pub(crate) async fn stream_blocks(
         }
     };
     let sink = pending.accept().await?;
-    while !step.is_last {
-        let (block_count, skipped_count) =
-            if step.is_truncated { (0, step.skipped_count + step.items.len()) } else { (step.block_count, 0) };
-        next_number += block_count;
-        step.send_items(&sink, memory, &mut reservation).await?;
-        let mut required_bytes = 0;
-        step = loop {
-            let wait_for_work = async {
-                if let Some(id) = message_id {
-                    next_number = chain.wait_for_step(id, next_number).await?;
+    let send_steps = async {
+        while !step.is_last {
+            let (block_count, skipped_count) =
+                if step.is_truncated { (0, step.skipped_count + step.items.len()) } else { (step.block_count, 0) };
+            next_number += block_count;
+            step.send_items(&sink, memory, &mut reservation).await?;
+            let mut required_bytes = 0;
+            step = loop {
+                let wait_for_work = async {
+                    if let Some(id) = message_id {
+                        next_number = chain.wait_for_step(id, next_number).await?;
+                    }
+                    memory.wait_for_capacity(required_bytes).await;
+                    chain.wait_for_block(next_number).await.map(|last_number| next_number..=last_number)
+                };
+                let numbers = tokio::select! {
+                    biased;
+                    () = sink.closed() => return Ok(()),
+                    numbers = wait_for_work => numbers?,
+                };
+                let built;
+                (add_items, built) =
+                    build_step(chain, class, memory.clone(), numbers, skipped_count, add_items).await?;
+                let Some(built) = built else { continue };
+                required_bytes = built.byte_count;
+                if reservation.add_bytes(required_bytes).is_ok() {
+                    break built;
                 }
-                memory.wait_for_capacity(required_bytes).await;
-                chain.wait_for_block(next_number).await.map(|last_number| next_number..=last_number)
             };
-            let numbers = tokio::select! {
-                biased;
-                () = sink.closed() => return Ok(()),
-                numbers = wait_for_work => numbers?,
-            };
-            let built;
-            (add_items, built) = build_step(chain, class, memory.clone(), numbers, skipped_count, add_items).await?;
-            let Some(built) = built else { continue };
-            required_bytes = built.byte_count;
-            if reservation.add_bytes(required_bytes).is_ok() {
-                break built;
-            }
-        };
+        }
+        step.send_items(&sink, memory, &mut reservation).await
+    };
+    if let Err(error) = send_steps.await
+        && !sink.is_closed()
+    {
+        tracing::debug!(chain = %chain.id(), ?error, "a subscription cannot continue");
+        close_connection(&Caller::get_current());
     }
-    step.send_items(&sink, memory, &mut reservation).await
+    Ok(())
 }
 
 /// Returns the items of a prefix of `numbers`, unless the connection's other subscriptions have congested it meanwhile.

@@ -6,49 +6,75 @@
 #[path = "../../rollup/tests/cluster/harness.rs"]
 mod harness;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::hex;
 use interlane_api::ErrorCode;
 use interlane_execution::UnsignedTransaction;
-use interlane_primitives::{Bytes, Fault, Hash};
+use interlane_primitives::{ApprovedChange, Bytes, Fault, Hash, Hashable, RegistryChange, RegistryOperation};
 use interlane_runtime::{Runtime, RuntimeConfig};
+use interlane_wire::base::PostChange;
 use interlane_wire::rollup::{GetDeliveries, QueueRange};
 use jsonrpsee::core::ClientError;
-use jsonrpsee::core::client::ClientT;
+use jsonrpsee::core::client::{ClientT, Subscription, SubscriptionClientT};
 use jsonrpsee::http_client::HttpClient;
+use jsonrpsee::ws_client::{WsClient, WsClientBuilder};
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tokio::task::JoinHandle;
 
 use self::harness::*;
 
 /// The operator's endpoint for [`SOURCE`].
 struct Endpoint {
     client: HttpClient,
+    websocket: Arc<WsClient>,
     executor: tokio::runtime::Runtime,
     _directory: TempDir,
 }
 
 impl Endpoint {
     fn start(cluster: &Cluster) -> Self {
+        Self::start_configured(cluster, Default::default())
+    }
+
+    fn start_configured(cluster: &Cluster, config: interlane_rpc::Config) -> Self {
         let (executor, directory) = (tokio::runtime::Runtime::new().unwrap(), TempDir::new().unwrap());
         let [data_directory, key_directory] = ["data", "keys"].map(|name| directory.path().join(name));
         let config = interlane_rpc::Config {
             listen_address: "127.0.0.1:0".into(),
             receipt_wait_ms: 0,
             submitted_receipt_wait_ms: 0,
-            ..Default::default()
+            ..config
         };
-        let client = executor.block_on(async {
+        let (client, websocket) = executor.block_on(async {
             let runtime = Runtime::new(RuntimeConfig { data_directory, key_directory }).unwrap();
             let server = interlane_rpc::start(runtime, cluster.nodes[OPERATOR].clone(), config).await.unwrap();
-            HttpClient::builder().build(format!("http://{}/{SOURCE}", server.local_address)).unwrap()
+            let target = format!("{}/{SOURCE}", server.local_address);
+            let websocket = WsClientBuilder::new().build(format!("ws://{target}")).await.unwrap();
+            (HttpClient::builder().build(format!("http://{target}")).unwrap(), Arc::new(websocket))
         });
-        Self { client, executor, _directory: directory }
+        Self { client, websocket, executor, _directory: directory }
     }
 
     fn call_method(&self, method: &str, parameter: Value) -> Result<Value, ErrorCode> {
         self.executor.block_on(self.client.request(method, [parameter])).map_err(get_error_code)
+    }
+
+    fn start_subscription(
+        &self,
+        method: &'static str,
+        parameter: Value,
+    ) -> JoinHandle<Result<Subscription<Value>, ErrorCode>> {
+        let websocket = self.websocket.clone();
+        self.executor.spawn(async move {
+            websocket.subscribe(method, [parameter], "eth_unsubscribe").await.map_err(get_error_code)
+        })
+    }
+
+    fn assert_disconnection(&self) {
+        self.executor.block_on(async { tokio::time::timeout(TIMEOUT, self.websocket.on_disconnect()).await }).unwrap();
     }
 
     /// Admission is a task of the node, so virtual time advances slowly during this request.
@@ -211,5 +237,79 @@ fn a_message_below_the_earliest_block_does_not_fail_a_wallet_page() {
         cluster.sleep_ms(1_000).await;
         let page = endpoint.call_method("interlane_getMessagesByWallet", json!(cluster.wallet.address())).unwrap();
         assert_eq!(page["messages"][0]["nonce"], 2);
+    });
+}
+
+#[test]
+fn a_subscription_to_a_message_that_a_missing_block_may_hold_is_refused() {
+    run_with_skipped_message(async |_, endpoint, _| {
+        let request = endpoint.start_subscription("interlane_subscribeMessage", json!(Hash::ZERO));
+        assert_eq!(endpoint.executor.block_on(request).unwrap().err(), Some(ErrorCode::PrunedHistory));
+    });
+}
+
+#[test]
+fn a_subscription_whose_next_block_a_snapshot_skips_closes_its_connection() {
+    run_configured_cluster(prefer_snapshots_without_backfill, async |mut cluster| {
+        let endpoint = Endpoint::start(&cluster);
+        let request = endpoint.start_subscription("eth_subscribe", json!("logs"));
+        let _subscription = endpoint.executor.block_on(request).unwrap().unwrap();
+        cluster.simulation.set_isolated(OPERATOR, true);
+        cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 400).await;
+        cluster.simulation.set_isolated(OPERATOR, false);
+        cluster.wait_for_balance(&[OPERATOR], SOURCE, 400).await;
+        endpoint.assert_disconnection();
+    });
+}
+
+#[test]
+fn a_request_to_subscribe_waits_until_the_node_is_ready() {
+    run_cluster(async |mut cluster| {
+        cluster.start_host(OPERATOR).await;
+        assert!(cluster.nodes[OPERATOR].check_ready().is_err());
+        let endpoint = Endpoint::start(&cluster);
+        let request = endpoint.start_subscription("eth_subscribe", json!("newHeads"));
+        std::thread::sleep(Duration::from_millis(300));
+        cluster.simulation.wait_until(TIMEOUT, || cluster.nodes[OPERATOR].check_ready().is_ok()).await;
+        endpoint.executor.block_on(request).unwrap().unwrap();
+    });
+}
+
+#[test]
+fn a_subscription_closes_its_connection_when_the_chain_moves_to_another_node() {
+    run_cluster(async |cluster| {
+        // The handle keeps the stopped chain in memory, as a relayer's subscription does.
+        let (endpoint, _handle) = (Endpoint::start(&cluster), cluster.get_chain(OPERATOR, SOURCE));
+        let request = endpoint.start_subscription("eth_subscribe", json!("newHeads"));
+        let _subscription = endpoint.executor.block_on(request).unwrap().unwrap();
+        let operation =
+            RegistryOperation::SetOperators { chain: SOURCE, operators: vec![cluster.get_node_id(VERIFIERS[0])] };
+        let (change, keys) = (RegistryChange { sequence: 0, operations: vec![operation] }, &cluster.keys);
+        let signatures = keys.governors.iter().map(|key| key.sign_hash(keys.id(), change.compute_hash())).collect();
+        cluster.client.broadcast(&keys.genesis.validators, &PostChange(ApprovedChange { change, signatures }));
+        cluster.simulation.wait_until(TIMEOUT, || cluster.nodes[OPERATOR].get_chain(SOURCE).is_none()).await;
+        endpoint.assert_disconnection();
+    });
+}
+
+#[test]
+fn only_a_large_receipt_needs_a_query_thread() {
+    // Unsynced blocks are read without a query.
+    let configure = |config: &mut interlane_rollup::Config| config.checkpoint_interval = Duration::from_secs(3_600);
+    run_configured_cluster(configure, async |cluster| {
+        let config = interlane_rpc::Config { max_queued_queries: 0, ..Default::default() };
+        let endpoint = Endpoint::start_configured(&cluster, config);
+        // The first lookup starts the index of recent blocks.
+        endpoint.call_method("eth_getTransactionReceipt", json!(Hash::ZERO)).ok();
+        for (nonce, expected) in [(0, None), (1, Some(ErrorCode::Overloaded))] {
+            // Creation code that logs `nonce` times 64 KiB.
+            let input = vec![0x62, nonce as u8, 0, 0, 0x5f, 0xa0].into();
+            let unsigned =
+                UnsignedTransaction { chain: SOURCE, nonce, gas_limit: 8_000_000, input, ..Default::default() };
+            let raw = cluster.wallet.sign_transaction(unsigned);
+            let hash = cluster.get_chain(OPERATOR, SOURCE).submit_next_transaction(raw).await.unwrap();
+            cluster.sleep_ms(1_000).await;
+            assert_eq!(endpoint.call_method("eth_getTransactionReceipt", json!(hash)).err(), expected);
+        }
     });
 }

@@ -110,6 +110,7 @@ impl ChainDriver {
 
     /// Ends [`Self::run_chain`].
     pub fn stop_chain(&self) {
+        self.chain.close_subscriptions();
         self.removal.notify_one();
     }
 

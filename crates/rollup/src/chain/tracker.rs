@@ -25,7 +25,9 @@ pub(crate) struct ChainTracker {
     progress: RwLock<Progress>,
     history: OnceLock<ChainHistory>,
     recent_states: Mutex<RecentStates>,
-    finalized_number: watch::Sender<u64>,
+    /// Dropped when the node gives up the chain. Other tasks can keep the tracker itself for long.
+    finalized_sender: Mutex<Option<watch::Sender<u64>>>,
+    finalized_number: watch::Receiver<u64>,
     progress_changed: Notify,
     commitment_changed: Notify,
     cpu_share: CpuShare,
@@ -33,6 +35,7 @@ pub(crate) struct ChainTracker {
 
 impl ChainTracker {
     pub fn new(node: Arc<NodeContext>, id: ChainId, index: ChainIndex) -> Self {
+        let (sender, finalized_number) = watch::channel(0);
         Self {
             progress: RwLock::new(Progress::new(node.parameters)),
             node,
@@ -40,7 +43,8 @@ impl ChainTracker {
             index,
             history: OnceLock::new(),
             recent_states: Mutex::default(),
-            finalized_number: watch::Sender::new(0),
+            finalized_sender: Mutex::new(Some(sender)),
+            finalized_number,
             progress_changed: Notify::new(),
             commitment_changed: Notify::new(),
             cpu_share: CpuShare::default(),
@@ -97,8 +101,10 @@ impl ChainTracker {
         let result = update(&mut progress);
         let (finalized, commitment) = get_versions(&progress);
         drop(progress);
-        if let Some(number) = finalized.filter(|_| finalized != old_finalized) {
-            self.finalized_number.send_replace(number);
+        if let Some(number) = finalized.filter(|_| finalized != old_finalized)
+            && let Some(sender) = &*self.finalized_sender.lock()
+        {
+            sender.send_replace(number);
         }
         if commitment != old_commitment {
             self.commitment_changed.notify_waiters();
@@ -122,7 +128,14 @@ impl ChainTracker {
     }
 
     pub fn subscribe_finalized(&self) -> watch::Receiver<u64> {
-        self.finalized_number.subscribe()
+        let mut receiver = self.finalized_number.clone();
+        receiver.mark_unchanged();
+        receiver
+    }
+
+    /// Closes every receiver of [`Self::subscribe_finalized`], including later ones.
+    pub(super) fn close_subscriptions(&self) {
+        self.finalized_sender.lock().take();
     }
 
     pub fn apply_base_checkpoint(&self, header: BlockRef, chain: Inclusion<ChainRecord>) {

@@ -14,6 +14,7 @@ use interlane_rollup::DropCause;
 use interlane_wire::Refusal;
 use interlane_wire::rollup::{GetDeliveries, QueueRange};
 use interlane_wire::sequencer::SubmitTransactions;
+use interlane_wire::storage::GetBatches;
 
 use crate::harness::*;
 
@@ -138,11 +139,19 @@ fn the_first_pending_nonce_after_a_restart_counts_uncommitted_blocks() {
         cluster.send_payments(OPERATOR, SOURCE, SOURCE, 30).await;
         cluster.sleep_ms(1_000).await;
         cluster.start_host(OPERATOR).await;
-        let handle = cluster.get_chain(OPERATOR, SOURCE);
-        while handle.check_ready().is_err() {
-            cluster.simulation.sleep(Duration::from_micros(100)).await;
+        let (handle, runtime) = (cluster.get_chain(OPERATOR, SOURCE), cluster.simulation.runtime().clone());
+        let resume_time = runtime.now() + Duration::from_secs(1);
+        cluster.networks[OPERATOR].intercept_responses::<GetBatches>(Direction::Incoming, move |_, batches| {
+            (runtime.now() > resume_time).then_some(batches)
+        });
+        cluster.simulation.wait_until(TIMEOUT, || handle.check_ready().is_ok()).await;
+        assert!(cluster.get_pending_balance(OPERATOR) < 30, "expected a ready node with unexecuted inputs");
+        for _ in 0..10 {
+            if let Ok(nonce) = handle.wait_for_pending_nonce(cluster.wallet.address()).await {
+                return assert_eq!(nonce, 30);
+            }
         }
-        assert_eq!(handle.wait_for_pending_nonce(cluster.wallet.address()).await, Ok(30));
+        panic!("the node gave no pending nonce");
     });
 }
 

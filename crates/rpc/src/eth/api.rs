@@ -10,6 +10,7 @@ use alloy_rpc_types_eth::{
 use jsonrpsee::core::{RpcResult, SubscriptionResult};
 use jsonrpsee::proc_macros::rpc;
 use serde::Deserialize;
+use serde_json::value::RawValue;
 
 use super::block_cache::BlockJson;
 use super::fill::FilledTransaction;
@@ -82,7 +83,7 @@ pub trait EthApi {
     #[method(name = "eth_getTransactionByHash")]
     async fn get_transaction(&self, hash: B256) -> RpcResult<Option<Transaction>>;
     #[method(name = "eth_getTransactionReceipt")]
-    async fn get_receipt(&self, hash: B256) -> RpcResult<Option<TransactionReceipt>>;
+    async fn get_receipt(&self, hash: B256) -> RpcResult<Option<Box<RawValue>>>;
 
     #[method(name = "eth_getBalance")]
     async fn get_balance(&self, address: Address, block: Option<BlockId>) -> RpcResult<U128>;
@@ -124,7 +125,7 @@ pub trait EthApi {
         &self,
         transaction: Bytes,
         timeout_ms: Option<serde_json::Value>,
-    ) -> RpcResult<TransactionReceipt>;
+    ) -> RpcResult<Box<RawValue>>;
 
     #[method(name = "eth_getLogs")]
     async fn get_logs(&self, filter: Filter) -> RpcResult<Vec<Log>>;

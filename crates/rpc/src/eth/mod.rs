@@ -24,6 +24,7 @@ use interlane_execution::ChainBlock;
 use interlane_rollup::NotReady;
 use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
 use jsonrpsee::{Extensions, PendingSubscriptionSink};
+use serde_json::value::RawValue;
 
 pub(crate) use self::acknowledgements::Acknowledgements;
 pub(crate) use self::api::EthApiServer;
@@ -176,7 +177,7 @@ impl EthApiServer for Chain {
         Ok(self.query(find_transaction).await?)
     }
 
-    async fn get_receipt(&self, hash: B256) -> RpcResult<Option<TransactionReceipt>> {
+    async fn get_receipt(&self, hash: B256) -> RpcResult<Option<Box<RawValue>>> {
         Ok(self.get_imminent_receipt(hash).await?)
     }
 
@@ -249,7 +250,7 @@ impl EthApiServer for Chain {
         &self,
         transaction: Bytes,
         timeout_ms: Option<serde_json::Value>,
-    ) -> RpcResult<TransactionReceipt> {
+    ) -> RpcResult<Box<RawValue>> {
         let timeout = sending::parse_timeout(timeout_ms, self.config().sync_timeout_ms.get());
         Ok(self.submit_and_wait(transaction.0, timeout).await?)
     }

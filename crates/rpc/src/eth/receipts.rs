@@ -4,22 +4,26 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use alloy_rpc_types_eth::TransactionReceipt;
 use interlane_execution::ChainBlock;
 use interlane_primitives::Hash;
+use serde_json::value::{RawValue, to_raw_value};
 use tokio::time::{Instant, sleep_until};
 
 use super::format::{ReceiptPosition, format_receipt, iter_receipt_positions};
 use crate::caller::Caller;
-use crate::chain::Chain;
+use crate::chain::{Chain, JobClass};
 use crate::client_head::CLIENT_CACHE_DURATION;
 use crate::error::Result;
+use crate::size::estimate_receipt_bytes;
 use crate::view::View;
 
 /// Pause after a failed search for a receipt.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A larger receipt would delay the other clients of a connection thread.
+const MAX_INLINE_BYTES: usize = 32 << 10;
 
 /// A finalized receipt, from which a waiter formats its own answer.
+#[derive(Clone)]
 pub(crate) struct ReceiptLocation {
     block: Arc<ChainBlock>,
     position: ReceiptPosition,
@@ -37,8 +41,8 @@ impl Chain {
     /// Answers `eth_blockNumber`, on which the client's next receipts depend; see [`crate::client_head`].
     pub(super) async fn read_head_number(&self) -> Result<u64> {
         let (caller, number) = (Caller::get_current(), self.get_view()?.number());
-        match &caller.websocket_head {
-            Some(head) => head.record_read(number),
+        match &caller.websocket {
+            Some(state) => state.head.record_read(number),
             // The client then has no cached nonce or number left.
             None if caller.has_sent_batch.load(Ordering::Relaxed) => {
                 sleep_until(caller.received_at + CLIENT_CACHE_DURATION).await
@@ -49,12 +53,13 @@ impl Chain {
     }
 
     /// Answers `eth_getTransactionReceipt`.
-    pub(super) async fn get_imminent_receipt(&self, hash: Hash) -> Result<Option<TransactionReceipt>> {
+    pub(super) async fn get_imminent_receipt(&self, hash: Hash) -> Result<Option<Box<RawValue>>> {
         let caller = Caller::get_current();
-        let head = caller.websocket_head.clone().unwrap_or_else(|| caller.client.get_head(self.id()));
+        let head =
+            caller.websocket.as_ref().map_or_else(|| caller.client.get_head(self.id()), |state| state.head.clone());
         // That client would count no confirmation for a held receipt, and poll for a further block.
-        let receipt = match caller.websocket_head.is_none() && head.is_cached_since(caller.received_at) {
-            true => self.query_in_memory(move |view| find_formatted_receipt(view, hash)).await?,
+        let receipt = match caller.websocket.is_none() && head.is_cached_since(caller.received_at) {
+            true => self.query_in_memory(move |view| find_location(view, hash)).await?,
             false => self.wait_for_imminent_receipt(hash).await?,
         };
         let Some(receipt) = receipt else { return Ok(None) };
@@ -64,12 +69,27 @@ impl Chain {
         {
             sleep_until(sent_at + CLIENT_CACHE_DURATION).await;
         }
-        head.record_receipt(receipt.block_number.unwrap_or_default());
-        Ok(Some(receipt))
+        head.record_receipt(receipt.block.header.number);
+        self.serialize_receipt(receipt).await.map(Some)
+    }
+
+    /// Returns the receipt's JSON. A large one is built on a query thread, within the memory budget.
+    pub(super) async fn serialize_receipt(
+        &self,
+        ReceiptLocation { block, position }: ReceiptLocation,
+    ) -> Result<Box<RawValue>> {
+        let byte_count = estimate_receipt_bytes(&block.receipts[position.index]);
+        let serialize = move || Ok(to_raw_value(&format_receipt(&block, position))?);
+        if byte_count <= MAX_INLINE_BYTES {
+            return serialize();
+        }
+        let (caller, _permit) = (Caller::get_current(), self.reserve_query()?);
+        let job = move || caller.reserve_answer(byte_count).and_then(|()| serialize());
+        Box::pin(self.run_job(JobClass::Query, job)).await
     }
 
     /// After a null, wallet libraries poll slowly, and viem downloads every new block.
-    async fn wait_for_imminent_receipt(&self, hash: Hash) -> Result<Option<TransactionReceipt>> {
+    async fn wait_for_imminent_receipt(&self, hash: Hash) -> Result<Option<ReceiptLocation>> {
         self.get_handle()?.check_ready()?;
         let (caller, config) = (Caller::get_current(), self.config());
         let finality_wait = self.node().rollup.genesis().parameters.finality_wait();
@@ -79,7 +99,7 @@ impl Chain {
             .map(|wait| if finality_wait < wait { wait } else { Duration::ZERO });
         let Some(_permit) = (!short_wait.max(long_wait).is_zero()).then(|| self.reserve_waiting_call().ok()).flatten()
         else {
-            return self.query_in_memory(move |view| find_formatted_receipt(view, hash)).await;
+            return self.query_in_memory(move |view| find_location(view, hash)).await;
         };
         caller.release_call_permit();
         match self.wait_for_receipt(hash, caller.received_at + short_wait).await {
@@ -91,11 +111,11 @@ impl Chain {
     }
 
     /// Returns the receipt with `hash`, if it is finalized by `deadline`. Only the last search's error is returned.
-    pub(super) async fn wait_for_receipt(&self, hash: Hash, deadline: Instant) -> Result<Option<TransactionReceipt>> {
+    pub(super) async fn wait_for_receipt(&self, hash: Hash, deadline: Instant) -> Result<Option<ReceiptLocation>> {
         let waiter = self.receipt_waiters().register(hash);
         let search_until_deadline = async {
             loop {
-                let result = self.query_while_waiting(move |view| find_formatted_receipt(view, hash)).await;
+                let result = self.query_while_waiting(move |view| find_location(view, hash)).await;
                 sleep_until(match (result, Instant::now()) {
                     (Ok(None), now) if now < deadline => deadline,
                     (Err(_), now) if now < deadline => deadline.min(now + RETRY_DELAY),
@@ -107,13 +127,14 @@ impl Chain {
         // A search that waits for a thread does not delay a receipt that is announced meanwhile.
         tokio::select! {
             biased;
-            ReceiptLocation { block, position } = waiter.wait() => Ok(Some(format_receipt(block, *position))),
+            location = waiter.wait() => Ok(Some(location.clone())),
             result = search_until_deadline => result,
         }
     }
 }
 
-fn find_formatted_receipt(view: &View, hash: Hash) -> Result<Option<TransactionReceipt>> {
-    let receipt = view.confirm_lookup(hash, view.find_receipt(hash)?)?;
-    Ok(receipt.and_then(|(block, index)| Some(format_receipt(&block, iter_receipt_positions(&block).nth(index)?))))
+fn find_location(view: &View, hash: Hash) -> Result<Option<ReceiptLocation>> {
+    let Some((block, index)) = view.confirm_lookup(hash, view.find_receipt(hash)?)? else { return Ok(None) };
+    let position = iter_receipt_positions(&block).nth(index);
+    Ok(position.map(|position| ReceiptLocation { block, position }))
 }

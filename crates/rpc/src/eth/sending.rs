@@ -8,11 +8,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use alloy_primitives::{U64, keccak256};
-use alloy_rpc_types_eth::TransactionReceipt;
 use interlane_api::ErrorCode;
 use interlane_execution::{ChainState, Transaction};
 use interlane_primitives::{Address, Bytes, Hash};
 use interlane_rollup::{AdmissionError, ChainHandle};
+use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout};
 
 use super::acknowledgements::REPEAT_WINDOW;
@@ -173,7 +173,7 @@ impl Chain {
     }
 
     /// Answers `eth_sendRawTransactionSync`.
-    pub(super) async fn submit_and_wait(&self, transaction: Bytes, timeout: Duration) -> Result<TransactionReceipt> {
+    pub(super) async fn submit_and_wait(&self, transaction: Bytes, timeout: Duration) -> Result<Box<RawValue>> {
         let (caller, hash) = (Caller::get_current(), keccak256(&transaction));
         let describe_refusal = |error: RpcError| match ErrorCode::from_code(error.0.code()) {
             Some(ErrorCode::NotReady | ErrorCode::Overloaded) => {
@@ -192,6 +192,8 @@ impl Chain {
         let receipt = self.wait_for_receipt(hash, deadline).await.ok().flatten().ok_or_else(|| {
             RpcError::describe_unconfirmed(hash, format_args!("was admitted, but was not finalized within {timeout:?}"))
         })?;
+        let describe_failure = |error| RpcError::describe_unconfirmed(hash, format_args!("is finalized ({error})"));
+        let receipt = self.serialize_receipt(receipt).await.map_err(describe_failure)?;
         self.sync_acknowledgements().record_success(hash).map(|_| receipt)
     }
 

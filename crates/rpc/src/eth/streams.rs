@@ -19,7 +19,7 @@ use crate::caller::Caller;
 use crate::chain::{Chain, JobClass};
 use crate::error::Result;
 use crate::size::estimate_receipt_bytes;
-use crate::subscription::{Blocks, Start, StepBuilder, stream_blocks};
+use crate::subscription::{Blocks, Start, StepBuilder, stream_blocks, wait_until_ready};
 
 const MAX_SHARED_HEADERS: usize = 64;
 /// A block's receipts continue in another item after this size.
@@ -39,6 +39,9 @@ pub(super) async fn run_subscription(
     kind: SubscriptionKind,
     argument: Value,
 ) -> SubscriptionResult {
+    if matches!(kind, SubscriptionKind::NewHeads | SubscriptionKind::Logs | SubscriptionKind::TransactionReceipts) {
+        wait_until_ready(chain, &Caller::from_extensions(extensions)).await;
+    }
     let error = match kind {
         SubscriptionKind::NewHeads => {
             drop(argument);
@@ -47,7 +50,7 @@ pub(super) async fn run_subscription(
                 step.add_items(blocks.iter().map(|(stored, block)| get_shared_header(&owned_chain, stored, block)))
             };
             let caller = Caller::from_extensions(extensions);
-            let first_number = caller.websocket_head.as_ref().and_then(|head| head.take_unconfirmed_number());
+            let first_number = caller.websocket.as_ref().and_then(|state| state.head.take_unconfirmed_number());
             let start = Start::at_block(chain, first_number);
             return caller.run_call(stream_blocks(chain, pending, JobClass::BulkStream, start, add_headers)).await;
         }

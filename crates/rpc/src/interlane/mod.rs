@@ -189,7 +189,8 @@ impl InterlaneApiServer for Chain {
         id: MessageId,
     ) -> SubscriptionResult {
         let (caller, mut known) = (Caller::from_extensions(extensions), None);
-        let find_status = self.query_in_memory(move |view| Ok((view.number(), view.find_status(id)?)));
+        let find_status =
+            self.query_in_memory(move |view| Ok((view.number(), view.confirm_lookup(id, view.find_status(id)?)?)));
         let start = caller.clone().run_call(find_status).await.and_then(|(number, status)| {
             let mut initial_step = StepBuilder::default();
             known = status;

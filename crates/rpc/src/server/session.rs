@@ -20,9 +20,8 @@ use super::answer::{Answer, AnswerBudget};
 use super::message::{Call, Message, Request, create_error_response, parse_message};
 use super::parameters::{check_parameters, estimate_retained_bytes};
 use crate::budget::Decision;
-use crate::caller::Caller;
+use crate::caller::{Caller, WebSocketState};
 use crate::chain::Chain;
-use crate::client_head::ClientHead;
 use crate::clients::Client;
 use crate::memory::{ConnectionMemory, Reservation};
 
@@ -62,7 +61,7 @@ pub(super) struct Session {
     methods: Methods,
     /// Absent over HTTP.
     subscriptions: Option<BoundedSubscriptions>,
-    websocket_head: Option<Arc<ClientHead>>,
+    websocket: Option<Arc<WebSocketState>>,
     last_transaction_time: Mutex<Option<Instant>>,
 }
 
@@ -78,25 +77,18 @@ fn describe_unavailable_method(message: &str) -> MethodResponse {
 
 impl Session {
     pub fn new(peer: Peer, chain: Chain, methods: Methods) -> Self {
-        Self {
-            peer,
-            chain,
-            methods,
-            subscriptions: None,
-            websocket_head: None,
-            last_transaction_time: Mutex::default(),
-        }
+        Self { peer, chain, methods, subscriptions: None, websocket: None, last_transaction_time: Mutex::default() }
     }
 
-    pub fn with_subscriptions(self) -> Self {
+    pub fn with_subscriptions(self, websocket: Arc<WebSocketState>) -> Self {
         let subscriptions = BoundedSubscriptions::new(self.chain.config().max_subscriptions_per_connection);
-        Self { subscriptions: Some(subscriptions), websocket_head: Some(Arc::default()), ..self }
+        Self { subscriptions: Some(subscriptions), websocket: Some(websocket), ..self }
     }
 
     /// Returns the answer to the message `bytes`, unless it has only notifications.
     pub async fn answer_message(&self, bytes: &[u8], call_permit: Option<OwnedSemaphorePermit>) -> Option<Answer> {
         let caller =
-            Caller::new(self.peer.memory.clone(), self.peer.client.clone(), self.websocket_head.clone(), call_permit);
+            Caller::new(self.peer.memory.clone(), self.peer.client.clone(), self.websocket.clone(), call_permit);
         let answer = caller.clone().run_call(async {
             match parse_message(bytes, self.chain.config().max_batch_entries as usize) {
                 Message::Single(request) => Some(self.answer_request(request?).await),

@@ -17,6 +17,7 @@ use super::frames::{MessageReservations, TrackedStream};
 use super::http::{HttpRequest, HttpResponse, describe_invalid_request};
 use super::refusal::REFUSAL_TIMEOUT;
 use super::session::{Notifications, Session};
+use crate::caller::WebSocketState;
 use crate::memory::Reservation;
 
 /// Calls of one connection that run at a time, apart from those that wait for a receipt. Further requests stay in the
@@ -46,9 +47,11 @@ pub(super) fn upgrade_connection(session: Session, request: HttpRequest) -> Http
         let mut builder = handshake.into_builder(BufReader::new(BufWriter::new(stream)));
         builder.set_max_message_size(max_bytes);
         let ((sender, receiver), (outgoing, queue)) = (builder.finish(), mpsc::channel(MAX_OUTGOING_MESSAGES));
+        let state = Arc::<WebSocketState>::default();
         let result = tokio::select! {
+            () = state.close_request.notified() => Ok(()),
             result = write_messages(sender, queue, ping_interval) => result,
-            result = read_messages(Arc::new(session.with_subscriptions()), receiver, reservations, outgoing) => result,
+            result = read_messages(Arc::new(session.with_subscriptions(state.clone())), receiver, reservations, outgoing) => result,
         };
         tracing::debug!(?result, "closed a WebSocket connection");
     });

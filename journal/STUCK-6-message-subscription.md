@@ -1,0 +1,11 @@
+# STUCK-6: a message's subscription was silent on a node that lacks its blocks
+
+Found by a model tester of 8b6a3d3 (history). It was accepted, and sent nothing.
+
+**Cause.** An unknown id counted as a message that is yet to be sent.
+
+**Fix.** The subscription confirms the absence as `interlane_getMessageStatus` does, and so gives error 4444.
+
+**Test.** `a_subscription_to_a_message_that_a_missing_block_may_hold_is_refused`. The tester's case `history/message-subscription-silent.mjs` passes.
+
+**Cost.** Such a node also refuses the id of a message that has yet to reach its chain.
