@@ -9,3 +9,6 @@ Found by a model tester of operations. A node whose uptime stayed below `retenti
 **Test.** `a_node_that_restarts_within_each_retention_period_prunes_its_outbox`.
 
 **Cost.** About 17 metadata rows, and one sync for each round of pruning.
+
+The tester's case failed its setup twice: the restarted node had pruned, but its reference peer still served the entry. By reading, an idle
+node keeps its last appends in memory. A port that adds one later transfer, and so another sync, passes.
