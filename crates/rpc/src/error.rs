@@ -32,7 +32,7 @@ impl RpcError {
     /// Like [`Self::describe_unconfirmed`], for bytes that another call has just sent. It begins as geth's does.
     pub fn describe_repeat(hash: Hash) -> Self {
         let message = format!(
-            "already known: transaction {hash} has just been sent, and executes only once; after a retry, ask for its \
+            "repeated send: transaction {hash} has just been sent, and executes only once; after a retry, ask for its \
              receipt, and for a further payment, sign the next nonce"
         );
         Self::new(ErrorCode::TransactionUnconfirmed, message).with_data(&hash)

@@ -46,7 +46,7 @@ export async function fetchAnswer(connection: Connection, method: string, params
   } catch (error) {
     if (!(error instanceof RpcRequestError)) throw error;
     // The node has admitted these bytes a moment ago.
-    const isRepeat = error.code === UNCONFIRMED_CODE && error.details.startsWith("already known");
+    const isRepeat = error.code === UNCONFIRMED_CODE && error.details.startsWith("repeated send");
     if (method === "eth_sendRawTransaction" && isRepeat) return { result: error.data };
     if (isRefusal(error)) return { error };
     throw error;

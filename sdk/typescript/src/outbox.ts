@@ -10,6 +10,7 @@ import { verifyTransactionBody, type Payment, type SignedTransaction } from "./p
 
 const MAX_RESERVATIONS = 65_536;
 const MAX_PAYMENTS = 10_000;
+const REPEAT_WINDOW_MS = 1_000;
 
 /** No refusal is final, because any endpoint that saw the bytes can still have them executed. */
 export type Submission =
@@ -25,6 +26,8 @@ function createState() {
     payments: new BoundedMap<Hash, Payment>(MAX_PAYMENTS),
     /** The transactions for which a transport has returned a hash, by sender and nonce. */
     acknowledged: new BoundedMap<string, SignedTransaction>(MAX_PAYMENTS),
+    /** Until when a transport takes the same bytes for an equal transaction, and not for a retry. */
+    repeatDeadlines: new BoundedMap<Hash, number>(MAX_PAYMENTS),
     /** The last of each sender's waiting signers. */
     signers: new Map<string, Promise<unknown>>(),
   };
@@ -47,6 +50,16 @@ export class TransactionOutbox {
   addPayment(payment: Payment): void {
     this.#reserveNonce(payment);
     if (payment.hash) this.#state.payments.set(payment.hash, payment);
+  }
+
+  /** Submits `transaction`, or returns null if this process is sending the same bytes or has just sent them. */
+  async submitOnce(transaction: SignedTransaction): Promise<Submission | null> {
+    const { repeatDeadlines } = this.#state;
+    if (performance.now() < (repeatDeadlines.get(transaction.hash) ?? 0)) return null;
+    repeatDeadlines.set(transaction.hash, Infinity);
+    const submission = await this.submitTransaction(transaction);
+    repeatDeadlines.set(transaction.hash, submission.isAdmitted ? performance.now() + REPEAT_WINDOW_MS : 0);
+    return submission;
   }
 
   /** Keeps `transaction` even if all nodes lose it, because an equal one with its nonce would get its receipt. */

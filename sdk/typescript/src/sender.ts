@@ -28,7 +28,7 @@ import { PaymentReplacedError, PaymentUnresolvedError, TimeoutError } from "./er
 import { findChainEntry, getChain, getFinalityWaitMs, getRetryIntervalMs } from "./network.js";
 import type { Submission } from "./outbox.js";
 import { decodeTransaction, type Payment, type SignedTransaction } from "./payment.js";
-import { getTimeoutMs, pollUntilFound, sleep, type WaitOptions } from "./polling.js";
+import { getTimeoutMs, limitTime, pollUntilFound, sleep, type WaitOptions } from "./polling.js";
 import { PaymentResolver, type Receipt } from "./resolver.js";
 import { createChainTransport } from "./transport.js";
 
@@ -125,8 +125,20 @@ export class PaymentSender {
     }
     const deadlineMs = performance.now() + getTimeoutMs(options, getFinalityWaitMs(this.interlane.network.genesis));
     const sendPayment = () => this.#signAndSubmit(call, options, deadlineMs);
+    if (!options.force) return sendPayment();
     // A forced transaction takes the first nonce that is not finalized, so only one can be in flight.
-    return options.force ? this.#resolver.outbox.runInOrder(`${this.#address} forced`, sendPayment) : sendPayment();
+    let [hasStarted, hasEnded] = [false, false];
+    const describeTimeout = () => new TimeoutError("an earlier forced payment is unresolved, so nothing was signed");
+    const result = this.#resolver.outbox.runInOrder(`${this.#address} forced`, async () => {
+      if (hasEnded) throw describeTimeout();
+      hasStarted = true;
+      return sendPayment();
+    });
+    await limitTime(result, deadlineMs - performance.now(), options.signal);
+    if (hasStarted) return result;
+    hasEnded = true;
+    options.signal?.throwIfAborted();
+    throw describeTimeout();
   }
 
   async #signAndSubmit(call: GatewayCall, options: SendOptions, deadlineMs: number): Promise<Hash> {

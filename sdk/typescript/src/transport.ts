@@ -32,7 +32,11 @@ function createRpcError(endpoints: Endpoints, method: string, code: number, mess
 /** Returns the hash of `raw`, which is computed here. Every error names it too, because a node may have kept the bytes. */
 async function sendRawTransaction(endpoints: Endpoints, raw: Hex): Promise<Hash> {
   const [outbox, transaction] = [new TransactionOutbox(endpoints), await decodeTransaction(raw)];
-  const submission = await outbox.submitTransaction(transaction);
+  const submission = await outbox.submitOnce(transaction);
+  if (!submission) {
+    const message = `repeated send: transaction ${transaction.hash} has just been sent, and executes only once; concurrent sends need viem's nonceManager`;
+    throw createRpcError(endpoints, "eth_sendRawTransaction", UNCONFIRMED_CODE, message, transaction.hash);
+  }
   if (submission.isAdmitted) {
     outbox.addAcknowledged(transaction);
     return transaction.hash;

@@ -401,6 +401,20 @@ test("consecutive and concurrent forced payments are all made", async () => {
   }
 });
 
+test("a forced payment that waits for another ends at its timeout, unsigned", async (context) => {
+  const [sender, onSigned] = [createSender(), context.mock.fn()];
+  let outcome: unknown;
+  const queuePayment = async () => {
+    const queued = sender.sendMessage({ ...createPayment(), force: true, timeoutMs: 1, onSigned });
+    const limit = new Promise((resolve) => AbortSignal.timeout(10_000).addEventListener("abort", resolve));
+    outcome = await Promise.race([queued.catch((error) => error), limit]);
+  };
+  await sender.sendMessage({ ...createPayment(), force: true, onSigned: queuePayment });
+  assert.match(String(outcome), /nothing was signed/);
+  await sender.sendMessage({ ...createPayment(), force: true });
+  assert.equal(onSigned.mock.callCount(), 0);
+});
+
 test("a waiting call does not sign a cancelled payment again", async () => {
   await flushPayments();
   let signatureCount = 0;

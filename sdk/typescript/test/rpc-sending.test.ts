@@ -88,7 +88,7 @@ test("bytes that have executed get their hash or receipt again, and only other b
   );
 });
 
-test("of two simultaneous sends of the same bytes, one succeeds and the other is already known", async () => {
+test("of two simultaneous sends of the same bytes, one succeeds and the other is a repeat", async () => {
   for (const [nonce, method] of ["eth_sendRawTransaction", "eth_sendRawTransactionSync"].entries()) {
     const transaction = await signPayment(7, nonce);
     const replies = await postJson(
@@ -98,7 +98,7 @@ test("of two simultaneous sends of the same bytes, one succeeds and the other is
     const errors = replies.flatMap(({ error }: any) =>
       error ? [[error.code, error.data, error.message.split(":")[0]]] : [],
     );
-    assert.deepEqual(errors, [[4, keccak256(transaction), "already known"]]);
+    assert.deepEqual(errors, [[4, keccak256(transaction), "repeated send"]]);
   }
 });
 

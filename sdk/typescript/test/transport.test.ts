@@ -60,8 +60,16 @@ test("one fast refusal does not outweigh slow admissions", async (context) => {
 test("a node that has just admitted a transaction counts as admitting it", async (context) => {
   const answer: Answer = (method, params) =>
     method === "eth_sendRawTransaction"
-      ? Promise.reject({ code: 4, message: "already known: a repeat", data: keccak256(params[0]) })
+      ? Promise.reject({ code: 4, message: "repeated send: a repeat", data: keccak256(params[0]) })
       : laggingAnswer(method, params);
   const sendTransfer = await createTransfer(context, [answer, answer]);
   assert.match(await sendTransfer(), /^0x/);
+});
+
+test("concurrent equal transfers never report one transaction twice", async (context) => {
+  const sendTransfer = await createTransfer(context, [laggingAnswer, laggingAnswer]);
+  const results = await Promise.allSettled([sendTransfer(), sendTransfer(), sendTransfer()]);
+  const hashes = results.flatMap((result) => (result.status === "fulfilled" ? result.value : []));
+  assert.ok(hashes.length > 0);
+  assert.deepEqual(hashes, [...new Set(hashes)]);
 });
