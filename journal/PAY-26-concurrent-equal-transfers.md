@@ -1,0 +1,6 @@
+# PAY-26: concurrent equal transfers all succeeded
+
+Found by a model tester of the fixes after `8b6a3d3`.
+
+Three calls over `createTransport` got receipts for one transfer, because they read one nonce. The transport now gives error 4 for bytes that it is
+sending or sent within a second. Test: "concurrent equal transfers never report one transaction twice", which was not run without the fix.
