@@ -27,8 +27,9 @@ groups:
 
   - name: interlane-progress
     rules:
+      # A restarted validator has no such series until the log commits a block.
       - alert: InterlaneFinalityStalled
-        expr: max(changes(interlane_base_finalized_height[1m])) == 0
+        expr: max(changes(interlane_base_finalized_height[1m])) == 0 or absent_over_time(interlane_base_finalized_height[1m])
         for: 30s
         labels: { severity: critical }
         annotations:

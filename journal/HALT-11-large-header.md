@@ -9,4 +9,6 @@ time, so up to 20 KiB. Validators could not have decoded such a proposal.
 
 **Test.** `the_largest_header_fits_beside_a_full_body`.
 
+**Result.** Each test fails without the fix.
+
 **Cost.** None.

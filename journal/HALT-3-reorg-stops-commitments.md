@@ -15,4 +15,6 @@ too, in place of marks that lasted until a finalization. Totals now count agains
 
 **Test.** `reports_of_a_dropped_branch_do_not_evict_a_lower_usable_one`.
 
+**Result.** Each test fails without the fix. The case passes, with the reorg and with the equivocation.
+
 **Cost.** Under rules version 1 with 1,024 assets in use, a signer keeps 625 reports of a chain instead of 4,096.

@@ -14,4 +14,6 @@ because the delay never falls.
 
 **Test.** `scheduled_fees_may_precede_the_addition_of_their_rollup`, which restores a snapshot before each block.
 
+**Result.** Each test fails without the fix. The case passes.
+
 **Cost.** None.

@@ -13,4 +13,6 @@ place for each sequencer, and blocks nothing.
 
 **Test.** `a_change_that_turns_invalid_frees_its_sequence_number`.
 
+**Result.** Each test fails without the fix. The case passes.
+
 **Cost.** A pending change is checked once in each block until it is included. Its `submit` still waits out its timeout.

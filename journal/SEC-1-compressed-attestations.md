@@ -14,4 +14,6 @@ reader threads in the peer's turn. Decoding stops at 16 MiB, 256 reports or 40,0
 
 **Test.** `an_attestation_is_authorized_before_its_reports_are_read_and_has_bounded_size`.
 
+**Result.** Each test fails without the fix. The case passes.
+
 **Cost.** A large report waits for one of four reader threads.

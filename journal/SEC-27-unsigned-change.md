@@ -12,4 +12,6 @@ that their own signer posts.
 
 **Test.** `an_unsigned_change_of_a_million_operations_is_refused`. No test covers the choice of thread.
 
+**Result.** Each test fails without the fix. Without it, the check had not ended after 60 s.
+
 **Cost.** These requests can wait behind reads of the archive.

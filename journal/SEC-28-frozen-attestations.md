@@ -10,5 +10,7 @@ verifiers repeat theirs after the resumption.
 
 **Test.** `what_was_attested_before_or_during_a_freeze_is_not_committed_on_resumption`.
 
+**Result.** Each test fails without the fix.
+
 **Cost.** The first commitment after a resumption waits up to 150 ms for a repeat. A faulty validator can still keep such
 signatures and propose them, so keys that have signed a false result must be replaced.

@@ -14,4 +14,6 @@ at most 4 commitments in a block, and commitments leave 256 KiB of the body, so 
 **Tests.** `an_attestation_is_authorized_before_its_reports_are_read_and_has_bounded_size`,
 `failed_attempts_are_bounded_and_not_repeated`.
 
+**Result.** Each test fails without the fix. The case passes, with 600 of 600 blocks. Its requests now exceed the limit of 256, so only the unit test reaches the budget.
+
 **Cost.** None measured.

@@ -14,4 +14,6 @@ report is evicted instead of marked, so a repeat is tried again.
 **Test.** `a_forwarded_report_with_an_extra_release_does_not_block_its_signer`. The other tests of the validator now post each
 attestation from its signer's endpoint.
 
+**Result.** Each test fails without the fix. The case passes.
+
 **Cost.** None.

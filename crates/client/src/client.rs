@@ -127,11 +127,13 @@ impl Client {
         Ok(if usize::from(last.0) < assets.len() { assets.clone() } else { self.fetch_registry().await?.assets })
     }
 
-    /// Returns the asset with the symbol or address `text`. It asks the nodes unless `text` names the native asset or
+    /// Returns the asset with the symbol or address `text`. It asks the nodes unless `text` is the native symbol or
     /// the address of a genesis asset, because an added asset can make a symbol ambiguous.
     pub async fn find_asset(&self, text: &str) -> Result<(AssetIndex, AssetSpec), ClientError> {
+        let is_native_symbol =
+            |spec: &AssetSpec| spec.address.is_zero() && spec.symbol.eq_ignore_ascii_case(text.trim());
         match parse::parse_asset(text, &self.network.genesis.registry.assets) {
-            Ok(asset) if asset.1.address.is_zero() || parse::parse_address(text).is_ok() => Ok(asset),
+            Ok(asset) if is_native_symbol(&asset.1) || parse::parse_address(text).is_ok() => Ok(asset),
             Ok(_) | Err(ParseError::Unknown { .. }) => {
                 Ok(parse::parse_asset(text, &self.fetch_registry_since(0).await?.assets)?)
             }

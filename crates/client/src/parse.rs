@@ -83,6 +83,18 @@ pub fn split_unit(text: &str) -> (&str, Option<&str>) {
     }
 }
 
+/// Returns the other symbols that the amount `text` could end in, besides the unit of [`split_unit`]: `100USD` for
+/// `5 100USD`. Earlier rules admitted such symbols.
+pub fn list_other_units(text: &str) -> Vec<&str> {
+    let text = text.trim();
+    let could_start_symbol = |&(index, character): &(usize, char)| {
+        let word = text[index..].split(char::is_whitespace).next().unwrap_or_default();
+        !character.is_whitespace()
+            && (text[..index].ends_with(char::is_whitespace) || word.contains(char::is_alphabetic))
+    };
+    split_unit(text).0.char_indices().skip(1).filter(could_start_symbol).map(|(index, _)| &text[index..]).collect()
+}
+
 /// Returns the decimals of `wei`, `gwei` or `ether`, which are units of the native asset.
 pub fn get_native_unit_decimals(unit: &str) -> Option<u8> {
     let units = [("wei", 0), ("gwei", 9), ("ether", 18)];
@@ -137,13 +149,10 @@ pub fn parse_chain(text: &str, network: &NetworkFile) -> Result<ChainId, ParseEr
 /// Finds an asset by its address or its symbol, ignoring case. `native` also names asset 0.
 pub fn parse_asset(text: &str, assets: &[AssetSpec]) -> Result<(AssetIndex, AssetSpec), ParseError> {
     let is_address = parse_hexadecimal(text).is_ok_and(|bytes| bytes.len() == Address::len_bytes());
-    let address = match text.trim() {
-        name if name.eq_ignore_ascii_case("native") => Some(Address::ZERO),
-        _ if is_address => Some(parse_address(text)?),
-        _ => None,
-    };
-    let is_match = |spec: &AssetSpec| {
-        address.map_or(spec.symbol.to_lowercase() == text.trim().to_lowercase(), |address| address == spec.address)
+    let (address, symbol) = (is_address.then(|| parse_address(text)).transpose()?, text.trim().to_lowercase());
+    let is_match = |spec: &AssetSpec| match address {
+        Some(address) => address == spec.address,
+        None => spec.symbol.to_lowercase() == symbol || (symbol == "native" && spec.address.is_zero()),
     };
     match &(0..=u16::MAX).map(AssetIndex).zip(assets).filter(|(_, spec)| is_match(spec)).collect::<Vec<_>>()[..] {
         &[(index, spec)] => Ok((index, spec.clone())),
@@ -237,6 +246,27 @@ mod tests {
         let find_index = |text: &str| parse_asset(text, &assets).map(|(index, _)| index.0);
         assert_eq!([" eth", "Native", &"02".repeat(20)].map(find_index), [Ok(0), Ok(0), Ok(2)]);
         assert!(find_index("USD").unwrap_err().to_string().contains("several assets"));
+    }
+
+    #[test]
+    fn native_is_ambiguous_if_a_token_has_that_symbol() {
+        let token = AssetSpec { symbol: "NATIVE".into(), address: Address::repeat_byte(1), ..AssetSpec::default() };
+        let error = parse_asset("native", &[AssetSpec::default(), token]).unwrap_err();
+        assert!(error.to_string().contains("several assets"), "{error}");
+    }
+
+    #[test]
+    fn a_symbol_can_start_within_the_number() {
+        for (text, expected) in [
+            ("5 100USD", &["100USD", "00USD", "0USD"][..]),
+            ("51INCH", &["1INCH"]),
+            ("5E2X", &["E2X", "2X"]),
+            ("5 100", &["100"]),
+            (" 25.5 USD ", &[]),
+            ("1000", &[]),
+        ] {
+            assert_eq!(list_other_units(text), expected, "{text}");
+        }
     }
 
     #[test]

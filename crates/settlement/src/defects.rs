@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use interlane_primitives::limits::MAX_SAFE_INTEGER;
 use interlane_primitives::{Address, NodeId, Registry, RulesVersion, is_reserved_address};
 
@@ -52,6 +53,8 @@ pub(crate) fn list_defects(registry: &Registry, version: RulesVersion) -> Vec<St
     add_asset_defects(registry, &mut defects);
     if version >= RulesVersion::V3 {
         add_symbol_defects(registry, &mut defects);
+        let keys = registry.governors.iter().chain(registry.addresses.keys()).filter(|key| has_small_order(key));
+        defects.extend(keys.map(|key| format!("anyone can sign for {key}, which is an Ed25519 key of small order")));
     }
     defects
 }
@@ -158,6 +161,10 @@ fn add_symbol_defects(registry: &Registry, defects: &mut Vec<String>) {
         };
         defects.push(format!("asset {index} ({:?}): its symbol {cause}", asset.symbol));
     }
+}
+
+fn has_small_order(key: &NodeId) -> bool {
+    CompressedEdwardsY(key.0.0).decompress().is_some_and(|point| point.is_small_order())
 }
 
 fn is_decimal(text: &str) -> bool {

@@ -103,16 +103,6 @@ fn replaces_frozen_verifiers(registry: &Registry, change: &RegistryChange) -> bo
     false
 }
 
-/// Returns whether `chain` is frozen once `operations` are applied to `registry`.
-pub fn is_frozen_after(registry: &Registry, operations: &[RegistryOperation], chain: ChainId) -> bool {
-    let latest = operations.iter().rev().find_map(|operation| match *operation {
-        RegistryOperation::FreezeChain(id) if id == chain => Some(true),
-        RegistryOperation::ResumeChain(id) if id == chain => Some(false),
-        _ => None,
-    });
-    latest.unwrap_or(registry.rules.find_freeze(chain).is_some())
-}
-
 fn check_sequence(registry: &Registry, change: &RegistryChange) -> Result<(), SettlementError> {
     let (expected, actual) = (registry.change_count, change.sequence);
     if actual == expected { Ok(()) } else { Err(SettlementError::ChangeSequence { expected, actual }) }

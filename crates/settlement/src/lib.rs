@@ -29,6 +29,6 @@ pub use builder::{BlockBuilder, Transition};
 pub use defects::{is_loopback_host, is_reachable_host};
 pub use error::SettlementError;
 pub use fees::raises_prices;
-pub use governance::{is_frozen_after, preview_change, verify_approval};
+pub use governance::{preview_change, verify_approval};
 pub use log::Settlement;
 pub use validation::{ConfigurationError, validate_genesis};

@@ -1,7 +1,7 @@
 /** Readiness, metrics, structured logs and the example alert rules. */
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -35,6 +35,10 @@ test("the alert rules and the manual name only metrics that the code records", (
       );
     }
   }
+});
+
+test("the finality alert fires on a height that is constant or no longer exported", () => {
+  execFileSync("promtool", ["test", "rules", join(repositoryRoot, "sdk/typescript/test/support/alert-tests.yml")]);
 });
 
 test("a new relayer reports a backlog from before its start", async (context) => {

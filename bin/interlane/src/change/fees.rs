@@ -54,8 +54,7 @@ impl FeeArgs {
                 "warning: a minimum base fee of {fee} leaves wallets little headroom; use at least {PRODUCTION_MIN_BASE_FEE} in production"
             ));
         }
-        let pending = registry.scheduled.iter().map(|(_, operation)| operation).chain(operations.iter());
-        let pending = pending.filter_map(|operation| match *operation {
+        let pending = registry.scheduled.iter().filter_map(|(_, operation)| match *operation {
             RegistryOperation::SetFees { chain, parameters } => {
                 Some(FeeChange { height: Height::MAX, chain, parameters })
             }
@@ -73,11 +72,17 @@ impl FeeArgs {
             self.chains.iter().map(|name| find_chain(registry, name).map(Some)).collect::<anyhow::Result<_>>()?
         };
         for chain in chains {
-            let parameters = compute_parameters(chain);
-            let effect = if raises_prices(registry, chain, &parameters) { "after the delay" } else { "at once" };
-            let subject = chain.map_or("The default".into(), |chain| format!("Chain {chain}"));
-            println!("{subject}, {effect}: {}", describe_fees(&parameters));
-            operations.push(RegistryOperation::SetFees { chain, parameters });
+            let (current, future) =
+                (find_fee_parameters(&registry.rules.fee_changes, chain), compute_parameters(chain));
+            // What raises no price must not wait for a scheduled raise of another parameter.
+            let immediate = Some(settings.apply_to(current))
+                .filter(|parameters| ![current, future].contains(parameters) && !parameters.raises_prices(&current));
+            for parameters in immediate.into_iter().chain([future]) {
+                let effect = if raises_prices(registry, chain, &parameters) { "after the delay" } else { "at once" };
+                let subject = chain.map_or("The default".into(), |chain| format!("Chain {chain}"));
+                println!("{subject}, {effect}: {}", describe_fees(&parameters));
+                operations.push(RegistryOperation::SetFees { chain, parameters });
+            }
         }
         Ok(())
     }

@@ -18,7 +18,8 @@ use interlane_follower::{FinalizedState, VerificationError};
 use interlane_network::NetworkError;
 use interlane_node::{files, keys};
 use interlane_primitives::{
-    ApprovedChange, Block, Genesis, Hash, Hashable, Height, RegistryChange, RegistryOperation, get_fault_tolerance,
+    ApprovedChange, Block, Genesis, Hash, Hashable, Height, Registry, RegistryChange, RegistryOperation,
+    get_fault_tolerance,
 };
 use interlane_settlement::{preview_change, verify_approval};
 use interlane_wire::base::{ChainFilter, GetBlocks, PostChange};
@@ -81,9 +82,22 @@ async fn draft_operation(
             "{} is already signed; name a new change file with --file",
             path.display()
         );
+        // An operation holds whole lists of keys, so an outdated one could undo a revocation.
+        ensure!(
+            draft.change.sequence == change.sequence,
+            "{} was drafted as change {}, but the next change is {}; delete it and draft its operations again",
+            path.display(),
+            draft.change.sequence,
+            change.sequence
+        );
         change.operations = draft.change.operations;
     }
-    operation.append_to(&mut change.operations, &genesis.parameters, &registry)?;
+    let mut drafted_registry = Registry::clone(&registry);
+    if !change.operations.is_empty() {
+        drafted_registry = preview_change(genesis, header.header(), &registry, &change)
+            .with_context(|| format!("the operations in {} are not valid", path.display()))?;
+    }
+    operation.append_to(&mut change.operations, &genesis.parameters, &drafted_registry)?;
     preview_change(genesis, header.header(), &registry, &change).context("the operation was not drafted")?;
     println!("{} holds change {} with {} operations.", path.display(), change.sequence, change.operations.len());
     Ok(files::write_json(path, &ApprovedChange { change, signatures: Vec::new() })?)
@@ -125,6 +139,8 @@ async fn submit_change(network_file: &NetworkFile, approved: ApprovedChange) -> 
     verify_approval(&genesis.compute_network_id(), &registry, &approved)?;
     preview_change(genesis, state.header.header(), &registry, &approved.change)?;
 
+    // The change can move the validators, which answer at their present addresses until their operators move them.
+    validators.network.learn_addresses(u64::MAX, &validators.network.get_addresses());
     let request = PostChange(approved);
     let results =
         join_all(genesis.validators.iter().map(|&peer| validators.network.call(peer, &request, CALL_TIMEOUT))).await;

@@ -9,7 +9,6 @@ use interlane_primitives::{
     Address, AssetIndex, AssetSpec, ChainId, ChainSpec, NodeId, Parameters, Registry, RegistryOperation,
     is_reserved_address,
 };
-use interlane_settlement::is_frozen_after;
 
 use super::activation::ActivationArgs;
 use super::fees::FeeArgs;
@@ -206,28 +205,19 @@ fn find_named_chain<'a>(
     Ok(chain.id)
 }
 
-/// Returns the verifiers and the threshold that `chain` has once every scheduled and `drafted` operation is in effect.
-fn get_future_verifiers(registry: &Registry, drafted: &[RegistryOperation], chain: &ChainSpec) -> (Vec<NodeId>, u16) {
-    let mut current = (chain.verifiers.clone(), chain.threshold);
-    let mut future = current.clone();
-    for operation in registry.scheduled.iter().map(|(_, operation)| operation).chain(drafted) {
-        match operation {
-            RegistryOperation::SetVerifiers { chain: id, verifiers, threshold } if *id == chain.id => {
-                future = (verifiers.clone(), *threshold);
-            }
-            RegistryOperation::RevokeVerifier { chain: id, node } if *id == chain.id => {
-                current.0.retain(|verifier| verifier != node);
-                future.0.retain(|verifier| verifier != node);
-            }
-            RegistryOperation::FreezeChain(id) if *id == chain.id => future = current.clone(),
-            _ => {}
+/// Returns the verifiers and the threshold that `chain` has once every scheduled operation is in effect.
+fn get_future_verifiers(registry: &Registry, chain: &ChainSpec) -> (Vec<NodeId>, u16) {
+    let scheduled = registry.scheduled.iter().rev().find_map(|(_, operation)| match operation {
+        RegistryOperation::SetVerifiers { chain: id, verifiers, threshold } if *id == chain.id => {
+            Some((verifiers.clone(), *threshold))
         }
-    }
-    future
+        _ => None,
+    });
+    scheduled.unwrap_or_else(|| (chain.verifiers.clone(), chain.threshold))
 }
 
 impl Operation {
-    /// Appends the registry operations that carry out `self` to the drafted `operations`.
+    /// Appends the registry operations that carry out `self` to the drafted `operations`, which `registry` includes.
     pub fn append_to(
         self,
         operations: &mut Vec<RegistryOperation>,
@@ -237,8 +227,7 @@ impl Operation {
         match self {
             Self::AddRollup { name, chain_id, fee_account, operators, verifiers } => {
                 // The registry has no load figures, so new rollups take batchers and storage groups in turn.
-                let (turn, sequencer_count) =
-                    (registry.iter_future_chains().count() + operations.len(), registry.sequencers.len());
+                let (turn, sequencer_count) = (registry.iter_future_chains().count(), registry.sequencers.len());
                 let spec = ChainSpec {
                     id: chain_id,
                     name,
@@ -256,9 +245,7 @@ impl Operation {
                 operations.push(RegistryOperation::AddChain(spec));
             }
             Self::AddAsset { symbol, name, decimals, issuer, supply } => {
-                let drafted_count =
-                    operations.iter().filter(|operation| matches!(operation, RegistryOperation::AddAsset(_))).count();
-                let address = derive_asset_address(AssetIndex((registry.assets.len() + drafted_count) as u16));
+                let address = derive_asset_address(AssetIndex(registry.assets.len() as u16));
                 let issued_amount = parse_amount(&supply, decimals)?;
                 ensure!(issued_amount > 0, "--supply is 0, and an asset's supply can never grow");
                 operations.push(RegistryOperation::AddAsset(AssetSpec {
@@ -298,7 +285,7 @@ impl Operation {
             Self::ReplaceVerifier(Replacement { old, new }) => {
                 let (new_id, operation_count) = (register_nodes(operations, &[new])[0], operations.len());
                 for chain in registry.iter_future_chains().skip(1) {
-                    let (mut verifiers, threshold) = get_future_verifiers(registry, operations, chain);
+                    let (mut verifiers, threshold) = get_future_verifiers(registry, chain);
                     if let Some(verifier) = verifiers.iter_mut().find(|verifier| **verifier == old.id) {
                         *verifier = new_id;
                         operations.push(RegistryOperation::SetVerifiers { chain: chain.id, verifiers, threshold });
@@ -312,7 +299,7 @@ impl Operation {
                     registry.iter_future_chains().skip(1).filter(|chain| registry.is_future_verifier(chain, key.id))
                 {
                     let is_stopped =
-                        is_frozen_after(registry, operations, chain.id) || registry.find_chain(chain.id).is_none();
+                        registry.rules.find_freeze(chain.id).is_some() || registry.find_chain(chain.id).is_none();
                     if is_stopped && chain.verifiers.len() <= usize::from(chain.threshold) {
                         print_diagnostic(format!(
                             "warning: rollup {} has no spare verifier and keeps the key; replace its verifiers while it is frozen",
@@ -329,7 +316,7 @@ impl Operation {
             Self::AddVerifier { key, rollups } => {
                 let (ids, node) = (rollups.resolve_ids(registry)?, register_nodes(operations, &[key])[0]);
                 for chain in registry.iter_future_chains().filter(|chain| ids.contains(&chain.id)) {
-                    let (mut verifiers, threshold) = get_future_verifiers(registry, operations, chain);
+                    let (mut verifiers, threshold) = get_future_verifiers(registry, chain);
                     verifiers.push(node);
                     operations.push(RegistryOperation::SetVerifiers { chain: chain.id, verifiers, threshold });
                 }

@@ -272,14 +272,19 @@ async fn resolve_amount(
         parse::split_unit(text)
     };
     let native_decimals = unit.and_then(parse::get_native_unit_decimals);
-    let is_symbol =
-        |unit: &str| client.network().assets.iter().skip(1).any(|asset| asset.symbol.eq_ignore_ascii_case(unit));
-    ensure!(
-        native_decimals.is_none() || !unit.is_some_and(is_symbol),
-        "the unit of {text:?} is also the symbol of an asset; give a number and --asset ADDRESS"
-    );
-    let unit_asset = if native_decimals.is_some() { Some("native") } else { unit };
-    let (index, asset) = find_asset(unit_asset.or(asset_option).unwrap_or("native")).await?;
+    let other_units = if is_max { Vec::new() } else { parse::list_other_units(text) };
+    for symbol in other_units.into_iter().chain(native_decimals.and(unit)) {
+        match find_asset(symbol).await {
+            Err(ClientError::Parse(parse::ParseError::Unknown { .. })) => {}
+            Err(error) => return Err(error.into()),
+            Ok(_) => anyhow::bail!(
+                "{symbol:?} in {text:?} is also the symbol of an asset; give a number and --asset ADDRESS"
+            ),
+        }
+    }
+    let native_address = Address::ZERO.to_string();
+    let unit_asset = if native_decimals.is_some() { Some(&*native_address) } else { unit };
+    let (index, asset) = find_asset(unit_asset.or(asset_option).unwrap_or(&native_address)).await?;
     if let Some(option) = asset_option {
         ensure!(find_asset(option).await?.0 == index, "the amount {text:?} is not in --asset {option}");
     }

@@ -3,6 +3,7 @@
 mod damage;
 mod deployment;
 mod devnet;
+mod drafts;
 mod freezing;
 mod load;
 mod program;

@@ -97,6 +97,16 @@ impl Workspace {
         String::from_utf8(self.capture_output(arguments, true).await.stdout).unwrap()
     }
 
+    /// Repeats the command until it fails with `expected`, which a node that lags or is starting can delay.
+    pub async fn wait_for_failure(&self, arguments: &str, expected: &str) {
+        wait_until(async || {
+            let output = tokio::process::Command::from(self.create_command(arguments)).output().await.unwrap();
+            let message = String::from_utf8(output.stderr).unwrap();
+            if message.contains(expected) && !output.status.success() { Ok(()) } else { Err(message) }
+        })
+        .await;
+    }
+
     pub async fn assert_failure(&self, arguments: &str, expected: &str) {
         let actual = String::from_utf8(self.capture_output(arguments, false).await.stderr).unwrap();
         assert!(

@@ -9,8 +9,8 @@ use interlane_node::{
     local::{LocalNetwork, LocalSpec, create_devnet_allocation},
 };
 use interlane_primitives::{
-    CertificateVerifier, FinalityProof, Genesis, Hashable, Header, NodeKey, Registry, Rules, RulesSchedule,
-    RulesVersion,
+    AssetIndex, AssetSpec, CertificateVerifier, FinalityProof, Genesis, Hashable, Header, NodeKey, Registry, Rules,
+    RulesSchedule, RulesVersion, derive_asset_address,
 };
 use interlane_runtime::Runtime;
 use interlane_wire::base::{Checkpoint, GetCheckpoint};
@@ -18,7 +18,7 @@ use interlane_wire::base::{Checkpoint, GetCheckpoint};
 use crate::program::{Workspace, wait_until};
 
 /// Writes a network's files to `devnet`, and its genesis also to `network.json`.
-fn prepare_network(workspace: &Workspace, alter: impl FnOnce(&mut Genesis)) -> LocalNetwork {
+pub fn prepare_network(workspace: &Workspace, alter: impl FnOnce(&mut Genesis)) -> LocalNetwork {
     let spec = LocalSpec { base_port: workspace.ports.base_port(), rollup_loads: vec![1.0], ..LocalSpec::default() };
     let allocation = AllocationFile::write(&workspace.get_path("allocations"), &create_devnet_allocation(1)).unwrap();
     let mut network = LocalNetwork::prepare(&workspace.get_path("devnet"), &spec, &vec![allocation; 2]).unwrap();
@@ -29,7 +29,7 @@ fn prepare_network(workspace: &Workspace, alter: impl FnOnce(&mut Genesis)) -> L
     network
 }
 
-fn list_validator_configs(network: &LocalNetwork) -> Vec<NodeConfig> {
+pub fn list_validator_configs(network: &LocalNetwork) -> Vec<NodeConfig> {
     let validators = network.nodes.iter().filter(|node| node.node.role == Role::Base);
     validators.map(|node| NodeConfig::read(&node.node.config_path).unwrap()).collect()
 }
@@ -50,6 +50,7 @@ async fn validators_schedule_rules_on_a_network_without_governors() {
         format!("change add-asset --symbol A --name A --decimals 0 --supply 1 --issuer 0x{}", "1".repeat(40));
     workspace.assert_failure(&add_asset, "no governors").await;
     workspace.assert_failure("change activate-rules --proof-window 39", "expected at least the current 40").await;
+    workspace.assert_failure("change activate-rules --rules-version 2", "reprices the calls in flight").await;
     workspace.run_command("change activate-rules").await;
     workspace.assert_failure("change sign --key devnet/keys/governor.key", "is not a validator").await;
     for (index, config) in configs[..3].iter().enumerate() {
@@ -63,6 +64,25 @@ async fn validators_schedule_rules_on_a_network_without_governors() {
         if rules.get_current_version() == RulesVersion::NEWEST { Ok(()) } else { Err(rules) }
     })
     .await;
+}
+
+#[tokio::test]
+async fn an_amount_is_refused_if_a_symbol_of_version_2_makes_it_ambiguous() {
+    let workspace = Workspace::new().await;
+    let network = prepare_network(&workspace, |Genesis { registry, .. }| {
+        registry.rules = RulesSchedule::from_genesis_version(RulesVersion::V2);
+        for symbol in ["NATIVE", "100ETH"] {
+            let address = derive_asset_address(AssetIndex(registry.assets.len() as u16));
+            registry.assets.push(AssetSpec { symbol: symbol.into(), address, ..AssetSpec::default() });
+        }
+    });
+    let start_node =
+        |config: &NodeConfig| workspace.start_daemon(&format!("node --config devnet/config/{}.toml", config.name));
+    let _validators = Vec::from_iter(list_validator_configs(&network).iter().map(start_node));
+    for (amount, expected) in [("5NATIVE", "several assets"), ("5100ETH", "also the symbol")] {
+        let arguments = format!("deposit --network network.json --to rollup-0 --amount {amount} --timeout 5s");
+        workspace.wait_for_failure(&arguments, expected).await;
+    }
 }
 
 /// Returns a checkpoint of a block that `keys` have finalized under the version after the newest.

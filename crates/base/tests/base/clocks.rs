@@ -57,6 +57,27 @@ fn lasting_step_moves_block_time_and_the_log_goes_on_until_corrected_clocks_catc
 }
 
 #[test]
+fn clocks_that_are_briefly_ahead_at_the_start_do_not_move_block_time() {
+    Simulation::run(6, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        for validator_count in [3, 4] {
+            HOSTS[..validator_count].iter().for_each(|host| simulation.kill_process(host));
+            for (index, host) in HOSTS[..validator_count].iter().enumerate() {
+                let network = cluster.start_endpoint(host, &cluster.keys.validators[index]);
+                network.runtime().set_clock_offset_ms(HOUR_MS);
+                let handle =
+                    interlane_base::start(&network, cluster.keys.genesis.clone().into(), Default::default()).await;
+                cluster.validators.insert(index, (handle.unwrap(), network));
+            }
+            simulation.sleep(Duration::from_secs(15)).await;
+            set_clock_offsets(&cluster, 0..4, 0);
+            assert!(count_entries(&cluster, 10).await >= 50);
+            assert!(get_lead_ms(&cluster).abs() < 200, "validator_count is {validator_count}");
+        }
+    });
+}
+
+#[test]
 fn network_that_was_stopped_for_hours_resumes_at_the_true_time() {
     Simulation::run(3, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone()).await;
