@@ -109,7 +109,7 @@ async fn run_transfer(
     let (sender, deadline) = (wallet.address(), args.deadline.unwrap_or_default());
     let recipient = args.recipient.as_ref().map_or(Ok(sender), |text| resolve_address(text, network))?;
     let request = SendRequest { source, destination, recipient, deadline, ..request };
-    let (amount, asset) = match resolve_amount(&client, &args, async |text| client.find_asset(text).await).await {
+    let (amount, asset) = match resolve_amount(&args, async |text| client.find_asset(text).await).await {
         Ok(resolved) => resolved,
         Err(error) => resolve_recorded_amount(&client, &args, sender, &request).await.ok_or(error)?,
     };
@@ -246,8 +246,7 @@ async fn resolve_recorded_amount(
     let records = list_readable_records(&PaymentStore::open(client));
     for RecordedRequest { request_hash, asset, .. } in records.iter().map(|record| &record.request) {
         let assets = asset.as_ref().map_or(&client.network().genesis.registry.assets[..], std::slice::from_ref);
-        if let Ok((amount, asset)) =
-            resolve_amount(client, args, async |text| Ok(parse::parse_asset(text, assets)?)).await
+        if let Ok((amount, asset)) = resolve_amount(args, async |text| Ok(parse::parse_asset(text, assets)?)).await
             && hash_request(sender, &SendRequest { asset: asset.address, ..request.clone() }, amount) == *request_hash
         {
             return Some((amount, asset));
@@ -259,7 +258,6 @@ async fn resolve_recorded_amount(
 
 /// Returns `--amount` in the smallest unit, or `None` for `max`, and the asset that its unit or `--asset` names.
 async fn resolve_amount(
-    client: &Client,
     args: &TransferArgs,
     find_asset: impl AsyncFn(&str) -> Result<(AssetIndex, AssetSpec), ClientError>,
 ) -> Result<(Option<Amount>, AssetSpec)> {

@@ -79,8 +79,11 @@ async fn an_amount_is_refused_if_a_symbol_of_version_2_makes_it_ambiguous() {
     let start_node =
         |config: &NodeConfig| workspace.start_daemon(&format!("node --config devnet/config/{}.toml", config.name));
     let _validators = Vec::from_iter(list_validator_configs(&network).iter().map(start_node));
+    std::fs::write(workspace.get_path("wallet.key"), "11".repeat(32)).unwrap();
     for (amount, expected) in [("5NATIVE", "several assets"), ("5100ETH", "also the symbol")] {
-        let arguments = format!("deposit --network network.json --to rollup-0 --amount {amount} --timeout 5s");
+        let arguments = format!(
+            "deposit --network network.json --key-file wallet.key --to rollup-0 --amount {amount} --timeout 5s"
+        );
         workspace.wait_for_failure(&arguments, expected).await;
     }
 }
