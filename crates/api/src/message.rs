@@ -5,12 +5,14 @@ use interlane_primitives::{Address, Amount, AssetIndex, ChainId, Hash, Message, 
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-/// The stage of a message. A later stage compares greater. Every stage but `Pending` is irrevocable.
+/// The stage of a message. A later stage compares greater. Every stage from `Sent` on is irrevocable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, derive_more::Display)]
 #[serde(rename_all = "lowercase")]
 #[display(rename_all = "lowercase")]
 pub enum Status {
     Pending,
+    /// Final on the source. The destination does not answer, so any later stage may have been reached.
+    Unknown,
     Sent,
     Executed,
     Reverted,

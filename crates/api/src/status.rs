@@ -16,6 +16,11 @@ pub struct NodeStatus {
     pub earliest_block: u64,
     pub finalized_block: u64,
     pub pending_block: u64,
+    /// The timestamp of the oldest block that is executed and not finalized.
+    pub oldest_pending_timestamp_ms: Option<u64>,
+    /// Whether the node's pool has unfinalized transactions, apart from those behind a nonce gap.
+    #[serde(default)]
+    pub has_pooled_transactions: bool,
     /// Signed transactions that the node has finalized since it started. Two readings give a rate.
     pub transaction_count: u64,
     pub base: BaseProgress,

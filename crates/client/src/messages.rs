@@ -219,6 +219,7 @@ pub(crate) fn replace_status(message: MessageStatus, status: Status) -> MessageS
 fn describe_next_step(status: Status) -> Option<String> {
     match status {
         Status::Pending => Some("the finalization of the source's commitment".into()),
+        Status::Unknown => Some("an answer from the destination".into()),
         Status::Sent => Some("a finalized delivery on the destination".into()),
         Status::Reverted | Status::Expired => Some("a finalized delivery of the return on the source".into()),
         Status::Executed | Status::Returned | Status::Refunded => None,

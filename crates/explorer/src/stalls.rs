@@ -118,6 +118,8 @@ mod tests {
             earliest_block: 1,
             finalized_block,
             pending_block,
+            oldest_pending_timestamp_ms: None,
+            has_pooled_transactions: false,
             transaction_count: 0,
             base: BaseProgress {
                 finalized_height,

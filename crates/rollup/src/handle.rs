@@ -176,6 +176,11 @@ impl ChainHandle {
         self.tracker().read_progress().pending().iter().map(|pending| pending.executed.block.clone()).collect()
     }
 
+    /// Returns whether the pool has unfinalized transactions, apart from those behind a nonce gap.
+    pub fn has_pooled_transactions(&self) -> bool {
+        self.pool().lock().has_ungapped_transactions()
+    }
+
     /// Watches the number of the finalized block.
     pub fn subscribe_finalized(&self) -> watch::Receiver<u64> {
         self.tracker().subscribe_finalized()

@@ -189,6 +189,8 @@ async fn start_endpoint(name: &'static str, is_ready: Arc<AtomicBool>) -> (Strin
                 earliest_block: 0,
                 finalized_block: 0,
                 pending_block: 0,
+                oldest_pending_timestamp_ms: None,
+                has_pooled_transactions: false,
                 transaction_count: 0,
                 base: Default::default(),
             })

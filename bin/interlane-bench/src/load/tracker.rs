@@ -128,7 +128,7 @@ impl Tracker {
             Status::Reverted => deliver(DeliveryOutcome::Reverted),
             Status::Expired => deliver(DeliveryOutcome::Expired),
             Status::Returned | Status::Refunded => trace.return_time_us.replace(time_us).is_some(),
-            Status::Pending | Status::Sent => false,
+            Status::Pending | Status::Unknown | Status::Sent => false,
         };
         let is_executed = trace.delivery.is_some_and(|delivery| delivery.outcome == DeliveryOutcome::Executed);
         if is_repeated || (is_executed && trace.return_time_us.is_some()) {

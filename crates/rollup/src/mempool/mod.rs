@@ -220,6 +220,10 @@ impl Mempool {
         self.timers.is_empty() && self.get_oldest_outgoing_time().is_none()
     }
 
+    pub fn has_ungapped_transactions(&self) -> bool {
+        self.used_bytes > self.gapped_bytes
+    }
+
     pub fn get_transaction(&self, hash: &Hash) -> Option<&Arc<Transaction>> {
         self.by_hash.get(hash)
     }

@@ -41,6 +41,7 @@ impl InterlaneApiServer for Chain {
     async fn get_node_status(&self) -> RpcResult<NodeStatus> {
         let handle = self.get_handle()?;
         let (readiness, finalized_block) = (handle.check_ready(), *handle.subscribe_finalized().borrow());
+        let pending_blocks = handle.list_pending_blocks();
         Ok(NodeStatus {
             network_id: self.node().rollup.base_client().light_client().network_id(),
             chain_id: self.id(),
@@ -48,7 +49,9 @@ impl InterlaneApiServer for Chain {
             not_ready_reason: readiness.err().map(|reason| reason.to_string()),
             earliest_block: handle.get_history().map_or(1, |history| history.get_earliest_number()),
             finalized_block,
-            pending_block: handle.list_pending_blocks().last().map_or(finalized_block, |block| block.header.number),
+            pending_block: pending_blocks.last().map_or(finalized_block, |block| block.header.number),
+            oldest_pending_timestamp_ms: pending_blocks.first().map(|block| block.header.timestamp_ms),
+            has_pooled_transactions: handle.has_pooled_transactions(),
             transaction_count: handle.get_history().map_or(0, |history| history.get_appended_transaction_count()),
             base: self.node().get_base_progress(),
         })

@@ -25,6 +25,7 @@ pub(super) fn create_status(
 ) -> MessageStatus {
     let waiting_for = match status {
         Status::Pending => Some(format!("the base layer to finalize its block on chain {source}")),
+        Status::Unknown => Some(format!("an answer from chain {destination}")),
         Status::Sent => Some(format!("a relayer to deliver it to chain {destination}, and finality there")),
         Status::Reverted | Status::Expired => {
             Some(format!("a relayer to deliver its return to chain {source}, and finality there"))
