@@ -17,8 +17,7 @@ Repair skips to the validators' earliest height if the node holds every snapshot
 
 ## Elsewhere
 
-Snapshots of former verifiers are not copied. After a threshold of verifiers are replaced, a rebuilt node on a pruned network
-therefore stays unready until the new ones have uploaded theirs. That loses nothing. This is from reading, and has no test.
+Snapshots of former verifiers were not copied, which became STUCK-36.
 
 ## Tests
 

@@ -33,4 +33,5 @@ without the fix. The storage tests' harness now attests to the blocks that it or
 
 ## Cost
 
-While a rollup is frozen, validators keep the blocks since its last snapshot before the freeze.
+While a rollup is frozen, validators keep the blocks since its last snapshot. STUCK-34 has the one snapshot that
+is taken meanwhile.

@@ -30,5 +30,4 @@ simulation. The tester's case `recovery/rebuilt-storage-skips-batches.mjs` passe
 
 ## Cost
 
-If the running peers have pruned what such a node lacks, it stays unready until the stopped one is started, even with an
-empty disk. A node that has already skipped batches does not notice that; rebuilding it fetches them.
+If the running peers have pruned what such a node lacks, it waits for a stopped one that may hold it (STUCK-35). A node that has already skipped batches does not notice that; rebuilding it fetches them.

@@ -1,4 +1,4 @@
-# SEC-15: one verifier's oversized snapshot exhausted an importer's memory (partly fixed)
+# SEC-15: one verifier's oversized snapshot exhausted an importer's memory
 
 Found by a model tester of 8b6a3d3 (byzantine).
 
@@ -13,10 +13,15 @@ A snapshot can be checked only as a whole, and the one with the highest claimed 
 ## Fix
 
 The first chunk must prove a newer block. The expected size is twice what a threshold of stored snapshots reach, plus
-192 MiB. A larger stored snapshot is tried last, and only after two failed replays. A peer that exceeds it is tried again
-after all other sources, with four times the limit. Refusing repeated chunks was rejected: distinct ones would do as well.
+192 MiB. A larger stored snapshot is tried last, and only after two failed replays. That first fix still let a liar
+supply 8 GiB while no correct source worked.
 
-Still open: while no correct source works, a node downloads the oversized snapshot. A bound needs chunks that are proved alone.
+Storage nodes now apply the same limit to the distinct chunks of an offer (KNOWN-9). So a larger stored snapshot is tried only
+if f+1 members list it and it repeats at most 96 chunks. Peers that exceed the limit get four times as much only if a
+threshold of them do, or f+1 validators for the ledger.
+
+One case cannot be bounded: the rollup's input is lost, storage holds no threshold of snapshots, and one peer offers a large
+state. That exceeds L3, and the peer may hold the last copy, so the node downloads it.
 
 ## Elsewhere
 
@@ -26,7 +31,8 @@ A peer's stream had the same defect.
 
 `a_stored_snapshot_that_is_far_larger_than_the_others_is_not_downloaded` and
 `a_peer_that_sends_an_oversized_snapshot_is_left_for_another` fail without the fix.
-`an_oversized_snapshot_is_not_downloaded_whole_while_every_other_source_fails` is expected to fail. The tester's case
+So do `an_oversized_snapshot_is_not_downloaded_whole_while_every_other_source_fails` and
+`a_lone_peer_cannot_raise_the_size_limit_while_every_other_source_fails`. The tester's case
 `byzantine/repeated-chunk-exhausts-memory.mjs` passes.
 
 ## Cost

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::{Batch, ChainId, Hash, Hashable, Height, codec};
+use interlane_primitives::{Batch, ChainId, Hash, Hashable, Height, NodeId, codec};
 use interlane_runtime::{Keyspace, RecordLocation, Runtime, SegmentLog, Store, WriteBatch};
 use interlane_wire::storage::{BatchList, ListedBatch};
 use parking_lot::Mutex;
@@ -26,6 +26,9 @@ const LENGTH_PREFIX: &[u8] = b"e";
 const PROGRESS_KEY: &[u8] = b"p";
 /// Holds [`Progress::uncommitted`].
 const UNCOMMITTED_KEY: &[u8] = b"u";
+/// Holds [`Progress::gap`].
+const GAP_KEY: &[u8] = b"g";
+const PRUNING_NODES_KEY: &[u8] = b"n";
 /// The location of the newest record when the progress was written.
 const TAIL_KEY: &[u8] = b"t";
 /// Index entries in one commit. The store is shared with the validator, whose writes wait for a commit.
@@ -320,7 +323,17 @@ impl BatchStore {
     }
 
     pub fn read_progress(&self) -> io::Result<Progress> {
-        Ok(Progress { uncommitted: self.read_value(UNCOMMITTED_KEY)?, ..self.read_value(PROGRESS_KEY)? })
+        let (uncommitted, gap) = (self.read_value(UNCOMMITTED_KEY)?, self.read_value(GAP_KEY)?);
+        Ok(Progress { uncommitted, gap, ..self.read_value(PROGRESS_KEY)? })
+    }
+
+    pub fn read_pruning_nodes(&self) -> io::Result<BTreeSet<NodeId>> {
+        self.read_value(PRUNING_NODES_KEY)
+    }
+
+    pub fn write_pruning_nodes(&self, nodes: &BTreeSet<NodeId>) -> io::Result<()> {
+        self.write_value(PRUNING_NODES_KEY, nodes)?;
+        self.store.sync()
     }
 
     fn read_value<T: BorshDeserialize + Default>(&self, key: &[u8]) -> io::Result<T> {
@@ -331,6 +344,7 @@ impl BatchStore {
         let mut writes = WriteBatch::new();
         writes.insert(&self.keyspace, PROGRESS_KEY, encode_stored(progress));
         writes.insert(&self.keyspace, UNCOMMITTED_KEY, encode_stored(&progress.uncommitted));
+        writes.insert(&self.keyspace, GAP_KEY, encode_stored(&progress.gap));
         match *self.tail.lock() {
             Some(tail) => writes.insert(&self.keyspace, TAIL_KEY, encode_stored(&tail)),
             None => writes.remove(&self.keyspace, TAIL_KEY),

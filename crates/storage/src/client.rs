@@ -1,9 +1,8 @@
 //! Requests to a storage group, of whose 3f+1 members f may be silent or lie.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -19,6 +18,7 @@ use interlane_wire::storage::{
     MAX_SNAPSHOT_CHUNK_BYTES, OfferSnapshot, SnapshotDescriptor, UploadBatches, UploadSnapshotChunk,
 };
 use interlane_wire::{Method, Refusal};
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
 pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -80,30 +80,22 @@ pub async fn fetch_batches(network: &Network, group: &[NodeId], digests: &[Hash]
     batches.into_iter().zip(digests).map(|(batch, &digest)| batch.ok_or(FetchError::Batch(digest))).collect()
 }
 
-/// Like [`fetch_batches`], with `None` for a batch that every member of `group` reports as absent.
-pub(crate) async fn fetch_retained_batches(
+/// Returns the batches that `group` has supplied, and the members that have answered for all the others.
+pub(crate) async fn collect_batches(
     network: &Network,
     group: &[NodeId],
     digests: &[Hash],
-) -> Result<Vec<Option<Batch>>, FetchError> {
-    let (batches, answer_count) = collect_batches(network, group, digests).await;
-    match batches.iter().position(Option::is_none) {
-        Some(index) if answer_count < group.len() => Err(FetchError::Batch(digests[index])),
-        _ => Ok(batches),
-    }
-}
-
-/// Returns the batches that `group` has supplied, and how many members have answered for all the others.
-async fn collect_batches(network: &Network, group: &[NodeId], digests: &[Hash]) -> (Vec<Option<Batch>>, usize) {
-    let (batches, answer_count) = (vec![OnceLock::new(); digests.len()], &AtomicUsize::new(0));
+) -> (Vec<Option<Batch>>, BTreeSet<NodeId>) {
+    let (batches, responders) = (vec![OnceLock::new(); digests.len()], &Mutex::new(BTreeSet::new()));
     let cells = &batches;
     query_members::<GetBatches, _, _>(network, group, |member| async move {
         fetch_missing_batches(network, member, digests, cells).await?;
-        answer_count.fetch_add(1, Ordering::Relaxed);
+        responders.lock().insert(member);
         cells.iter().all(|batch| batch.get().is_some()).then_some(())
     })
     .await;
-    (batches.into_iter().map(OnceLock::into_inner).collect(), answer_count.load(Ordering::Relaxed))
+    let responders = std::mem::take(&mut *responders.lock());
+    (batches.into_iter().map(OnceLock::into_inner).collect(), responders)
 }
 
 /// Fills the empty cells of `batches` from `member`. Returns `Some` once it has answered for all of them.

@@ -7,6 +7,7 @@
 mod batch_store;
 mod client;
 mod corruption;
+mod gap;
 mod node;
 mod repair;
 mod retention;
@@ -28,7 +29,7 @@ use interlane_primitives::Genesis;
 use interlane_runtime::SCAN_INTERVAL;
 use interlane_settlement::ConfigurationError;
 use serde::{Deserialize, Serialize};
-pub use snapshot_store::find_threshold_value;
+pub use snapshot_store::{EXTRA_CHUNK_COUNT, count_distinct_chunks, find_max_chunk_count, find_threshold_value};
 use tokio::sync::mpsc;
 
 use crate::node::StorageNode;
@@ -81,6 +82,8 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
     let runtime = network.runtime();
     runtime.spawn(uploads::write_batches(node.clone(), write_receiver));
     runtime.spawn(repair::repair_batches(node.clone()));
+    runtime.spawn(gap::probe_silent_peers(node.clone()));
+    runtime.spawn(gap::track_pruning_nodes(node.clone()));
     runtime.spawn(unexpired_batches::restore_unexpired_batches(node.clone()));
     runtime.spawn(snapshot_repair::repair_snapshots(node.clone()));
     runtime.spawn(corruption::scan_batches(node.clone()));

@@ -35,6 +35,8 @@ pub(crate) struct StorageNode {
     pub writes: mpsc::Sender<Write>,
     pub quota: Mutex<UploadQuota>,
     pub progress: Mutex<Progress>,
+    /// The members of this node's groups, and the validators, that are known to delete old history.
+    pub pruning_nodes: Mutex<BTreeSet<NodeId>>,
     pub corruptions: Mutex<BTreeSet<Corruption>>,
     /// The head of the base layer, which repair can be far behind. Empty until the validators answer.
     pub base: OnceLock<ViewWatch>,
@@ -68,6 +70,7 @@ impl StorageNode {
             client: BaseClient::new(network, genesis)?,
             config,
             progress: Mutex::new(batches.read_progress()?),
+            pruning_nodes: Mutex::new(batches.read_pruning_nodes()?),
             batches,
             corruptions: Mutex::new(snapshots.list_lost_files()?),
             snapshots,
@@ -113,7 +116,13 @@ impl StorageNode {
     }
 
     pub fn get_head_height(&self) -> Height {
-        self.base.get().map_or(0, |base| base.get_view().head().header.height)
+        self.find_head_height().unwrap_or(0)
+    }
+
+    /// Returns the height of the head, once the validators have answered. It is at or above that of any earlier
+    /// result of [`Self::get_registry`].
+    pub fn find_head_height(&self) -> Option<Height> {
+        self.base.get().map(|base| base.get_view().head().header.height)
     }
 
     /// Returns the rollups of the groups that this node is in.
@@ -151,6 +160,7 @@ impl StorageNode {
 
     pub fn get_readiness(&self) -> Result<(), String> {
         self.check_repair()?;
+        self.check_gap()?;
         if let Some(corruption) = self.corruptions.lock().first() {
             return Err(format!("storage is replacing corrupt data from its group: {corruption:?}"));
         }

@@ -1,6 +1,6 @@
 //! Fetches, from the rest of the group, the finalized batches that this node lacks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,17 +8,18 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use interlane_follower::{BaseBlock, BaseEvent, FeedError, FinalizedState};
-use interlane_primitives::{BatchInfo, ChainId, Height, InputContent, NodeId, get_fault_tolerance};
+use interlane_primitives::{BatchInfo, ChainId, Height, InputContent, NodeId, get_fault_tolerance, get_quorum};
 use interlane_wire::Refusal;
 use interlane_wire::base::{ChainFilter, GetBaseStatus};
 use tracing::warn;
 
 use crate::FetchError;
 use crate::batch_store::BatchRecord;
-use crate::client::{QUERY_TIMEOUT, fetch_member_heights, fetch_retained_batches};
+use crate::client::{collect_batches, fetch_member_heights};
 use crate::node::StorageNode;
 use crate::retention::Progress;
 use crate::snapshot_repair::{copy_snapshots, holds_group_snapshots};
+use crate::snapshot_store::Coverage;
 use crate::uploads::store_records;
 
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -33,7 +34,7 @@ const MAX_FETCHED_BYTES: u64 = 8 << 20;
 pub(crate) enum RepairError {
     #[error("a validator omitted inputs of chain {chain} at height {height}")]
     OmittedInputs { chain: ChainId, height: Height },
-    #[error("a stored batch was lost, so the comparison starts again")]
+    #[error("a stored batch was lost or a silent peer answers, so the comparison starts again")]
     ProgressReset,
     #[error("too few storage nodes have supplied their snapshots of chain {0}")]
     MissingSnapshots(ChainId),
@@ -50,7 +51,7 @@ pub(crate) enum RepairError {
 struct OrderedBatch {
     info: BatchInfo,
     height: Height,
-    /// Whether the batch is uncommitted, or no stored snapshot replaces it.
+    /// Whether the batch is uncommitted, or no stored snapshot of a current or former verifier replaces it.
     is_required: bool,
 }
 
@@ -78,23 +79,24 @@ fn find_confirmed_height(sorted: &[Height]) -> Height {
     sorted[sorted.len() - 1 - get_fault_tolerance(sorted.len())]
 }
 
-/// Returns the height up to which the validators confirm that repair cannot read the base blocks.
-async fn fetch_pruned_height(node: &StorageNode) -> Height {
-    let calls =
-        node.client.validators().iter().map(|&validator| node.network.call(validator, &GetBaseStatus, QUERY_TIMEOUT));
-    let statuses = join_all(calls).await.into_iter();
-    let mut earliest_heights = Vec::from_iter(statuses.map(|status| status.map_or(0, |status| status.earliest_height)));
+/// Returns the height up to which the validators confirm that repair cannot read the base blocks, and those of them that
+/// do not answer and may keep blocks that this node should compare.
+async fn fetch_pruned_height(node: &StorageNode) -> (Height, BTreeSet<NodeId>) {
+    let validators = node.client.validators();
+    let statuses = node.query_peers(validators, &GetBaseStatus).await;
+    let silent = BTreeSet::from_iter(validators.iter().copied().filter(|validator| !statuses.contains_key(validator)));
+    let mut earliest_heights = vec![0; silent.len()];
+    earliest_heights.extend(statuses.values().map(|status| status.earliest_height));
     earliest_heights.sort_unstable();
-    if node.config.retention_ms.is_none() {
-        // A validator that does not answer may be the one that keeps everything.
-        return earliest_heights[0];
+    if node.config.retention_ms.is_some() {
+        return (find_confirmed_height(&earliest_heights), BTreeSet::new());
     }
-    find_confirmed_height(&earliest_heights)
+    (earliest_heights[silent.len().min(get_fault_tolerance(validators.len()))], silent)
 }
 
 /// Advances the progress over the blocks that other nodes have released, and whose inputs the stored snapshots replace.
 async fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState) {
-    let pruned_height = fetch_pruned_height(node).await;
+    let (pruned_height, silent_validators) = fetch_pruned_height(node).await;
     let mut max_height = pruned_height;
     if node.config.retention_ms.is_some() {
         let groups = join_all(node.iter_groups().map(|group| fetch_member_heights(&node.network, group))).await;
@@ -114,7 +116,10 @@ async fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState) {
     }
     let mut progress = node.progress.lock();
     if skipped.height > progress.height {
-        *progress = skipped;
+        if !silent_validators.is_empty() {
+            progress.open_gap().silent_validators.extend(silent_validators);
+        }
+        *progress = Progress { gap: progress.gap.take(), ..skipped };
     }
 }
 
@@ -141,13 +146,18 @@ async fn follow_blocks(node: &Arc<StorageNode>, may_skip: bool) -> Result<Infall
         }
         let Some(last) = blocks.last() else { continue };
         let block_numbers = collect_block_numbers(&node.progress.lock(), &blocks)?;
+        let mut silent_members = BTreeSet::new();
         for (group, ordered) in list_ordered_batches(node, &blocks, &committed_numbers) {
-            restore_batches(node, &last.registry.storage_groups[usize::from(group)], ordered).await?;
+            let group = &last.registry.storage_groups[usize::from(group)];
+            silent_members.extend(restore_batches(node, group, ordered).await?);
         }
 
         let mut progress = node.progress.lock();
         if progress.height != height {
             return Err(RepairError::ProgressReset);
+        }
+        if !silent_members.is_empty() {
+            progress.open_gap().silent_members.extend(silent_members);
         }
         height = last.header.height;
         progress.block_numbers.extend(block_numbers);
@@ -191,22 +201,30 @@ fn collect_block_numbers(
     Ok(numbers)
 }
 
-/// Returns, by storage group, the batches of `blocks` that this node must hold.
+/// Returns, by storage group, the batches of `blocks` that this node should hold.
 fn list_ordered_batches(
     node: &StorageNode,
     blocks: &[Arc<BaseBlock>],
     committed_numbers: &BTreeMap<ChainId, u64>,
 ) -> BTreeMap<u16, Vec<OrderedBatch>> {
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    let (mut groups, registry) = (BTreeMap::<_, Vec<_>>::new(), node.get_registry());
     for block in blocks {
         for (index, spec) in node.iter_rollups(&block.registry) {
             let Some(update) = block.find_chain(index) else { continue };
-            let (coverage, height) = (node.snapshots.get_coverage(spec), block.header.height);
-            let committed_number = committed_numbers.get(&spec.id).copied().unwrap_or(0);
+            // The verifiers of an old block may have been replaced since, and their snapshots deleted.
+            let spec = node.find_rollup(&registry, spec.id).unwrap_or(spec);
+            let (coverage, former_coverage) =
+                (node.snapshots.get_coverage(spec), node.snapshots.get_former_coverage(spec));
+            let (committed_number, height) =
+                (committed_numbers.get(&spec.id).copied().unwrap_or(0), block.header.height);
             for input in &update.inputs {
-                if let InputContent::Batches(batches) = &input.content {
-                    let is_covered = input.number <= coverage.block_number || height <= coverage.base_height;
-                    let is_required = !is_covered || input.number > committed_number;
+                let InputContent::Batches(batches) = &input.content else { continue };
+                let is_replaced_by = |coverage: Coverage| {
+                    input.number <= committed_number
+                        && (input.number <= coverage.block_number || height <= coverage.base_height)
+                };
+                if node.config.retention_ms.is_none() || !is_replaced_by(coverage) {
+                    let is_required = !is_replaced_by(coverage) && !is_replaced_by(former_coverage);
                     let ordered = batches.iter().map(|&info| OrderedBatch { info, height, is_required });
                     groups.entry(spec.storage_group).or_default().extend(ordered);
                 }
@@ -216,44 +234,68 @@ fn list_ordered_batches(
     groups
 }
 
+/// Stores those of `ordered` that this node lacks. Returns the members that may hold a batch that it has left out.
 async fn restore_batches(
     node: &Arc<StorageNode>,
     group: &[NodeId],
     mut ordered: Vec<OrderedBatch>,
-) -> Result<(), RepairError> {
-    ordered.retain(|batch| batch.is_required || node.config.retention_ms.is_none());
+) -> Result<BTreeSet<NodeId>, RepairError> {
     let find_missing = move |node: &StorageNode| {
         ordered.retain(|OrderedBatch { info, height, .. }| {
             !node.batches.retains_batch(info.digest, info.chain, *height).unwrap_or(false)
         });
         Ok(ordered)
     };
-    copy_batches(node, group, &node.access_disk(find_missing).await?).await
-}
-
-/// Leaves out only those batches of `missing` that are not required, and that every member reports as absent.
-async fn copy_batches(node: &StorageNode, group: &[NodeId], mut missing: &[OrderedBatch]) -> Result<(), RepairError> {
-    while !missing.is_empty() {
+    let (missing, mut silent_members) = (node.access_disk(find_missing).await?, BTreeSet::new());
+    let mut remaining = &missing[..];
+    while !remaining.is_empty() {
         let mut byte_count = 0;
-        let fitting = missing.iter().take_while(|batch| {
+        let fitting = remaining.iter().take_while(|batch| {
             byte_count += batch.info.usage.bytes;
             byte_count <= MAX_FETCHED_BYTES
         });
-        let digests: Vec<_> = fitting.map(|batch| batch.info.digest).collect();
-        let mut records = Vec::new();
-        for (ordered, batch) in missing.iter().zip(fetch_retained_batches(&node.network, group, &digests).await?) {
-            let BatchInfo { chain, digest, .. } = ordered.info;
-            match batch {
-                Some(batch) => records.push(BatchRecord { chain, digest, last_height: ordered.height, batch }),
-                None if ordered.is_required => return Err(FetchError::Batch(digest).into()),
-                None => {}
+        let step;
+        (step, remaining) = remaining.split_at(fitting.count());
+        copy_batches(node, group, step, &mut silent_members).await?;
+    }
+    Ok(silent_members)
+}
+
+/// Leaves out only those batches of `missing` that are not required, and that a quorum reports as absent. It then adds
+/// the other members to `silent_members`.
+async fn copy_batches(
+    node: &StorageNode,
+    group: &[NodeId],
+    missing: &[OrderedBatch],
+    silent_members: &mut BTreeSet<NodeId>,
+) -> Result<(), RepairError> {
+    // A timeout in each step would keep repair from ever reaching the head.
+    let mut members = group.to_vec();
+    let gap_members = node.progress.lock().gap.as_ref().map(|gap| gap.silent_members.clone()).unwrap_or_default();
+    members.retain(|member| !silent_members.contains(member) && !gap_members.contains(member));
+    if members.len() < get_quorum(group.len()) {
+        members = group.to_vec();
+    }
+    let digests = Vec::from_iter(missing.iter().map(|batch| batch.info.digest));
+    let (batches, responders) = collect_batches(&node.network, &members, &digests).await;
+    let mut records = Vec::new();
+    for (ordered, batch) in missing.iter().zip(batches) {
+        let BatchInfo { chain, digest, .. } = ordered.info;
+        let batch = match batch {
+            Some(batch) => batch,
+            None if ordered.is_required || responders.len() < get_quorum(group.len()) => {
+                return Err(FetchError::Batch(digest).into());
             }
-        }
-        if let record_count @ 1.. = records.len() {
-            store_records(node, records).await?;
-            metrics::counter!("interlane_storage_repaired_batches_total").increment(record_count as u64);
-        }
-        missing = &missing[digests.len()..];
+            None => {
+                silent_members.extend(group.iter().filter(|member| !responders.contains(member)));
+                continue;
+            }
+        };
+        records.push(BatchRecord { chain, digest, last_height: ordered.height, batch });
+    }
+    if let record_count @ 1.. = records.len() {
+        store_records(node, records).await?;
+        metrics::counter!("interlane_storage_repaired_batches_total").increment(record_count as u64);
     }
     Ok(())
 }

@@ -11,6 +11,7 @@ use interlane_wire::base::ChainUpdate;
 use tracing::warn;
 
 use crate::batch_store::UNKNOWN_CHAIN;
+use crate::gap::Gap;
 use crate::node::StorageNode;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,6 +25,9 @@ pub(crate) struct Progress {
     /// For each chain, one or two consecutive ranges that hold all its inputs without a commitment at `height`.
     #[borsh(skip)]
     pub uncommitted: BTreeMap<ChainId, Vec<InputRange>>,
+    /// Set while batches up to `height` are left out that a silent peer may hold.
+    #[borsh(skip)]
+    pub gap: Option<Gap>,
 }
 
 /// Consecutive inputs of one chain.

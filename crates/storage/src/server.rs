@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use interlane_primitives::{Batch, Bytes, ChainSpec, Hash, Hashable, NetworkId, NodeId, SignatureVerifier, Signed};
 use interlane_wire::storage::{
-    BatchList, GetBatches, GetRebuildHeight, GetStoredSnapshotChunk, ListStoredSnapshots, ListUnexpiredBatches,
-    MAX_REQUESTED_BATCHES, MAX_SNAPSHOT_CHUNK_BYTES, MAX_SNAPSHOT_CHUNKS, OfferSnapshot, SnapshotDescriptor,
-    UploadSnapshotChunk,
+    BatchList, GetBatches, GetRebuildHeight, GetStoredSnapshotChunk, ListPruningNodes, ListStoredSnapshots,
+    ListUnexpiredBatches, MAX_REQUESTED_BATCHES, MAX_SNAPSHOT_CHUNK_BYTES, MAX_SNAPSHOT_CHUNKS, OfferSnapshot,
+    SnapshotDescriptor, UploadSnapshotChunk,
 };
 use interlane_wire::{Method, Refusal};
 
 use crate::corruption::Corruption;
 use crate::node::StorageNode;
+use crate::snapshot_store::{Acceptance, count_distinct_chunks};
 use crate::{retention, uploads};
 
 /// An answer to [`GetBatches`] ends with the batch that reaches this size.
@@ -21,6 +22,12 @@ pub(crate) fn register_handlers(node: &Arc<StorageNode>) {
     register_handler(node, uploads::handle_upload);
     register_handler(node, read_batches);
     register_handler(node, list_batches);
+    register_handler(node, |node, _, ListPruningNodes| async move {
+        let (own_id, mut nodes) = (node.network.node_id(), Vec::from_iter(node.pruning_nodes.lock().iter().copied()));
+        nodes.retain(|&other| other != own_id);
+        nodes.extend(node.config.retention_ms.map(|_| own_id));
+        Ok(nodes)
+    });
     register_handler(node, offer_snapshot);
     register_handler(node, write_chunk);
     register_handler(node, read_chunk);
@@ -77,12 +84,30 @@ async fn offer_snapshot(node: Arc<StorageNode>, peer: NodeId, request: OfferSnap
     }
     let registry = node.require_registry()?;
     let spec = node.find_rollup(&registry, descriptor.value.chain)?.clone();
-    // The keys of its verifiers may be stolen, and an offer deletes the signer's previous snapshot.
-    if registry.rules.find_freeze(spec.id).is_some() {
-        return Err(Refusal::Unavailable(format!("chain {} is frozen", spec.id)));
-    }
     check_descriptor(node.network.network_id(), &spec, &descriptor)?;
-    node.write_snapshots(move |snapshots| snapshots.offer_snapshot(&spec, descriptor)).await
+    if node.snapshots.is_superseded(&descriptor) {
+        return Ok(Vec::new());
+    }
+    let acceptance = match registry.rules.find_freeze(spec.id) {
+        Some(_) => check_frozen_offer(&node, &spec, &descriptor.value).map(|()| Acceptance::Unanimous)?,
+        None => Acceptance::Immediate,
+    };
+    let (max_chunk_count, head_height) =
+        (node.snapshots.record_offer_size(&spec, &descriptor), node.find_head_height());
+    let subject = "beside the other verifiers' snapshots, the chunk count";
+    check_limit(subject, count_distinct_chunks(&descriptor.value) as usize, max_chunk_count as usize)?;
+    node.write_snapshots(move |snapshots| snapshots.offer_snapshot(&spec, descriptor, acceptance, head_height)).await
+}
+
+/// The keys of a frozen rollup may be stolen, and an offer deletes its signer's previous snapshot. So only the one that
+/// pruning waits for is taken: that of the last input, if it is committed.
+fn check_frozen_offer(node: &StorageNode, spec: &ChainSpec, descriptor: &SnapshotDescriptor) -> Result<(), Refusal> {
+    let (covered_number, progress) = (node.snapshots.get_coverage(spec).block_number, node.progress.lock());
+    let is_awaited = progress.block_numbers.get(&spec.id) == Some(&descriptor.block_number)
+        && !progress.uncommitted.contains_key(&spec.id)
+        && covered_number < descriptor.block_number
+        && descriptor.base_height <= node.get_head_height();
+    is_awaited.then_some(()).ok_or_else(|| Refusal::Unavailable(format!("chain {} is frozen", spec.id)))
 }
 
 async fn write_chunk(node: Arc<StorageNode>, peer: NodeId, request: UploadSnapshotChunk) -> Result<(), Refusal> {
@@ -101,7 +126,7 @@ async fn read_chunk(node: Arc<StorageNode>, _: NodeId, request: GetStoredSnapsho
 }
 
 /// Checks that a verifier of the chain `spec` signed `descriptor`.
-pub(crate) fn check_descriptor(
+fn check_descriptor(
     network_id: NetworkId,
     spec: &ChainSpec,
     descriptor: &Signed<SnapshotDescriptor>,

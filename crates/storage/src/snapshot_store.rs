@@ -17,6 +17,9 @@ use crate::corruption::{Corruption, count_corrupt_read};
 
 /// Lists the chain and the signer of each descriptor.
 const MANIFEST_NAME: &str = "descriptors.v1";
+/// A snapshot may have twice the chunks of a correct verifier's, and this many more. They exceed the changes that start
+/// an upload.
+pub const EXTRA_CHUNK_COUNT: u64 = 96;
 
 /// A position up to which a correct snapshot replaces a rollup's input. The default is the genesis.
 #[derive(Clone, Copy, Default)]
@@ -55,17 +58,47 @@ pub fn find_threshold_value<'a>(
     values.into_iter().nth_back(usize::from(spec.threshold) - 1)
 }
 
+/// Returns how many chunks a snapshot may have beside the `descriptors` of the verifiers of `spec`.
+pub fn find_max_chunk_count<'a>(
+    spec: &ChainSpec,
+    descriptors: impl IntoIterator<Item = &'a Signed<SnapshotDescriptor>>,
+) -> u64 {
+    let chunk_count = find_threshold_value(spec, descriptors, |descriptor| descriptor.chunk_hashes.len() as u64);
+    2 * chunk_count.unwrap_or(0) + EXTRA_CHUNK_COUNT
+}
+
+/// Returns how many files the chunks of `descriptor` take.
+pub fn count_distinct_chunks(descriptor: &SnapshotDescriptor) -> u64 {
+    BTreeSet::from_iter(&descriptor.chunk_hashes).len() as u64
+}
+
+/// At most one descriptor for each chain and signer.
+type Descriptors = BTreeMap<ChainId, BTreeMap<NodeId, Signed<SnapshotDescriptor>>>;
+
+/// When an offer whose chunks are all stored replaces its signer's previous snapshot.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Acceptance {
+    Immediate,
+    /// Once every verifier has a snapshot of the same block, so that one key that is not stolen suffices.
+    Unanimous,
+}
+
 pub(crate) struct SnapshotStore {
     directory: Directory,
-    complete: Mutex<BTreeMap<ChainId, BTreeMap<NodeId, Signed<SnapshotDescriptor>>>>,
-    /// The chunk hashes of each verifier's unfinished upload. The lock also serializes all changes to the files.
-    offered: Mutex<BTreeMap<ChainId, BTreeMap<NodeId, Vec<Hash>>>>,
+    complete: Mutex<Descriptors>,
+    /// Each verifier's upload that has not taken effect. The lock also serializes all changes to the files.
+    offered: Mutex<Descriptors>,
+    /// Each verifier's last offer, even if it was refused for its size.
+    proposed: Mutex<Descriptors>,
+    /// The base height at which a signer was first seen not to be a verifier.
+    retirement_heights: Mutex<BTreeMap<(ChainId, NodeId), Height>>,
 }
 
 impl SnapshotStore {
     /// Loads the descriptors. A corrupt one counts as absent, so that repair copies it from the rest of the group.
     pub fn open(directory: Directory, network_id: NetworkId) -> io::Result<Self> {
-        let store = Self { directory, complete: Mutex::default(), offered: Mutex::default() };
+        let (complete, offered, proposed, retirement_heights) = Default::default();
+        let store = Self { directory, complete, offered, proposed, retirement_heights };
         for name in store.directory.list_files()? {
             match decode_stored::<Signed<SnapshotDescriptor>>(
                 &read_intact_file(&store.directory, &name)?.unwrap_or_default(),
@@ -136,26 +169,67 @@ impl SnapshotStore {
         Coverage::from_descriptors(spec, &self.list_descriptors(spec.id))
     }
 
+    /// Returns the highest position that a stored snapshot of a former verifier claims. Other members may have pruned up
+    /// to it, but it permits no deletion.
+    pub fn get_former_coverage(&self, spec: &ChainSpec) -> Coverage {
+        let mut coverage = Coverage::default();
+        for Signed { value, signature } in self.complete.lock().get(&spec.id).into_iter().flat_map(BTreeMap::values) {
+            if !spec.verifiers.contains(&signature.signer) {
+                coverage.base_height = coverage.base_height.max(value.base_height);
+                coverage.block_number = coverage.block_number.max(value.block_number);
+            }
+        }
+        coverage
+    }
+
+    /// Records the size of a verifier's offer, and returns how many distinct chunks it may have.
+    pub fn record_offer_size(&self, spec: &ChainSpec, descriptor: &Signed<SnapshotDescriptor>) -> u64 {
+        let (stored, mut proposed) = (self.list_descriptors(spec.id), self.proposed.lock());
+        let proposed = proposed.entry(spec.id).or_default();
+        proposed.retain(|signer, _| spec.verifiers.contains(signer));
+        proposed.insert(descriptor.signature.signer, descriptor.clone());
+        find_max_chunk_count(spec, stored.iter().chain(proposed.values()))
+    }
+
     /// Returns the missing chunks of an authenticated `descriptor` of the chain `spec`. With none missing, it stores
-    /// the descriptor.
-    pub fn offer_snapshot(&self, spec: &ChainSpec, descriptor: Signed<SnapshotDescriptor>) -> io::Result<Vec<Hash>> {
-        let (chain, signer) = (descriptor.value.chain, descriptor.signature.signer);
+    /// the descriptor as `acceptance` permits. `head_height` is that at which `spec` is valid, if it is known.
+    pub fn offer_snapshot(
+        &self,
+        spec: &ChainSpec,
+        descriptor: Signed<SnapshotDescriptor>,
+        acceptance: Acceptance,
+        head_height: Option<Height>,
+    ) -> io::Result<Vec<Hash>> {
+        let (chain, signer, block_number) = (spec.id, descriptor.signature.signer, descriptor.value.block_number);
         let mut offered = self.offered.lock();
         if self.is_superseded(&descriptor) {
             return Ok(Vec::new());
         }
         let chunk_directory = self.open_chunk_directory(chain)?;
         let mut stored = self.list_stored_chunks(chain)?;
-        let chunk_hashes = &descriptor.value.chunk_hashes;
-        let missing: Vec<_> = chunk_hashes.iter().copied().filter(|hash| !stored.contains(hash)).collect();
+        let missing: Vec<_> =
+            descriptor.value.chunk_hashes.iter().copied().filter(|hash| !stored.contains(hash)).collect();
         let offers = offered.entry(chain).or_default();
-        offers.insert(signer, chunk_hashes.clone());
+        offers.insert(signer, descriptor.clone());
         if missing.is_empty() {
-            self.directory.write_file(&format_descriptor_name(chain, signer), &encode_stored(&descriptor))?;
+            let accepted = match acceptance {
+                Acceptance::Immediate => vec![descriptor],
+                Acceptance::Unanimous => self.list_unanimous_offers(spec, block_number, offers, &stored),
+            };
             let previous_keys = self.list_descriptor_keys();
-            self.insert_complete(descriptor);
-            offers.retain(|other, _| *other != signer && spec.verifiers.contains(other));
-            self.remove_retired_descriptors(spec)?;
+            for descriptor in accepted {
+                let signer = descriptor.signature.signer;
+                self.directory.write_file(&format_descriptor_name(chain, signer), &encode_stored(&descriptor))?;
+                self.insert_complete(descriptor);
+                offers.remove(&signer);
+            }
+            offers.retain(|signer, _| spec.verifiers.contains(signer));
+            for descriptor in self.list_descriptors(chain) {
+                if self.is_obsolete(spec, &descriptor, head_height) {
+                    self.directory.remove_file(&format_descriptor_name(chain, descriptor.signature.signer))?;
+                    self.complete.lock().entry(chain).or_default().remove(&descriptor.signature.signer);
+                }
+            }
             let keys = self.list_descriptor_keys();
             if keys != previous_keys {
                 self.directory.write_manifest(MANIFEST_NAME, &keys)?;
@@ -163,31 +237,64 @@ impl SnapshotStore {
         }
 
         let complete = self.list_descriptors(chain);
-        for hash in complete.iter().map(|descriptor| &descriptor.value.chunk_hashes).chain(offers.values()).flatten() {
+        for hash in complete.iter().chain(offers.values()).flat_map(|descriptor| &descriptor.value.chunk_hashes) {
             stored.remove(hash);
         }
         stored.iter().try_for_each(|unreferenced| chunk_directory.remove_file(&unreferenced.to_string()))?;
         Ok(missing)
     }
 
-    /// Removes the descriptors of former verifiers once the current ones cover their blocks.
-    fn remove_retired_descriptors(&self, spec: &ChainSpec) -> io::Result<()> {
-        let coverage = self.get_coverage(spec);
-        for Signed { value, signature } in self.list_descriptors(spec.id) {
-            let is_covered = value.block_number <= coverage.block_number && value.base_height <= coverage.base_height;
-            if is_covered && !spec.verifiers.contains(&signature.signer) {
-                self.directory.remove_file(&format_descriptor_name(spec.id, signature.signer))?;
-                self.complete.lock().entry(spec.id).or_default().remove(&signature.signer);
+    /// Returns the `offers` of `block_number` whose chunks are all `stored`, if every verifier has such an offer or
+    /// already has a snapshot of that block.
+    fn list_unanimous_offers(
+        &self,
+        spec: &ChainSpec,
+        block_number: u64,
+        offers: &BTreeMap<NodeId, Signed<SnapshotDescriptor>>,
+        stored: &BTreeSet<Hash>,
+    ) -> Vec<Signed<SnapshotDescriptor>> {
+        let is_uploaded = |descriptor: &&Signed<SnapshotDescriptor>| {
+            descriptor.value.block_number == block_number
+                && descriptor.value.chunk_hashes.iter().all(|hash| stored.contains(hash))
+        };
+        let (held, mut accepted) = (self.list_descriptors(spec.id), Vec::new());
+        for verifier in &spec.verifiers {
+            if !held.iter().filter(is_uploaded).any(|descriptor| descriptor.signature.signer == *verifier) {
+                let Some(offer) = offers.get(verifier).filter(is_uploaded) else { return Vec::new() };
+                accepted.push(offer.clone());
             }
         }
-        Ok(())
+        accepted
+    }
+
+    /// Returns whether `descriptor` is of a former verifier, and the current ones' snapshots cover either its position or
+    /// all inputs up to its signer's removal. Only the latter ends a false position.
+    pub fn is_obsolete(
+        &self,
+        spec: &ChainSpec,
+        Signed { value, signature }: &Signed<SnapshotDescriptor>,
+        head_height: Option<Height>,
+    ) -> bool {
+        let (key, coverage) = ((spec.id, signature.signer), self.get_coverage(spec));
+        let mut heights = self.retirement_heights.lock();
+        if spec.verifiers.contains(&signature.signer) {
+            heights.remove(&key);
+            return false;
+        }
+        let retirement_height = head_height.map(|height| *heights.entry(key).or_insert(height));
+        (value.block_number <= coverage.block_number && value.base_height <= coverage.base_height)
+            || retirement_height.is_some_and(|height| height <= coverage.base_height)
     }
 
     /// Stores a chunk of the snapshot that `signer` has offered.
     pub fn write_chunk(&self, chain: ChainId, signer: NodeId, chunk: &[u8]) -> io::Result<()> {
         let hash = SnapshotDescriptor::hash_chunk(chunk);
         let offered = self.offered.lock();
-        if !offered.get(&chain).and_then(|offers| offers.get(&signer)).is_some_and(|hashes| hashes.contains(&hash)) {
+        if !offered
+            .get(&chain)
+            .and_then(|offers| offers.get(&signer))
+            .is_some_and(|offer| offer.value.chunk_hashes.contains(&hash))
+        {
             let message = format!("chunk {hash} is not in a snapshot of chain {chain} that {signer} has offered");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }

@@ -2,13 +2,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{
-    Batch, Bytes, ChainId, Hash, Hashable, Height, Manifest, NodeSignature, Signed, hash_value,
+    Batch, Bytes, ChainId, Hash, Hashable, Height, Manifest, NodeId, NodeSignature, Signed, hash_value,
 };
 
 crate::define_methods! {
     200: UploadBatches => NodeSignature,
     201: GetBatches => Vec<Option<Batch>>; max_elements = MAX_REQUESTED_BATCHES,
     202: ListUnexpiredBatches => BatchList,
+    203: ListPruningNodes => Vec<NodeId>,
     210: OfferSnapshot => Vec<Hash>,
     211: UploadSnapshotChunk => (),
     212: ListStoredSnapshots => Vec<Signed<SnapshotDescriptor>>,
@@ -60,6 +61,10 @@ pub struct ListedBatch {
     pub last_height: Height,
 }
 
+/// Call: the storage nodes and validators that the node knows to delete old history, including itself if it does.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ListPruningNodes;
+
 /// Identifies one verifier's snapshot of a rollup. Storage nodes do not interpret the chunks.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SnapshotDescriptor {
@@ -84,7 +89,8 @@ impl SnapshotDescriptor {
 
 /// Call, from the signing verifier only: returns the hashes of the chunks that the node lacks.
 ///
-/// An empty answer means that the snapshot is durable, and has replaced the verifier's previous one.
+/// An empty answer means that the snapshot is durable, and has replaced the verifier's previous one. That of a
+/// frozen rollup takes effect only once every verifier has uploaded the same block.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct OfferSnapshot(pub Signed<SnapshotDescriptor>);
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use interlane_execution::ChainState;
-use interlane_primitives::Bytes;
+use interlane_primitives::{Bytes, ChainIndex, get_fault_tolerance};
 use interlane_runtime::Instant;
 use tracing::{info, warn};
 
@@ -19,7 +19,7 @@ use crate::consumption::list_queues;
 
 /// A download that takes this many peer timeouts continues beside that from the next source. The delay doubles each time.
 const HEDGE_DELAY_FACTOR: u32 = 15;
-/// A peer that exceeds its chunk limit is tried again after all other sources, with this many times the limit.
+/// Peers that exceed their chunk limit are tried again after all other sources, with this many times the limit.
 const SIZE_GROWTH_FACTOR: u64 = 4;
 /// A third of the default duration of the replay that a snapshot saves at least.
 const CONSUMER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -70,12 +70,18 @@ impl SnapshotService {
         let (mut sources, mut downloads) = (VecDeque::from(sources), FuturesUnordered::new());
         let (mut hedge_delay, mut has_answer) = (HEDGE_DELAY_FACTOR * import.peer_timeout, false);
         let mut larger_sources = Vec::new();
+        let (credible_count, may_be_last_copy) = match self.chain.index() {
+            ChainIndex::LEDGER => (get_fault_tolerance(spec.verifiers.len()) + 1, false),
+            _ => (spec.threshold.into(), import.is_last_resort && import.accepts_unproved && covered_number.is_none()),
+        };
         // Each of `verifiers` has its entries in `merged`, or has made an invalid snapshot.
         let (mut merged, mut verifiers) = (None::<VerifiedSnapshot>, BTreeSet::new());
         // A replica may have only its upstream, and no node of the chain takes entries from it.
         let required_count = if self.node.network.has_upstream() { 0 } else { usize::from(spec.threshold) };
         while !(import.accepts_unproved && merged.is_some() && verifiers.len() >= required_count) {
-            if sources.is_empty() && (!has_answer || import.is_last_resort) {
+            // Fewer peers can all be faulty, and count only if they may hold the last copy of the state.
+            let is_size_credible = larger_sources.len() >= credible_count || may_be_last_copy;
+            if sources.is_empty() && (!has_answer || import.is_last_resort) && is_size_credible {
                 sources.extend(larger_sources.drain(..));
             }
             if let Some(source) = sources.pop_front() {
@@ -102,7 +108,7 @@ impl SnapshotService {
                     }
                     warn!(chain = %spec.id, entry_count, "a snapshot omits entries that are not proved consumed");
                     // A merge keeps the older block, and the inputs below `covered_number` may be pruned.
-                    if verified.get_number() >= covered_number || import.is_last_resort {
+                    if verified.get_number() >= covered_number.unwrap_or(0) || import.is_last_resort {
                         merged = merged.into_iter().chain([verified]).reduce(VerifiedSnapshot::merge);
                         verifiers.extend(source.verifier);
                     }

@@ -6,7 +6,8 @@ use futures::future::{join, join_all};
 use interlane_network::NetworkError;
 use interlane_primitives::{ChainIndex, ChainSpec, Commitment, NodeId};
 use interlane_storage::{
-    ListedSnapshot, SnapshotListing, fetch_snapshot_chunk, fetch_snapshot_listing, find_threshold_value,
+    EXTRA_CHUNK_COUNT, ListedSnapshot, SnapshotListing, count_distinct_chunks, fetch_snapshot_chunk,
+    fetch_snapshot_listing, find_max_chunk_count, find_threshold_value,
 };
 use interlane_wire::rollup::{GetDeliveries, SubscribeSnapshot};
 use interlane_wire::storage::SnapshotDescriptor;
@@ -16,9 +17,6 @@ use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, Snapshot, SnapshotError, SnapshotIm
 /// Time for a peer to make a snapshot, and then to send each further chunk.
 const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
-/// A snapshot is expected to have at most twice the chunks of a correct verifier's stored one, and this many more. They
-/// exceed the changes that start an upload.
-const EXTRA_CHUNK_COUNT: u64 = 96;
 
 /// One snapshot that can be downloaded.
 pub(super) struct Source {
@@ -44,7 +42,11 @@ impl SnapshotService {
     /// Returns the sources in the order in which to try them, and the block that a threshold of stored snapshots reach.
     ///
     /// Only a whole snapshot can be checked. So an unexpectedly large one, or one of a former verifier, is a last resort.
-    pub(super) async fn list_sources(&self, spec: &ChainSpec, import: &SnapshotImport<'_>) -> (Vec<Source>, u64) {
+    pub(super) async fn list_sources(
+        &self,
+        spec: &ChainSpec,
+        import: &SnapshotImport<'_>,
+    ) -> (Vec<Source>, Option<u64>) {
         let list_stored = async {
             match self.chain.index() {
                 ChainIndex::LEDGER => SnapshotListing::default(),
@@ -53,13 +55,9 @@ impl SnapshotService {
         };
         let (peers, SnapshotListing { snapshots, .. }) =
             join(self.list_responsive_peers(import.peer_timeout), list_stored).await;
-        let find_value =
-            |get_value| find_threshold_value(spec, snapshots.iter().map(|listed| &listed.descriptor), get_value);
-        let covered_number = find_value(|descriptor| descriptor.block_number).unwrap_or(0);
-        let expected_chunk_count =
-            find_value(|descriptor| 2 * descriptor.chunk_hashes.len() as u64 + EXTRA_CHUNK_COUNT);
-
-        let expected_chunk_count = expected_chunk_count.unwrap_or(EXTRA_CHUNK_COUNT);
+        let descriptors = snapshots.iter().map(|listed| &listed.descriptor);
+        let covered_number = find_threshold_value(spec, descriptors.clone(), |descriptor| descriptor.block_number);
+        let expected_chunk_count = find_max_chunk_count(spec, descriptors);
         let max_chunk_count = if self.node.network.has_upstream() { u64::MAX } else { expected_chunk_count };
         let mut sources = Vec::from_iter(peers.into_iter().map(|peer| Source {
             verifier: spec.verifiers.contains(&peer).then_some(peer),
@@ -71,10 +69,10 @@ impl SnapshotService {
         };
         let newer = snapshots.into_iter().filter(|listed| listed.descriptor.value.block_number > import.number);
         let (expected, mut unexpected): (Vec<_>, Vec<_>) = newer.partition(is_expected);
-        // One storage node can list snapshots under keys of its own making.
-        unexpected.retain(|listed| {
-            import.is_last_resort
-                && (listed.is_confirmed || spec.verifiers.contains(&listed.descriptor.signature.signer))
+        // A correct storage node has checked the signer and the size of a confirmed one, but counts a repeated chunk once.
+        unexpected.retain(|ListedSnapshot { descriptor, is_confirmed }| {
+            let repeat_count = descriptor.value.chunk_hashes.len() as u64 - count_distinct_chunks(&descriptor.value);
+            import.is_last_resort && *is_confirmed && repeat_count <= EXTRA_CHUNK_COUNT
         });
         unexpected.sort_by_key(|listed| listed.descriptor.value.chunk_hashes.len());
         sources.extend(expected.into_iter().chain(unexpected).map(|ListedSnapshot { descriptor, .. }| Source {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use interlane_primitives::{Bytes, ChainIndex};
+use interlane_storage::{fetch_snapshot_listing, find_threshold_value};
 use interlane_wire::storage::SnapshotDescriptor;
 use tracing::warn;
 
@@ -31,11 +32,10 @@ pub(crate) async fn upload_snapshots(node: Arc<Node>) {
         let mut previous_layouts = std::mem::take(&mut layouts);
         for handle in node.list_chains() {
             let index = handle.index();
-            let is_frozen = node.context.get_registry().rules.find_freeze(handle.id()).is_some();
             if index == ChainIndex::LEDGER
-                || is_frozen
                 || !handle.tracker().is_verifier()
                 || handle.check_ready().is_err()
+                || !handle.services().snapshots.is_upload_expected().await
             {
                 continue;
             }
@@ -57,6 +57,26 @@ pub(crate) async fn upload_snapshots(node: Arc<Node>) {
 }
 
 impl SnapshotService {
+    /// Of a frozen rollup, storage nodes take only a snapshot of its last input, and only until they hold enough of them.
+    async fn is_upload_expected(&self) -> bool {
+        let registry = self.node.get_registry();
+        if registry.rules.find_freeze(self.chain.id()).is_none() {
+            return true;
+        }
+        let (finalized_number, input_number) = {
+            let progress = self.chain.read_progress();
+            (progress.get_finalized_number(), progress.get_finalized_input_number())
+        };
+        if finalized_number < input_number {
+            return false;
+        }
+        let listing =
+            fetch_snapshot_listing(&self.node.network, &self.chain.get_storage_group(), self.chain.id()).await;
+        let confirmed = listing.snapshots.iter().filter(|listed| listed.is_confirmed).map(|listed| &listed.descriptor);
+        let spec = &registry.chains[usize::from(self.chain.index().0)];
+        find_threshold_value(spec, confirmed, |descriptor| descriptor.block_number).unwrap_or(0) < finalized_number
+    }
+
     /// Stores the successor of the snapshot with `layout`, and returns its layout.
     async fn upload_snapshot(&self, mut layout: Layout) -> Result<Layout, SnapshotError> {
         let permit = self.export_permits.acquire().await;

@@ -44,6 +44,28 @@ impl FaultyVerifier {
             SnapshotDescriptor { chain: SOURCE, base_height: u64::MAX, block_number: self.block_number, chunk_hashes };
         interlane_storage::upload_snapshot(&self.network, members, descriptor, &chunks).await.unwrap();
     }
+
+    /// Panics once one importer has accepted 150 chunks. Returns whether any has subscribed.
+    fn serve_endless_snapshot(self, chunk_interval: Duration) -> Arc<AtomicBool> {
+        let Self { network, mut snapshot, .. } = self;
+        snapshot.resize(CHUNK_BYTES, 0);
+        let has_subscription = Arc::new(AtomicBool::new(false));
+        let (runtime, chunk, flag) = (network.runtime().clone(), Bytes::from(snapshot), has_subscription.clone());
+        network.serve_calls(|_, GetDeliveries { .. }| std::future::ready(Ok(Vec::new())));
+        network.serve_subscriptions(move |_, SubscribeSnapshot(_), mut publisher| {
+            flag.store(true, Relaxed);
+            let (runtime, chunk) = (runtime.clone(), chunk.clone());
+            async move {
+                for _ in 0..150 {
+                    publisher.send(&chunk).await;
+                    runtime.sleep(chunk_interval).await;
+                }
+                panic!("the importer has accepted 150 chunks");
+            }
+        });
+        network.listen("verifier-2:1").unwrap();
+        has_subscription
+    }
 }
 
 #[test]
@@ -159,9 +181,7 @@ fn a_snapshot_that_one_storage_node_lists_under_its_own_key_is_not_downloaded() 
     );
 }
 
-// Expected to fail: SEC-15 in the README's known issues.
 #[test]
-#[should_panic(expected = "SEC-15")]
 fn an_oversized_snapshot_is_not_downloaded_whole_while_every_other_source_fails() {
     run_cluster(async |mut cluster| {
         cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
@@ -173,7 +193,7 @@ fn an_oversized_snapshot_is_not_downloaded_whole_while_every_other_source_fails(
         network.intercept_responses::<GetBatches>(Direction::Incoming, |_, batches| Some(vec![None; batches.len()]));
         let request_count = count_requests::<GetStoredSnapshotChunk>(network);
         cluster.sleep_ms(30_000).await;
-        assert!(request_count.load(Relaxed) < 1_000, "SEC-15");
+        assert_eq!(request_count.load(Relaxed), 0);
     });
 }
 
@@ -187,28 +207,32 @@ fn a_peer_that_sends_an_oversized_snapshot_is_left_for_another() {
     rebuild_beside_endless_snapshot(Duration::from_millis(10));
 }
 
+#[test]
+fn a_lone_peer_cannot_raise_the_size_limit_while_every_other_source_fails() {
+    run_configured_cluster(
+        |config| (config.max_replay_duration, config.snapshot_interval) = (Duration::ZERO, Duration::from_secs(1)),
+        async |mut cluster| {
+            cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
+            let has_subscription =
+                FaultyVerifier::start(&cluster).await.serve_endless_snapshot(Duration::from_millis(10));
+            ROLLUP_HOSTS[..3].iter().for_each(|host| cluster.simulation.wipe_disk(host));
+            cluster.start_host(OPERATOR).await;
+            let network = &cluster.networks[OPERATOR];
+            network
+                .intercept_responses::<GetBatches>(Direction::Incoming, |_, batches| Some(vec![None; batches.len()]));
+            network.intercept_responses::<GetStoredSnapshotChunk>(Direction::Incoming, |_, _| Some(Bytes::new()));
+            cluster.sleep_ms(10_000).await;
+            assert!(has_subscription.load(Relaxed));
+        },
+    );
+}
+
 fn rebuild_beside_endless_snapshot(chunk_interval: Duration) {
     run_configured_cluster(
         |config| config.max_replay_duration = Duration::ZERO,
         async |mut cluster| {
             cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
-            let FaultyVerifier { network, mut snapshot, .. } = FaultyVerifier::start(&cluster).await;
-            snapshot.resize(CHUNK_BYTES, 0);
-            let has_subscription = Arc::new(AtomicBool::new(false));
-            let (runtime, chunk, flag) = (network.runtime().clone(), Bytes::from(snapshot), has_subscription.clone());
-            network.serve_calls(|_, GetDeliveries { .. }| std::future::ready(Ok(Vec::new())));
-            network.serve_subscriptions(move |_, SubscribeSnapshot(_), mut publisher| {
-                flag.store(true, Relaxed);
-                let (runtime, chunk) = (runtime.clone(), chunk.clone());
-                async move {
-                    for _ in 0..150 {
-                        publisher.send(&chunk).await;
-                        runtime.sleep(chunk_interval).await;
-                    }
-                    panic!("the importer has accepted 150 chunks");
-                }
-            });
-            network.listen("verifier-2:1").unwrap();
+            let has_subscription = FaultyVerifier::start(&cluster).await.serve_endless_snapshot(chunk_interval);
             // The order of the peers is random.
             for _ in (0..50).take_while(|_| !has_subscription.load(Relaxed)) {
                 cluster.simulation.wipe_disk(OPERATOR);

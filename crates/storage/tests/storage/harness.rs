@@ -14,7 +14,7 @@ use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
 use interlane_storage::{Config, Handle, QuorumError, certify_batches, upload_snapshot};
 use interlane_wire::base::{ChainFilter, PostAttestation, PostChange, PostSlots};
-use interlane_wire::storage::{GetBatches, SnapshotDescriptor, UploadBatches};
+use interlane_wire::storage::{GetBatches, GetRebuildHeight, SnapshotDescriptor, UploadBatches};
 
 pub const CHAIN: ChainId = ChainId(TestNetwork::LEDGER.0 + 1);
 pub const TIMEOUT: Duration = Duration::from_secs(20);
@@ -62,6 +62,12 @@ impl Group {
         }
         let client = BaseClient::new(&group.sequencer, &group.keys.genesis).unwrap();
         group.base = Some(client.watch_latest(ChainFilter::All).await);
+        for &member in &group.members {
+            // A member takes snapshots only once it has received the registry.
+            while group.sequencer.call(member, &GetRebuildHeight, TIMEOUT).await.is_err() {
+                group.simulation.sleep(Duration::from_millis(10)).await;
+            }
+        }
         group
     }
 
@@ -119,15 +125,19 @@ impl Group {
         height
     }
 
-    /// Applies the first change of the registry, and waits until it is in effect and finalized.
+    /// Applies a change of the registry, and waits until it is in effect and finalized.
     pub async fn change_registry(&self, operation: RegistryOperation) {
-        let change = RegistryChange { sequence: 0, operations: vec![operation] };
-        let signatures =
-            self.keys.governors.iter().map(|key| key.sign_hash(self.keys.id(), change.compute_hash())).collect();
+        let registry = self.base.as_ref().unwrap().get_view().registry().clone();
+        let change = RegistryChange { sequence: registry.change_count, operations: vec![operation] };
+        // New verifiers of a frozen rollup need the validators' approval too.
+        let validators = self.keys.validators.iter().filter(|_| !registry.rules.freezes.is_empty());
+        let signers = self.keys.governors.iter().chain(validators);
+        let signatures = signers.map(|key| key.sign_hash(self.keys.id(), change.compute_hash())).collect();
+        let expected_count = registry.change_count + 1;
         self.sequencer.broadcast(&self.members, &PostChange(ApprovedChange { change, signatures }));
         let is_applied = || {
             let registry = self.base.as_ref().unwrap().get_view().finalized().registry.clone();
-            registry.change_count == 1 && registry.scheduled.is_empty()
+            registry.change_count == expected_count && registry.scheduled.is_empty()
         };
         self.simulation.wait_until(TIMEOUT, is_applied).await;
     }

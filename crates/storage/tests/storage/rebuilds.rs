@@ -1,12 +1,15 @@
 //! What a member with an empty, old or inconsistent disk holds once it is ready.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use interlane_network::Direction;
+use interlane_network::{Direction, Network};
+use interlane_primitives::RegistryOperation;
 use interlane_runtime::simulation::Simulation;
 use interlane_storage::{certify_batches, list_snapshots};
 use interlane_wire::base::{GetBaseStatus, SubscribeBase};
-use interlane_wire::storage::GetBatches;
+use interlane_wire::storage::{GetBatches, ListPruningNodes};
 
 use crate::harness::{CHAIN, Group, TIMEOUT, create_batch};
 
@@ -153,6 +156,90 @@ fn a_rebuilt_member_skips_pruned_blocks_that_precede_the_first_input_after_a_sna
             let member = start.await;
             simulation.wait_until(TIMEOUT, || member.get_readiness().is_ok()).await;
             assert!(group.has_batch(3, &create_batch(0)).await);
+        });
+    }
+}
+
+#[test]
+fn a_rebuilt_member_holds_the_snapshots_of_the_former_verifiers_of_a_frozen_rollup() {
+    Simulation::run(7, |simulation| async move {
+        let group = Group::start(simulation.clone(), Some(0)).await;
+        group.order_batch(&create_batch(0)).await;
+        simulation.sleep(MAINTENANCE_DELAY).await;
+        let height = group.order_batch(&create_batch(1)).await;
+        for key in &group.keys.verifiers {
+            group.upload_snapshot(key, height, 2).await.unwrap();
+        }
+        group.order_batch(&create_batch(2)).await;
+        simulation.sleep(MAINTENANCE_DELAY).await;
+        assert!(!group.has_batch(0, &create_batch(0)).await);
+        group.change_registry(RegistryOperation::FreezeChain(CHAIN)).await;
+        let verifiers = vec![group.keys.verifiers[0].id(), group.keys.operator.id(), group.keys.sequencers[0].id()];
+        group.change_registry(RegistryOperation::SetVerifiers { chain: CHAIN, verifiers, threshold: 2 }).await;
+        for index in 0..4 {
+            simulation.wipe_disk(&format!("base-{index}"));
+            group.restart_member(index).await;
+            assert_eq!(list_snapshots(&group.sequencer, &group.members[index..=index], CHAIN).await.len(), 3);
+            assert!(group.has_batch(index, &create_batch(2)).await);
+            simulation.sleep(MAINTENANCE_DELAY).await;
+        }
+    });
+}
+
+#[test]
+fn a_member_without_retention_passes_a_silent_peer_and_returns_for_its_batches() {
+    for (peer_retention_ms, has_pruned_blocks) in [(Some(0), false), (Some(0), true), (None, false), (None, true)] {
+        Simulation::run(8, |simulation| async move {
+            let mut group = Group::start(simulation.clone(), Some(0)).await;
+            group.config.retention_ms = peer_retention_ms;
+            group.restart_member(0).await;
+            simulation.sleep(TIMEOUT).await;
+            simulation.wipe_disk("base-3");
+            group.order_batch(&create_batch(0)).await;
+            simulation.sleep(MAINTENANCE_DELAY).await;
+            let height = group.order_batch(&create_batch(1)).await;
+            for key in &group.keys.verifiers {
+                group.upload_snapshot(key, height, 2).await.unwrap();
+            }
+            simulation.sleep(MAINTENANCE_DELAY).await;
+            group.order_batch(&create_batch(2)).await;
+
+            let is_silent = Arc::new(AtomicBool::new(true));
+            let (peer, flag) = (group.members[0], is_silent.clone());
+            let is_dropped = move |member| member == peer && flag.load(Relaxed);
+            let prepare = |network: &Network| {
+                let (drops_batches, drops_status, flag) = (is_dropped.clone(), is_dropped.clone(), is_silent.clone());
+                network.intercept_responses::<GetBatches>(Direction::Incoming, move |member, batches| {
+                    (!drops_batches(member)).then_some(batches)
+                });
+                network.intercept_responses::<ListPruningNodes>(Direction::Incoming, move |member, nodes| {
+                    (member != peer).then_some(nodes)
+                });
+                if has_pruned_blocks {
+                    network.intercept_responses::<GetBaseStatus>(Direction::Incoming, move |member, mut status| {
+                        status.earliest_height = if member == peer { 0 } else { height };
+                        (!drops_status(member)).then_some(status)
+                    });
+                    network.intercept_requests::<SubscribeBase>(Direction::Outgoing, move |_, mut request| {
+                        request.start_height = request.start_height.max(if flag.load(Relaxed) { height } else { 0 });
+                        Some(request)
+                    });
+                }
+            };
+            group.config.retention_ms = None;
+            // The second start reads the gap from the disk.
+            let mut member = None;
+            for _ in 0..2 {
+                let started = group.start_prepared_member(3, prepare).await;
+                simulation.sleep(2 * TIMEOUT).await;
+                assert!(group.has_batch(3, &create_batch(2)).await && !group.has_batch(3, &create_batch(0)).await);
+                assert_eq!(started.get_readiness().is_ok(), peer_retention_ms.is_some());
+                member = Some(started);
+            }
+            is_silent.store(false, Relaxed);
+            simulation.sleep(TIMEOUT).await;
+            member.unwrap().get_readiness().unwrap();
+            assert_eq!(group.has_batch(3, &create_batch(0)).await, peer_retention_ms.is_none());
         });
     }
 }

@@ -1,11 +1,13 @@
 //! Stored snapshots, and the pruning that they allow.
 
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use interlane_network::Direction;
 use interlane_primitives::{ChainId, ChainSpec, RegistryOperation};
 use interlane_runtime::simulation::Simulation;
-use interlane_storage::{fetch_rebuild_height, fetch_snapshot_chunk, list_snapshots};
+use interlane_storage::{fetch_rebuild_height, fetch_snapshot_chunk, list_snapshots, upload_snapshot};
 use interlane_wire::base::SubscribeBase;
 use interlane_wire::storage::{SnapshotDescriptor, UploadBatches};
 
@@ -166,5 +168,109 @@ fn the_verifiers_of_a_frozen_rollup_cannot_replace_their_snapshots() {
         group.change_registry(RegistryOperation::FreezeChain(CHAIN)).await;
         let error = group.upload_snapshot(&group.keys.verifiers[0], 2, 0).await.unwrap_err();
         assert!(error.last_error.contains("is frozen"), "{error}");
+    });
+}
+
+#[test]
+fn pruning_passes_a_frozen_rollup_once_every_verifier_has_uploaded_its_last_block() {
+    Simulation::run(8, |simulation| async move {
+        let group = Group::start(simulation.clone(), Some(0)).await;
+        let (registry, verifiers) = (&group.keys.genesis.registry, &group.keys.verifiers);
+        let first_height = group.order_batch(&create_batch(0)).await;
+        for key in verifiers {
+            group.upload_snapshot(key, first_height, 1).await.unwrap();
+        }
+        let last_height = group.order_batch(&create_batch(1)).await;
+        simulation.sleep(PRUNING_DELAY).await;
+        group.change_registry(RegistryOperation::FreezeChain(CHAIN)).await;
+        group.upload_snapshot(&verifiers[0], last_height, 3).await.unwrap_err();
+        for key in &verifiers[..2] {
+            group.upload_snapshot(key, last_height, 2).await.unwrap();
+        }
+        let listed = list_snapshots(&group.sequencer, &group.members, CHAIN).await;
+        assert_eq!(Vec::from_iter(listed.iter().map(|descriptor| descriptor.value.block_number)), [1; 3]);
+        assert_eq!(fetch_rebuild_height(&group.sequencer, registry).await, first_height);
+
+        group.upload_snapshot(&verifiers[2], last_height, 2).await.unwrap();
+        assert!(fetch_rebuild_height(&group.sequencer, registry).await > last_height);
+        group.upload_snapshot(&verifiers[0], last_height + 1, 2).await.unwrap_err();
+    });
+}
+
+// Expected to fail: KNOWN-9 in the README's known issues.
+#[test]
+#[should_panic(expected = "KNOWN-9")]
+fn validators_prune_past_the_uncommitted_input_of_a_frozen_rollup() {
+    Simulation::run(9, |simulation| async move {
+        let group = Group::start(simulation.clone(), Some(0)).await;
+        let input_height = group.order_uncommitted_batch(&group.create_upload(&create_batch(0))).await;
+        group.change_registry(RegistryOperation::FreezeChain(CHAIN)).await;
+        simulation.sleep(TIMEOUT).await;
+        assert!(fetch_rebuild_height(&group.sequencer, &group.keys.genesis.registry).await > input_height, "KNOWN-9");
+    });
+}
+
+#[test]
+fn one_verifier_cannot_store_far_more_than_the_others() {
+    Simulation::run(10, |simulation| async move {
+        let group = Group::start(simulation, None).await;
+        let chunks = (0..200_u8).map(|index| (SnapshotDescriptor::hash_chunk(&[index]), vec![index].into()));
+        let chunks = BTreeMap::from_iter(chunks);
+        let upload_large_snapshot = async |index: usize| {
+            let chunk_hashes = chunks.keys().copied().collect();
+            let descriptor = SnapshotDescriptor { chain: CHAIN, base_height: 2, block_number: 0, chunk_hashes };
+            upload_snapshot(&group.connect_as(&group.keys.verifiers[index]), &group.members, descriptor, &chunks).await
+        };
+        upload_large_snapshot(0).await.unwrap_err();
+        group.upload_snapshot(&group.keys.verifiers[1], 1, 0).await.unwrap();
+        let error = upload_large_snapshot(0).await.unwrap_err();
+        assert!(error.last_error.contains("is 200, the maximum is 100"), "{error}");
+        // A refused offer counts, so a state that has really grown is stored.
+        upload_large_snapshot(1).await.unwrap();
+        upload_large_snapshot(0).await.unwrap();
+    });
+}
+
+#[test]
+fn a_snapshot_with_a_false_position_is_deleted_after_the_revocation_of_its_signer() {
+    Simulation::run(11, |simulation| async move {
+        let group = Group::start(simulation.clone(), None).await;
+        let (revoked, others) = group.keys.verifiers.split_first().unwrap();
+        group.upload_snapshot(revoked, u64::MAX, u64::MAX).await.unwrap();
+        group.change_registry(RegistryOperation::RevokeVerifier { chain: CHAIN, node: revoked.id() }).await;
+        for (block_number, expected_count) in [(1, 3), (2, 2)] {
+            let height = group.order_batch(&create_batch(block_number)).await;
+            simulation.sleep(PRUNING_DELAY).await;
+            for key in others {
+                group.upload_snapshot(key, height, block_number.into()).await.unwrap();
+            }
+            assert_eq!(list_snapshots(&group.sequencer, &group.members, CHAIN).await.len(), expected_count);
+        }
+        let hash = SnapshotDescriptor::hash_chunk(&create_chunks(u64::MAX)[1]);
+        assert!(fetch_snapshot_chunk(&group.sequencer, &group.members, CHAIN, hash).await.is_err());
+    });
+}
+
+#[test]
+fn pruning_passes_a_corrupt_segment() {
+    Simulation::run(12, |simulation| async move {
+        let group = Group::start(simulation.clone(), Some(0)).await;
+        for seed in 0..3 {
+            group.order_batch(&create_batch(seed)).await;
+        }
+        simulation.sleep(PRUNING_DELAY).await;
+        let height = group.order_batch(&create_batch(3)).await;
+        let (runtime, names) = (OnceLock::new(), ["0000000000.v1.segment", "0000000001.v1.segment"]);
+        let start = group.start_prepared_member(0, |network| drop(runtime.set(network.runtime().clone())));
+        start.await;
+        simulation.sleep(TIMEOUT).await;
+        let directory = runtime.get().unwrap().open_directory("batches").unwrap();
+        directory.open_file(names[0]).unwrap().write_at(100, &[0xff]).unwrap();
+        for key in &group.keys.verifiers {
+            group.upload_snapshot(key, height, 4).await.unwrap();
+        }
+        simulation.sleep(PRUNING_DELAY).await;
+        let remaining = directory.list_files().unwrap();
+        assert!(!remaining.iter().any(|name| names.contains(&name.as_str())), "{remaining:?}");
     });
 }
