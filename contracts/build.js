@@ -4,11 +4,14 @@ import solc from "solc";
 
 const CONTRACT_NAMES = ["IGateway", "IReturnCallback", "Shop", "Rewards", "ScriptRunner", "CrosschainToken", "LoggingRecipient"];
 
+// Nodes show the deployed bytecode of these as the precompiles' code.
+const EMULATOR_NAMES = ["GatewayEmulator", "TokenEmulator"];
+
 // The benchmark's genesis holds the deployed bytecode of these.
 const BENCHMARK_DIRECTORY = "../bin/interlane-bench/contracts";
 const BENCHMARK_CONTRACT_NAMES = ["SwapToken", "SwapPool", "SwapRouter"];
 
-const paths = ["src", "examples", "test"].flatMap((directory) => readdirSync(directory).map((name) => `${directory}/${name}`));
+const paths = ["src", "emulators", "examples", "test"].flatMap((directory) => readdirSync(directory).map((name) => `${directory}/${name}`));
 paths.push(...BENCHMARK_CONTRACT_NAMES.map((name) => `${BENCHMARK_DIRECTORY}/${name}.sol`));
 const input = {
   language: "Solidity",
@@ -31,6 +34,9 @@ for (const name of CONTRACT_NAMES) {
   const { abi, evm } = contracts[name];
   const members = abi.map((member) => `    ${JSON.stringify(member)}`).join(",\n");
   writeFileSync(`artifacts/${name}.json`, `{\n  "abi": [\n${members}\n  ],\n  "bytecode": "0x${evm.bytecode.object}"\n}\n`);
+}
+for (const name of EMULATOR_NAMES) {
+  writeFileSync(`artifacts/${name}.hex`, `${contracts[name].evm.deployedBytecode.object}\n`);
 }
 for (const name of BENCHMARK_CONTRACT_NAMES) {
   writeFileSync(`${BENCHMARK_DIRECTORY}/${name}.hex`, `${contracts[name].evm.deployedBytecode.object}\n`);

@@ -2,6 +2,11 @@
 
 use alloy_primitives::{Bytes, hex};
 
+/// The deployed bytecode of `emulators/GatewayEmulator.sol`, as one line of hexadecimal digits.
+pub const GATEWAY_EMULATOR_HEX: &str = include_str!("artifacts/GatewayEmulator.hex");
+/// Likewise, of `emulators/TokenEmulator.sol`.
+pub const TOKEN_EMULATOR_HEX: &str = include_str!("artifacts/TokenEmulator.hex");
+
 /// The compiler's output for one contract.
 #[derive(Clone, Copy, Debug)]
 pub struct Artifact(&'static str);

@@ -17,12 +17,16 @@ Version 2 replays as it did, so a network on version 1 goes directly to 3.
 | In flight at a raise | Result | Decision |
 |---|---|---|
 | A callback | The refund is never credited | Fixed. The send stores the three costs in the unused 192 bits of the slot that awaits the return. The callback pays the lower of each. A message of version 2 stored none, and gets the lowest |
-| A call | It reverts and its value returns, or it can be resent with more gas | Left. Nothing is lost, a raise has 7 days of notice, and the destination could learn the send's costs only from a new field that a corrupt source can forge |
+| A call | It reverts, and an order that was valid at its send is lost | Fixed later. The message's terms carry the number of fee changes at its send, and the call pays the lower of each cost then and now. A corrupt source can forge the number, but gets no less than the lowest governed costs, and could already omit the whole fee |
 
 **Rejected.** Running every callback at the lowest costs needs no state, but lets any contract add keys at 20,000 gas whatever the governors set.
 
-**Tests.** `gas_costs.rs` in `crates/execution/tests/execution`. Its two tests of version 3 failed without the fix, and the third pins version 2.
+The number is encoded only for a call whose destination has raised costs, so a network with the default ones keeps every byte and leaf. Its flag is a bit
+that versions 1 and 2 refuse, so they replay unchanged. A flag in the release index was rejected, because version 2 accepts any value there.
+A grace period after a raise was rejected too: a frozen destination outlasts any.
+
+**Tests.** `call_pays_the_lower_of_the_gas_costs_at_its_send_and_at_its_delivery`, a vector that Rust and TypeScript share, and `gas_costs.rs` in `crates/execution/tests/execution`. Its two tests of version 3 failed without the fix, and the third pins version 2.
 The first version of the callback test failed with the fix too, because 70,000 gas did not cover the script runner's own storage reads.
 
-**Cost.** A delivery of a version 1 call rebuilds the instruction table twice, which ends when the old escrow closes. It was not measured.
+**Cost.** Four bytes for each call to a chain with raised costs. A delivery of a version 1 call rebuilds the instruction table twice, which ends when the old escrow closes. It was not measured.
 A contract whose fixed gas limit is too low for the new costs still fails for messages that it sends after the activation.

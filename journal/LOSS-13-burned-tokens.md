@@ -13,7 +13,7 @@ That is impossible after the deadline, and useless if every mint reverts.
 | Let anyone resend an expired message | Rejected. An order or a price would execute after the deadline that its sender set |
 | **Refuse a contract's deadline without a callback** | Built, with or without value: one wei would otherwise bring the loss back. A wallet has burned nothing and takes no callback, so it is exempt |
 | Treat address zero as a mistyped address | Rejected. `transfer` refuses it, so users expect that here, and we promise that this contract works unmodified |
-| **Recognize the payload of OpenZeppelin's bridges** | Built. It must decode as `(bytes, bytes, uint256)` with an ERC-7930 address of the source first. The recipient is converted as Solidity does, so one zero byte and a left-padded 32-byte address of a small number are refused too |
+| **Recognize the payload of OpenZeppelin's bridges** | Built. It must decode as `(bytes, bytes, uint256)` with an ERC-7930 address of the source first. The recipient is converted as Solidity does, so one zero byte and a left-padded 32-byte address of a small number are refused too. STUCK-39 narrowed the match |
 
 Both refusals are in rules version 3, and calls and estimates apply them under any version. Tokens that were already lost stay lost.
 

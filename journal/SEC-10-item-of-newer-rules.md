@@ -12,4 +12,5 @@ free deliveries. Execution is unchanged. The deposit that stayed stuck afterward
 **Test.** `item_of_newer_rules_never_joins_a_forced_batch`. The tester's cases `governance/version-2-item-voids-batch.mjs` and
 `execution/forced-item-of-newer-rules.mjs` pass unchanged.
 
-**Open.** Validators do not make the check when they vote, so under version 1 a faulty proposer can still void its own block's batch.
+**A faulty proposer** could still void its own block's batch, the ledger's too. Validators now make the check when they vote, which replay does not
+repeat. Test: `a_proposal_neither_voids_a_batch_nor_forces_a_transaction_without_a_call`.

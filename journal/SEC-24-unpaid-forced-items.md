@@ -6,15 +6,23 @@ Found by a model tester of 8b6a3d3, of the execution part.
 
 **Cause.** A ledger node checked the calls once, and passed them all on. Validators post an item before the ledger executes its call.
 
-**Fix, in part.** The node holds a forcing call until its sender's lower nonces have executed, and then checks the balance and
-the fee cap again. Validators could not do that: they have no ledger state, and do not recover senders.
+**Fix.** The node holds a forcing call until its sender's lower nonces have executed, and then checks the balance and the fee cap again.
 
-**Test.** `forced_call_is_sent_only_if_the_state_after_its_lower_nonces_can_pay`. The tester's case
-`execution/unpaid-forced-items.mjs` passes. It counts the rival transfer as one payment, so it cannot see what is open.
+That left one unpaid item for each other validator, with the nonce of a transaction that was ordered but not yet executed. So validators now
+recover the sender of every ledger transaction, on one blocking thread for each origin, in the order of its requests. A proposal omits a
+forcing call whose nonce is used earlier in its branch or block, or whose fee cap is below the ledger's committed base fee, and the
+finalization removes it. A finalized nonce is remembered for twice `max_anchor_lag`, and no longer: the ledger may have skipped that transaction.
 
-**Open.** For each ledger transaction that it pays for, an account can still force one unpaid item through each other validator, with
-the same nonce. `calls_with_one_nonce_through_two_validators_force_one_item` is expected to fail. A call is also unpaid if the
-ledger's base fee passes its cap while validators hold it. Closing the first needs sender recovery in the validators' pool, off the
-threads that consensus uses; that was not attempted.
+**Rejected.** Letting the rollup's execution decide. Its block is made in the same base block as the ledger's, so it would have to wait for
+a ledger commitment and a finality wait, and every rollup would stop with the ledger's nodes.
 
-**Cost.** One account forces at most one item for each ledger block through one node.
+**Tests.** `forced_call_is_sent_only_if_the_state_after_its_lower_nonces_can_pay`, `call_whose_nonce_went_through_another_validator_forces_no_item` and
+`call_below_the_base_fee_of_the_ledger_forces_no_item`. The tester's case `execution/unpaid-forced-items.mjs` passes. It counts the rival transfer as
+one payment, so only the tests cover the second part. `forced_transactions_for_a_stopped_rollup_delay_no_other_chain` gave its last call a nonce
+that it had already used, and now gives it the next one.
+
+**What remains.** A call is unpaid if the ledger's uncommitted blocks raise its base fee past the cap, which takes a paid flood at that moment,
+or if the proposer never received the rival transaction. For a faulty validator, see `KNOWN-18-forced-items.md`.
+
+**Cost.** One account forces at most one item for each ledger block through one node. Each validator recovers each ledger transaction once more;
+that was not measured. After a skipped ledger transaction, a forcing call with its nonce waits 5 s by default. The holding caused STUCK-38.

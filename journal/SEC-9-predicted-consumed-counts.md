@@ -13,7 +13,7 @@ because one mark for a queue would never be confirmed under steady traffic. The 
 
 **Test.** `delivery_that_its_consumer_skipped_is_posted_again`. The tester's case `execution/release-cap-blocks-forced-route.mjs` now
 fails its setup, which needs all four deliveries in one base block (see SEC-11). Its port has four payers and allows several blocks.
-The port shows the bug on 8b6a3d3, and passes. It no longer reaches the cap, so only the test covers the correction.
+The port shows the bug on 8b6a3d3 (confirmed by a second run: nonce 124 undelivered after 50 s), and passes. It no longer reaches the cap, so only the test covers the correction.
 
 **Cost.** Up to four requests a second from each validator to each chain with forced deliveries. A skipped delivery must be submitted again.
 

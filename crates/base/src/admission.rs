@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use interlane_channel::{DeliveryError, ProvenDelivery, check_proof_window};
-use interlane_execution::check_item_version;
+use interlane_execution::{UnrecoveredTransaction, check_item_version};
 use interlane_primitives::limits::{MAX_SLOT_BYTES, MAX_V1_ASSETS};
 use interlane_primitives::{
     ApprovedChange, Delivery, EpochVote, FaultRequest, Hashable, Item, NodeId, Signed, Slot, SlotHeader, codec,
@@ -120,15 +120,22 @@ impl Validator {
         Ok(())
     }
 
+    /// Admits a `request` of the validator `peer`. It recovers each new transaction's sender.
     pub fn admit_ledger_transactions(&self, peer: NodeId, request: PostLedgerTransactions) -> Result<(), Refusal> {
-        self.check_validator(peer)?;
-        let head = self.get_head();
-        let admit_transaction = |raw| {
-            let transaction = LedgerTransaction::decode(peer, raw, self.ledger_id()).map_err(refuse_invalid)?;
+        let (head, mut decoded) = (self.get_head(), Vec::new());
+        let decoding_result = apply_to_all(request.0, |raw| {
+            if !self.pools.forced.lock().renew_transaction(peer, &raw, head.settlement.header().height) {
+                decoded.push(UnrecoveredTransaction::decode(raw, self.ledger_id()).map_err(refuse_invalid)?);
+            }
+            Ok(())
+        });
+        let admit_transaction = |recovered: Result<_, _>| {
+            let transaction =
+                recovered.and_then(|transaction| LedgerTransaction::new(peer, transaction)).map_err(refuse_invalid)?;
             transaction.forced.iter().try_for_each(|forced| check_forced_item(&forced.item, &head.settlement))?;
             self.pools.forced.lock().insert_transaction(transaction, &head.settlement)
         };
-        apply_to_all(request.0, admit_transaction)
+        decoding_result.and(apply_to_all(UnrecoveredTransaction::recover_all(decoded).collect(), admit_transaction))
     }
 
     pub fn admit_delivery(&self, delivery: Arc<Delivery>) -> Result<(), Refusal> {

@@ -1,20 +1,30 @@
-//! The rule that a block which takes a fee for forced inclusion also holds the item, with the gas to run it.
+//! The rule that a block which takes a fee for forced inclusion also holds the item, with the gas to run it, and
+//! that it forces no other transaction into a rollup.
 //!
 //! It needs Ethereum transactions decoded, which the settlement rules never do, so validators apply it when they vote.
 
 use std::collections::BTreeMap;
 
-use interlane_execution::ForcedItem;
 use interlane_execution::gas::{INVALID_ITEM_GAS, RELEASE_CAP_GAS};
-use interlane_primitives::{ChainId, ChainSpec, ForcedBatch, Item, NodeId};
+use interlane_execution::{ForcedItem, UnrecoveredTransaction};
+use interlane_primitives::{Address, Bytes, ChainId, ChainSpec, ForcedBatch, Item, RulesVersion};
 
-use crate::pools::LedgerTransaction;
-
-/// Returns a chain whose paid items `batches` omit, reorder or keep from running. `chains` starts with the ledger.
-pub(crate) fn find_unserved_chain(batches: &[ForcedBatch], chains: &[ChainSpec]) -> Option<ChainId> {
-    let is_served =
-        |chain, paid: &[ForcedItem]| batches.iter().any(|batch| batch.chain == chain && runs_paid_items(batch, paid));
-    list_paid_items(batches, chains).into_iter().find(|(chain, paid)| !is_served(*chain, paid)).map(|(chain, _)| chain)
+/// Returns a chain whose paid items `batches` omit, add to, reorder or keep from running, as an item that the anchor's
+/// `version` cannot decode would. `chains` starts with the ledger.
+pub(crate) fn find_unserved_chain(
+    batches: &[ForcedBatch],
+    chains: &[ChainSpec],
+    version: RulesVersion,
+) -> Option<ChainId> {
+    let mut paid_items = list_paid_items(batches, chains);
+    let unserved = batches.iter().find(|batch| {
+        let paid = paid_items.remove(&batch.chain).unwrap_or_default();
+        // It only gives the chain a block.
+        let is_placeholder = paid.is_empty() && batch.gas == 0 && batch.items == [Item::Transaction(Bytes::new())];
+        batch.items.iter().any(|item| item.get_rules_version() > version)
+            || !(batch.chain == chains[0].id || is_placeholder || runs_paid_items(batch, &paid))
+    });
+    unserved.map(|batch| batch.chain).or(paid_items.into_keys().next())
 }
 
 /// Returns the items that the ledger's batch in `batches` pays for, by rollup. `chains` starts with the ledger.
@@ -23,8 +33,8 @@ pub(crate) fn list_paid_items(batches: &[ForcedBatch], chains: &[ChainSpec]) -> 
     let mut paid_items = BTreeMap::<ChainId, Vec<ForcedItem>>::new();
     for item in batches.iter().filter(|batch| batch.chain == ledger).flat_map(|batch| &batch.items) {
         if let Item::Transaction(raw) = item
-            && let Ok(LedgerTransaction { forced: Some(paid), .. }) =
-                LedgerTransaction::decode(NodeId::default(), raw.clone(), ledger)
+            && let Ok(transaction) = UnrecoveredTransaction::decode(raw.clone(), ledger)
+            && let Ok(Some(paid)) = transaction.with_sender(Address::ZERO).validate_for_ledger()
             && rollups.iter().any(|rollup| rollup.id == paid.chain)
         {
             paid_items.entry(paid.chain).or_default().push(paid);

@@ -172,10 +172,12 @@ impl Validator {
 /// `branch` ends in `block`. A chain that `block` itself adds takes no forced items yet.
 fn check_paid_items(branch: &Branch, block: &Block, parent: &Block) -> bool {
     let chain_count = block.header.chain_count.min(parent.header.chain_count).into();
-    let unserved_chain = find_unserved_chain(&block.body.forced, &branch.settlement.registry().chains[..chain_count]);
+    let registry = branch.settlement.registry();
+    let version = registry.rules.get_version_at(parent.header.finalized.height);
+    let unserved_chain = find_unserved_chain(&block.body.forced, &registry.chains[..chain_count], version);
     if let Some(chain) = unserved_chain {
         metrics::counter!("interlane_base_invalid_proposals_total").increment(1);
-        tracing::warn!(log_index = block.header.log_index, %chain, "a proposal omits a paid forced item");
+        tracing::warn!(log_index = block.header.log_index, %chain, "the forced items of a proposal are not those that it charges for");
     }
     unserved_chain.is_none()
 }

@@ -1,15 +1,18 @@
 //! Routes the methods of `wire::base` to their handlers.
 
+use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
 
+use futures::channel::oneshot;
 use futures::{FutureExt, TryFutureExt};
 use interlane_primitives::NodeId;
 use interlane_wire::base::{
     CompressedAttestation, GetBaseStatus, ListSettlementSnapshots, PostChange, PostDeliveries, PostEpochVote,
-    PostEquivocation, PostFault, PostSlots,
+    PostEquivocation, PostFault, PostLedgerTransactions, PostSlots,
 };
 use interlane_wire::{Method, Refusal};
+use parking_lot::Mutex;
 
 use crate::admission::apply_to_all;
 use crate::validator::Validator;
@@ -39,7 +42,7 @@ pub(crate) fn register_handlers(validator: &Arc<Validator>) {
         apply_to_all(slots, |slot| validator.admit_slot(peer, &slot))
     });
     serve_method(validator, route_attestation, Validator::admit_attestation);
-    serve_inline(validator, Validator::admit_ledger_transactions);
+    serve_ledger_transactions(validator);
     serve_inline(validator, |validator, peer, PostEpochVote(vote)| validator.admit_vote(peer, vote));
     serve_on_thread(validator, |validator, _, PostEquivocation(slots)| validator.admit_equivocation(slots));
     serve_on_thread(validator, |validator, _, PostChange(change)| validator.admit_change(change));
@@ -98,6 +101,25 @@ fn serve_method<M: Method>(
             }
         };
         result.inspect_err(move |refusal| record_refusal::<M>(peer, refusal))
+    });
+}
+
+/// Recovers senders on one thread for each validator. Its requests keep their order, and so each sender's nonces do.
+fn serve_ledger_transactions(validator: &Arc<Validator>) {
+    let (shared, last_requests) = (validator.clone(), Mutex::new(BTreeMap::new()));
+    validator.network.serve_calls(move |peer, request: PostLedgerTransactions| {
+        let (completion, completed) = oneshot::channel::<()>();
+        let previous = shared.check_validator(peer).map(|()| last_requests.lock().insert(peer, completed));
+        let shared = shared.clone();
+        let result = async move {
+            if let Some(previous) = previous? {
+                let _ = previous.await;
+            }
+            let result = shared.run_blocking(move |validator| validator.admit_ledger_transactions(peer, request)).await;
+            drop(completion);
+            result
+        };
+        result.inspect_err(move |refusal| record_refusal::<PostLedgerTransactions>(peer, refusal))
     });
 }
 

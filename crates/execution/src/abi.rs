@@ -1,7 +1,7 @@
 //! The Solidity interfaces of the gateway and the assets. Those in `contracts/src` are generated from there.
 
-use alloy_primitives::{Address, Bytes, FixedBytes, U256};
-use alloy_sol_types::{SolInterface, SolValue, sol};
+use alloy_primitives::{Address, Bytes};
+use alloy_sol_types::{SolInterface, sol};
 pub use interlane_contracts::{IGateway, IReturnCallback};
 pub use interlane_primitives::GATEWAY_ADDRESS;
 pub use interlane_primitives::derive_asset_address;
@@ -93,13 +93,4 @@ pub fn describe_revert(data: &[u8]) -> Option<String> {
             other => Some(other.to_string()),
         }
     }
-}
-
-/// Returns the account to which OpenZeppelin's token bridges would mint, if `payload` is their transfer from `source`.
-pub(crate) fn decode_bridge_recipient(source: ChainId, payload: &[u8]) -> Option<Address> {
-    let (holder, recipient, _) = <(Bytes, Bytes, U256)>::abi_decode_params(payload).ok()?;
-    let (chain, _) = decode_interoperable_address(&holder)?;
-    // Solidity's conversion to `bytes20` truncates, or pads on the right.
-    let account = FixedBytes::right_padding_from(&recipient[..recipient.len().min(Address::len_bytes())]);
-    (chain == source).then_some(Address(account))
 }

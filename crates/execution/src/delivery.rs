@@ -135,7 +135,7 @@ impl BlockExecutor<'_> {
         let input = receiveMessageCall { receiveId: id, sender, payload: message.payload.clone().into() }.abi_encode();
         let expected_output = Hash::right_padding_from(&receiveMessageCall::SELECTOR);
         let gas_price = IncomingFee::new(message).compute_gas_price();
-        let costs = message.terms.and(self.machine.gateway().gas_costs);
+        let costs = message.terms.map(|terms| self.machine.gateway().registry.get_call_costs(terms.fee_change_count));
         let outcome = self.run_with_send_costs(costs, |machine| {
             machine.run_gateway_call(recipient, value, input, gas_limit, gas_price, Some(expected_output))
         })?;

@@ -112,6 +112,11 @@ pub(crate) fn derive_allowance_key(asset: AssetIndex, slot: U256) -> Hash {
     KeyKind::TokenAllowance.derive_key(&asset.0.to_be_bytes(), &slot.to_be_bytes::<32>())
 }
 
+/// Returns the key of the balance or the allowance in `slot` of `asset`.
+pub(crate) fn derive_token_key(asset: AssetIndex, slot: U256) -> Hash {
+    find_slot_holder(slot).map_or_else(|| derive_allowance_key(asset, slot), |holder| derive_balance_key(asset, holder))
+}
+
 /// An account's nonce and native balance.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Account {

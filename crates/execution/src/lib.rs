@@ -15,6 +15,7 @@ mod block;
 mod call;
 mod code_store;
 mod delivery;
+mod emulation;
 mod error;
 mod estimate;
 mod evm;

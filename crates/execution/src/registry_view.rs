@@ -2,9 +2,11 @@
 
 use foldhash::HashMap;
 use interlane_primitives::{
-    Address, Amount, AssetIndex, AssetSpec, ChainId, ChainIndex, FeeParameters, GATEWAY_ADDRESS, Header, Height,
-    Registry, RulesVersion, find_fee_parameters,
+    Address, Amount, AssetIndex, AssetSpec, ChainId, ChainIndex, FeeChange, FeeParameters, GATEWAY_ADDRESS, Header,
+    Height, Registry, RulesVersion, find_fee_parameters,
 };
+
+use crate::evm::GasCosts;
 
 /// How much of the append-only registry a block may use, and under which rules.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +57,10 @@ pub(crate) struct RegistryView {
     pub assets: Vec<AssetSpec>,
     /// How much of each asset came into being on this chain.
     pub issued_amounts: Vec<Amount>,
+    /// Whether the network started under rules version 1.
+    pub has_version_1_history: bool,
+    own_id: Option<ChainId>,
+    fee_changes: Vec<FeeChange>,
     chain_indexes: HashMap<ChainId, ChainIndex>,
     token_indexes: HashMap<Address, AssetIndex>,
 }
@@ -73,9 +79,25 @@ impl RegistryView {
             chain_fees: chains.map(|spec| find_fee_parameters(fee_changes, Some(spec.id))).collect(),
             assets: assets.clone().map(|(_, spec)| spec.clone()).collect(),
             issued_amounts: assets.clone().map(|(asset, _)| registry.get_issued_amount(own_index, asset)).collect(),
+            has_version_1_history: registry.rules.get_version_at(0) == RulesVersion::V1,
+            own_id,
+            fee_changes: fee_changes.to_vec(),
             chain_indexes: registry.iter_chains().take(chain_count).map(|(index, spec)| (spec.id, index)).collect(),
             token_indexes: assets.skip(1).map(|(asset, spec)| (spec.address, asset)).collect(),
         }
+    }
+
+    /// Returns the `fee_change_count` that gives a call the present gas costs of `destination`.
+    pub fn get_costs_count(&self, destination: ChainIndex) -> u32 {
+        let costs = GasCosts::from(self.chain_fees[usize::from(destination.0)]);
+        let is_needed = self.rules_version >= RulesVersion::V3 && costs != FeeParameters::default().into();
+        if is_needed { self.fee_changes.len() as u32 } else { 0 }
+    }
+
+    /// Returns this chain's gas costs after `fee_change_count` changes, or the present ones where lower.
+    pub fn get_call_costs(&self, fee_change_count: u32) -> GasCosts {
+        let changes = self.fee_changes.get(..fee_change_count as usize).unwrap_or(&self.fee_changes);
+        GasCosts::from(find_fee_parameters(changes, self.own_id)).compute_minimum(self.fees.into())
     }
 
     pub fn find_chain(&self, chain: ChainId) -> Option<ChainIndex> {

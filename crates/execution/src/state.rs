@@ -12,7 +12,7 @@ use interlane_primitives::{
 };
 
 use crate::code_store::CodeStore;
-use crate::evm::PRECOMPILE_CODE;
+use crate::emulation::get_precompile_code;
 use crate::flows::Flows;
 use crate::layered_trie::LayeredTrie;
 use crate::layout::{self, Account};
@@ -132,10 +132,11 @@ impl ChainState {
         layout::decode_balance(&self.0.trie.get(&layout::derive_balance_key(asset, holder)))
     }
 
-    /// Returns the bytecode at `address`. The gateway and the tokens of `registry` have one invalid instruction.
+    /// Returns the bytecode at `address`. The gateway and the tokens of `registry` have code that no node runs.
     pub fn get_code(&self, address: Address, registry: &Registry) -> Bytes {
-        if self.get_current_registry_view(registry).is_precompile(address) {
-            return PRECOMPILE_CODE.original_bytes().0;
+        let registry = self.get_current_registry_view(registry);
+        if registry.is_precompile(address) {
+            return get_precompile_code(address, registry.rules_version).1.original_bytes().0;
         }
         let hash = self.0.trie.get(&layout::derive_code_hash_key(address));
         self.0.context.codes.get(&hash).map(|code| code.original_bytes().0).unwrap_or_default()

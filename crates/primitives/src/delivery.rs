@@ -111,6 +111,17 @@ impl QueueEntries {
         (0..self.len()).filter(|&offset| self.get_log_length(offset).is_none()).count()
     }
 
+    /// Returns whether a message, or a returned one, encodes [`crate::MessageTerms::fee_change_count`].
+    pub fn has_fee_change_count(&self) -> bool {
+        let has_count = |message: &Message| message.get_fee_change_count() > 0;
+        match self {
+            Self::Messages(messages) => messages.iter().any(has_count),
+            Self::Returns(returns) => {
+                returns.iter().filter_map(|entry| entry.terms.as_ref()).any(|terms| has_count(&terms.message))
+            }
+        }
+    }
+
     /// Returns the index of the release of the entry at `offset`, if it has one.
     pub fn get_release_index(&self, offset: usize) -> Option<u64> {
         match self {

@@ -1,23 +1,33 @@
 //! Messages and returns: the leaves of an outbox.
 
-use std::io::{Read, Result, Write};
+use std::io::{Error, ErrorKind, Read, Result, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::extension::FlagCarrier;
+use crate::extension::{FlagCarrier, deserialize_extension};
 use crate::{Address, Amount, AssetIndex, Bytes, ChainId, Hash, NetworkId, hash_value};
 
 /// The hash that identifies a message.
 pub type MessageId = Hash;
 
 /// What rules version 2 adds to a message. Its id does not cover them, but its outbox leaf does.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MessageTerms {
     /// Native value that the destination keeps on any outcome.
     pub fee: Amount,
     /// The length of the source's release log before the message, and so the index of its release if it has one.
     pub release_index: u64,
+    /// From rules version 3, the number of fee changes after which the call's gas costs are read. With 0, which is not
+    /// encoded, they are the lowest.
+    pub fee_change_count: u32,
+}
+
+impl BorshSerialize for MessageTerms {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        BorshSerialize::serialize(&(self.fee, self.release_index), writer)?;
+        if self.fee_change_count > 0 { BorshSerialize::serialize(&self.fee_change_count, writer) } else { Ok(()) }
+    }
 }
 
 /// A payment or call from one chain to another.
@@ -60,6 +70,11 @@ impl Message {
         self.terms.map_or(0, |terms| terms.fee)
     }
 
+    /// Returns [`MessageTerms::fee_change_count`], which is 0 under rules version 1.
+    pub fn get_fee_change_count(&self) -> u32 {
+        self.terms.map_or(0, |terms| terms.fee_change_count)
+    }
+
     /// Returns the index of the message's release. Only one with terms, and an amount or a fee, has a release.
     pub fn get_release_index(&self) -> Option<u64> {
         self.terms.filter(|terms| self.amount > 0 || terms.fee > 0).map(|terms| terms.release_index)
@@ -71,12 +86,16 @@ impl Message {
     }
 }
 
-// The byte of `is_resendable` flags `terms`. Version 1 refuses such a byte, so no bytes that it accepts change meaning.
+// The byte of `is_resendable` holds these flags. Earlier versions refuse each, so no bytes that they accept change meaning.
+const TERMS_FLAG: u8 = 0x80;
+const FEE_CHANGE_COUNT_FLAG: u8 = 0x40;
+
 impl BorshSerialize for Message {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         self.get_fixed_fields().serialize(writer)?;
-        self.is_resendable.serialize_with_flag(self.terms.is_some(), writer)?;
-        BorshSerialize::serialize(&self.payload, writer)?;
+        let flags = (TERMS_FLAG * u8::from(self.terms.is_some()))
+            | (FEE_CHANGE_COUNT_FLAG * u8::from(self.get_fee_change_count() > 0));
+        BorshSerialize::serialize(&(flags | u8::from(self.is_resendable), &self.payload), writer)?;
         self.terms.iter().try_for_each(|terms| terms.serialize(writer))
     }
 }
@@ -85,9 +104,18 @@ impl BorshDeserialize for Message {
     fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
         let (source, destination, nonce, sender, recipient, asset, amount, deadline_ms, gas_limit, callback_gas_limit) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let (is_resendable, has_terms) = bool::deserialize_with_flag(reader)?;
+        let byte = u8::deserialize_reader(reader)?;
+        let (is_resendable, flags) = (byte & 1 == 1, byte & !1);
+        if flags != 0 && flags & !FEE_CHANGE_COUNT_FLAG != TERMS_FLAG {
+            return Err(Error::new(ErrorKind::InvalidData, format!("invalid message flags {byte:#04x}")));
+        }
         let payload = Bytes::deserialize_reader(reader)?;
-        let terms = has_terms.then(|| MessageTerms::deserialize_reader(reader)).transpose()?;
+        let read_terms = || -> Result<MessageTerms> {
+            let (fee, release_index) = BorshDeserialize::deserialize_reader(reader)?;
+            let fee_change_count = deserialize_extension(flags & FEE_CHANGE_COUNT_FLAG != 0, reader)?;
+            Ok(MessageTerms { fee, release_index, fee_change_count })
+        };
+        let terms = (flags != 0).then(read_terms).transpose()?;
         Ok(Self {
             source,
             destination,

@@ -28,8 +28,12 @@ fn generate_message() -> impl Strategy<Value = Message> {
 }
 
 fn generate_item() -> impl Strategy<Value = Item> {
-    let message = (generate_message(), any::<Option<(u128, u64)>>()).prop_map(|(message, terms)| Message {
-        terms: terms.map(|(fee, release_index)| MessageTerms { fee, release_index }),
+    let message = (generate_message(), any::<Option<(u128, u64, bool)>>()).prop_map(|(message, terms)| Message {
+        terms: terms.map(|(fee, release_index, has_count)| MessageTerms {
+            fee,
+            release_index,
+            fee_change_count: has_count.into(),
+        }),
         ..message
     });
     let delivery =
@@ -124,4 +128,21 @@ fn an_extension_is_flagged_and_absent_while_empty() {
         let body = Body { fault, ..Body::default() };
         check_extension(body.clone(), Body { rules_signal: Some(request.signature), ..body }, 0, &[0]);
     }
+}
+
+/// `sdk/typescript/test/formats.test.ts` has the same values.
+#[test]
+fn a_message_of_version_3_has_a_fixed_encoding_and_leaf() {
+    let terms = Some(MessageTerms { fee: 5, release_index: 6, fee_change_count: 7 });
+    let message = Message { is_resendable: true, terms, ..Message::default() };
+    let mut bytes = codec::encode(&message);
+    assert_eq!(
+        alloy_primitives::hex::encode(&bytes[106..]),
+        "c10000000005000000000000000000000000000000060000000000000007000000"
+    );
+    let leaf = message.compute_leaf(message.compute_id(NetworkId::default()));
+    assert_eq!(leaf.to_string(), "0xc846631e73ac0e215fdee26a4644d8c2689a8050fd0c25d1a265544a2394d112");
+    // A flagged count of 0 would be a second encoding.
+    bytes[135] = 0;
+    assert!(codec::decode::<Message>(&bytes).is_err());
 }

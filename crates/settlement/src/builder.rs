@@ -88,6 +88,7 @@ impl<'a> BlockBuilder<'a> {
 
     /// Applies what follows from the block's height, and seals the block.
     pub fn finish(mut self) -> Transition {
+        self.extend_blocked_notices();
         self.apply_scheduled_changes();
         self.close_drained_escrow();
         self.end_inactive_epoch();

@@ -102,7 +102,9 @@ pub enum SettlementError {
     ValidatorApproval(SignatureError),
     #[error("the operation needs rules version {0}, which the network has not activated")]
     InactiveRules(RulesVersion),
-    #[error("the network has no governors, so a change can only activate rules")]
+    #[error(
+        "the network has no governors, so a change can only activate rules, and from version 3 revoke, freeze or resume"
+    )]
     NoGovernors,
     #[error("no activation is pending, or validator {0} has already signalled support for it")]
     RedundantSignal(NodeId),

@@ -12,7 +12,7 @@ use crate::builder::Phase;
 use crate::defects::list_defects;
 use crate::emergency::{freeze_chain, resume_chain, revoke_verifier};
 use crate::fees::{append_fee_change, cancel_fee_changes, raises_prices};
-use crate::safety::{is_test_network, list_risks};
+use crate::safety::{find_fee_risk, is_test_network, list_risks};
 use crate::validation::validate_registry;
 use crate::{BlockBuilder, ConfigurationError, SettlementError};
 
@@ -114,9 +114,14 @@ fn apply_change(
     genesis_parameters: &Parameters,
     height: Height,
 ) -> Result<Registry, SettlementError> {
-    let is_activation = |operation| matches!(operation, &RegistryOperation::ActivateRules(_));
-    let only_activates = !change.operations.is_empty() && change.operations.iter().all(is_activation);
-    if current.governors.is_empty() && !only_activates {
+    let needs_governors = |operation: &RegistryOperation| match operation {
+        RegistryOperation::ActivateRules(_) => false,
+        RegistryOperation::RevokeVerifier { .. }
+        | RegistryOperation::FreezeChain(_)
+        | RegistryOperation::ResumeChain(_) => current.rules.get_current_version() < RulesVersion::V3,
+        _ => true,
+    };
+    if current.governors.is_empty() && (change.operations.is_empty() || change.operations.iter().any(needs_governors)) {
         return Err(SettlementError::NoGovernors);
     }
     let limits = current.rules.get_target_limits().unwrap_or(genesis_parameters.to_limits());
@@ -183,6 +188,9 @@ fn list_problems(
         operations.iter().try_for_each(|_| apply_next_scheduled(&mut future))?;
         problems.extend(list_defects(&future, version));
         problems.extend(includes_risks.then(|| list_risks(&future)).into_iter().flatten());
+        if includes_risks && version >= RulesVersion::V3 {
+            problems.extend(find_fee_risk(&future));
+        }
     }
     Ok(problems)
 }

@@ -17,6 +17,7 @@ mod governance;
 mod inflows;
 mod inputs;
 mod log;
+mod notice;
 mod releases;
 pub mod safety;
 mod snapshot;

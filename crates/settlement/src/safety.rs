@@ -3,12 +3,16 @@
 use std::collections::BTreeMap;
 
 use alloy_primitives::address;
-use interlane_primitives::{Address, NodeId, Registry, get_fault_tolerance};
+use interlane_primitives::{Address, NodeId, Registry, find_fee_parameters, get_fault_tolerance};
 
 use crate::defects::get_endpoint;
 
 /// 3f+1 for f = 1.
 pub const MIN_GROUP_SIZE: usize = 4;
+
+/// The lowest minimum base fee of a production network. Wallets round their headroom down, and at this price viem's
+/// 20% and a node's 6% are both whole numbers of wei.
+pub const PRODUCTION_MIN_BASE_FEE: u64 = 100;
 
 /// The funded accounts of every devnet. Their private keys are public.
 pub const PUBLIC_ACCOUNTS: [Address; 20] = [
@@ -61,6 +65,14 @@ pub fn list_risks(registry: &Registry) -> Vec<String> {
     }
     add_role_risks(registry, &mut risks);
     risks
+}
+
+/// The line names no chain, so a network that had such a fee under rules version 1 can raise its fees in any order.
+pub(crate) fn find_fee_risk(registry: &Registry) -> Option<String> {
+    let mut chains = registry.chains.iter().map(|spec| Some(spec.id)).chain([None]);
+    chains
+        .any(|chain| find_fee_parameters(&registry.rules.fee_changes, chain).min_base_fee < PRODUCTION_MIN_BASE_FEE)
+        .then(|| format!("a production network needs a min_base_fee of at least {PRODUCTION_MIN_BASE_FEE}"))
 }
 
 /// A genesis does not say whether its topology was a test network's, but only those have unsafe validators or a fault key.

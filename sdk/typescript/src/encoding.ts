@@ -25,7 +25,7 @@ const queueHead = struct({ leafCount: u64, root: hash });
 const EXTENSION_FLAG = 0x80;
 
 /**
- * Adds the optional trailing field `name` to a layout. The top bit of the byte at `flagOffset` flags the field, so
+ * Adds the optional trailing field `name` to a layout. The bit `flagMask` of the byte at `flagOffset` flags the field, so
  * values without it keep their encoding.
  */
 function defineExtended<T extends object, K extends string, E>(
@@ -33,18 +33,19 @@ function defineExtended<T extends object, K extends string, E>(
   flagOffset: number,
   name: K,
   extension: P.CoderType<E>,
+  flagMask: number = EXTENSION_FLAG,
 ): P.CoderType<T & { [key in K]?: E }> {
   return P.wrap({
     encodeStream(writer, value) {
       const [encoding, added] = [fields.encode(value), value[name] as E | undefined];
-      if (added !== undefined) encoding[flagOffset] |= EXTENSION_FLAG;
+      if (added !== undefined) encoding[flagOffset] |= flagMask;
       writer.bytes(encoding);
       if (added !== undefined) extension.encodeStream(writer, added);
     },
     decodeStream(reader) {
       // The flag is cleared in place and restored: a copy for each entry would make a delivery's cost quadratic.
       const encoding = reader.bytes(reader.leftBytes, true);
-      const flag = encoding[flagOffset] & EXTENSION_FLAG;
+      const flag = encoding[flagOffset] & flagMask;
       let value: T;
       try {
         encoding[flagOffset] ^= flag;
@@ -145,7 +146,9 @@ const messageFields = struct({
 });
 const messageTerms = struct({ fee: u128, releaseIndex: u64 });
 // In a message and in a return, the byte of `isResendable` flags the terms that rules version 2 adds.
-const messageCoder = defineExtended(messageFields, 106, "terms", messageTerms);
+const messageWithTerms = defineExtended(messageFields, 106, "terms", messageTerms);
+// Its next bit flags the last of the terms, which rules version 3 adds.
+export const messageCoder = defineExtended(messageWithTerms, 106, "feeChangeCount", u32, 0x40);
 const returnFields = struct({
   messageId: hash,
   nonce: u64,
@@ -251,7 +254,9 @@ export function computeMessageId(networkId: Hash, message: Message): Hash {
 
 export function computeMessageLeaf(networkId: Hash, message: Message): Hash {
   const id = computeMessageId(networkId, message);
-  return message.terms ? hashInDomain("message-entry", hexToBytes(id), messageTerms.encode(message.terms)) : id;
+  if (!message.terms) return id;
+  const count = message.feeChangeCount === undefined ? [] : [u32.encode(message.feeChangeCount)];
+  return hashInDomain("message-entry", hexToBytes(id), messageTerms.encode(message.terms), ...count);
 }
 
 export function computeReturnLeaf(networkId: Hash, entry: Return): Hash {

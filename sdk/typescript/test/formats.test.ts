@@ -7,8 +7,9 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { ed25519 } from "@noble/curves/ed25519";
 import { bytesToNumberLE, concatBytes, numberToBytesLE } from "@noble/curves/utils";
-import { hexToBytes, type Hex } from "viem";
+import { hexToBytes, type Hex, zeroHash } from "viem";
 import { verifySignature } from "../src/ed25519.js";
+import { computeMessageLeaf, messageCoder } from "../src/encoding.js";
 import { registryCoder } from "../src/genesis.js";
 import { repositoryRoot } from "./support/devnet.js";
 
@@ -36,4 +37,15 @@ test("a signature may have a non-canonical point, but no such scalar", () => {
     [true, false, false],
   );
   assert.equal(verifySignature(createSignature(0n), Uint8Array.of(2), publicKey), false);
+});
+
+// `crates/primitives/tests/encodings.rs` has the same values.
+test("a message with the gas costs of its send is decoded and hashed", () => {
+  const bytes = hexToBytes(`0x${"00".repeat(106)}c10000000005000000000000000000000000000000060000000000000007000000`);
+  const message = messageCoder.decode(bytes);
+  assert.deepEqual(messageCoder.encode(message), bytes);
+  assert.equal(
+    computeMessageLeaf(zeroHash, message),
+    "0xc846631e73ac0e215fdee26a4644d8c2689a8050fd0c25d1a265544a2394d112",
+  );
 });

@@ -126,7 +126,7 @@ pub enum Operation {
         #[command(flatten)]
         rollups: RollupList,
     },
-    /// Stop rollups at once. Messages to them wait, and new sends to them revert
+    /// Stop rollups at once. Messages to them wait, and new sends to them revert. A scheduled rollup is cancelled
     Freeze(RollupList),
     /// Let frozen rollups continue from their last commitment
     Resume(RollupList),
@@ -301,8 +301,12 @@ impl Operation {
                     let is_stopped =
                         registry.rules.find_freeze(chain.id).is_some() || registry.find_chain(chain.id).is_none();
                     if is_stopped && chain.verifiers.len() <= usize::from(chain.threshold) {
+                        let remedy = match registry.find_chain(chain.id) {
+                            Some(_) => "replace its verifiers while it is frozen",
+                            None => "cancel it with `change freeze`, and add it again",
+                        };
                         print_diagnostic(format!(
-                            "warning: rollup {} has no spare verifier and keeps the key; replace its verifiers while it is frozen",
+                            "warning: rollup {} has no spare verifier and keeps the key; {remedy}",
                             chain.id
                         ));
                         continue;

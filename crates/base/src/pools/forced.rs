@@ -5,18 +5,19 @@ use std::sync::Arc;
 
 use interlane_channel::{DeliveryPool, GasWindow};
 use interlane_execution::gas::RELEASE_CAP_GAS;
-use interlane_execution::{ForcedItem, TransactionError, UnrecoveredTransaction};
+use interlane_execution::{ForcedItem, Transaction, TransactionError};
 use interlane_primitives::limits::{
     DELIVERY_ENTRY_GAS, MAX_BODY_BYTES, MAX_DELIVERY_GAS, MAX_FORCED_BYTES, MAX_FORCED_GAS, MAX_MESSAGE_GAS,
 };
 use interlane_primitives::{
-    Address, BlockRef, Bytes, ChainId, ChainIndex, ForcedBatch, Height, Item, NodeId, QueueId, Usage, codec,
+    BlockRef, Bytes, ChainId, ChainIndex, ForcedBatch, Height, Item, NodeId, QueueId, Usage, codec, find_fee_parameters,
 };
 use interlane_settlement::{BlockBuilder, Settlement};
 use interlane_wire::Refusal;
 
 use super::issuance::IssuanceTracker;
 use super::posted_ranges::{PostedRanges, advance_count, is_committed};
+use super::used_nonces::{SenderNonce, UsedNonces};
 use crate::branch::{Branch, ForcedBlock, PostedItems};
 use crate::chain::CommittedBlock;
 
@@ -40,15 +41,17 @@ const EMPTY_BATCH_USAGE: Usage = Usage { bytes: 4, gas: 0 };
 pub(crate) struct LedgerTransaction {
     origin: NodeId,
     raw: Bytes,
+    nonce: SenderNonce,
     gas_limit: u64,
+    max_fee_per_gas: u128,
     pub forced: Option<ForcedItem>,
 }
 
 impl LedgerTransaction {
-    /// Decodes `raw`. Ordering does not depend on the sender, so its recovery is left to the ledger's execution.
-    pub fn decode(origin: NodeId, raw: Bytes, ledger: ChainId) -> Result<Self, TransactionError> {
-        let transaction = UnrecoveredTransaction::decode(raw.clone(), ledger)?.with_sender(Address::ZERO);
-        Ok(Self { origin, raw, gas_limit: transaction.gas_limit, forced: transaction.validate_for_ledger()? })
+    pub fn new(origin: NodeId, transaction: Transaction) -> Result<Self, TransactionError> {
+        let forced = transaction.validate_for_ledger()?;
+        let Transaction { raw, sender, nonce, gas_limit, max_fee_per_gas, .. } = transaction;
+        Ok(Self { origin, raw, nonce: (sender, nonce), gas_limit, max_fee_per_gas, forced })
     }
 
     /// A call that names no rollup reverts on the ledger, and forces nothing.
@@ -88,8 +91,9 @@ impl OriginQuota {
 pub(crate) struct ForcedPool {
     /// In order of arrival, which keeps each sender's nonces in order. Each has the target whose quota it uses.
     transactions: VecDeque<(LedgerTransaction, Option<ChainId>)>,
-    /// The origin of each, and the height at which that last submitted it.
-    known_transactions: HashMap<Bytes, (NodeId, Height)>,
+    /// The origin of each, the height at which that last submitted it, and its nonce.
+    known_transactions: HashMap<Bytes, (NodeId, Height, SenderNonce)>,
+    used_nonces: UsedNonces,
     quotas: BTreeMap<NodeId, OriginQuota>,
     /// Its consumed counts include `posted_ranges`. Proposals take from a copy, so it never has a range in flight.
     pub deliveries: DeliveryPool,
@@ -106,6 +110,7 @@ impl Default for ForcedPool {
         Self {
             transactions: VecDeque::new(),
             known_transactions: HashMap::new(),
+            used_nonces: UsedNonces::default(),
             quotas: BTreeMap::new(),
             deliveries: DeliveryPool::new(MAX_DELIVERY_POOL_BYTES, u64::MAX),
             posted_ranges: PostedRanges::default(),
@@ -117,21 +122,31 @@ impl Default for ForcedPool {
 }
 
 impl ForcedPool {
+    /// Returns whether `raw` is pooled. If it came from `origin`, its timeout starts again at `height`.
+    pub fn renew_transaction(&mut self, origin: NodeId, raw: &Bytes, height: Height) -> bool {
+        let Some((first_origin, submitted_height, _)) = self.known_transactions.get_mut(raw) else { return false };
+        if *first_origin == origin {
+            *submitted_height = height;
+        }
+        true
+    }
+
     /// Fails if the origin's quota for the transaction's target is full. The ledger node then submits it again.
     pub fn insert_transaction(&mut self, transaction: LedgerTransaction, head: &Settlement) -> Result<(), Refusal> {
         let height = head.header().height;
-        if let Some((origin, submitted_height)) = self.known_transactions.get_mut(&transaction.raw) {
-            if *origin == transaction.origin {
-                *submitted_height = height;
-            }
+        if self.renew_transaction(transaction.origin, &transaction.raw, height) {
             return Ok(());
+        }
+        if transaction.forced.is_some() && self.used_nonces.contains(&transaction.nonce) {
+            let (sender, nonce) = transaction.nonce;
+            return Err(Refusal::Unavailable(format!("a transaction of {sender} with nonce {nonce} was just ordered")));
         }
         let target = transaction.find_forced_item(head).map(|forced| forced.chain);
         if !self.quotas.entry(transaction.origin).or_default().reserve_bytes(target, transaction.raw.len()) {
             let chain = target.unwrap_or(head.registry().chains[0].id);
             return Err(Refusal::Unavailable(format!("the pool of ledger transactions for chain {chain} is full")));
         }
-        self.known_transactions.insert(transaction.raw.clone(), (transaction.origin, height));
+        self.known_transactions.insert(transaction.raw.clone(), (transaction.origin, height, transaction.nonce));
         self.transactions.push_back((transaction, target));
         Ok(())
     }
@@ -191,7 +206,8 @@ impl ForcedPool {
         }
     }
 
-    /// A transaction and the item that it pays for go into the same block, or neither does.
+    /// A transaction and the item that it pays for go into the same block, or neither does. Only the first
+    /// transaction with a nonce can pay, so a later one forces nothing.
     ///
     /// Each origin stops once it has used an equal share of the ledger's capacity, or of a rollup's gas window, so a
     /// faulty validator cannot starve the others.
@@ -209,7 +225,16 @@ impl ForcedPool {
         let share = Usage { bytes: capacity.bytes / origin_count, gas: capacity.gas / origin_count };
         let mut allowances = BTreeMap::<(ChainId, NodeId), u64>::new();
         let mut window_shares = BTreeMap::<ChainId, u64>::new();
+        let (mut used_nonces, base_fee) = (HashSet::new(), compute_ledger_base_fee(&parent.settlement));
+        if pending.iter().any(|transaction| transaction.forced.is_some()) {
+            used_nonces.extend(posted.iter().filter_map(|&raw| Some(self.known_transactions.get(raw)?.2)));
+        }
         for transaction in pending {
+            let is_unpaid =
+                || transaction.max_fee_per_gas < base_fee.into() || used_nonces.contains(&transaction.nonce);
+            if transaction.forced.is_some() && is_unpaid() {
+                continue;
+            }
             let origin_usage = origin_usages.entry(transaction.origin).or_default();
             if !origin_usage.fits_within(share) || !selection.has_target_capacity(transaction) {
                 continue;
@@ -234,6 +259,7 @@ impl ForcedPool {
                 selection.add_item(forced.chain, forced.item.clone(), forced.declared_gas);
             }
             selection.add_item(ledger, item, transaction.gas_limit);
+            used_nonces.insert(transaction.nonce);
             *origin_usage = origin_usage.saturating_add(usage);
         }
     }
@@ -252,7 +278,8 @@ impl ForcedPool {
         window_gas.saturating_sub(uncommitted.map(|block| block.paid_gas).sum())
     }
 
-    /// Removes the items of the newly finalized `blocks`, and those whose header or submission has left the proof window.
+    /// Removes the items of the newly finalized `blocks`, those whose header or submission has left the proof window,
+    /// and the forcing calls that can no longer pay.
     pub fn remove_finalized(&mut self, blocks: &[Arc<CommittedBlock>], head: &Branch) {
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return };
         let heights = first.header.height..=last.header.height;
@@ -262,7 +289,10 @@ impl ForcedPool {
                 self.posted_ranges.insert_range(*queue, items.blocks[&queue.consumer].number, range.clone());
             }
             self.paid_blocks.extend(items.blocks.iter().map(|(&chain, &block)| (chain, block)));
-            self.remove_transactions(|raw| items.ledger_transactions.contains(raw));
+            for (.., nonce) in items.ledger_transactions.iter().filter_map(|raw| self.known_transactions.get(raw)) {
+                self.used_nonces.insert(*nonce, items.height);
+            }
+            self.remove_transactions(|transaction, _| items.ledger_transactions.contains(&transaction.raw));
         }
         self.finalized_height = last.header.height;
         self.paid_blocks
@@ -270,16 +300,22 @@ impl ForcedPool {
         let lowest_height = last.header.height.saturating_sub(head.settlement.parameters().proof_window);
         self.deliveries.retain_headers(|header| header.height >= lowest_height);
         // A ledger node keeps submitting what can still pay. An item whose transaction cannot would be forced for free.
-        let expired = self.known_transactions.iter().filter(|(_, (_, height))| *height < lowest_height);
+        let expired = self.known_transactions.iter().filter(|(_, (_, height, _))| *height < lowest_height);
         let expired: HashSet<_> = expired.map(|(raw, _)| raw.clone()).collect();
-        if !expired.is_empty() {
-            self.remove_transactions(|raw| expired.contains(raw));
-        }
+        let base_fee = compute_ledger_base_fee(&head.settlement);
+        // A posted call stays, because it identifies its nonce as used.
+        let is_posted = |raw| head.posted.iter().any(|items| items.ledger_transactions.contains(&raw));
+        self.remove_transactions(|LedgerTransaction { raw, nonce, max_fee_per_gas, forced, .. }, used_nonces| {
+            let is_unpaid = || *max_fee_per_gas < base_fee.into() || used_nonces.contains(nonce);
+            expired.contains(raw) || (forced.is_some() && is_unpaid() && !is_posted(raw.clone()))
+        });
+        let retained_count = 2 * head.settlement.parameters().max_anchor_lag;
+        self.used_nonces.remove_before(last.header.height.saturating_sub(retained_count));
     }
 
-    fn remove_transactions(&mut self, is_selected: impl Fn(&Bytes) -> bool) {
-        self.transactions.retain(|(LedgerTransaction { origin, raw, .. }, target)| {
-            let is_removed = is_selected(raw);
+    fn remove_transactions(&mut self, is_selected: impl Fn(&LedgerTransaction, &UsedNonces) -> bool) {
+        self.transactions.retain(|(transaction @ LedgerTransaction { origin, raw, .. }, target)| {
+            let is_removed = is_selected(transaction, &self.used_nonces);
             if is_removed {
                 self.known_transactions.remove(raw);
                 self.quotas.entry(*origin).or_default().release_bytes(*target, raw.len());
@@ -287,6 +323,15 @@ impl ForcedPool {
             !is_removed
         });
     }
+}
+
+/// Returns the base fee that follows from the ledger's latest commitment. Its uncommitted blocks can only raise it.
+fn compute_ledger_base_fee(settlement: &Settlement) -> u64 {
+    let (header, registry) = (settlement.header(), settlement.registry());
+    let drain_time = header.rules.drain_times_ms.first().filter(|(index, _)| *index == ChainIndex::LEDGER);
+    let fees =
+        find_fee_parameters(registry.rules.get_fee_changes_at(header.finalized.height), Some(registry.chains[0].id));
+    fees.compute_base_fee(drain_time.map_or(0, |&(_, time_ms)| time_ms), settlement.get_next_interval_ms())
 }
 
 /// Returns the gas of deliveries that `consumer` can execute soon, and the most by which single entries may raise it.

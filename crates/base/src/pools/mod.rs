@@ -10,6 +10,7 @@ mod forced;
 mod issuance;
 mod posted_ranges;
 mod slots;
+mod used_nonces;
 
 use std::sync::Arc;
 

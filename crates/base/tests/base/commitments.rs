@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use interlane_primitives::Hash;
 use interlane_runtime::simulation::Simulation;
+use interlane_settlement::Settlement;
 
 use crate::cluster::{Cluster, ROLLUP_INDEX, TIMEOUT, assert_refused};
 
@@ -24,6 +25,12 @@ fn f05_repeated_misplaced_foreign_and_forged_attestations_make_no_quorum() {
         let mut forged = cluster.attest_report(liar, &invented);
         Arc::make_mut(&mut forged.attestation).signature.signer = honest.id();
         assert_refused(cluster.get_network(liar).call(validator, &forged, TIMEOUT).await, "was posted by");
+        // The named signer's own connection does not make the signature valid, in a pool or in a proposal.
+        cluster.get_network(honest).broadcast(cluster.client.validators(), &forged);
+        let (genesis, id) = (Settlement::from_genesis(&cluster.keys.genesis).unwrap(), cluster.keys.id());
+        let mut builder = genesis.begin_block(genesis.get_next_interval_ms(), None, &id).unwrap();
+        let error = builder.add_attestation(forged.attestation).unwrap_err();
+        assert!(error.to_string().contains("invalid signature"), "{error}");
 
         cluster.finalize_blocks(8).await;
         assert_eq!(cluster.get_record().commitment.block_number, 0);

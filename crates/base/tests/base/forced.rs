@@ -12,9 +12,9 @@ use interlane_execution::{UnsignedTransaction, Wallet};
 use interlane_follower::{BaseBlock, BaseView};
 use interlane_primitives::limits::{MAX_BLOCK_RELEASES, MAX_TRANSACTION_GAS};
 use interlane_primitives::{
-    Address, ApprovedChange, AssetIndex, AssetSpec, Bytes, ChainId, ChainIndex, Hash, Hashable, Item, Message,
-    MessageTerms, QueueEntries, QueueKind, RegistryChange, RegistryOperation, RulesSchedule, codec,
-    derive_asset_address,
+    Address, ApprovedChange, AssetIndex, AssetSpec, Bytes, ChainId, ChainIndex, FeeChange, FeeParameters, Hash,
+    Hashable, Item, Message, MessageTerms, QueueEntries, QueueKind, RegistryChange, RegistryOperation, RulesSchedule,
+    codec, derive_asset_address,
 };
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
@@ -238,7 +238,7 @@ fn forced_transactions_for_a_stopped_rollup_delay_no_other_chain() {
         }
         let other_rollup = ChainId(ROLLUP.0 + 1);
         let transfer = sign_transaction(LEDGER, 0, Address::ZERO, vec![0; 110_000]);
-        post_transactions(&cluster, vec![transfer.clone(), force_transaction(other_rollup, 1, 110_000)]);
+        post_transactions(&cluster, vec![transfer.clone(), force_transaction(other_rollup, 250, 110_000)]);
 
         cluster.finalize_blocks(3).await;
         assert!(list_forced_items(&cluster, LEDGER).await.contains(&Item::Transaction(transfer)));
@@ -328,7 +328,7 @@ pub fn create_version_2_item(cluster: &Cluster) -> Item {
     let (chain, channel) = (genesis.chains[0].clone(), channels.prove_record(ROLLUP_INDEX).unwrap());
     let mut delivery =
         build_delivery(&store, genesis.header.block(), chain, channel, QueueKind::Messages, 0..1).unwrap();
-    let terms = Some(MessageTerms { fee: 0, release_index: 0 });
+    let terms = Some(MessageTerms { fee: 0, release_index: 0, fee_change_count: 0 });
     delivery.entries = QueueEntries::Messages(vec![Message { terms, ..message }]);
     Item::Delivery(Arc::new(delivery))
 }
@@ -395,18 +395,40 @@ fn forced_batch_has_too_little_gas_to_reach_the_release_cap() {
     });
 }
 
-// Expected to fail: SEC-24 in the README's known issues.
 #[test]
-#[should_panic(expected = "SEC-24")]
-fn calls_with_one_nonce_through_two_validators_force_one_item() {
-    Simulation::run(12, |simulation| async move {
-        let mut cluster = Cluster::start(simulation).await;
-        for index in 0..2 {
-            let request = PostLedgerTransactions(vec![force_transaction(ROLLUP, 0, index)]);
-            cluster.validators[&index].1.broadcast(cluster.client.validators(), &request);
+fn call_whose_nonce_went_through_another_validator_forces_no_item() {
+    let transfer = sign_transaction(LEDGER, 0, Address::ZERO, Vec::new());
+    for (first, expected) in [(force_transaction(ROLLUP, 0, 1), 1), (transfer, 0)] {
+        // The call follows in the same block, before the finalization, or after it.
+        for delay_ms in [10, 150, 1_000] {
+            let first = first.clone();
+            Simulation::run(12, |simulation| async move {
+                let mut cluster = Cluster::start(simulation).await;
+                post_transactions(&cluster, vec![first]);
+                cluster.simulation.sleep(Duration::from_millis(delay_ms)).await;
+                let request = PostLedgerTransactions(vec![force_transaction(ROLLUP, 0, 0)]);
+                cluster.validators[&1].1.broadcast(cluster.client.validators(), &request);
+                cluster.finalize_blocks(120).await;
+                assert_eq!(list_forced_items(&cluster, ROLLUP).await.len(), expected, "delay_ms {delay_ms}");
+
+                // A node that still sends the call has seen the ledger skip the first transaction.
+                cluster.validators[&1].1.broadcast(cluster.client.validators(), &request);
+                cluster.finalize_blocks(5).await;
+                assert_eq!(list_forced_items(&cluster, ROLLUP).await.len(), expected + 1);
+            });
         }
+    }
+}
+
+#[test]
+fn call_below_the_base_fee_of_the_ledger_forces_no_item() {
+    Simulation::run(13, |simulation| async move {
+        let mut keys = TestNetwork::new(2);
+        let parameters = FeeParameters { min_base_fee: 2, ..FeeParameters::default() };
+        keys.genesis.registry.rules.fee_changes.push(FeeChange { height: 0, chain: Some(LEDGER), parameters });
+        let mut cluster = Cluster::start_with(simulation, keys, Default::default()).await;
+        post_transactions(&cluster, vec![force_transaction(ROLLUP, 0, 0)]);
         cluster.finalize_blocks(5).await;
-        let item_count = list_forced_items(&cluster, ROLLUP).await.len();
-        assert!(item_count <= 1, "SEC-24: one fee forced {item_count} items");
+        assert_eq!(list_forced_items(&cluster, ROLLUP).await, []);
     });
 }

@@ -16,7 +16,7 @@ use interlane_settlement::Settlement;
 use interlane_wire::base::{BaseUpdate, ChainFilter, SubscribeBase};
 
 use crate::cluster::{Cluster, HOSTS, ROLLUP, TIMEOUT};
-use crate::forced::{LEDGER, list_forced_items, sign_transaction};
+use crate::forced::{LEDGER, create_version_2_item, list_forced_items, sign_transaction, start_version_1_cluster};
 
 /// Proposes a new child of the genesis block in each of its views.
 struct ForkProposer {
@@ -144,6 +144,22 @@ fn a_fee_for_forced_inclusion_is_taken_only_with_its_item_and_the_gas_to_run_it(
             start_replica(&mut cluster, 3, Arc::new(ForcedProposer { genesis, batches: batches.clone() })).await;
             cluster.finalize_blocks(20).await;
             assert_eq!(!list_forced_items(&cluster, LEDGER).await.is_empty(), is_accepted, "{batches:?}");
+        });
+    }
+}
+
+#[test]
+fn a_proposal_neither_voids_a_batch_nor_forces_a_transaction_without_a_call() {
+    for (chain, is_voided) in [(ROLLUP, true), (LEDGER, true), (ROLLUP, false)] {
+        Simulation::run(5, |simulation| async move {
+            let mut cluster = start_version_1_cluster(simulation).await;
+            let transaction = Item::Transaction(sign_transaction(chain, 0, Address::ZERO, Vec::new()));
+            let items = vec![if is_voided { create_version_2_item(&cluster) } else { transaction }];
+            let batches = vec![ForcedBatch { chain, gas: 21_000, items }];
+            let genesis = Settlement::from_genesis(&cluster.keys.genesis).unwrap();
+            start_replica(&mut cluster, 3, Arc::new(ForcedProposer { genesis, batches })).await;
+            cluster.finalize_blocks(20).await;
+            assert_eq!(list_forced_items(&cluster, chain).await, [], "chain {chain}, is_voided {is_voided}");
         });
     }
 }

@@ -1,7 +1,7 @@
 //! Reads the parent state for revm, and turns revm's journal into trie changes.
 
 use std::convert::Infallible;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use alloy_primitives::U256;
 use interlane_primitives::{Address, AssetIndex, Hash, Message};
@@ -9,15 +9,12 @@ use revm::Database;
 use revm::state::{AccountInfo, Bytecode, EvmState};
 
 use super::block_hashes::BlockHashCache;
+use crate::emulation::get_precompile_code;
 use crate::layout::{self, Account, decode_balance};
 use crate::prefetch::KeyPredictor;
 use crate::registry_view::RegistryView;
 use crate::supply::SupplyChanges;
 use crate::{ChainState, ExecutionError, PreparedItem, StateChanges};
-
-/// The code that the gateway and the tokens appear to have, because Solidity refuses to call an empty account.
-pub static PRECOMPILE_CODE: LazyLock<Bytecode> =
-    LazyLock::new(|| Bytecode::new_legacy([revm::bytecode::opcode::INVALID].into()));
 
 /// A block keeps at most this much of the code that its finished transactions have loaded.
 const MAX_RETAINED_CODE_BYTES: usize = 4 << 20;
@@ -152,7 +149,8 @@ impl Database for StateDatabase {
         let account = Account::decode(&self.load_entry(address, None, key));
         let mut info = AccountInfo { balance: U256::from(account.balance), nonce: account.nonce, ..Default::default() };
         if self.registry.is_precompile(address) {
-            (info.code_hash, info.code) = (PRECOMPILE_CODE.hash_slow(), Some(PRECOMPILE_CODE.clone()));
+            let (hash, code) = get_precompile_code(address, self.registry.rules_version);
+            (info.code_hash, info.code) = (*hash, Some(code.clone()));
         } else if account.has_code {
             info.code_hash = self.parent.0.trie.get(&layout::derive_code_hash_key(address));
             // revm asks for the code if it needs it.

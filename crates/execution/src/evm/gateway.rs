@@ -11,12 +11,12 @@ use super::balances::debit_balance;
 use super::message_fee::{PaidFee, charge_message_fee};
 use super::message_state::{MessageState, has_message_state, needs_return_key, replace_message_state};
 use super::precompile::{Failure, PrecompileCall, is_ethereum_precompile};
+use super::token_bridge::is_transfer_to_zero;
 use crate::ForcedItem;
 use crate::abi::IAttributes::IAttributesCalls;
 use crate::abi::IGateway::{self, IGatewayCalls};
 use crate::abi::{
-    DEFAULT_MESSAGE_GAS, IERC20, decode_bridge_recipient, decode_interoperable_address, encode_interoperable_address,
-    is_asset_address,
+    DEFAULT_MESSAGE_GAS, IERC20, decode_interoperable_address, encode_interoperable_address, is_asset_address,
 };
 use crate::gas::{QUEUE_GAS, compute_forced_inclusion_gas};
 
@@ -98,7 +98,7 @@ fn check_recoverable(call: &PrecompileCall, message: &Message) -> Result<(), Fai
         Ok(())
     } else if message.deadline_ms > 0 {
         Err(IGateway::DeadlineWithoutCallback.into())
-    } else if decode_bridge_recipient(message.source, &message.payload) == Some(Address::ZERO) {
+    } else if is_transfer_to_zero(message, &call.journal.inner.logs) {
         Err(IGateway::InvalidRecipient { recipient: Address::ZERO }.into())
     } else {
         Ok(())

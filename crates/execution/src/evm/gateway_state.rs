@@ -129,7 +129,9 @@ impl GatewayState {
             self.flows.record_flow(Flow::Sent, AssetIndex::NATIVE, fees.amount, false);
         }
         let commit_send = |(destination, mut message, fee): (ChainIndex, Message, PaidFee)| {
-            let terms = MessageTerms { fee: fee.amount, release_index: self.channels.release_count() };
+            let fee_change_count = if message.gas_limit > 0 { self.registry.get_costs_count(destination) } else { 0 };
+            let terms =
+                MessageTerms { fee: fee.amount, release_index: self.channels.release_count(), fee_change_count };
             message.terms = (self.registry.rules_version >= RulesVersion::V2).then_some(terms);
             self.flows.record_flow(Flow::Sent, message.asset, message.amount, message.terms.is_none());
             let id = self.channels.send(destination, message.clone()).expect("the gateway validated the message");

@@ -10,6 +10,7 @@ use revm::interpreter::InstructionResult;
 use revm::interpreter::interpreter_action::FrameInit;
 
 use super::interpreter::run_interpreter;
+use super::recreation::Recreation;
 use super::self_destruct::clear_destroyed_accounts;
 use super::{ChainEvm, EvmError};
 use crate::abi::IGateway;
@@ -71,19 +72,30 @@ fn run_frames(evm: &mut ChainEvm, first_frame: FrameInit) -> Result<FrameResult,
     if let ItemOrResult::Result(result) = evm.frame_init(first_frame)? {
         return Ok(result);
     }
+    let mut recreations = Vec::<Recreation>::new();
     loop {
         let frame = evm.frame_stack.get();
-        let action = run_interpreter(&mut frame.interpreter, &evm.instruction, &mut evm.ctx);
-        let result = match frame.process_next_action::<_, EvmError>(&mut evm.ctx, action)? {
-            ItemOrResult::Item(next_frame) => match evm.frame_init(next_frame)? {
-                ItemOrResult::Item(_) => continue,
-                ItemOrResult::Result(result) => result,
-            },
+        let mut action = run_interpreter(&mut frame.interpreter, &evm.instruction, &mut evm.ctx);
+        let depth = frame.depth;
+        if recreations.last().is_some_and(|recreation| recreation.depth == depth) {
+            Recreation::check_action(&mut action);
+        }
+        let (result, result_depth) = match frame.process_next_action::<_, EvmError>(&mut evm.ctx, action)? {
+            ItemOrResult::Item(next_frame) => {
+                recreations.extend(Recreation::start(&mut evm.ctx, &next_frame));
+                match evm.frame_init(next_frame)? {
+                    ItemOrResult::Item(_) => continue,
+                    ItemOrResult::Result(result) => (result, depth + 1),
+                }
+            }
             ItemOrResult::Result(result) => {
                 frame.set_finished(true);
-                result
+                (result, depth)
             }
         };
+        if let Some(recreation) = recreations.pop_if(|recreation| recreation.depth == result_depth) {
+            recreation.finish(&mut evm.ctx.journaled_state, result.instruction_result());
+        }
         if let Some(result) = evm.frame_return_result(result)? {
             return Ok(result);
         }

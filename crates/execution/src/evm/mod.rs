@@ -12,8 +12,10 @@ mod message_fee;
 mod message_state;
 mod precompile;
 mod prices;
+mod recreation;
 mod self_destruct;
 mod token;
+mod token_bridge;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -27,7 +29,6 @@ use revm::handler::instructions::EthInstructions;
 use revm::handler::{EthFrame, Handler};
 use revm::interpreter::interpreter::EthInterpreter;
 
-pub use self::database::PRECOMPILE_CODE;
 use self::database::StateDatabase;
 use self::gateway_state::GatewayState;
 use self::handler::ChainHandler;

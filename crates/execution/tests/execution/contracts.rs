@@ -76,6 +76,28 @@ fn erc20_crosschain_transfer_that_can_never_be_minted_burns_nothing() {
 }
 
 #[test]
+fn payload_that_only_resembles_a_token_transfer_to_zero_is_sent() {
+    let mut network = Network::new();
+    let runner = network.deploy_runner(A);
+    let (sender, data) = (encode_interoperable_address(A, runner), alloy_primitives::Bytes::from([0; 32]));
+    let create_send = |payload: Vec<u8>| {
+        let recipient = encode_interoperable_address(B, RECIPIENT);
+        create_call_step(GATEWAY_ADDRESS, IGateway::sendMessageCall::from((recipient, payload.into(), Vec::new())))
+    };
+    let (pair, triple) = ((sender.clone(), data.clone()), (sender, data, U256::from(5)));
+    let steps = [
+        create_send(pair.abi_encode_params()),
+        create_send(triple.abi_encode_params()),
+        // The pair's third word is the length of its first field.
+        create_call_step(TOKEN_ADDRESS, create_transfer(RECIPIENT, pair.0.len() as Amount)),
+        create_send(pair.abi_encode_params()),
+        create_call_step(TOKEN_ADDRESS, create_transfer(RECIPIENT, 5)),
+        create_send(triple.abi_encode_params()),
+    ];
+    assert_eq!(list_step_results(&network.run_script(A, runner, &steps)), [true, true, true, true, true, false]);
+}
+
+#[test]
 fn contract_needs_a_callback_for_an_erc7786_deadline() {
     for (version, is_accepted) in [(RulesVersion::V3, false), (RulesVersion::V2, true)] {
         let mut network = Network::with_rules(version);

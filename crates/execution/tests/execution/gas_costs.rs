@@ -9,7 +9,7 @@ use crate::prices::set_parameters;
 /// costs 3,102 and 41,160. It then returns its input's selector.
 const COSTLY_CODE: [u8; 22] = hex!("5f5f5f5f60015afa 6140005f20 60045f5f37 60205ff3");
 
-fn activate_rules(network: &mut Network, version: RulesVersion) {
+pub fn activate_rules(network: &mut Network, version: RulesVersion) {
     let height = network.get_anchor().height + 1;
     network.registry.rules.activations.push(RulesActivation { version, height, limits: None });
     network.finalize_header();
@@ -75,6 +75,42 @@ fn callback_pays_the_lower_of_the_gas_costs_at_its_send_and_at_its_return() {
             assert_eq!(actual, expected, "version {version}, {at_send:?}, then {at_return:?}");
         }
     }
+}
+
+#[test]
+fn call_pays_the_lower_of_the_gas_costs_at_its_send_and_at_its_delivery() {
+    let [low, middle, high] =
+        [20_000, 50_000, 200_000].map(|new_key_gas| FeeParameters { new_key_gas, ..FeeParameters::default() });
+    for (version, at_send, at_delivery, gas_limit, expected) in [
+        (RulesVersion::V3, low, high, 30_000, true),
+        (RulesVersion::V3, middle, high, 60_000, true),
+        (RulesVersion::V3, middle, high, 30_000, false),
+        (RulesVersion::V3, high, low, 30_000, true),
+        (RulesVersion::V3, high, high, 60_000, false),
+        (RulesVersion::V2, low, high, 30_000, false),
+    ] {
+        let mut network = Network::with_rules(version);
+        // The code adds a storage slot.
+        let recipient = network.deploy_code(B, &hex!("60015f55 60045f5f37 60205ff3"));
+        set_parameters(&mut network, at_send);
+        network.send_message(A, IGateway::sendCall { recipient, gasLimit: gas_limit, ..create_payment(B, NATIVE, 1) });
+        set_parameters(&mut network, at_delivery);
+        let actual = network.relay_messages(A, B)[0].is_success;
+        assert_eq!(actual, expected, "version {version}, gas_limit {gas_limit}, {at_send:?}, then {at_delivery:?}");
+        assert!(expected || network.relay_returns(B, A).len() == 1);
+    }
+}
+
+#[test]
+fn version_2_takes_a_batch_with_the_gas_costs_of_a_call_as_empty() {
+    let mut network = Network::with_rules(RulesVersion::V2);
+    network.send_message(A, create_payment(B, NATIVE, 1));
+    let valid = network.prove_queue(A, B, QueueKind::Messages, 0);
+    let mut altered = valid.clone();
+    let Item::Delivery(delivery) = &mut altered else { unreachable!() };
+    let QueueEntries::Messages(messages) = &mut Arc::make_mut(delivery).entries else { unreachable!() };
+    messages[0].terms.as_mut().unwrap().fee_change_count = 1;
+    assert_eq!(network.execute_items(B, &[valid, altered]).receipts, []);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod code_memory;
 mod contracts;
 mod corrupt_peer;
 mod deliveries;
+mod emulation;
 mod gas_costs;
 mod harness;
 mod ledger;

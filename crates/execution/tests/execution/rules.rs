@@ -2,6 +2,7 @@
 
 use alloy_primitives::{b256, hex};
 
+use crate::gas_costs::activate_rules;
 use crate::harness::IGateway::sendCall;
 use crate::harness::*;
 
@@ -52,6 +53,32 @@ fn contract_that_destroys_itself_when_created_can_be_created_again() {
         let mut network = Network::new();
         assert_eq!(sweep_repeatedly(&mut network, is_one_block), [true; 3]);
         assert_eq!(network.get_balance(A, NATIVE, RECIPIENT), 21);
+    }
+}
+
+#[test]
+fn version_3_sweeps_the_deposits_that_version_1_stranded_and_repeats_no_other_creation() {
+    for (version, expected) in [(RulesVersion::V2, 7), (RulesVersion::V3, 21)] {
+        let mut network = Network::with_rules(RulesVersion::V1);
+        let factory = network.wallet.address().create(0);
+        assert_eq!(sweep_repeatedly(&mut network, false), [true, false, false]);
+        let create = |network: &mut Network, init_code: &[u8]| {
+            network.execute_transaction(network.create_transaction(A, Some(factory), 0, init_code)).is_success
+        };
+        // The first constructor leaves no code, and the second one byte.
+        let init_codes = [&hex!("00")[..], &hex!("60015ff3")];
+        assert_eq!(init_codes.map(|init_code| create(&mut network, init_code)), [true; 2]);
+        activate_rules(&mut network, version);
+
+        create(&mut network, &create_sweep(RECIPIENT));
+        assert_eq!(network.get_balance(A, NATIVE, RECIPIENT), expected);
+        assert_eq!(init_codes.map(|init_code| create(&mut network, init_code)), [false; 2]);
+        // This factory ignores a failure, so its transaction does not revert the reset of the nonce.
+        let factory = network.deploy_code(A, &hex!("5f5f5f5ff5"));
+        for _ in 0..2 {
+            assert!(network.execute_transaction(network.create_transaction(A, Some(factory), 0, &[])).is_success);
+            assert_eq!(network.states[&A].get_account(factory.create2_from_code(Hash::ZERO, [])).nonce, 1);
+        }
     }
 }
 

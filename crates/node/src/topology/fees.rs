@@ -1,14 +1,11 @@
 //! The fee parameters of a genesis.
 
 use interlane_primitives::{FeeChange, FeeParameters, LOWEST_BASE_FEE};
+pub use interlane_settlement::safety::PRODUCTION_MIN_BASE_FEE;
 use serde::{Deserialize, Serialize};
 
 use super::Topology;
 use crate::NodeError;
-
-/// The lowest minimum base fee of a production network. Wallets round their headroom down, and at this price viem's
-/// 20% and a node's 6% are both whole numbers of wei.
-pub const PRODUCTION_MIN_BASE_FEE: u64 = 100;
 
 /// Changes to [`FeeParameters`]. An absent field keeps its value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,11 @@ impl SenderQueue {
     pub(super) fn is_held(&self, nonce: u64) -> bool {
         self.forced_chains.contains_key(&nonce) && self.checked_nonce != Some(nonce)
     }
+
+    /// Returns whether the next nonce to execute is a held call, or follows one whose nonce another node has used.
+    pub(super) fn needs_release(&self) -> bool {
+        self.is_held(self.state_nonce) || (self.is_paused && self.state_nonce >= self.sent_nonce)
+    }
 }
 
 impl Mempool {

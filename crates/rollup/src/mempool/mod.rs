@@ -115,6 +115,8 @@ struct SenderQueue {
     forced_chains: BTreeMap<u64, ChainId>,
     /// The last nonce whose cost was checked against a state in which all lower nonces had executed.
     checked_nonce: Option<u64>,
+    /// Whether sending stopped at a held call, which took the later nonces out of the schedule too.
+    is_paused: bool,
     /// What [`Shares`] has recorded for the sender.
     share: Share,
 }
@@ -140,6 +142,7 @@ impl SenderQueue {
             gapped_bytes: 0,
             forced_chains: BTreeMap::new(),
             checked_nonce: None,
+            is_paused: false,
             share: Share::default(),
         }
     }
@@ -448,7 +451,7 @@ impl Mempool {
     /// Starts the timer of `sender` again, unless its next transaction waits in the schedule, whose send will do so.
     fn restart_timer(&mut self, sender: Address, now: Instant) {
         match self.senders.get_mut(&sender) {
-            Some(queue) if (queue.sent_nonce..queue.next_nonce).contains(&queue.state_nonce) => {
+            Some(queue) if !queue.is_paused && (queue.sent_nonce..queue.next_nonce).contains(&queue.state_nonce) => {
                 queue.timer_deadline = None
             }
             _ => self.start_timer(sender, now),
@@ -475,7 +478,7 @@ impl Mempool {
             queue.set_state_nonce(queue.state_nonce.max(nonce + 1));
             if nonce >= queue.next_nonce {
                 self.release_from(sender, nonce + 1, now);
-            } else if queue.is_held(queue.state_nonce) {
+            } else if queue.needs_release() {
                 self.schedule_balance_check(sender, now);
             }
         }
@@ -513,7 +516,7 @@ impl Mempool {
                 if state.nonce < queue.timer_nonce {
                     queue.timeout_count += 1;
                     resubmitted_count += usize::from(self.resubmit_sender(sender, state, now));
-                } else if queue.is_held(state.nonce) {
+                } else if queue.needs_release() {
                     queue.timeout_count = 0;
                     self.resubmit_sender(sender, state, now);
                 } else {
@@ -585,7 +588,7 @@ impl Mempool {
         }
         if let Some(queue) = self.senders.get_mut(&sender) {
             queue.set_state_nonce(state.nonce);
-            queue.checked_nonce = Some(state.nonce);
+            (queue.checked_nonce, queue.is_paused) = (Some(state.nonce), false);
         }
         self.release_from(sender, state.nonce, now)
     }
@@ -647,6 +650,7 @@ impl Mempool {
                 queue.sent_nonce = queue.sent_nonce.max(underpriced_nonce.or(held_nonce).unwrap_or(end_nonce));
                 self.schedule.remove_next();
             }
+            queue.is_paused |= held_nonce.is_some();
             if held_nonce == Some(queue.state_nonce) {
                 self.schedule_balance_check(sender, now);
             } else if queue.timer_deadline.is_none() || (!was_in_flight && transactions.len() > taken_count) {

@@ -518,6 +518,23 @@ fn a_freeze_frees_the_nonce_of_a_transaction_that_forces_an_item() {
 }
 
 #[test]
+fn transaction_behind_a_held_call_is_sent_after_another_node_uses_that_nonce() {
+    for is_snapshot in [false, true] {
+        let (mut pool, now) = (create_pool(), Instant::default());
+        pool.limits.capacity_bytes *= FORCED_CHAIN_DIVISOR;
+        for (nonce, forced_chain) in [(0, None), (1, Some(2.into())), (2, None)] {
+            pool.insert(Candidate { forced_chain, ..create_candidate(nonce, 10, 0) }, now).unwrap();
+        }
+        assert_eq!(take_nonces(&mut pool), [0]);
+        if !is_snapshot {
+            pool.apply_executed([(SENDER, 0), (SENDER, 1)].into_iter(), now);
+        }
+        fire_timers(&mut pool, if is_snapshot { 2 } else { 0 }, create_state(2));
+        assert_eq!(take_nonces(&mut pool), [2], "is_snapshot {is_snapshot}");
+    }
+}
+
+#[test]
 fn forced_call_is_sent_only_if_the_state_after_its_lower_nonces_can_pay() {
     let (mut pool, now) = (create_pool(), Instant::default());
     pool.limits.capacity_bytes *= FORCED_CHAIN_DIVISOR;

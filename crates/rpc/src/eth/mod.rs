@@ -199,7 +199,11 @@ impl EthApiServer for Chain {
     }
 
     async fn get_storage(&self, address: Address, slot: U256, block: Option<BlockId>) -> RpcResult<B256> {
-        Ok(self.find_state(block).await?.get_storage(address, slot))
+        Ok(self.find_state(block).await?.get_emulated_storage(
+            address,
+            slot,
+            &self.get_handle()?.get_node().get_registry(),
+        ))
     }
 
     async fn get_storage_values(
@@ -211,9 +215,9 @@ impl EthApiServer for Chain {
             0 => return Err(ErrorCode::InvalidParameters.with_message("the request has no storage key")),
             key_count => logs::check_value_count(key_count, "storage keys")?,
         }
-        let state = self.find_state(block).await?;
+        let (state, registry) = (self.find_state(block).await?, self.get_handle()?.get_node().get_registry());
         let read_values = |(address, keys): (Address, Vec<U256>)| {
-            (address, keys.into_iter().map(|key| state.get_storage(address, key)).collect())
+            (address, keys.into_iter().map(|key| state.get_emulated_storage(address, key, &registry)).collect())
         };
         Ok(keys.into_iter().map(read_values).collect())
     }

@@ -106,3 +106,74 @@ fn only_a_running_rollup_is_frozen_and_only_under_version_2() {
     let result = create_harness(RulesVersion::V1).apply_change(vec![FreezeChain(ROLLUP_A)]);
     assert!(matches!(result, Err(Error::InactiveRules(RulesVersion::V2))));
 }
+
+#[test]
+fn freezing_a_scheduled_rollup_cancels_it_from_version_3() {
+    for version in [RulesVersion::V2, RulesVersion::V3] {
+        let mut harness = create_harness(version);
+        let (chain, verifiers) = (ChainId(9), get_verifiers(&harness));
+        let parameters = FeeParameters { min_base_fee: 7, ..FeeParameters::default() };
+        let operations = vec![
+            RegistryOperation::AddChain(harness.create_rollup(9)),
+            RegistryOperation::AddChain(harness.create_rollup(10)),
+            SetVerifiers { chain, verifiers, threshold: 3 },
+            RegistryOperation::SetFees { chain: Some(chain), parameters },
+        ];
+        harness.apply_change(operations).unwrap();
+        assert_eq!(harness.apply_change(vec![FreezeChain(chain)]).is_ok(), version == RulesVersion::V3);
+        harness.append_empty(10);
+        let actual = [9, 10].map(|id| harness.settlement.find_chain(ChainId(id)).is_some());
+        assert_eq!(actual, [version == RulesVersion::V2, true]);
+    }
+}
+
+#[test]
+fn new_verifiers_wait_while_a_revocation_keeps_users_from_withdrawing() {
+    for (version, is_revoked, is_flooded, is_extended) in [
+        (RulesVersion::V3, true, false, true),
+        (RulesVersion::V3, true, true, true),
+        (RulesVersion::V3, false, false, false),
+        (RulesVersion::V2, true, false, false),
+    ] {
+        let mut harness = create_harness(version);
+        let (chain, node, successor) = (ROLLUP_A, harness.network.verifiers[0].id(), harness.network.operator.id());
+        let mut operations = Vec::from_iter(is_revoked.then_some(RevokeVerifier { chain, node }));
+        operations.push(SetVerifiers { chain, verifiers: vec![successor], threshold: 1 });
+        harness.apply_change(operations).unwrap();
+        // One of the two remaining verifiers is silent, so this forced withdrawal is not committed.
+        harness.append(|_, builder| builder.add_forced(create_forced(chain)));
+        for index in 0..30 {
+            let batch = ForcedBatch { gas: if index < 6 { limits::MAX_FORCED_GAS } else { 0 }, ..create_forced(chain) };
+            harness.append(|_, builder| if is_flooded { builder.add_forced(batch) } else { Ok(()) });
+        }
+        assert_eq!(get_verifiers(&harness) != [successor], is_extended, "version {version}, is_flooded {is_flooded}");
+        if is_extended {
+            let report = create_empty_report(&harness);
+            harness.append(|harness, builder| harness.add_attested(builder, report, &harness.network.verifiers[1..]));
+            harness.append_empty(10);
+            assert_eq!(get_verifiers(&harness), [successor]);
+        }
+    }
+}
+
+#[test]
+fn validators_revoke_freeze_and_resume_on_a_network_without_governors_from_version_3() {
+    for version in [RulesVersion::V2, RulesVersion::V3] {
+        let mut harness = Harness::with_genesis(|genesis| {
+            (genesis.registry.governors, genesis.registry.governor_threshold) = (Vec::new(), 0);
+            genesis.registry.rules = RulesSchedule::from_genesis_version(version);
+        });
+        let (chain, verifiers, is_version_3) = (ROLLUP_A, get_verifiers(&harness), version == RulesVersion::V3);
+        for (operation, signer_count, expected) in [
+            (RevokeVerifier { chain, node: verifiers[0] }, 2, false),
+            (RevokeVerifier { chain, node: verifiers[0] }, 3, is_version_3),
+            (FreezeChain(chain), 3, is_version_3),
+            (SetVerifiers { chain, verifiers: verifiers.clone(), threshold: 2 }, 4, false),
+            (ResumeChain(chain), 3, is_version_3),
+        ] {
+            let approved = harness.sign_change(vec![operation.clone()], &harness.network.validators[..signer_count]);
+            let actual = harness.append_with_fault(None, |_, builder| builder.add_change(approved)).is_ok();
+            assert_eq!(actual, expected, "version {version}, {operation:?}");
+        }
+    }
+}

@@ -136,28 +136,3 @@ fn a_key_of_small_order_is_refused() {
         assert!(result.is_err_and(|error| error.to_string().contains("small order")), "{key}");
     }
 }
-
-// Expected to fail: KNOWN-4 in the README's known issues.
-#[test]
-#[should_panic(expected = "KNOWN-4")]
-fn a_scheduled_rollup_can_be_frozen() {
-    let mut harness = Harness::new();
-    harness.apply_change(vec![RegistryOperation::AddChain(harness.create_rollup(9))]).unwrap();
-    let result = harness.apply_change(vec![RegistryOperation::FreezeChain(ChainId(9))]);
-    assert!(result.is_ok(), "KNOWN-4: a scheduled rollup cannot be stopped");
-}
-
-// Expected to fail: KNOWN-4 in the README's known issues.
-#[test]
-#[should_panic(expected = "KNOWN-4")]
-fn new_verifiers_wait_while_a_revocation_keeps_users_from_withdrawing() {
-    let mut harness = Harness::new();
-    let (chain, node, successor) = (ROLLUP_A, harness.network.verifiers[0].id(), harness.network.operator.id());
-    let replacement = RegistryOperation::SetVerifiers { chain, verifiers: vec![successor], threshold: 1 };
-    harness.apply_change(vec![RegistryOperation::RevokeVerifier { chain, node }, replacement]).unwrap();
-    // One of the two remaining verifiers is silent, so this forced withdrawal is not committed.
-    harness.append(|_, builder| builder.add_forced(create_forced(chain)));
-    harness.append_empty(harness.settlement.parameters().verifier_change_delay);
-    let verifiers = &harness.settlement.registry().chains[1].verifiers;
-    assert!(!verifiers.contains(&successor), "KNOWN-4: the notice ended although nobody could withdraw");
-}

@@ -87,6 +87,22 @@ fn a_header_lists_a_drain_time_until_it_has_passed() {
     assert_eq!(harness.settlement.header().rules.drain_times_ms, []);
 }
 
+// Expected to fail: KNOWN-13 in the README's known issues.
+#[test]
+#[should_panic(expected = "KNOWN-13")]
+fn a_stopped_chain_does_not_let_another_take_the_old_escrow() {
+    let mut harness = create_old_harness();
+    // The ledger has not consumed this withdrawal when its nodes stop.
+    harness.commit_totals(ROLLUP_A, 300, 0).unwrap();
+    activate_rules(&mut harness, None);
+    let counts = OldEntryCounts::default();
+    commit_releases(&mut harness, ROLLUP_B, &[], Some((counts, AssetTotals::default()))).unwrap();
+    harness.append_empty(100);
+    let claim = AssetTotals { received: 300, ..AssetTotals::default() };
+    let result = commit_releases(&mut harness, ROLLUP_B, &[], Some((counts, claim)));
+    assert!(result.is_err(), "KNOWN-13: a rollup took value in flight between other chains");
+}
+
 #[test]
 fn the_old_escrow_closes_once_all_chains_have_committed_and_all_old_entries_are_consumed() {
     let mut harness = create_old_harness();

@@ -135,3 +135,15 @@ fn only_a_genesis_of_rules_version_1_may_have_a_defect() {
     genesis.registry.rules = RulesSchedule::default();
     validate_genesis(&genesis).unwrap();
 }
+
+#[test]
+fn a_production_network_cannot_lower_its_base_fee_below_that_of_a_genesis() {
+    let mut harness = create_production_harness(RulesVersion::V3);
+    for (chain, min_base_fee, expected) in
+        [(None, 50, true), (None, 100, true), (Some(ROLLUP_A), 99, false), (None, 99, false)]
+    {
+        let parameters = FeeParameters { min_base_fee, ..FeeParameters::default() };
+        assert_eq!(harness.apply_change(vec![SetFees { chain, parameters }]).is_ok(), expected, "{min_base_fee}");
+        harness.append_empty(10);
+    }
+}

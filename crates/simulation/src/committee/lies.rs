@@ -90,7 +90,10 @@ impl Forger<'_> {
     fn forge_message(&mut self, source: ChainId, destination: ChainId, nonce: u64) -> Message {
         let asset = choose(self.rng, &[AssetIndex::NATIVE, AssetIndex::NATIVE, TOKEN, AssetIndex(2), UNKNOWN_ASSET]);
         let (amount, fee) = (self.choose_amount(asset), self.choose_amount(AssetIndex::NATIVE));
-        let (rng, terms) = (&mut *self.rng, MessageTerms { fee, release_index: self.outbox.releases.len() as u64 });
+        let (rng, terms) = (
+            &mut *self.rng,
+            MessageTerms { fee, release_index: self.outbox.releases.len() as u64, fee_change_count: 0 },
+        );
         let other_chains = [CHAINS[0], CHAINS[1], CHAINS[2], UNKNOWN_CHAIN];
         let special_recipients =
             [Address::ZERO, Address::with_last_byte(1), GATEWAY_ADDRESS, derive_asset_address(TOKEN)];

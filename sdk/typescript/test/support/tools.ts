@@ -68,7 +68,7 @@ export function defineToolTests({ directory, network, networkPath }: Awaited<Ret
       cpSync(join(packageRoot, "test/tools", name), join(project, "script", name));
     writeFileSync(
       join(project, "foundry.toml"),
-      `[profile.default]\noffline = true\nsolc = '${join(packageRoot, "test/tools/solc.cjs")}'\n`,
+      `[profile.default]\noffline = true\nno_storage_caching = true\nsolc = '${join(packageRoot, "test/tools/solc.cjs")}'\n`,
     );
     const runTool = async (chain: typeof source, tool: string, ...toolArguments: string[]) => {
       const commandLine = [...toolArguments, "--rpc-url", chain.rpcUrls[0]];
@@ -123,16 +123,7 @@ export function defineToolTests({ directory, network, networkPath }: Awaited<Ret
     const [token, recipient] = [network.assets[1], Wallet.createRandom().address];
     const call = ["--sig", "run(address,uint64,address)", token.address, String(destination.chainId), recipient];
     assert.match(
-      await runTool(
-        source,
-        "forge",
-        "script",
-        "script/Pay.s.sol",
-        ...call,
-        "--broadcast",
-        "--skip-simulation",
-        ...signing,
-      ),
+      await runTool(source, "forge", "script", "script/Pay.s.sol", ...call, "--broadcast", ...signing),
       /ONCHAIN EXECUTION COMPLETE & SUCCESSFUL/,
     );
     assert.equal(

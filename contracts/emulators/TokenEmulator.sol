@@ -1,0 +1,101 @@
+// SPDX-License-Identifier: MIT OR Apache-2.0
+pragma solidity ^0.8.27;
+
+import {GATEWAY} from "../src/IGateway.sol";
+import {Emulator} from "./Emulator.sol";
+
+/// @notice A registered token. A balance is in the slot of its holder's address. From `REGISTRY_SLOT` follow the total
+/// supply, the decimals, a length in words, and that many words of `abi.encode(name, symbol)`.
+contract TokenEmulator is Emulator {
+    uint256 private constant WRITE_GAS = 12_000;
+
+    event Transfer(address indexed from, address indexed to, uint256 value);
+    event Approval(address indexed owner, address indexed spender, uint256 value);
+
+    error ERC20InsufficientBalance(address sender, uint256 balance, uint256 needed);
+    error ERC20InsufficientAllowance(address spender, uint256 allowance, uint256 needed);
+    error ERC20InvalidSender(address sender);
+    error ERC20InvalidReceiver(address receiver);
+    error ERC20InvalidSpender(address spender);
+
+    function transfer(address to, uint256 value) external usesGas(WRITE_GAS) returns (bool) {
+        moveBalance(msg.sender, to, value);
+        return true;
+    }
+
+    function transferFrom(address from, address to, uint256 value) external usesGas(2 * WRITE_GAS) returns (bool) {
+        uint256 allowed = allowance(from, msg.sender);
+        if (allowed < value) revert ERC20InsufficientAllowance(msg.sender, allowed, value);
+        if (allowed != type(uint256).max) writeSlot(deriveAllowanceSlot(from, msg.sender), allowed - value);
+        moveBalance(from, to, value);
+        return true;
+    }
+
+    function approve(address spender, uint256 value) external usesGas(WRITE_GAS) returns (bool) {
+        if (spender == address(0)) revert ERC20InvalidSpender(spender);
+        writeSlot(deriveAllowanceSlot(msg.sender, spender), value);
+        emit Approval(msg.sender, spender, value);
+        return true;
+    }
+
+    /// Takes the amount of a message off the chain. The precompile has no such function.
+    function debitMessage(address from, uint256 value) external {
+        if (msg.sender != address(GATEWAY)) revert ERC20InvalidSpender(msg.sender);
+        debitBalance(from, value);
+        writeSlot(REGISTRY_SLOT, totalSupply() - value);
+        emit Transfer(from, address(0), value);
+    }
+
+    function name() external view returns (string memory text) {
+        (text,) = readNames();
+    }
+
+    function symbol() external view returns (string memory text) {
+        (, text) = readNames();
+    }
+
+    function decimals() external view returns (uint8) {
+        return uint8(readSlot(REGISTRY_SLOT + 1));
+    }
+
+    function totalSupply() public view returns (uint256) {
+        return readSlot(REGISTRY_SLOT);
+    }
+
+    function balanceOf(address account) public view returns (uint256) {
+        return readSlot(uint160(account));
+    }
+
+    function allowance(address owner, address spender) public view returns (uint256) {
+        return readSlot(deriveAllowanceSlot(owner, spender));
+    }
+
+    function moveBalance(address from, address to, uint256 value) private {
+        if (from == address(0)) revert ERC20InvalidSender(from);
+        if (to == address(0) || to == address(GATEWAY) || to.codehash == address(this).codehash) {
+            revert ERC20InvalidReceiver(to);
+        }
+        debitBalance(from, value);
+        writeSlot(uint160(to), balanceOf(to) + value);
+        emit Transfer(from, to, value);
+    }
+
+    function debitBalance(address from, uint256 value) private {
+        uint256 balance = balanceOf(from);
+        if (balance < value) revert ERC20InsufficientBalance(from, balance, value);
+        writeSlot(uint160(from), balance - value);
+    }
+
+    function readNames() private view returns (string memory, string memory) {
+        uint256[] memory words = new uint256[](readSlot(REGISTRY_SLOT + 2));
+        for (uint256 index = 0; index < words.length; ++index) {
+            words[index] = readSlot(REGISTRY_SLOT + 3 + index);
+        }
+        return abi.decode(abi.encodePacked(words), (string, string));
+    }
+
+    /// The same as the nodes' `derive_allowance_slot`.
+    function deriveAllowanceSlot(address owner, address spender) private pure returns (uint256) {
+        return (uint256(sha256(abi.encodePacked(uint8(5), owner, spender))) & ~uint256(0xff)) | 5 | (1 << 255);
+    }
+}

@@ -1,0 +1,65 @@
+//! The code and storage that the gateway and the tokens appear to have.
+//!
+//! Solidity refuses to call an empty account, and tools such as `forge script` run a chain's code in an EVM of their
+//! own. From rules version 3 the code is therefore an emulation, from `contracts/emulators`.
+
+use std::sync::LazyLock;
+
+use alloy_primitives::{U256, hex};
+use alloy_sol_types::SolValue;
+use interlane_contracts::{GATEWAY_EMULATOR_HEX, TOKEN_EMULATOR_HEX};
+use interlane_primitives::{Address, AssetIndex, ChainId, GATEWAY_ADDRESS, Hash, Registry, RulesVersion};
+use revm::state::Bytecode;
+
+use crate::ChainState;
+use crate::layout::derive_token_key;
+use crate::registry_view::RegistryView;
+
+/// The first of the slots that are derived from the registry, which is 2^160.
+const REGISTRY_SLOT: U256 = U256::from_limbs([0, 0, 1 << 32, 0]);
+
+/// Returns the code hash and the code of the precompile at `address`.
+pub(crate) fn get_precompile_code(address: Address, version: RulesVersion) -> &'static (Hash, Bytecode) {
+    static CODES: LazyLock<[(Hash, Bytecode); 3]> = LazyLock::new(|| {
+        ["fe", GATEWAY_EMULATOR_HEX, TOKEN_EMULATOR_HEX].map(|text| {
+            let code = Bytecode::new_legacy(hex::decode(text.trim()).expect("build.js writes hexadecimal").into());
+            (code.hash_slow(), code)
+        })
+    });
+    let [invalid_instruction, gateway, token] = &*CODES;
+    match address {
+        _ if version < RulesVersion::V3 => invalid_instruction,
+        GATEWAY_ADDRESS => gateway,
+        _ => token,
+    }
+}
+
+impl ChainState {
+    /// Like [`Self::get_storage`], with the slots that the precompiles' emulations read.
+    pub fn get_emulated_storage(&self, address: Address, slot: U256, registry: &Registry) -> Hash {
+        let registry = self.get_current_registry_view(registry);
+        let offset = slot.checked_sub(REGISTRY_SLOT).and_then(|offset| u64::try_from(offset).ok());
+        match (registry.find_token(address), offset) {
+            _ if registry.rules_version < RulesVersion::V3 => self.get_storage(address, slot),
+            (Some(asset), Some(offset)) => self.read_token_metadata(&registry, asset, offset),
+            (Some(asset), None) if slot < REGISTRY_SLOT || slot.bit(255) => {
+                self.0.trie.get(&derive_token_key(asset, slot))
+            }
+            (None, Some(0)) if address == GATEWAY_ADDRESS => U256::from(registry.fees.new_key_gas).into(),
+            (None, Some(chain_id)) if address == GATEWAY_ADDRESS => {
+                let fees =
+                    registry.find_chain(ChainId(chain_id)).map(|index| registry.chain_fees[usize::from(index.0)]);
+                U256::from(fees.map_or(0, |fees| fees.min_base_fee)).into()
+            }
+            _ => self.get_storage(address, slot),
+        }
+    }
+
+    fn read_token_metadata(&self, registry: &RegistryView, asset: AssetIndex, offset: u64) -> Hash {
+        let (spec, issued) = (&registry.assets[usize::from(asset.0)], registry.issued_amounts[usize::from(asset.0)]);
+        let names = (spec.name.clone(), spec.symbol.clone()).abi_encode_params();
+        let numbers = [self.get_totals(asset).compute_supply(issued), spec.decimals.into(), names.len() as u128 / 32];
+        let words = numbers.into_iter().map(|number| U256::from(number).into());
+        words.chain(names.chunks(32).map(Hash::from_slice)).nth(offset as usize).unwrap_or_default()
+    }
+}

@@ -1,0 +1,51 @@
+//! The notice of new verifiers does not run while a minority of the old ones may be keeping users from withdrawing.
+
+use interlane_primitives::{ChainId, Height, Registry, RegistryOperation, RulesVersion};
+
+use crate::BlockBuilder;
+
+impl BlockBuilder<'_> {
+    /// Checks each notice once per period, lastly at its end. If its rollup is blocked, that period is repeated.
+    pub(crate) fn extend_blocked_notices(&mut self) {
+        if self.rules_version() < RulesVersion::V3 {
+            return;
+        }
+        let (height, parameters) = (self.height(), self.parent.parameters());
+        let period = parameters.proof_window.min(parameters.verifier_change_delay / 2);
+        let find_blocked_chain = |(due_height, operation): &(Height, RegistryOperation)| match *operation {
+            RegistryOperation::SetVerifiers { chain, .. }
+                if due_height.saturating_sub(height).is_multiple_of(period) && self.is_blocked(chain, period) =>
+            {
+                Some(chain)
+            }
+            _ => None,
+        };
+        let blocked_chains = Vec::from_iter(self.state.registry.scheduled.iter().filter_map(find_blocked_chain));
+        if blocked_chains.is_empty() {
+            return;
+        }
+        // All sets of one rollup move together, which keeps their order, and none passes the next approval's height.
+        let latest_height = height.saturating_add(parameters.verifier_change_delay);
+        let mut registry = Registry::clone(&self.state.registry);
+        for (due_height, operation) in &mut registry.scheduled {
+            if matches!(operation, RegistryOperation::SetVerifiers { chain, .. } if blocked_chains.contains(chain)) {
+                *due_height = due_height.saturating_add(period).min(latest_height);
+            }
+        }
+        registry.scheduled.sort_by_key(|&(due_height, _)| due_height);
+        self.state.set_registry(self.parent.network_id(), registry);
+    }
+
+    /// Returns whether fewer verifiers than the threshold can stop `chain`, and its input has waited for `period`
+    /// blocks or fills half of its cap.
+    fn is_blocked(&self, chain: ChainId, period: u64) -> bool {
+        let Ok(index) = self.state.find_chain(chain) else { return false };
+        let (spec, record) = (self.state.get_spec(index), &self.state.get_chain(index).record);
+        let (threshold, parameters) = (usize::from(spec.threshold), self.parent.parameters());
+        let input_age_ms = self.timestamp_ms.saturating_sub(record.input.timestamp_ms);
+        let is_late = record.input.number > record.commitment.block_number
+            && input_age_ms >= period.saturating_mul(parameters.block_time_ms);
+        let is_full = !record.uncommitted.saturating_add(record.uncommitted).fits_within(parameters.max_uncommitted);
+        spec.verifiers.len() + 1 - threshold < threshold && (is_late || is_full)
+    }
+}
