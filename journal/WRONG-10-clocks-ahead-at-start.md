@@ -11,7 +11,8 @@ wrong clock at a start must last as long as a step must. The first block after a
 **Rejected.** Continuing from the last block's time for those 20 s needs no wait. But after a real outage, messages whose
 deadlines passed hours ago would then execute.
 
-**Test.** `clocks_that_are_briefly_ahead_at_the_start_do_not_move_block_time`.
+**Tests.** `clocks_that_are_briefly_ahead_at_the_start_do_not_move_block_time`. With an offset of one minute, which takes the old path, the same
+check fails: `clocks_that_are_one_minute_ahead_at_the_start_do_not_move_block_time` is marked as expected to fail.
 
 **Cost.** A log that has stopped for over 2 minutes resumes 20 s later, also on a devnet. A validator cannot tell that from a wrong
 clock. Clocks that are ahead by under 2 minutes at a start still move block time; that keeps short restarts quick.

@@ -150,6 +150,34 @@ mod tests {
     }
 
     #[test]
+    fn f27_overloaded_chain_stays_at_its_capacity_with_a_bounded_backlog() {
+        const STEP_MS: u64 = 4;
+        for work_per_ms in [200_000, 1_000_000, 20_000_000] {
+            let (mut window, mut estimator) = (SendWindow::default(), CapacityEstimator::default());
+            // One item for each step of the ordering delay.
+            let mut unordered_work = VecDeque::from([0; 25]);
+            let (mut pending_work, mut executed_work) = (0, 0);
+            for time_ms in (0..50_000).step_by(STEP_MS as usize) {
+                let now = create_instant(time_ms);
+                let load = ChainLoad { work_per_second: estimator.get_work_per_second(now), pending_work };
+                let allowance = window.compute_allowance(load, BLOCK_TIME, now);
+                window.record_send(allowance.work, allowance, load, now);
+                unordered_work.push_back(allowance.work);
+                pending_work += unordered_work.pop_front().unwrap();
+                let work = pending_work.min(work_per_ms * STEP_MS);
+                estimator.record_execution(work, Duration::from_micros(1_000 * work / work_per_ms), now);
+                pending_work -= work;
+                // The first window is sized by the prior, and takes the slowest chain over 20 s.
+                if time_ms >= 40_000 {
+                    executed_work += work;
+                    assert!(pending_work <= 600 * work_per_ms, "the backlog is {} ms", pending_work / work_per_ms);
+                }
+            }
+            assert!(executed_work >= 9_500 * work_per_ms, "the chain was busy for {} ms", executed_work / work_per_ms);
+        }
+    }
+
+    #[test]
     fn capacity_follows_the_measured_time_and_recovers_when_idle() {
         let mut estimator = CapacityEstimator::default();
         let idle = estimator.get_work_per_second(create_instant(0));

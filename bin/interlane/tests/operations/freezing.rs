@@ -74,6 +74,8 @@ async fn a_rollup_loses_a_key_is_frozen_and_resumes_with_other_verifiers() {
     let reverse = SendRequest { source: payment.destination, destination: payment.source, ..payment.clone() };
     let message = client.send_message(&wallet, &payment).await.unwrap_err().to_string();
     assert!(message.contains("ChainFrozen"), "{message}");
+    let message = client.send_message(&wallet, &reverse).await.unwrap_err().to_string();
+    assert!(message.contains("is frozen"), "{message}");
     let message = client.sign_transaction(&get_wallet(1), transfer).await.unwrap_err().to_string();
     assert!(message.contains("is frozen"), "{message}");
     let message = client.submit_transaction(&transaction).await.unwrap_err().to_string();

@@ -1,6 +1,6 @@
 //! Activation without governors, and programs that lack the active rules version.
 
-use std::{future::ready, sync::Arc};
+use std::{future::ready, os::unix::fs::PermissionsExt, sync::Arc};
 
 use interlane_api::Role;
 use interlane_network::Network;
@@ -80,6 +80,7 @@ async fn an_amount_is_refused_if_a_symbol_of_version_2_makes_it_ambiguous() {
         |config: &NodeConfig| workspace.start_daemon(&format!("node --config devnet/config/{}.toml", config.name));
     let _validators = Vec::from_iter(list_validator_configs(&network).iter().map(start_node));
     std::fs::write(workspace.get_path("wallet.key"), "11".repeat(32)).unwrap();
+    std::fs::set_permissions(workspace.get_path("wallet.key"), PermissionsExt::from_mode(0o600)).unwrap();
     for (amount, expected) in [("5NATIVE", "several assets"), ("5100ETH", "also the symbol")] {
         let arguments = format!(
             "deposit --network network.json --key-file wallet.key --to rollup-0 --amount {amount} --timeout 5s"

@@ -56,25 +56,37 @@ fn lasting_step_moves_block_time_and_the_log_goes_on_until_corrected_clocks_catc
     });
 }
 
-#[test]
-fn clocks_that_are_briefly_ahead_at_the_start_do_not_move_block_time() {
+fn check_block_time_after_a_start_with_clocks_ahead(offset_ms: i64) {
     Simulation::run(6, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone()).await;
         for validator_count in [3, 4] {
             HOSTS[..validator_count].iter().for_each(|host| simulation.kill_process(host));
             for (index, host) in HOSTS[..validator_count].iter().enumerate() {
                 let network = cluster.start_endpoint(host, &cluster.keys.validators[index]);
-                network.runtime().set_clock_offset_ms(HOUR_MS);
+                network.runtime().set_clock_offset_ms(offset_ms);
                 let handle =
                     interlane_base::start(&network, cluster.keys.genesis.clone().into(), Default::default()).await;
                 cluster.validators.insert(index, (handle.unwrap(), network));
             }
             simulation.sleep(Duration::from_secs(15)).await;
             set_clock_offsets(&cluster, 0..4, 0);
-            assert!(count_entries(&cluster, 10).await >= 50);
-            assert!(get_lead_ms(&cluster).abs() < 200, "validator_count is {validator_count}");
+            let entry_count = count_entries(&cluster, 10).await;
+            assert!(get_lead_ms(&cluster).abs() < 200, "WRONG-10: block time leads with {validator_count} clocks");
+            assert!(entry_count >= 50);
         }
     });
+}
+
+#[test]
+fn clocks_that_are_briefly_ahead_at_the_start_do_not_move_block_time() {
+    check_block_time_after_a_start_with_clocks_ahead(HOUR_MS);
+}
+
+// Expected to fail: WRONG-10 in the README's known issues.
+#[test]
+#[should_panic(expected = "WRONG-10")]
+fn clocks_that_are_one_minute_ahead_at_the_start_do_not_move_block_time() {
+    check_block_time_after_a_start_with_clocks_ahead(60_000);
 }
 
 #[test]

@@ -6,7 +6,6 @@ import type { FeeCheck } from "./fees.js";
 import type { Freshness } from "./freshness.js";
 import {
   getEventStatus,
-  MAX_CLOCK_SKEW_MS,
   parseGatewayEvents,
   parseStateRead,
   type ChainModel,
@@ -274,7 +273,7 @@ export class AnswerCheck {
       if (
         code === nonceTooLow &&
         Number(receipt.blockNumber) <= this.maximumNumber &&
-        (outcomes?.timestampMs ?? Number(header.timestamp) * 1000) <= endMs + MAX_CLOCK_SKEW_MS
+        (outcomes?.timestampMs ?? Number(header.timestamp) * 1000) <= this.model.getLatestBlockTime(endMs)
       )
         return;
     }

@@ -44,10 +44,18 @@ function checkSupply(setup: Setup, exchanges: Exchange[], finalExchanges: Exchan
   }
 }
 
-function checkDurability({ hasRetention }: Setup, model: Model, finalExchanges: Exchange[], report: Report) {
+function checkDurability(setup: Setup, model: Model, events: RunEvent[], finalExchanges: Exchange[], report: Report) {
+  const { hasRetention, retentionMs } = setup;
+  /** A block is gone only past the retention, or if a snapshot can have skipped it after a fault of that node. */
+  const isPruned = ({ node, chainId, params, error, endMs }: Exchange) => {
+    const chain = model.chains.get(chainId)!;
+    if (!hasRetention || error?.code !== ERROR_CODES.pruned || !chain.blocks[Number(params[0])]?.header) return false;
+    const [blockMs] = chain.getTimeRange(Number(params[0]));
+    const isLaterFault = ({ subject, timeMs }: RunEvent) => subject === node && timeMs >= blockMs;
+    return endMs - blockMs >= retentionMs || events.some(isLaterFault);
+  };
   const answers = finalExchanges.filter(
-    ({ method, result, error }) =>
-      method === "eth_getBlockReceipts" && (result || (hasRetention && error?.code === ERROR_CODES.pruned)),
+    (exchange) => exchange.method === "eth_getBlockReceipts" && (exchange.result || isPruned(exchange)),
   );
   const served = new Set(answers.map(({ node, chainId, params }) => `${node}/${chainId}/${Number(params[0])}`));
   for (const exchange of finalExchanges.filter(({ result }) => !hasRetention && result?.earliestBlock > 1)) {
@@ -55,7 +63,7 @@ function checkDurability({ hasRetention }: Setup, model: Model, finalExchanges: 
   }
   const chainIds = new Map(finalExchanges.map(({ node, chainId }) => [`${node}/${chainId}`, chainId]));
   for (const [endpoint, chainId] of chainIds) {
-    for (let number = 1; number <= model.chains.get(chainId)!.getLastNumber(model.finalReadMs); number++) {
+    for (let number = 1; number < model.chains.get(chainId)!.blocks.length; number++) {
       if (!served.has(`${endpoint}/${number}`))
         report("durability", `${endpoint} lacks the receipts of block ${number}`);
     }
@@ -165,7 +173,7 @@ export function checkRecord(entries: Entry[]) {
     if (action === "timeout") report("resolution", `timed out waiting for ${subject}`);
     if (action === "exit") report("resolution", `${subject} exited by itself`);
   }
-  const model = new Model(setup, exchanges, upgradeMs > 0, finalReadMs, report);
+  const model = new Model(setup, exchanges, upgradeMs > 0, finalReadMs, events, report);
   const fees = new FeeCheck(setup, model, exchanges, report);
   const freshness = new Freshness(exchanges, events);
   for (const exchange of exchanges) {
@@ -175,7 +183,7 @@ export function checkRecord(entries: Entry[]) {
   }
   checkSupply(setup, exchanges, finalExchanges, report);
   checkStatusOrder(exchanges, report);
-  checkDurability(setup, model, finalExchanges, report);
+  checkDurability(setup, model, events, finalExchanges, report);
   new AdmissionCheck(model, exchanges, events, freshness, report).checkAnswers(upgradeMs);
   checkRebuilds(events, report);
   const splitBatches = checkPriorities(model, exchanges, report);

@@ -15,7 +15,7 @@ import { isReady, type Cluster, type Disk, type Node } from "./cluster.js";
 import { damageFile, refuseDescriptors } from "./damage.js";
 import { EXPENSIVE_CALL, GAS_BURNING_CALL, STORAGE_CALL, type Load } from "./load.js";
 import type { Random } from "./random.js";
-import { getTimeMs } from "./record.js";
+import { getTimeMs, LASTING_STEP_SECONDS } from "./record.js";
 
 const ROLES = ["base", "sequencer", "operator", "verifier", "relayer"];
 /** The time from a node's start to the end of the first scan of its small files. */
@@ -328,6 +328,17 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
     "kill-all-during-price-rise": () => runDuringPriceRise(() => restartNodes(cluster.network.nodes)),
     "restore-one-per-role-during-fee-change": () =>
       runDuringPriceRise(() => raiseGasTarget(cluster).then(() => restartNodes(pickOnePerRole(), "old"))),
+    // These steps last long enough to reach block time, and so does their correction.
+    "step-clocks-forward-for-long": () =>
+      stepClocks(cluster.getNodes("base"), LASTING_STEP_SECONDS, async () => {
+        await sleep(19_500);
+        cluster.recorder.addEvent("clock-lead", "every validator");
+        await sleep(5_500);
+      }),
+    "step-clocks-back-for-long": async () => {
+      await stepClocks(cluster.getNodes("base"), -LASTING_STEP_SECONDS, () => sleep(25_000));
+      await sleep(25_000);
+    },
   };
 }
 

@@ -144,11 +144,7 @@ export class FeeCheck {
     const balances = new Map<number, bigint>();
     for (const { chainId, method, params, result, startMs } of exchanges) {
       if (chainId !== chain.chainId || method !== "eth_getBalance" || params[0] !== PAYEE || !result) continue;
-      const number = isHex(params[1])
-        ? Number(params[1])
-        : startMs >= finalReadMs
-          ? chain.getLastNumber(finalReadMs)
-          : 0;
+      const number = isHex(params[1]) ? Number(params[1]) : startMs >= finalReadMs ? chain.blocks.length - 1 : 0;
       if (!balances.has(number)) balances.set(number, BigInt(result));
     }
     const unreadRewards = [0n];

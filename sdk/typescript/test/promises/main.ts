@@ -69,7 +69,8 @@ async function recordRun(seed: number, schedule: Schedule, outputDirectory: stri
   const recorder = new Recorder(recordPath);
   const basePort = process.env.INTERLANE_BASE_PORT ?? String(await findBasePort());
   const settings = options.settings ? readFileSync(options.settings, "utf8") : "";
-  const hasRetention = /^retention_ms/m.test(settings);
+  const retentionMs = Number(/^retention_ms\s*=\s*([\d_]+)/m.exec(settings)?.[1].replaceAll("_", "") ?? 0);
+  const hasRetention = retentionMs > 0;
   const oldBinary = options["upgrade-from"] && resolve(options["upgrade-from"]);
   // Release 0.4.0 knows neither fee parameters nor payees.
   const [minBaseFee, hasPayee] = oldBinary ? [1, false] : [MIN_BASE_FEE, true];
@@ -93,7 +94,17 @@ async function recordRun(seed: number, schedule: Schedule, outputDirectory: stri
     ...new Set([...load.wallets, ...load.contracts, PAYEE, ...genesisBlocks.map(({ result }) => result.miner)]),
   ];
   const assets = network.assets.map(({ address }) => address);
-  const setup: Setup = { type: "setup", seed, chainIds, assets, holders, hasRetention, minBaseFee, hasPayee };
+  const setup: Setup = {
+    type: "setup",
+    seed,
+    chainIds,
+    assets,
+    holders,
+    hasRetention,
+    retentionMs,
+    minBaseFee,
+    hasPayee,
+  };
   recorder.addEntry(setup);
   const readers = chainIds.map((chainId) => new ChainReader(chainId, cluster, recorder, setup, load));
   await Promise.all(readers.map((reader) => reader.readBalances()));

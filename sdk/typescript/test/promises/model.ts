@@ -15,9 +15,20 @@ import {
   type Hex,
 } from "viem";
 import { computeFeeGas } from "./fees.js";
-import { FILLED_SLOT_COUNT, GATEWAY, GATEWAY_ABI, isSend, type Exchange, type Setup } from "./record.js";
+import {
+  FILLED_SLOT_COUNT,
+  GATEWAY,
+  GATEWAY_ABI,
+  isSend,
+  LASTING_STEP_SECONDS,
+  type Exchange,
+  type RunEvent,
+  type Setup,
+} from "./record.js";
 
-export const MAX_CLOCK_SKEW_MS = 500;
+const MAX_CLOCK_SKEW_MS = 500;
+/** From a `clock-lead` event: the rest of the step, and block time's return at half the speed of the clocks. */
+const CLOCK_LEAD_DURATION_MS = 6_000 + 3 * LASTING_STEP_SECONDS * 1000;
 const SEND_SELECTOR = toFunctionSelector(GATEWAY_ABI[0]);
 
 export const CHECKS = {
@@ -132,15 +143,6 @@ export class ChainModel {
     this.versions.set(key, versions);
   }
 
-  /** Returns the last block's number, apart from empty blocks that only a subscription saw after `finalReadMs`. */
-  getLastNumber(finalReadMs: number): number {
-    const isLate = ({ header, outcomes, firstSeenMs }: Block) =>
-      !header && firstSeenMs >= finalReadMs && outcomes?.transactions.length === 0 && outcomes.messages.length === 0;
-    let number = this.blocks.length - 1;
-    while (this.blocks[number] && isLate(this.blocks[number])) number--;
-    return number;
-  }
-
   /** A header has seconds. The subscription adds the milliseconds. */
   getTimeRange(number: number): [earliestMs: number, latestMs: number] {
     const { header, outcomes } = this.blocks[number];
@@ -173,6 +175,7 @@ export class Model {
     exchanges: Exchange[],
     readonly isUpgraded: boolean,
     readonly finalReadMs: number,
+    private readonly events: RunEvent[],
     private readonly report: Report,
   ) {
     this.chains = new Map(setup.chainIds.map((chainId) => [chainId, new ChainModel(chainId)]));
@@ -196,6 +199,15 @@ export class Model {
     }
   }
 
+  /** Returns the highest block time that P4 allows at the true time `timeMs`. */
+  getLatestBlockTime(timeMs: number): number {
+    const hasLead = this.events.some(
+      (event) =>
+        event.action === "clock-lead" && timeMs >= event.timeMs && timeMs < event.timeMs + CLOCK_LEAD_DURATION_MS,
+    );
+    return timeMs + MAX_CLOCK_SKEW_MS + (hasLead ? LASTING_STEP_SECONDS * 1000 : 0);
+  }
+
   private collectInputs(exchanges: Exchange[]) {
     for (const exchange of exchanges) {
       const { chainId, method, params, result, endMs } = exchange;
@@ -214,7 +226,7 @@ export class Model {
   }
 
   private indexBlocks(chain: ChainModel) {
-    for (let number = 1; number <= chain.getLastNumber(this.finalReadMs); number++) {
+    for (let number = 1; number < chain.blocks.length; number++) {
       const { header, receipts } = chain.blocks[number] ?? {};
       const subject = `block ${number} of chain ${chain.chainId}`;
       if (!header || !receipts) {
@@ -377,7 +389,8 @@ export class Model {
     const [sentMs] = this.chains.get(source)!.getTimeRange(queued.blockNumber);
     const isAllowed =
       status === "expired"
-        ? deadlineMs !== 0 && Math.min(latestMs, chain.blocks[number].firstSeenMs + MAX_CLOCK_SKEW_MS) >= deadlineMs
+        ? deadlineMs !== 0 &&
+          Math.min(latestMs, this.getLatestBlockTime(chain.blocks[number].firstSeenMs)) >= deadlineMs
         : deadlineMs === 0 || earliestMs < deadlineMs;
     if (!isAllowed || latestMs < sentMs) {
       this.report(

@@ -127,6 +127,14 @@ const MUTATIONS: [Violation["check"], string, (record: RecordCopy) => unknown][]
     "every endpoint loses its receipts",
     (record) => record.selectFinalReads("eth_getBlockReceipts").forEach((exchange) => (exchange.result = null)),
   ],
+  [
+    "durability",
+    "every block is called pruned",
+    (record) =>
+      record
+        .selectFinalReads("eth_getBlockReceipts")
+        .forEach((exchange) => Object.assign(exchange, { result: undefined, error: { code: ERROR_CODES.pruned } })),
+  ],
   ["freshness", "the block number goes back", (record) => (record.selectLast("eth_blockNumber").result = "0x1")],
   [
     "refusal",

@@ -49,6 +49,9 @@ export class ChainReader {
   readonly messageIds: Hex[] = [];
   readonly gatewayLogs: any[] = [];
   private readonly blockHashes: Hex[] = [];
+  /** The highest block that a subscription has announced. */
+  private announcedNumber = 0;
+  private isRecordingSubscriptions = true;
 
   constructor(
     readonly chainId: number,
@@ -78,9 +81,10 @@ export class ChainReader {
   /** Reads every block, receipt, log and status again, from every endpoint. */
   async readHistory() {
     const requests: Request[] = [["interlane_getSupply"]];
-    for (let number = 1; number <= this.recordedNumber; number++) {
+    const lastNumber = this.recordedNumber;
+    for (let number = 1; number <= lastNumber; number++) {
       requests.push(...createBlockRequests(number));
-      if (number % 20 === 1) requests.push(createLogRequest(number, Math.min(number + 19, this.recordedNumber)));
+      if (number % 20 === 1) requests.push(createLogRequest(number, Math.min(number + 19, lastNumber)));
     }
     for (const { hash } of this.load.confirmed.get(this.chainId)!) requests.push(["eth_getTransactionReceipt", hash]);
     for (const hash of this.load.displacedHashes.get(this.chainId)!)
@@ -88,6 +92,19 @@ export class ChainReader {
     for (const id of new Set(this.messageIds)) requests.push(["interlane_getMessageStatus", id]);
     for (const wallet of this.load.wallets) requests.push(["interlane_getMessagesByWallet", wallet, { limit: 100 }]);
     await Promise.all(this.endpoints.map((endpoint) => this.readWithRetries(endpoint, requests)));
+    this.isRecordingSubscriptions = false;
+    await Promise.all(this.endpoints.map((endpoint) => this.readLateBlocks(endpoint, lastNumber + 1)));
+  }
+
+  /** Reads the blocks from `firstNumber` on, which were made during the final read. */
+  private async readLateBlocks(endpoint: Endpoint, firstNumber: number) {
+    for (let number = firstNumber; number <= Math.max(this.announcedNumber, this.recordedNumber); number++) {
+      await this.recorder.waitUntil(
+        `block ${number} of chain ${this.chainId} on ${endpoint.node}`,
+        async () => Number((await this.recorder.sendRequest(endpoint, "eth_blockNumber")).result) >= number,
+      );
+      await this.readWithRetries(endpoint, createBlockRequests(number));
+    }
   }
 
   private createStateRequests(block: string): Request[] {
@@ -156,7 +173,7 @@ export class ChainReader {
     socket.on("message", (data) => {
       const reply = JSON.parse(String(data));
       const [result, error, timeMs] = [reply.params?.result, reply.error ?? reply.params?.error, getTimeMs()];
-      if (!result && !error) return;
+      if ((!result && !error) || !this.isRecordingSubscriptions) return;
       const item: Exchange = {
         type: "exchange",
         node,
@@ -180,6 +197,7 @@ export class ChainReader {
     for (const cursor = { fromBlock: 1 }; this.endpoints.includes(endpoint); await sleep(300)) {
       await this.recordSubscription(endpoint, ["interlane_subscribeOutcomes", cursor], cursor, ({ result, error }) => {
         if (result?.length) cursor.fromBlock = result.at(-1).number + 1;
+        this.announcedNumber = Math.max(this.announcedNumber, result?.at(-1)?.number ?? 0);
         if (error?.code === ERROR_CODES.pruned) cursor.fromBlock = Math.max(cursor.fromBlock, this.recordedNumber);
       });
     }

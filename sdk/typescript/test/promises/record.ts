@@ -62,6 +62,8 @@ export type Setup = {
   assets: Hex[];
   holders: Hex[];
   hasRetention: boolean;
+  /** 0 without retention. */
+  retentionMs: number;
   minBaseFee: number;
   hasPayee: boolean;
 };
@@ -71,6 +73,9 @@ export type Setup = {
  * last fault and the last transaction. `rebuild` and `restart` are a node's own reactions to damaged data and to a refused
  * resource. `unassign` takes a rollup from a node.
  */
+/** The size of the steps of all validators' clocks that last long enough to reach block time. */
+export const LASTING_STEP_SECONDS = 5;
+
 export type Action =
   | "kill"
   | "terminate"
@@ -85,6 +90,7 @@ export type Action =
   | "restart"
   | "unassign"
   | "clock-step"
+  | "clock-lead"
   | "upgrade"
   | "exit"
   | "timeout"
