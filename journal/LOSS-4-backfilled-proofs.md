@@ -16,5 +16,26 @@ The tester's cases `rpc/proofs-lost-after-rebuild.mjs`, `recovery/rebuilt-node-a
 
 Serving the prefix before the gap is filled was considered and is impossible: its proofs need nodes from the gap.
 
-Not covered: a node with `retention_ms` does not backfill. If all nodes of such a rollup load snapshots within one retention period, the
-proofs of messages that were consumed before those snapshots end early.
+## With retention
+
+A node with `retention_ms` cannot replay old blocks, so the first fix left it out. Once all nodes of a rollup had loaded snapshots within
+one retention period, the proofs of resolved messages ended early.
+
+**Fix.** After a snapshot that skips entries, the node copies them from the chain's other nodes (`GetOlderEntries`, a new method), newest
+first, in pages of 1 MiB. Its own peaks authenticate each page and its release paths. A stored mark makes it continue after a restart.
+It is unready until it has asked each peer once, and asks silent ones again for one retention period. For the loss of all nodes at
+once, every snapshot also holds up to 16 MiB of the newest resolved entries.
+
+Putting all retained entries into snapshots was rejected by calculation: at the brief's load and a week's retention they take gigabytes for each rollup,
+which every upload would repeat.
+
+**Tests.** `resolved_messages_stay_provable_after_the_loss_of_every_rollup_node` and
+`a_rebuilt_node_copies_the_resolved_messages_that_its_snapshot_omits` fail without the fix.
+`pages_from_a_peer_restore_the_proofs_that_a_snapshot_skipped` covers altered pages, power losses and release paths.
+
+**Cost.** Up to 16 MiB more in each upload, and a later `/ready` after a snapshot; queries and attestations do not wait. A rebuilt node keeps
+the copied entries for a whole retention period.
+
+**Still open.** If all nodes of a rollup lose their disks together, the resolved entries beyond those 16 MiB are lost. No funds depend on
+them. A fix needs stored snapshots that share old entries between uploads, which is a new snapshot format.
+`a_large_history_of_resolved_messages_survives_the_loss_of_every_rollup_node` is expected to fail.

@@ -22,7 +22,9 @@ Chunks of stored snapshots were already hedged between the members of the group.
 ## Tests
 
 `a_peer_that_sends_a_snapshot_slowly_does_not_hold_up_a_rebuild` fails without the fix. The tester's case
-`byzantine/slow-snapshot-peer.mjs` passes, but its mock now fails at the first chunk's proof; the test's peer sends a valid one.
+`byzantine/slow-snapshot-peer.mjs` proved nothing after the fix, because its mock failed at the first chunk's proof. Its
+port fetches a correct snapshot, sends that at once as the start of the first chunk, and then a chunk every 9 s. A rebuild counts only if
+the importer keeps that subscription for 3 s. The port passes.
 
 ## Cost
 

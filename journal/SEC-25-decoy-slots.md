@@ -1,7 +1,5 @@
 # SEC-25: a leader stopped ordering, and was not voted out
 
-**Partly fixed.** A leader can still fill one rollup's cap with real batches.
-
 **Found by** a model tester of the core of 8b6a3d3. The leader posted empty slots, and showed its peers an unsigned decoy of each
 next slot that filled every cap. No transfer finalized in 30 s.
 
@@ -20,8 +18,19 @@ passed without the fix; it began to fail once the leader's real process no longe
 
 **Cost.** Such a leader still delays ordering by 2.4 s each time that it leads.
 
-**Open.** A leader that really orders its own certified batches, again and again, keeps a cap full. Other batches then never count
-as waiting. `a_leader_that_fills_a_cap_with_its_own_batches_is_replaced` shows it in simulation, and is expected to fail. A fix must
-compare the service that the leader gives with fair queuing, although sequencers see certificates in different orders and a lying
-batcher can choose those orders. A bound on the work ordered while a voter's own oldest batch waits looks possible. It was not tried,
-for lack of time.
+## A leader that fills a cap with real batches
+
+A leader that ordered its own certified batches, again and again, kept a cap full. Other batches then never counted as waiting.
+
+**Fix.** Each voter keeps a deficit for every uploader that has an orderable batch: the chain's ordered work, less that uploader's
+work times the number of possible flows. Fair queuing bounds it in any order of arrival. The voter sends the oldest batch to the leaders again, and votes
+once the deficit exceeds two largest batches for each flow and has been positive for 16 censorship timeouts. A batch that is ordered twice
+serves nobody, and a slot that the leader withholds counts as a full cap.
+
+Bounding only the wait of the oldest batch was rejected: a leader could order one small batch in each period. Counting only a voter's own
+batches was too, because a vote needs a majority, and the leaders of a large network batch nothing.
+
+**Test.** `a_leader_that_fills_a_cap_with_its_own_batches_is_replaced`, which was expected to fail, passes. It was not run on real processes.
+
+**Cost.** Such a leader delays one rollup by about 5 s each time that it leads. By reasoning, a lying batcher that fills a cap, and shows the leader
+other certificates than the voters, can end a correct leader's epoch as often.

@@ -10,4 +10,8 @@ skipped the blocks from before it had subscribed again.
 **Test.** `a_subscription_closes_its_connection_when_the_chain_moves_to_another_node`. The testers' cases `governance/moved-rollup-silent-streams.mjs` and
 `rpc/receipt-wait-after-reassignment.mjs` pass. Only the second covers the announcer's part.
 
-**Cost.** Receipts can be a second late right after the chain's return. By reading, a relayer's existing subscription to this node still omits the returned chain.
+**Cost.** Receipts can be a second late right after the chain's return.
+
+**Relayers.** A subscription to channel records kept waiting for the stopped chain's signal, and so omitted the chain after its return. A relayer
+then moved to another node after four blocks. The node now signals each change of its chains, and the subscription takes the new services.
+`a_subscription_to_channels_continues_when_its_chain_returns_to_the_node` fails without that.

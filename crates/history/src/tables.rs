@@ -24,6 +24,8 @@ pub(crate) enum Metadata {
     QueuePrefix,
     /// The resolved count of each queue, by the timestamp of the sample.
     ResolvedCounts,
+    /// The timestamp of a chain's last snapshot that skipped outbox entries which a peer may still hold.
+    SkippedEntries,
 }
 
 impl Metadata {

@@ -8,7 +8,7 @@ use interlane_history::History;
 use interlane_network::Network;
 use interlane_primitives::{ChainId, ChainIndex, Registry};
 use parking_lot::RwLock;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tracing::info;
 
 use crate::admission::{Admission, SmallQueues};
@@ -44,6 +44,8 @@ pub(crate) struct Node {
     recovery_limits: Arc<RecoveryLimits>,
     export_permits: Arc<Semaphore>,
     chains: RwLock<BTreeMap<ChainId, Arc<ChainServices>>>,
+    /// Signals that a chain has been added to `chains`, or removed.
+    pub chains_changed: Notify,
 }
 
 /// The services of one hosted chain. Each depends only on those before it.
@@ -76,6 +78,7 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
         recovery_limits: Arc::default(),
         export_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_EXPORTS)),
         chains: RwLock::default(),
+        chains_changed: Notify::new(),
         context,
     });
     node.apply_registry(&node.context.get_registry());
@@ -145,9 +148,11 @@ impl Node {
                 let services = self.create_services(spec.id, index);
                 self.context.runtime.spawn(services.driver.clone().run_chain());
                 chains.insert(spec.id, Arc::new(services));
+                self.chains_changed.notify_waiters();
             } else if !is_assigned && let Some(services) = chains.remove(&spec.id) {
                 info!(chain = %spec.id, "the registry no longer assigns the chain to this node");
                 services.driver.stop_chain();
+                self.chains_changed.notify_waiters();
             }
         }
         self.context.publish_registry(registry.clone());

@@ -31,6 +31,7 @@ const MAX_DELIVERY_JOBS: usize = 32;
 pub(crate) fn register_handlers(node: &Arc<Node>) {
     crate::forwarding::register_handler(node);
     crate::remote_outcomes::register_handler(node);
+    crate::snapshot::serve_older_entries(node);
     let server = node.clone();
     node.context
         .network
@@ -70,29 +71,43 @@ async fn publish_channels(
     let indexes = (0..MAX_CHAINS as u16).map(ChainIndex);
     let filter = ChainFilter::Only(indexes.filter(move |&index| request.filter.contains(index)).collect());
     let chains = BTreeSet::from_iter(request.chains);
-    let handles = chains.into_iter().map(|chain| node.require_chain(chain)).collect::<Result<Vec<_>, _>>()?;
-    let mut published = vec![None; handles.len()];
-    // Only the chains that signalled are read again, so idle ones cost nothing.
-    let (mut changed_indexes, mut signals) = (Vec::from_iter(0..handles.len()), FuturesUnordered::new());
-    while !changed_indexes.is_empty() {
-        let mut updates = BTreeMap::<BlockRef, Vec<ChainChannels>>::new();
-        for index in changed_indexes {
-            signals.push(handles[index].tracker().wait_for_commitment().map(move |()| index));
-            // A chain that has moved away must not end the subscription of the others.
-            let Some(handle) = node.get_chain(handles[index].id()) else { continue };
-            if let Some((header, update)) = find_channel_changes(&handle, &filter, &mut published[index]) {
-                updates.entry(header).or_default().push(update);
+    chains.iter().try_for_each(|&chain| node.require_chain(chain).map(drop))?;
+    let mut published = BTreeMap::new();
+    loop {
+        // A chain that moves away must not end the subscription of the others. It returns with other services.
+        let mut assignment = std::pin::pin!(node.chains_changed.notified());
+        let handles = Vec::from_iter(chains.iter().filter_map(|&chain| node.get_chain(chain)));
+        // Only the chains that signalled are read again, so idle ones cost nothing.
+        let (mut changed_indexes, mut signals) = (Vec::from_iter(0..handles.len()), FuturesUnordered::new());
+        loop {
+            let mut updates = BTreeMap::<BlockRef, Vec<ChainChannels>>::new();
+            for index in changed_indexes {
+                let handle = &handles[index];
+                signals.push(handle.tracker().wait_for_commitment().map(move |()| index));
+                if let Some((header, update)) =
+                    find_channel_changes(handle, &filter, published.entry(handle.id()).or_default())
+                {
+                    updates.entry(header).or_default().push(update);
+                }
             }
+            for (header, chains) in updates {
+                publisher.send(&ChannelsUpdate { header, chains }).await;
+            }
+            if request.min_interval_ms > 0 {
+                node.context.runtime.sleep(Duration::from_millis(request.min_interval_ms.into())).await;
+            }
+            let mut ready_signals = signals.by_ref().ready_chunks(MAX_CHAINS);
+            changed_indexes = tokio::select! {
+                biased;
+                () = &mut assignment => break,
+                Some(indexes) = ready_signals.next() => indexes,
+            };
         }
-        for (header, chains) in updates {
-            publisher.send(&ChannelsUpdate { header, chains }).await;
-        }
-        if request.min_interval_ms > 0 {
-            node.context.runtime.sleep(Duration::from_millis(request.min_interval_ms.into())).await;
-        }
-        changed_indexes = signals.by_ref().ready_chunks(MAX_CHAINS).next().await.unwrap_or_default();
+        let is_hosted = |handle: &ChainHandle| {
+            node.get_chain(handle.id()).is_some_and(|current| Arc::ptr_eq(current.tracker(), handle.tracker()))
+        };
+        published.retain(|&chain, _| handles.iter().any(|handle| handle.id() == chain && is_hosted(handle)));
     }
-    Ok(())
 }
 
 /// Returns how the newest executed commitment's outbox differs from `published`, and updates that.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use interlane_merkle::{MemoryBudget, ScratchFile};
 use interlane_primitives::Bytes;
-use interlane_runtime::{File, Runtime};
+use interlane_runtime::{ExitRequest, File, Runtime};
 use metrics::{counter, gauge};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tracing::error;
@@ -14,6 +14,8 @@ use tracing::error;
 /// Frequent small syncs keep the operating system from writing the file back in bursts, which would delay other syncs.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 const FLUSH_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// A process that has not restarted this long after a failed read aborts.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A quarter of the memory of the machine, or of the process's control group. A host can then run an operator and a
 /// verifier, and keep half for their buffers and the page cache.
@@ -33,7 +35,7 @@ pub(crate) static DEFAULT_STATE_MEMORY_BYTES: LazyLock<usize> = LazyLock::new(||
     usize::try_from(total_bytes / 4).unwrap_or(usize::MAX)
 });
 
-struct RuntimeFile(Arc<dyn File>);
+struct RuntimeFile(Arc<dyn File>, Runtime);
 
 impl ScratchFile for RuntimeFile {
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
@@ -47,6 +49,13 @@ impl ScratchFile for RuntimeFile {
     fn sync(&self) -> io::Result<()> {
         self.0.sync()
     }
+
+    /// The reader cannot continue without the page, and a start rebuilds the file.
+    fn report_lost_page(&self, error: &io::Error) {
+        error!(%error, "cannot read scratch/state, so the node restarts");
+        self.1.request_exit(ExitRequest::Restart);
+        std::thread::sleep(RESTART_TIMEOUT);
+    }
 }
 
 /// Empties the scratch file and starts the task that writes it. The caller has opened the store, whose lock excludes
@@ -54,7 +63,7 @@ impl ScratchFile for RuntimeFile {
 pub(crate) fn start_budget(runtime: &Runtime, limit_bytes: usize) -> io::Result<Arc<MemoryBudget>> {
     let file = runtime.open_directory("scratch")?.open_file("state")?;
     file.set_length(0)?;
-    let budget = Arc::new(MemoryBudget::new(limit_bytes, RuntimeFile(file)));
+    let budget = Arc::new(MemoryBudget::new(limit_bytes, RuntimeFile(file, runtime.clone())));
     gauge!("interlane_state_memory_limit_bytes").set(limit_bytes as f64);
     runtime.spawn(flush_pages(runtime.clone(), budget.clone()));
     Ok(budget)

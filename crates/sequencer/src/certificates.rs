@@ -10,7 +10,7 @@ use interlane_primitives::{
 };
 use interlane_runtime::Instant;
 
-use crate::fair_shares::{FairShares, VirtualTime};
+use crate::fair_shares::{FairShares, Flow, VirtualTime, holds_deliveries};
 
 /// Encoded size of the certificates that one sequencer was the first to send.
 const MAX_SOURCE_BYTES: usize = 256 << 20;
@@ -33,6 +33,10 @@ pub(crate) enum Origin {
     LeaderSlot,
 }
 
+fn find_uploader(source: NodeId, origin: Origin) -> Option<NodeId> {
+    matches!(origin, Origin::Own | Origin::Uploader).then_some(source)
+}
+
 pub(crate) struct PooledCertificate {
     pub certificate: Arc<AvailabilityCertificate>,
     pub sequence: u64,
@@ -49,6 +53,10 @@ pub(crate) struct PooledCertificate {
 impl PooledCertificate {
     pub fn get_batch(&self, index: u16) -> &BatchInfo {
         &self.certificate.manifest.batches[usize::from(index)]
+    }
+
+    pub fn get_flow(&self, index: u16) -> Flow {
+        (find_uploader(self.source, self.origin), holds_deliveries(self.get_batch(index)))
     }
 
     pub fn get_start_time(&self, index: u16) -> VirtualTime {
@@ -109,7 +117,7 @@ impl CertificatePool {
         }
         *source_bytes += codec::get_encoded_length(&certificate);
         self.last_sequence += 1;
-        let uploader = matches!(origin, Origin::Own | Origin::Uploader).then_some(source);
+        let uploader = find_uploader(source, origin);
         let assign_start_time = |batch: &BatchInfo| {
             let shares = self.shares.entry(batch.chain).or_default();
             shares.expiry_height = shares.expiry_height.max(key.0);
@@ -138,12 +146,15 @@ impl CertificatePool {
         }
     }
 
-    pub fn mark_ordered(&mut self, pooled: &PooledCertificate, index: u16) {
+    /// Returns whether the batch was unordered.
+    pub fn mark_ordered(&mut self, pooled: &PooledCertificate, index: u16) -> bool {
         let chain = pooled.get_batch(index).chain;
         self.shares.entry(chain).and_modify(|shares| shares.record_ordered(pooled.get_start_time(index)));
-        if self.unordered.get_mut(&chain).and_then(|batches| batches.remove(&(pooled.sequence, index))).is_some() {
+        let removed = self.unordered.get_mut(&chain).and_then(|batches| batches.remove(&(pooled.sequence, index)));
+        if removed.is_some() {
             *self.unordered_counts.entry((pooled.source, pooled.origin)).or_default() -= 1;
         }
+        removed.is_some()
     }
 
     /// Returns each chain's unordered batches, in order of arrival.
@@ -193,7 +204,7 @@ mod tests {
         assert!(insert_certificate(&mut pool, 2, 100).is_some());
 
         pool.remove_expired(2);
-        (0..MAX_MANIFEST_BATCHES as u16).for_each(|index| pool.mark_ordered(&pooled[1], index));
+        assert!((0..MAX_MANIFEST_BATCHES as u16).all(|index| pool.mark_ordered(&pooled[1], index)));
         assert_eq!((101..200).filter_map(|height| insert_certificate(&mut pool, 1, height)).count(), 2);
     }
 }

@@ -20,12 +20,21 @@ pub(crate) fn holds_deliveries(batch: &BatchInfo) -> bool {
     batch.min_anchor > 0
 }
 
+/// An uploader, if it is known, and whether the batches hold deliveries.
+pub(crate) type Flow = (Option<NodeId>, bool);
+
+/// Returns the cost of `batch`. No valid one exceeds [`MAX_BATCH_USAGE`].
+pub(crate) fn compute_batch_cost(batch: &BatchInfo, cap: Usage) -> VirtualTime {
+    let Usage { bytes, gas } = batch.usage.to_charge();
+    compute_cost(Usage { bytes: bytes.min(MAX_BATCH_USAGE.bytes), gas: gas.min(MAX_BATCH_USAGE.gas) }, cap)
+}
+
 #[derive(Default)]
 pub(crate) struct FairShares {
     /// The highest start time of an ordered batch.
     current_time: VirtualTime,
     /// The finish time of each flow's last batch. A flow is one uploader's transactions, or its deliveries.
-    finish_times: BTreeMap<(Option<NodeId>, bool), VirtualTime>,
+    finish_times: BTreeMap<Flow, VirtualTime>,
     /// The highest expiry height of a batch that has a start time.
     pub expiry_height: Height,
 }
@@ -33,11 +42,9 @@ pub(crate) struct FairShares {
 impl FairShares {
     /// Returns the start time of `batch`. Batches whose `uploader` is unknown share their flows.
     pub fn assign_start_time(&mut self, uploader: Option<NodeId>, batch: &BatchInfo, cap: Usage) -> VirtualTime {
-        let Usage { bytes, gas } = batch.usage.to_charge();
-        let charge = Usage { bytes: bytes.min(MAX_BATCH_USAGE.bytes), gas: gas.min(MAX_BATCH_USAGE.gas) };
         let finish_time = self.finish_times.entry((uploader, holds_deliveries(batch))).or_default();
         let start_time = self.current_time.max(*finish_time);
-        *finish_time = start_time + compute_cost(charge, cap);
+        *finish_time = start_time + compute_batch_cost(batch, cap);
         start_time
     }
 

@@ -19,6 +19,7 @@ mod previews;
 mod relayer_exits;
 mod schedule;
 mod slow_leader;
+mod starvation;
 mod transaction_queue;
 mod uploads;
 mod watchdog;

@@ -16,6 +16,7 @@ use tracing::debug;
 
 use crate::certificates::{BatchKey, Origin};
 use crate::order_book::OrderBook;
+use crate::starvation::StarvationCheck;
 use crate::{Sequencer, peers};
 
 /// Certificates in one notification. The largest certificate has about 128 KiB.
@@ -26,6 +27,9 @@ pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_MISSED_HEARTBEATS: u64 = 3;
 /// Limits the wait for a slot's inclusion, in censorship timeouts. By default it equals `max_anchor_lag`.
 const MAX_INCLUSION_TIMEOUTS: u64 = 8;
+/// How long an uploader may get less than its share of a cap, in censorship timeouts. A lying batcher can make a correct
+/// leader look unfair, so this also limits how often it can end an epoch.
+const STARVATION_TIMEOUTS: u64 = 16;
 
 #[derive(Default)]
 pub(crate) struct Watchdog {
@@ -39,6 +43,7 @@ pub(crate) struct Watchdog {
     waiting_blocks: BTreeMap<BatchKey, u64>,
     /// The same for each slot, by number and hash, that was pending and is not known to be on the base layer.
     unconfirmed_slots: BTreeMap<(u64, Hash), u64>,
+    starvation: StarvationCheck,
     /// The earliest time of the next request for slots and of the next count of waiting blocks.
     next_count_at: Instant,
     /// The epoch id and slot hash at the last check of the heartbeat.
@@ -58,6 +63,7 @@ impl Watchdog {
             self.empty_epoch_count += 1;
             self.waiting_blocks.clear();
             self.unconfirmed_slots.clear();
+            self.starvation = StarvationCheck::default();
         }
         self.previous_head = head.clone();
         // After a partition, hundreds of blocks arrive before the leader can answer one request.
@@ -122,7 +128,7 @@ impl Watchdog {
         self.unconfirmed_slots.values().any(|&block_count| block_count >= limit)
     }
 
-    /// Returns whether a batch has waited for the whole timeout.
+    /// Returns whether a batch has waited for the whole timeout, or an uploader has long had less than its share.
     ///
     /// At each half of the timeout its certificate goes to all leaders again, so that neither a lost notification nor a
     /// batcher that omits the leader ends an epoch.
@@ -130,18 +136,24 @@ impl Watchdog {
         let limit = count_censorship_blocks(sequencer);
         let lifetime = sequencer.parameters().get_effective(order_book.head()).certificate_lifetime;
         let previous = std::mem::take(&mut self.waiting_blocks);
-        let mut overdue = BTreeMap::new();
+        // This sequencer's previous process may have ordered an older batch, in a slot that nobody sends again.
+        let min_expiry_height = start_height.saturating_add(lifetime);
+        let (is_starved, mut late_batches) =
+            self.starvation.check_flows(order_book, limit.saturating_mul(STARVATION_TIMEOUTS), min_expiry_height);
         for (key, pooled) in order_book.select_batches() {
-            // This sequencer's previous process may have ordered an older batch, in a slot that nobody sends again.
-            if pooled.certificate.manifest.expiry_height <= start_height.saturating_add(lifetime) {
+            if pooled.certificate.manifest.expiry_height <= min_expiry_height {
                 continue;
             }
             let block_count = previous.get(&key).map_or(1, |count| count + 1);
             self.waiting_blocks.insert(key, block_count);
             if block_count.is_multiple_of(limit / 2) {
-                overdue.insert((pooled.origin != Origin::Own, pooled.sequence), pooled.certificate.clone());
+                late_batches.push((key, pooled));
             }
         }
+        let mut overdue = BTreeMap::from_iter(
+            (late_batches.iter())
+                .map(|(_, pooled)| ((pooled.origin != Origin::Own, pooled.sequence), pooled.certificate.clone())),
+        );
         let forwarded = overdue.split_off(&(true, 0));
         for (is_forwarded, overdue) in [(false, overdue), (true, forwarded)] {
             for certificates in Vec::from_iter(overdue.into_values()).chunks(MAX_SHARED_CERTIFICATES) {
@@ -149,7 +161,7 @@ impl Watchdog {
                 peers::notify_others(sequencer, order_book.view().registry().leaders(), &shared);
             }
         }
-        self.waiting_blocks.values().any(|&block_count| block_count >= limit)
+        is_starved || self.waiting_blocks.values().any(|&block_count| block_count >= limit)
     }
 }
 

@@ -15,6 +15,7 @@ crate::define_methods! {
     401: GetChannels => ChannelProofs,
     402: GetDeliveries => Vec<Result<Arc<Delivery>, Refusal>>,
     403: SubscribeSnapshot => Bytes,
+    404: GetOlderEntries => Option<Bytes>,
     420: GetOutcomes => ChannelOutcomes,
     421: GetOutcomeProof => Bytes,
 }
@@ -64,6 +65,17 @@ pub struct ChannelProofs {
     pub header: BlockRef,
     pub chain: Inclusion<ChainRecord>,
     pub channels: Vec<Inclusion<ChannelRecord>>,
+}
+
+/// Call, from registered nodes only: an encoded page of the entries of `queue` that ends before the index `end`, with the
+/// paths of their releases to the peaks of the first `release_count`. It is absent if the node retains no such entry.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetOlderEntries {
+    pub queue: QueueId,
+    pub end: u64,
+    pub release_count: u64,
+    /// A node that keeps everything serves no page that ends with an entry from before this time.
+    pub min_timestamp_ms: u64,
 }
 
 /// Call: what `destination` has done with the messages of `source`, as of the finalized `header` or a later one.

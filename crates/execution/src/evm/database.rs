@@ -18,6 +18,9 @@ use crate::{ChainState, ExecutionError, PreparedItem, StateChanges};
 
 /// A block keeps at most this much of the code that its finished transactions have loaded.
 const MAX_RETAINED_CODE_BYTES: usize = 4 << 20;
+/// Raises that limit in a block with many accounts, each of which takes more memory than this. A release visits them all,
+/// so its work stays proportional to the loaded code.
+const RETAINED_CODE_BYTES_PER_ACCOUNT: usize = 128;
 
 /// A trie entry that revm has loaded. Keeping it saves hashing its key and reading it again at the end of the block.
 struct LoadedEntry {
@@ -58,7 +61,7 @@ impl StateDatabase {
 
     /// Between transactions, removes an excess of loaded code from `accounts`, where it cannot be evicted.
     pub fn release_excess_code(&mut self, accounts: &mut EvmState) {
-        if self.loaded_code_bytes <= MAX_RETAINED_CODE_BYTES {
+        if self.loaded_code_bytes <= MAX_RETAINED_CODE_BYTES.max(accounts.len() * RETAINED_CODE_BYTES_PER_ACCOUNT) {
             return;
         }
         self.loaded_code_bytes = 0;

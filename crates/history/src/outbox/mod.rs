@@ -4,6 +4,7 @@
 //! entries, so nodes take about 4 bytes of disk for each leaf instead of 64. See `journal/outbox-storage.md`.
 
 mod backfill;
+mod older_entries;
 mod releases;
 mod rows;
 mod snapshot;
@@ -18,6 +19,7 @@ use interlane_primitives::{ChainId, Hash, NetworkId, QueueEntries, QueueId, Queu
 use interlane_runtime::WriteBatch;
 use parking_lot::RwLock;
 
+pub use self::older_entries::EntryPage;
 pub use self::releases::ReleaseNodes;
 pub(crate) use self::rows::UnsyncedQueue;
 use self::rows::{EntryCollector, EntryRow, GROUP_SIZE, QueueRecord, append_leaves, is_node_stored};
@@ -59,6 +61,8 @@ pub(crate) struct Outbox {
     network_id: NetworkId,
     tables: Tables,
     queues: RwLock<BTreeMap<QueueId, Queue>>,
+    /// The value of [`Metadata::SkippedEntries`].
+    skip_timestamp_ms: RwLock<Option<u64>>,
 }
 
 impl Outbox {
@@ -68,7 +72,8 @@ impl Outbox {
             let record: QueueRecord = decode_value(&row?.1)?;
             queues.insert(record.queue, Queue { indexes: record.indexes, ..Queue::default() });
         }
-        Ok(Self { network_id, tables, queues: RwLock::new(queues) })
+        let skip_timestamp_ms = RwLock::new(read_value(&tables.metadata, older_entries::build_skip_key(chain))?);
+        Ok(Self { network_id, tables, queues: RwLock::new(queues), skip_timestamp_ms })
     }
 
     pub fn append(&self, appends: &[QueueAppend]) -> Result<()> {

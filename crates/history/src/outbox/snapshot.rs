@@ -9,6 +9,7 @@ use interlane_merkle::{MountainRange, ProofError, count_nodes, list_peak_positio
 use interlane_primitives::{Hash, NetworkId, QueueEntries, QueueHead, QueueId, QueueKind};
 use interlane_runtime::WriteBatch;
 
+use super::older_entries::build_skip_key;
 use super::rows::{QueueRecord, append_leaves, slice_append};
 use super::{Outbox, Queue, ReleaseNodes, UnsyncedQueue};
 use crate::ChainHistory;
@@ -43,7 +44,7 @@ impl QueueSnapshot {
         self.start + (0..self.entries.len()).rposition(lacks_proof).map_or(0, |offset| offset as u64 + 1)
     }
 
-    fn compute_nodes(&self, network_id: NetworkId) -> Result<(QueueHead, Vec<Hash>)> {
+    pub(super) fn compute_nodes(&self, network_id: NetworkId) -> Result<(QueueHead, Vec<Hash>)> {
         let mut range = MountainRange::from_peaks(self.start, self.peaks.clone())
             .filter(|_| self.entries.kind() == self.queue.kind)
             .ok_or(HistoryError::InvalidSnapshot { queue: self.queue })?;
@@ -89,6 +90,7 @@ impl Outbox {
         let log = snapshots.first().map(|snapshot| QueueId::for_release_log(snapshot.queue.producer));
         let mut imported =
             Vec::from_iter(log.and_then(|log| self.import_release_nodes(log, release_nodes, timestamp_ms, &mut batch)));
+        let mut skip_timestamp_ms = *self.skip_timestamp_ms.read();
         for snapshot in snapshots {
             let (queue, known) = (snapshot.queue, self.get_indexes(snapshot.queue));
             let (start, end) = (snapshot.start.max(known.end), snapshot.start + snapshot.entries.len() as u64);
@@ -98,6 +100,8 @@ impl Outbox {
             let mut indexes = known.start..end;
             if known.end < snapshot.start {
                 indexes.start = snapshot.start;
+                skip_timestamp_ms = Some(timestamp_ms);
+                batch.insert(&self.tables.metadata, build_skip_key(queue.producer), encode_value(&timestamp_ms));
                 // The entries from index 0 stay, so that a backfill need not start at the genesis.
                 let prefix_length = if known.start == 0 { known.end } else { self.read_prefix_length(queue)? };
                 self.write_prefix_length(queue, prefix_length, &mut batch);
@@ -121,6 +125,7 @@ impl Outbox {
         }
         self.tables.store.commit(batch)?;
         self.queues.write().extend(imported);
+        *self.skip_timestamp_ms.write() = skip_timestamp_ms;
         Ok(())
     }
 }

@@ -129,3 +129,55 @@ fn a_snapshot_carries_release_proofs_and_an_altered_node_proves_nothing() {
         });
     }
 }
+
+#[test]
+fn pages_from_a_peer_restore_the_proofs_that_a_snapshot_skipped() {
+    for known_block_count in [0, 2] {
+        Simulation::run(1, |simulation| async move {
+            let (_full_history, full_chain) = open_history(&simulation.start_process("full"));
+            let (_history, chain) = open_history(&simulation.start_process("joining"));
+            let mut producer = Producer::new();
+            for index in 0..5 {
+                producer.add_block();
+                if index < known_block_count {
+                    producer.source.append_all(&chain);
+                }
+            }
+            producer.source.append_all(&full_chain);
+            let queues = [(STALLED_QUEUE, 5..5), (QUEUE, 4_990..5_000)]
+                .map(|(queue, range)| full_chain.export_queue(queue, range).unwrap());
+            let (header, release_count) = (producer.source.get_header(), producer.log.leaf_count());
+            let nodes = full_chain.export_release_nodes(release_count, &queues).unwrap();
+            chain.import_snapshot(header, Hash::ZERO, &Default::default(), queues.into(), &nodes).unwrap();
+
+            let chain = loop {
+                simulation.cut_power("joining");
+                let (_history, chain) = open_history(&simulation.start_process("joining"));
+                assert_eq!(chain.get_skip_timestamp_ms(), Some(header.timestamp_ms));
+                let Some(&queue) = chain.list_truncated_queues().last() else { break chain };
+                let end = chain.get_queue_indexes(queue).start;
+                let mut page = full_chain.export_page(queue, end, release_count, 100_000).unwrap().unwrap();
+                let (mut shifted, mut unproved) = (page.clone(), page.clone());
+                shifted.entries = full_chain.export_queue(queue, page.entries.start..end - 1).unwrap();
+                shifted.entries.start += 1;
+                unproved
+                    .release_nodes
+                    .insert(count_nodes(page.entries.entries.get_release_index(0).unwrap()), Hash::ZERO);
+                assert!(!chain.verify_page(&mut shifted, release_count).unwrap());
+                assert!(!chain.verify_page(&mut unproved, release_count).unwrap());
+                assert!(chain.verify_page(&mut page, release_count).unwrap());
+                chain.insert_page(page).unwrap();
+            };
+            producer.assert_stalled_proofs(&chain);
+            for start in (0..5_000).step_by(97) {
+                let [expected, actual] = [&full_chain, &chain].map(|chain| chain.export_queue(QUEUE, start..5_000));
+                assert_eq!(actual.unwrap(), expected.unwrap());
+            }
+            for position in 0..count_nodes(5_000) {
+                assert_eq!(chain.read_node(QUEUE, position).unwrap(), full_chain.read_node(QUEUE, position).unwrap());
+            }
+            chain.prune_queue(QUEUE, 5_000, 1).unwrap();
+            assert_eq!(chain.get_queue_indexes(QUEUE).start, 4_960);
+        });
+    }
+}

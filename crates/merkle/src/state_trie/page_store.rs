@@ -28,6 +28,8 @@ pub trait ScratchFile: Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Waits until the disk has accepted all writes.
     fn sync(&self) -> io::Result<()>;
+    /// Is called when a page cannot be read. The reader panics if this returns.
+    fn report_lost_page(&self, _error: &io::Error) {}
 }
 
 /// The size and the traffic of a scratch file.
@@ -139,6 +141,7 @@ impl PageStore {
     /// Returns the content of `page`, which is in use. Panics if the file is unreadable or corrupt.
     pub(super) fn read_page(&self, page: &PageRange) -> Bytes {
         self.try_read_page(page).unwrap_or_else(|error| {
+            self.file.report_lost_page(&error);
             panic!("cannot read bytes {page:?} of the state's scratch file, which a restart rebuilds: {error}")
         })
     }

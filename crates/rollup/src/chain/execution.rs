@@ -13,7 +13,7 @@ use super::job::{ExecutionJob, HashingPolicy, ReadyInput};
 use super::{ChainDriver, Halt, PendingBlock, Progress, RETRY_DELAY};
 use crate::batches::BatchService;
 use crate::context::record_stage;
-use crate::headers::{ExecutionView, FinalizedHeaders};
+use crate::headers::ExecutionView;
 use crate::inputs::ChainInput;
 
 /// Blocks whose batches are fetched and recovered ahead of execution.
@@ -49,7 +49,7 @@ impl ChainDriver {
         input: Arc<ChainInput>,
         preview_permits: &Arc<Semaphore>,
     ) -> Result<(), Halt> {
-        let (cursor, headers) = (input.cursor, &self.node.headers);
+        let cursor = input.cursor;
         self.prefetch_batches(cursor.number);
         // The anchor of a preview may never be finalized, and the batches of an old input may be pruned.
         let wait_for_removal = || {
@@ -59,7 +59,7 @@ impl ChainDriver {
         };
         let load_dependencies = async {
             self.wait_for_disk().await;
-            self.wait_for_header(headers, input.input.anchor.height).await;
+            self.wait_for_header(input.input.anchor.height).await;
             let started_at = self.node.runtime.now();
             (futures::future::join_all(self.batches.request_batches(&input.input)).await, started_at)
         };
@@ -141,7 +141,7 @@ impl ChainDriver {
     /// Returns once block `number` can be tried again. Only a failure on finalized input halts the chain, because a
     /// preview can name any anchor.
     async fn handle_live_error(&self, number: u64, error: ExecutionError) -> Result<(), Halt> {
-        let Err(error) = self.wait_for_dependency(&self.node.headers, error).await else { return Ok(()) };
+        let Err(error) = self.wait_for_dependency(error).await else { return Ok(()) };
         warn!(chain = %self.chain.id(), number, %error, "failed to execute a block");
         self.chain.wait_until(|progress| (progress.get_finalized_input_number() >= number).then_some(())).await;
         Err(error.into())
@@ -164,13 +164,9 @@ impl ChainDriver {
     }
 
     /// Waits for the header or registry whose absence caused `error`. Returns any other error.
-    pub(super) async fn wait_for_dependency(
-        &self,
-        headers: &FinalizedHeaders,
-        error: ExecutionError,
-    ) -> Result<(), ExecutionError> {
+    pub(super) async fn wait_for_dependency(&self, error: ExecutionError) -> Result<(), ExecutionError> {
         match error {
-            ExecutionError::MissingHeader(height) => self.wait_for_header(headers, height).await,
+            ExecutionError::MissingHeader(height) => self.wait_for_header(height).await,
             ExecutionError::StaleRegistry { .. } => self.node.runtime.sleep(RETRY_DELAY).await,
             error => return Err(error),
         }
@@ -184,8 +180,9 @@ impl ChainDriver {
         }
     }
 
-    async fn wait_for_header(&self, headers: &FinalizedHeaders, height: Height) {
-        while let Err(error) = headers.load_header(height).await {
+    /// Retries without end, so the caller must also wait for its input to leave the window.
+    async fn wait_for_header(&self, height: Height) {
+        while let Err(error) = self.node.headers.load_header(height).await {
             debug!(chain = %self.chain.id(), height, %error, "failed to fetch a base header");
             self.node.runtime.sleep(RETRY_DELAY).await;
         }

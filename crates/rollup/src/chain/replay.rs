@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_execution::{ChainState, PreparedBatch, UnpreparedBatch, prepare_batches};
+use interlane_execution::{ChainState, ExecutionError, PreparedBatch, UnpreparedBatch, prepare_batches};
 use interlane_follower::{BaseFeed, FeedError, FetchError};
 use interlane_primitives::{Commitment, Hash, Height, InputCursor};
 use interlane_runtime::{Priority, Task};
@@ -226,7 +226,7 @@ impl Replay {
         Ok(span)
     }
 
-    async fn run_job(&mut self) -> Result<Vec<Arc<PendingBlock>>, Halt> {
+    async fn run_job(&mut self) -> Result<Vec<Arc<PendingBlock>>, ReplayError> {
         let node = &self.driver.node;
         loop {
             // The last blocks of a span are committed in the next ones.
@@ -249,7 +249,9 @@ impl Replay {
                     }
                     return Ok(blocks);
                 }
-                Err(error) => self.driver.wait_for_dependency(&self.headers, error).await?,
+                // The validators may have pruned it, and then only a snapshot helps.
+                Err(ExecutionError::MissingHeader(height)) => self.headers.load_header(height).await?,
+                Err(error) => self.driver.wait_for_dependency(error).await.map_err(Halt::from)?,
             }
         }
     }

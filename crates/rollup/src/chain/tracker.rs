@@ -1,6 +1,7 @@
 //! Shares one chain's [`Progress`] between its services, and signals every change to those that wait for one.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use interlane_execution::{ChainState, GenesisError};
 use interlane_follower::BaseEvent;
@@ -31,6 +32,8 @@ pub(crate) struct ChainTracker {
     progress_changed: Notify,
     commitment_changed: Notify,
     cpu_share: CpuShare,
+    /// The timestamp of the last snapshot for whose skipped entries each peer has been asked.
+    copied_timestamp_ms: Mutex<Option<u64>>,
 }
 
 impl ChainTracker {
@@ -48,6 +51,7 @@ impl ChainTracker {
             progress_changed: Notify::new(),
             commitment_changed: Notify::new(),
             cpu_share: CpuShare::default(),
+            copied_timestamp_ms: Mutex::default(),
         }
     }
 
@@ -170,7 +174,22 @@ impl ChainTracker {
     /// Like [`Self::check_ready`], and checks that the node could take over the work of a failed peer.
     pub fn check_operational(&self) -> Result<(), NotReady> {
         self.check_ready()?;
+        let skip_timestamp_ms =
+            self.get_history()?.get_skip_timestamp_ms().filter(|_| self.find_copy_retention().is_some());
+        if skip_timestamp_ms.is_some() && skip_timestamp_ms != *self.copied_timestamp_ms.lock() {
+            return Err(NotReady::CopyingEntries { chain: self.id });
+        }
         self.progress.read().check_execution_lag(self.id, self.node.runtime.now())
+    }
+
+    /// Returns the retention, if the node copies from its peers the outbox entries that a snapshot skips.
+    pub(super) fn find_copy_retention(&self) -> Option<Duration> {
+        self.node.config.retention.filter(|_| !self.node.is_replica())
+    }
+
+    /// Records that each peer has been asked for the entries that the snapshot with `timestamp_ms` skipped.
+    pub fn record_entry_copy(&self, timestamp_ms: u64) {
+        *self.copied_timestamp_ms.lock() = Some(timestamp_ms);
     }
 
     pub fn get_history(&self) -> Result<&ChainHistory, NotReady> {

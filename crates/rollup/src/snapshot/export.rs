@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use interlane_execution::read_release_count;
 use interlane_network::{NetworkError, Publisher};
-use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Height, Inclusion, NodeId, QueueId};
+use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Height, Inclusion, NodeId, QueueHead, QueueId};
 use interlane_runtime::Entries;
 use interlane_wire::Refusal;
 use interlane_wire::rollup::SubscribeSnapshot;
@@ -23,6 +23,9 @@ use crate::persistence::{ALL_KEYS, KeyRange, StoredHead};
 const MAX_COUNT_AGE: Duration = Duration::from_secs(5);
 /// Time for a peer to accept a chunk. An open scan keeps the store from deleting old versions.
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+/// With retention, a snapshot also holds this much of the newest resolved entries, for the loss of all of its chain's nodes.
+/// Every upload repeats them. A node copies the others from its peers.
+const MAX_RESOLVED_BYTES: usize = 16 << 20;
 /// For one chain. The second allows a retry before the first has been closed.
 const MAX_EXPORTS_PER_PEER: usize = 2;
 
@@ -124,9 +127,13 @@ impl SnapshotService {
             _ => consumed.get_count(queue),
         };
         let encode_prefix = move || {
-            let queues = queues.into_iter().map(|(queue, head)| {
-                history.export_queue(queue, get_start(queue).min(head.leaf_count)..head.leaf_count)
-            });
+            let resolved_bytes = if has_retention { MAX_RESOLVED_BYTES / queues.len().max(1) } else { 0 };
+            let export_queue = |&(queue, QueueHead { leaf_count, .. }): &(QueueId, QueueHead)| {
+                let start = history.find_page_start(queue, get_start(queue).min(leaf_count), resolved_bytes)?;
+                history.export_queue(queue, start..leaf_count)
+            };
+            // Pruning can overtake the first attempt.
+            let queues = queues.iter().map(|queue| export_queue(queue).or_else(|_| export_queue(queue)));
             let StoredHead { block_number, resume_height, .. } = head;
             let (receipts, queues) =
                 (history.get_hashed_receipts(block_number)?, queues.collect::<Result<Vec<_>, _>>()?);

@@ -10,6 +10,7 @@ mod format;
 mod import;
 mod layout;
 mod merge;
+mod older_entries;
 mod sources;
 mod upload;
 
@@ -27,6 +28,7 @@ use tokio::sync::Semaphore;
 pub(crate) use self::change_log::ChangeLog;
 pub(crate) use self::export::publish_snapshot;
 pub(crate) use self::import::SnapshotImport;
+pub(crate) use self::older_entries::serve_older_entries;
 pub(crate) use self::upload::upload_snapshots;
 use crate::StorageError;
 use crate::chain::{ChainTracker, Halt};

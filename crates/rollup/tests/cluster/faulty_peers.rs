@@ -82,9 +82,7 @@ fn a_leader_whose_shared_slots_never_reach_the_base_layer_is_replaced() {
     });
 }
 
-// Expected to fail: SEC-25 in the README's known issues.
 #[test]
-#[should_panic(expected = "SEC-25")]
 fn a_leader_that_fills_a_cap_with_its_own_batches_is_replaced() {
     run_configured_cluster(use_default_parameters, async |mut cluster| {
         cluster.sleep_ms(500).await;
@@ -100,7 +98,7 @@ fn a_leader_that_fills_a_cap_with_its_own_batches_is_replaced() {
         cluster.sleep_ms(300).await;
         cluster.send_payments(OPERATOR, SOURCE, SOURCE, 3).await;
         cluster.sleep_ms(10_000).await;
-        assert_eq!(cluster.get_balance(OPERATOR, SOURCE), Some(3), "SEC-25");
+        assert_eq!(cluster.get_balance(OPERATOR, SOURCE), Some(3));
     });
 }
 

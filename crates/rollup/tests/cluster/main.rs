@@ -12,6 +12,7 @@ mod ordering;
 mod outbox;
 mod recovery;
 mod relaying;
+mod resolved_proofs;
 mod restarts;
 mod slow_node;
 mod slow_peers;

@@ -10,7 +10,8 @@ use interlane_execution::{Allocation, UnsignedTransaction};
 use interlane_primitives::{ApprovedChange, ChainId, ChainSpec, Hashable, RegistryChange, RegistryOperation};
 use interlane_runtime::simulation::LinkConfig;
 use interlane_wire::Refusal;
-use interlane_wire::base::{GetBaseStatus, PostChange};
+use interlane_wire::base::{ChainFilter, GetBaseStatus, PostChange};
+use interlane_wire::rollup::SubscribeChannels;
 
 use crate::harness::*;
 
@@ -166,6 +167,24 @@ fn node_starts_an_idle_rollup_that_is_assigned_to_it() {
             assert_source_is_undisturbed(&mut cluster).await;
         }
         cluster.get_chain(OPERATOR, DESTINATION).check_ready().unwrap();
+    });
+}
+
+#[test]
+fn a_subscription_to_channels_continues_when_its_chain_returns_to_the_node() {
+    run_cluster(async |mut cluster| {
+        let request = SubscribeChannels { chains: vec![SOURCE], filter: ChainFilter::All, min_interval_ms: 0 };
+        let mut subscription = cluster.client.subscribe(cluster.get_node_id(OPERATOR), &request);
+        subscription.next().await.unwrap();
+        for (sequence, host) in [(0, VERIFIERS[0]), (1, OPERATOR)] {
+            let operators = vec![cluster.get_node_id(host)];
+            let operations = vec![RegistryOperation::SetOperators { chain: SOURCE, operators }];
+            post_change(&cluster, RegistryChange { sequence, operations });
+            cluster.sleep_ms(2_000).await;
+        }
+        cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
+        let wait_for_record = async { while subscription.next().await.unwrap().chains[0].channels.is_empty() {} };
+        cluster.simulation.runtime().timeout(TIMEOUT, wait_for_record).await.unwrap();
     });
 }
 

@@ -170,6 +170,17 @@ fn a_backup_relayer_takes_over_from_one_that_falls_silent() {
 }
 
 #[test]
+fn a_backup_relayer_takes_over_although_another_process_claims_the_index_of_its_predecessor() {
+    run_cluster(async |mut cluster| {
+        let _relayers = [1, 2].map(|index| start_sharded_relayer(&cluster, index));
+        let request = interlane_wire::sequencer::SubscribeRelayerExits { index: 1, watched_index: 0 };
+        let _claim = cluster.client.subscribe(cluster.get_node_id(SEQUENCERS[0]), &request);
+        let report = cluster.run_traffic(async |cluster| cluster.simulation.kill_process("relayer-1")).await;
+        assert!(report.max_stall < Duration::from_millis(500), "{report:?}");
+    });
+}
+
+#[test]
 fn f31_moves_on_from_endpoints_that_are_silent_or_lie() {
     run_cluster(async |mut cluster| {
         let network = cluster.connect_relayer(0);

@@ -5,8 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use interlane_execution::UnsignedTransaction;
-use interlane_network::Network;
+use interlane_network::{Direction, Network};
 use interlane_primitives::limits::MAX_BATCH_GAS;
+use interlane_wire::base::GetHeaders;
 use interlane_wire::sequencer::SubmitTransactions;
 use interlane_wire::storage::UploadBatches;
 
@@ -66,4 +67,30 @@ fn batchers_stop_uploading_for_a_rollup_that_has_stopped_at_its_cap() {
             cluster.wait_for_balance(&[OPERATOR], SOURCE, 150).await;
         },
     );
+}
+
+#[test]
+fn a_replay_that_needs_a_pruned_header_ends_in_a_snapshot() {
+    let configure = |config: &mut interlane_rollup::Config| {
+        (config.retention, config.max_replay_duration) = (Some(Duration::from_secs(3_600)), Duration::from_secs(3_600));
+    };
+    run_configured_cluster(configure, async |mut cluster| {
+        cluster.send_payments(OPERATOR, DESTINATION, DESTINATION, 1).await;
+        cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
+        cluster.sleep_ms(500).await;
+        // The proof's header is below the height from which the operator resumes.
+        let delivery = cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
+        cluster.sleep_ms(800).await;
+        cluster.simulation.kill_process(OPERATOR);
+        cluster.get_chain(VERIFIERS[0], DESTINATION).submit_delivery(delivery).await.unwrap();
+        cluster.wait_for_balance(&VERIFIERS, DESTINATION, 2).await;
+        cluster.sleep_ms(10_000).await;
+        cluster.start_host(OPERATOR).await;
+        let max_pruned_height = cluster.get_base_head().height - 100;
+        cluster.networks[OPERATOR].intercept_requests::<GetHeaders>(Direction::Outgoing, move |_, request| {
+            (request.last.height > max_pruned_height).then_some(request)
+        });
+        cluster.wait_for_balance(&[OPERATOR], DESTINATION, 2).await;
+        assert!(cluster.get_chain(OPERATOR, DESTINATION).get_history().unwrap().get_earliest_number() > 1);
+    });
 }

@@ -49,8 +49,8 @@ impl QueueIndex {
 
 #[derive(Default)]
 pub(crate) struct OutboxIndex {
-    /// The history's earliest block at the last update.
-    earliest_number: u64,
+    /// The history's earliest block and backfill version at the last update.
+    version: (u64, Option<u64>),
     queues: BTreeMap<QueueId, QueueIndex>,
 }
 
@@ -76,10 +76,11 @@ impl OutboxIndex {
 impl View {
     /// Returns the destination and nonce of each message of this chain that lacks its block and may have `id`.
     pub(super) fn list_outbox_candidates(&self, id: MessageId) -> Result<Vec<(ChainId, u64)>> {
-        let (mut outbox, earliest_number) = (self.indexes.outbox.lock(), self.history.get_earliest_number());
-        if outbox.earliest_number != earliest_number {
+        let mut outbox = self.indexes.outbox.lock();
+        let version = (self.history.get_earliest_number(), self.history.get_backfill_version());
+        if outbox.version != version {
             outbox.update_queues(self)?;
-            outbox.earliest_number = earliest_number;
+            outbox.version = version;
         }
         let expected = compute_fingerprint(id);
         let queues = outbox.queues.iter().filter(|(_, index)| index.fingerprints.contains(&expected));

@@ -7,6 +7,7 @@
 
 mod deliveries;
 mod selection;
+mod service;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -22,6 +23,7 @@ use interlane_runtime::Instant;
 
 use self::deliveries::PendingDeliveries;
 pub(crate) use self::selection::Selection;
+use self::service::Service;
 use crate::certificates::{CertificatePool, Origin, PooledCertificate};
 
 /// Encoded size of one sequencer's known slots.
@@ -67,6 +69,7 @@ pub(crate) struct OrderBook {
     /// The number and hash of the last slot of each gap in `chain`.
     gaps: BTreeMap<u64, Hash>,
     pending_deliveries: PendingDeliveries,
+    service: Service,
     /// The committed block number of each chain for which batches have waited, and the height since which they have.
     waiting_chains: BTreeMap<ChainIndex, (u64, Height)>,
 }
@@ -92,6 +95,7 @@ impl OrderBook {
             gaps,
             finalized_tips,
             pending_deliveries: PendingDeliveries::default(),
+            service: Service::default(),
             waiting_chains: BTreeMap::new(),
         }
     }
@@ -300,8 +304,17 @@ impl OrderBook {
 
     fn apply_slot(&mut self, known: Arc<KnownSlot>) {
         self.chain.entry(known.tip.number).or_insert_with(|| {
+            let (cap, is_rollup) = (self.parameters.max_uncommitted, |chain| self.chain_indexes.contains_key(&chain));
+            // `known.batches` lacks those whose certificate the pool has refused.
+            let batches = known.slot.entries.iter().flat_map(|entry| entry.batches());
+            batches
+                .filter(|batch| is_rollup(batch.chain))
+                .for_each(|batch| self.service.record_batch(batch, None, cap));
             for (pooled, index) in &known.batches {
-                self.certificates.mark_ordered(pooled, *index);
+                // Ordering a batch again is no service to its uploader.
+                if self.certificates.mark_ordered(pooled, *index) && is_rollup(pooled.get_batch(*index).chain) {
+                    self.service.record_batch(pooled.get_batch(*index), Some(pooled.get_flow(*index)), cap);
+                }
                 self.pending_deliveries.set_slot(pooled.get_batch(*index), Some(known.tip.number));
             }
             known

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use interlane_primitives::limits::MAX_BATCH_USAGE;
-use interlane_primitives::{BatchInfo, ChainId, ChainIndex, Usage};
+use interlane_primitives::{BatchInfo, ChainId, ChainIndex, Height, Usage};
 
 use super::OrderBook;
 use crate::certificates::{BatchKey, Origin, PooledCertificate};
-use crate::fair_shares::holds_deliveries;
+use crate::fair_shares::{Flow, holds_deliveries};
 
 /// Batches with their certificates, in order of arrival.
 pub(crate) type Selection = BTreeMap<BatchKey, Arc<PooledCertificate>>;
@@ -60,6 +60,27 @@ impl OrderBook {
             }
         }
         selection
+    }
+
+    /// Returns, for each flow with a known uploader, its oldest batch that waits only for room under its chain's cap.
+    /// Certificates that expire up to `min_expiry_height` are left out.
+    pub fn list_first_batches(
+        &self,
+        min_expiry_height: Height,
+    ) -> BTreeMap<(ChainId, Flow), (BatchKey, Arc<PooledCertificate>)> {
+        let mut first_batches = BTreeMap::new();
+        for (&chain, batches) in self.certificates.unordered().iter().filter(|_| !self.is_finality_stalled()) {
+            let Some(&index) = self.chain_indexes.get(&chain).filter(|_| !self.is_frozen(chain)) else { continue };
+            for (&key, pooled) in batches {
+                if let flow @ (Some(_), _) = pooled.get_flow(key.1)
+                    && pooled.certificate.manifest.expiry_height > min_expiry_height
+                    && self.is_orderable(pooled, pooled.get_batch(key.1), index)
+                {
+                    first_batches.entry((chain, flow)).or_insert_with(|| (key, pooled.clone()));
+                }
+            }
+        }
+        first_batches
     }
 
     fn is_orderable(&self, pooled: &PooledCertificate, batch: &BatchInfo, index: ChainIndex) -> bool {

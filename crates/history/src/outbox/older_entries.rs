@@ -1,0 +1,153 @@
+//! Copies, from a peer, the resolved entries that a snapshot skipped. A node with retention cannot replay their blocks.
+//!
+//! A page ends where the retained entries start, so the node's own peaks at that index authenticate it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_channel::{OutboxStore, QueueAppend};
+use interlane_merkle::{MountainRange, count_nodes, list_peak_positions, select_authentic_nodes};
+use interlane_primitives::{ChainId, QueueId, codec};
+use interlane_runtime::WriteBatch;
+
+use super::releases::write_nodes;
+use super::rows::QueueRecord;
+use super::{QueueSnapshot, ReleaseNodes, UnsyncedQueue};
+use crate::ChainHistory;
+use crate::error::{HistoryError, Result};
+use crate::tables::{Metadata, build_queue_key, encode_value};
+
+/// No entry has a shorter encoding.
+const MIN_ENTRY_BYTES: usize = 32;
+/// The timestamp of copied rows, so that only the time of their resolution decides when they are pruned.
+const COPY_TIMESTAMP_MS: u64 = 0;
+
+/// Consecutive entries of a queue, with the nodes that prove their releases.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct EntryPage {
+    pub entries: QueueSnapshot,
+    pub release_nodes: ReleaseNodes,
+}
+
+pub(super) fn build_skip_key(chain: ChainId) -> Vec<u8> {
+    Metadata::SkippedEntries.build_key(&codec::encode(&chain))
+}
+
+impl ChainHistory {
+    /// Returns the timestamp of the last snapshot that skipped entries, until [`Self::clear_skip_timestamp`].
+    pub fn get_skip_timestamp_ms(&self) -> Option<u64> {
+        *self.0.outbox.skip_timestamp_ms.read()
+    }
+
+    /// Records that no peer has more of the entries that the snapshot with `timestamp_ms` skipped.
+    pub fn clear_skip_timestamp(&self, timestamp_ms: u64) -> Result<()> {
+        let (_guard, outbox, mut batch) = (self.lock_writes(), &self.0.outbox, WriteBatch::new());
+        if self.get_skip_timestamp_ms() == Some(timestamp_ms) {
+            batch.remove(&outbox.tables.metadata, build_skip_key(self.chain_id()));
+            outbox.tables.store.commit(batch)?;
+            *outbox.skip_timestamp_ms.write() = None;
+        }
+        Ok(())
+    }
+
+    /// Returns the queues whose first entries are not retained.
+    pub fn list_truncated_queues(&self) -> Vec<QueueId> {
+        let queues = self.0.outbox.queues.read();
+        queues.iter().filter(|(id, queue)| !id.is_release_log() && queue.indexes.start > 0).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns the number of releases whose nodes are in the store.
+    pub fn read_stored_release_count(&self) -> Result<u64> {
+        let record = QueueRecord::read(&self.0.outbox.tables, QueueId::for_release_log(self.chain_id()))?;
+        Ok(record.map_or(0, |record| record.indexes.end))
+    }
+
+    /// Returns an index from which the retained entries of `queue` below `end` take about `max_bytes` at most.
+    pub fn find_page_start(&self, queue: QueueId, end: u64, max_bytes: usize) -> Result<u64> {
+        let retained_count = end.saturating_sub(self.get_queue_indexes(queue).start);
+        let mut count = retained_count.min((max_bytes / MIN_ENTRY_BYTES) as u64);
+        while count > 1 && (self.read_entries(queue, end - count..end, max_bytes)?.len() as u64) < count {
+            count /= 2;
+        }
+        Ok(end - count)
+    }
+
+    /// Returns whether the entry of `queue` at `index` is stored, and was queued before `timestamp_ms`.
+    pub fn is_entry_older(&self, queue: QueueId, index: u64, timestamp_ms: u64) -> Result<bool> {
+        let row = self.0.outbox.scan_rows(queue, index..index + 1).next().transpose()?;
+        Ok(row.is_some_and(|row| row.timestamp_ms < timestamp_ms))
+    }
+
+    /// Returns about `max_bytes` of the entries of `queue` that precede `end`, with their paths to the peaks of the first
+    /// `release_count` releases. The result is `None` if the entry before `end` is not retained.
+    pub fn export_page(
+        &self,
+        queue: QueueId,
+        end: u64,
+        release_count: u64,
+        max_bytes: usize,
+    ) -> Result<Option<EntryPage>> {
+        let start = self.find_page_start(queue, end, max_bytes)?;
+        if start == end {
+            return Ok(None);
+        }
+        let entries = self.export_queue(queue, start..end)?;
+        let release_nodes = self.export_release_nodes(release_count, std::slice::from_ref(&entries))?;
+        Ok(Some(EntryPage { entries, release_nodes }))
+    }
+
+    /// Returns whether the untrusted `page` precedes the retained entries of its queue, and has the paths of its releases
+    /// to the peaks of the first `release_count`. It then keeps only the authentic nodes of `page`.
+    pub fn verify_page(&self, page: &mut EntryPage, release_count: u64) -> Result<bool> {
+        let (queue, log) = (page.entries.queue, QueueId::for_release_log(self.chain_id()));
+        let range = self.read_mountain_range(queue, self.get_queue_indexes(queue).start)?;
+        if page.entries.entries.is_empty()
+            || page.entries.verify(self.0.outbox.network_id, &range.compute_head()).is_err()
+        {
+            return Ok(false);
+        }
+        page.release_nodes =
+            select_authentic_nodes(&self.read_mountain_range(log, release_count)?, &page.release_nodes);
+        Ok(page.entries.find_provable_start(&page.release_nodes) == page.entries.start)
+    }
+
+    fn read_mountain_range(&self, queue: QueueId, leaf_count: u64) -> Result<MountainRange> {
+        let peaks = list_peak_positions(leaf_count).map(|position| self.read_node(queue, position));
+        let peaks: Option<Vec<_>> = peaks.collect::<Result<_>>()?;
+        peaks
+            .and_then(|peaks| MountainRange::from_peaks(leaf_count, peaks))
+            .ok_or(HistoryError::InvalidSnapshot { queue })
+    }
+
+    /// Durably stores a `page` that has passed [`Self::verify_page`] with a result of [`Self::read_stored_release_count`].
+    pub fn insert_page(&self, EntryPage { entries: snapshot, release_nodes }: EntryPage) -> Result<()> {
+        let (_guard, outbox, mut batch) = (self.lock_writes(), &self.0.outbox, WriteBatch::new());
+        let (queue, start, tables) = (snapshot.queue, snapshot.start, &outbox.tables);
+        let end = start + snapshot.entries.len() as u64;
+        let indexes = QueueRecord::read(tables, queue)?.map_or(0..0, |record| record.indexes);
+        // Pruning or another snapshot has come in between.
+        if indexes.start != end {
+            return Err(HistoryError::EntryGap { queue, expected: indexes.start, actual: end });
+        }
+        outbox.delete_prefix(queue, end)?;
+
+        let (log, mut missing_nodes) = (QueueId::for_release_log(self.chain_id()), Vec::new());
+        for (&position, &node) in release_nodes.range(..count_nodes(self.read_stored_release_count()?)) {
+            missing_nodes.extend(outbox.read_release_node(log, position)?.is_none().then_some((position, node)));
+        }
+        write_nodes(tables, log, missing_nodes, COPY_TIMESTAMP_MS, &mut batch);
+        for (position, peak) in list_peak_positions(start).zip(&snapshot.peaks) {
+            batch.insert(&tables.nodes, build_queue_key(queue, position), encode_value(peak));
+        }
+        let nodes = snapshot.compute_nodes(outbox.network_id)?.1;
+        let appends = vec![Arc::new(QueueAppend { queue, start, entries: snapshot.entries, nodes })];
+        let record = QueueRecord { queue, indexes: start..end };
+        UnsyncedQueue { record, appends }.write_appends(tables, COPY_TIMESTAMP_MS, &mut batch);
+        QueueRecord { queue, indexes: start..indexes.end }.write(tables, &mut batch);
+        tables.store.commit(batch)?;
+        outbox.queues.write().entry(queue).or_default().indexes.start = start;
+        self.0.backfill_sequence.fetch_add(2, Ordering::SeqCst);
+        Ok(tables.store.sync()?)
+    }
+}

@@ -1,0 +1,140 @@
+//! With retention, copies from the chain's other nodes the resolved outbox entries that a snapshot has left out.
+//!
+//! They prove the outcomes of their messages until the retention ends. The node is not ready before it has asked each peer
+//! once, so that nodes which are rebuilt in turn keep them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_history::{ChainHistory, EntryPage, HistoryError};
+use interlane_primitives::{Bytes, NodeId, QueueId, codec};
+use interlane_wire::Refusal;
+use interlane_wire::rollup::GetOlderEntries;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tracing::warn;
+
+use super::SnapshotService;
+use crate::node::Node;
+
+const PAGE_BYTES: usize = 1 << 20;
+/// Pages that a node reads at one time.
+const MAX_PAGE_JOBS: usize = 4;
+/// Time for a peer to start or continue a page, and to finish it.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The pause before silent peers are asked again doubles from the first value to the second.
+const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(10));
+
+pub(crate) fn serve_older_entries(node: &Arc<Node>) {
+    let (server, permits) = (node.clone(), Arc::new(Semaphore::new(MAX_PAGE_JOBS)));
+    node.context.network.serve_calls(move |peer, request| read_page(server.clone(), permits.clone(), peer, request));
+}
+
+async fn read_page(
+    node: Arc<Node>,
+    permits: Arc<Semaphore>,
+    peer: NodeId,
+    GetOlderEntries { queue, end, release_count, min_timestamp_ms }: GetOlderEntries,
+) -> Result<Option<Bytes>, Refusal> {
+    if !node.context.base.get_head().registry.addresses.contains_key(&peer) || queue.is_release_log() {
+        return Err(Refusal::Invalid(format!("node {peer} may not read the entries of {queue}")));
+    }
+    let history = node.require_chain(queue.producer)?.get_history()?.clone();
+    let log = QueueId::for_release_log(queue.producer);
+    if history.get_queue_indexes(queue).end < end || history.get_queue_indexes(log).end < release_count {
+        return Err(Refusal::Unavailable(format!("this node has not reached entry {end} of {queue}")));
+    }
+    // The job holds the permit, because it continues after its caller has disconnected.
+    let permit = permits.acquire_owned().await;
+    let keeps_everything = node.context.config.retention.is_none();
+    let export_page = move || {
+        let _permit = permit;
+        if keeps_everything && history.is_entry_older(queue, end.saturating_sub(1), min_timestamp_ms)? {
+            return Ok(None);
+        }
+        Ok(history.export_page(queue, end, release_count, PAGE_BYTES)?.map(|page| codec::encode(&page).into()))
+    };
+    let result: Result<_, HistoryError> = node.context.runtime.run_blocking(export_page).await;
+    result.map_err(|error| Refusal::Unavailable(error.to_string()))
+}
+
+impl SnapshotService {
+    /// Runs after each snapshot that skips entries, until every peer has answered or `retention` has passed.
+    pub(crate) async fn restore_older_entries(self: Arc<Self>, retention: Duration) {
+        let runtime = &self.node.runtime;
+        loop {
+            let find_skip = || {
+                let history = self.chain.get_history().ok()?;
+                Some((history.clone(), history.get_skip_timestamp_ms()?))
+            };
+            let (history, timestamp_ms) = self.chain.wait_until(|_| find_skip()).await;
+            let (deadline, mut retry_delay) = (runtime.now() + retention, RETRY_DELAYS.0);
+            loop {
+                let result = self.copy_pages(&history, timestamp_ms.saturating_sub(retention.as_millis() as u64)).await;
+                let result =
+                    result.inspect_err(|error| warn!(chain = %self.chain.id(), %error, "failed to copy entries"));
+                if result.is_ok() {
+                    self.chain.record_entry_copy(timestamp_ms);
+                }
+                let is_replaced = history.get_skip_timestamp_ms() != Some(timestamp_ms);
+                if is_replaced || result.is_ok_and(|has_all_answers| has_all_answers || runtime.now() > deadline) {
+                    break;
+                }
+                runtime.sleep(retry_delay).await;
+                retry_delay = RETRY_DELAYS.1.min(2 * retry_delay);
+            }
+            if runtime.run_blocking(move || history.clear_skip_timestamp(timestamp_ms)).await.is_err() {
+                runtime.sleep(RETRY_DELAYS.1).await;
+            }
+        }
+    }
+
+    /// Extends each queue downwards as far as the peers that answer can. Returns whether all have answered.
+    async fn copy_pages(&self, history: &ChainHistory, min_timestamp_ms: u64) -> Result<bool, HistoryError> {
+        let (network, runtime, silent_peers) = (&self.node.network, &self.node.runtime, Mutex::new(BTreeSet::new()));
+        for queue in history.list_truncated_queues() {
+            let mut end = history.get_queue_indexes(queue).start;
+            // What this node's own pruning deletes meanwhile is not copied again.
+            while end > 0 && end == history.get_queue_indexes(queue).start {
+                let reader = history.clone();
+                let release_count = runtime.run_blocking(move || reader.read_stored_release_count()).await?;
+                let (request, silent_peers) =
+                    (GetOlderEntries { queue, end, release_count, min_timestamp_ms }, &silent_peers);
+                let fetch_page = |peer| async move {
+                    let page = self.fetch_page(history.clone(), peer, request).await;
+                    silent_peers.lock().extend(page.is_err().then_some(peer));
+                    page?.ok_or(())
+                };
+                let mut peers = self.node.shuffle_chain_nodes(self.chain.id());
+                peers.retain(|peer| *peer != network.node_id() && !silent_peers.lock().contains(peer));
+                let answer = network.hedge_requests::<GetOlderEntries, _, _, _>(peers, fetch_page, |_, _| false);
+                let (Ok(page), writer) = (answer.await, history.clone()) else { break };
+                end = page.entries.start;
+                runtime.run_blocking(move || writer.insert_page(page)).await?;
+            }
+        }
+        Ok(silent_peers.into_inner().is_empty())
+    }
+
+    /// Returns the verified page of `peer`, if it has one. A wrong page counts as no answer.
+    async fn fetch_page(
+        &self,
+        history: ChainHistory,
+        peer: NodeId,
+        request: GetOlderEntries,
+    ) -> Result<Option<EntryPage>, ()> {
+        let call = self.node.network.call_with_idle_timeout(peer, &request, IDLE_TIMEOUT);
+        let Some(bytes) = self.node.runtime.timeout(PAGE_TIMEOUT, call).await.map_err(drop)?.map_err(drop)? else {
+            return Ok(None);
+        };
+        let verify_page = move || {
+            let mut page: EntryPage = codec::decode(&bytes).map_err(drop)?;
+            let is_valid = page.entries.queue == request.queue
+                && history.verify_page(&mut page, request.release_count).map_err(drop)?;
+            is_valid.then_some(Some(page)).ok_or(())
+        };
+        self.node.runtime.run_blocking(verify_page).await
+    }
+}

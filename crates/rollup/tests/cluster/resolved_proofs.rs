@@ -1,0 +1,75 @@
+//! With retention, the proofs of resolved messages after snapshots.
+
+use std::time::Duration;
+
+use interlane_network::Direction;
+use interlane_primitives::{QueueId, QueueKind};
+use interlane_wire::rollup::GetOlderEntries;
+
+use crate::harness::*;
+
+const QUEUE: QueueId = QueueId { producer: SOURCE, consumer: DESTINATION, kind: QueueKind::Messages };
+
+/// Resolves 40 messages, and lets the stored snapshots pass them.
+async fn resolve_messages(cluster: &mut Cluster) {
+    cluster.start_default_relayer();
+    cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 40).await;
+    cluster.wait_for_balance(&ROLLUP_HOSTS, DESTINATION, 40).await;
+    cluster.sleep_ms(20_000).await;
+}
+
+async fn rebuild_hosts(cluster: &mut Cluster, hosts: &[&'static str]) {
+    hosts.iter().for_each(|host| cluster.simulation.wipe_disk(host));
+    for host in hosts {
+        cluster.start_host(host).await;
+    }
+    cluster.simulation.wait_until(TIMEOUT, || hosts.iter().all(|host| cluster.nodes[host].check_ready().is_ok())).await;
+}
+
+fn upload_often_with_retention(config: &mut interlane_rollup::Config) {
+    (config.max_replay_duration, config.snapshot_interval) = (Duration::ZERO, Duration::from_secs(8));
+    config.retention = Some(Duration::from_secs(3_600));
+}
+
+fn get_first_index(cluster: &Cluster, host: &str) -> u64 {
+    let history = cluster.get_chain(host, SOURCE).get_history().unwrap().clone();
+    assert!(history.get_earliest_number() > 1, "{host} has loaded no snapshot");
+    history.get_queue_indexes(QUEUE).start
+}
+
+#[test]
+fn resolved_messages_stay_provable_after_the_loss_of_every_rollup_node() {
+    run_configured_cluster(upload_often_with_retention, async |mut cluster| {
+        resolve_messages(&mut cluster).await;
+        rebuild_hosts(&mut cluster, &ROLLUP_HOSTS).await;
+        assert_eq!(get_first_index(&cluster, OPERATOR), 0);
+        assert_eq!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap().entries.len(), 40);
+    });
+}
+
+#[test]
+fn a_rebuilt_node_copies_the_resolved_messages_that_its_snapshot_omits() {
+    // The peers have no retention, so their snapshots omit every consumed message, as those of a busy chain omit the older ones.
+    run_configured_cluster(
+        |config| config.max_replay_duration = Duration::ZERO,
+        async |mut cluster| {
+            resolve_messages(&mut cluster).await;
+            cluster.config.retention = Some(Duration::from_secs(3_600));
+            rebuild_hosts(&mut cluster, &[OPERATOR]).await;
+            assert_eq!(get_first_index(&cluster, OPERATOR), 0);
+            assert_eq!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap().entries.len(), 40);
+
+            // Silent peers hold up neither the readiness, nor the copy once one of them answers.
+            let (runtime, started_at) = (cluster.simulation.runtime().clone(), cluster.simulation.runtime().now());
+            for (index, host) in VERIFIERS.into_iter().enumerate() {
+                let runtime = runtime.clone();
+                cluster.networks[host].intercept_responses::<GetOlderEntries>(Direction::Outgoing, move |_, page| {
+                    (index == 0 && runtime.now() > started_at + Duration::from_secs(15)).then_some(page)
+                });
+            }
+            rebuild_hosts(&mut cluster, &[OPERATOR]).await;
+            assert_eq!(get_first_index(&cluster, OPERATOR), 40);
+            cluster.simulation.wait_until(TIMEOUT, || get_first_index(&cluster, OPERATOR) == 0).await;
+        },
+    );
+}
