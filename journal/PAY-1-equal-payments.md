@@ -6,14 +6,14 @@ Found by a model tester of 8b6a3d3 (connectors). Of 40 equal payments with succe
 
 **Fix.** Two layers.
 
-- For every client, a sending method succeeds at most once a second for the same bytes. A repeat gets error 4 with the hash, which is neither
-  a success nor a refusal. `eth_sendRawTransaction` also gives it for bytes in a block of the last second, which covers a second node.
+- A repeat of bytes that may have been signed twice gets error 4 with the hash, which is neither a success nor a refusal.
+  `PAY-25-repeat-read-as-low-nonce.md` has the rule; the first one refused every repeat within a second.
   The methods count separately, because clients use the synchronous one to wait for a transaction that they have sent.
 - ethers reads the block number with each send. A batch with both takes 250 ms, and otherwise the receipt comes no sooner than that. So its cache has
   expired before the next payment, which then succeeds. Delaying every receipt would have slowed clients that cache nothing.
 
 **Test.** Three tests in `rpc-sending.test.ts`. Two fail on 8b6a3d3; the one over WebSocket passed there on a loaded machine, where finality took over 250 ms. The
-existing test of repeated bytes now waits for the end of that second. The tester's case `connectors/ethers-equal-payments-vanish.mjs` passes.
+tester's case `connectors/ethers-equal-payments-vanish.mjs` passes.
 
 **Cost.** One ethers wallet makes at most four awaited sends a second over HTTP. A node keeps the hashes of about two seconds of sends.
 

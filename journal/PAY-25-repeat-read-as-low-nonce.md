@@ -1,7 +1,35 @@
-# PAY-25: viem read a repeat as a low nonce
+# PAY-25: a retry was refused as a repeat
 
-Found by a model tester of the fixes after `8b6a3d3`.
+Found by a model tester of the fixes after `8b6a3d3`. After a failover, 5 of 5 calls of viem threw, and all 5 paid. Of concurrent synchronous sends of one
+transaction, all but one got error 4 too.
 
-After a failover, 5 of 5 calls advised a higher nonce, and all paid. viem maps the words "already known", from the fix of PAY-1, to that error. The
-message is now "repeated send", which `rpc-sending.test.ts` asserts. Still open: the call gets error 4 and not the hash. Returning the hash would
-bring PAY-1 back behind a load balancer.
+**Cause.** The fix of PAY-1 took any repeat within a second for a second payment, even on a node that had never answered the first.
+
+**First attempt.** Changing the words "already known" to "repeated send" ended viem's advice to raise the nonce, but not the error.
+
+**Fix.** A second payment has been signed a second time, and a wallet can only do that with a nonce that it has read twice or cached. Nodes now remember
+the nonces that they give out, for 10 seconds. A repeat fails only within a second of a success on the same node, and only with one of these signs:
+
+| Sign | Sender |
+|---|---|
+| The node gave out that nonce twice | Concurrent equal payments, or a wallet that signs with the `latest` nonce |
+| It gave it out once, and that address or WebSocket has just read the block number | ethers, which caches the nonce |
+| The repeat is in a batch with `eth_blockNumber` | ethers, on any node |
+
+A node that only sees the bytes in a block returns the hash, so a failover to another node always succeeds.
+
+**Why no rule is exact.** Take two clients that each read the nonce twice, and then send the same bytes twice to one node. The first means two payments. The
+second has polled its nonce, and a proxy has lost the first answer after the node had written it. The node receives the same requests at the same times, so it
+gives both the same second answer. A hash makes the first one's payment vanish, and anything else fails the second one's retry. There we choose error 4, which
+has the hash and says what to do in either case, and which ends after a second.
+
+Likewise, a client that reads its nonce twice from two different nodes looks to each like a retry. Its equal payments both get the hash, as they do
+on Ethereum if they reach two nodes. The earlier rule caught some of these.
+
+**Tests.** In `rpc-sending.test.ts`: "viem's fallback gets the hash from the same or another node after a lost answer", "simultaneous sends of the same
+bytes all succeed, unless their nonce was read for each", and the test of executed bytes, which is again as on `8b6a3d3`: no sleep and no retry. All three
+were seen to fail without the fix. "Of ethers' concurrent equal payments, only one succeeds" guards PAY-1.
+
+**Cases.** The tester's `1-failover-reports-nonce-too-low.mjs` exits 0, and so do the cases of PAY-1 and PAY-26.
+
+**Cost.** Up to 262,144 records of reads for each node.

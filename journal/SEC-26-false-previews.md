@@ -20,5 +20,4 @@ epoch changes.
 **Cost.** A lying batcher can cause that delay about once a minute. A correct batcher that forwards a lying leader's slot is ignored
 too; its rollup then executes only what the base layer has.
 
-**Not changed.** `wait_for_execution` can still return on a false preview. The transaction then exists only in that node's pool,
-which resubmits it.
+A batch's wait also returned on a false preview; see `PAY-29-speculative-hash-not-pooled.md`.

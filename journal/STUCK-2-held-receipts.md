@@ -14,3 +14,5 @@ The recording of viem's late receipt depended on the hold after a poll, so its p
 connections instead would miss clients behind a proxy. The effect on the wallet workloads was not measured.
 
 By reading, ethers' own race remains if its cache expires in the few milliseconds in which the block is finalized. Only a further block would end that wait (`WRONG-27-last-event.md`).
+
+The rule for HTTP caused STUCK-41, and was replaced by empty blocks; see `STUCK-41-ethers-wait-hangs.md`.

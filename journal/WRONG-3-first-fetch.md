@@ -8,4 +8,8 @@ Found by a model tester of 8b6a3d3 (history and RPC). `interlane_waitForOutcome`
 
 **Test.** A test in `rpc-outcome.test.ts`, which fails on 8b6a3d3. Both of the testers' cases `outcome-poll-never-final.mjs` pass.
 
-**Cost.** Such a poll takes a round trip to the destination. If no node of that answers, it takes 1.5 s and reports the source's steps with `isFinal: false`.
+**The remainder.** Without any answer the call still said `sent`, and so it did with an old answer, with one that was cut short by its returns, and if the
+destination left the node during the call. Now `sent` needs a complete answer from the last 3 seconds. Otherwise the call gives -32002 with the known steps, as
+for a hosted chain that is not ready. "The outcome is unknown, and not `sent`, while no node of the destination answers" was seen to fail without that.
+
+**Cost.** Such a poll takes a round trip to the destination. If no node of that answers, it takes 1.5 s and fails.

@@ -18,12 +18,12 @@ use crate::error::{HistoryError, Result};
 use crate::hashed_receipts::HashedReceipts;
 use crate::index::{MAX_BLOCK_NUMBER, Posting, Term, get_block_number, list_postings, slice_postings};
 use crate::outbox::{Outbox, QueueSnapshot, ReleaseNodes, UnsyncedQueue};
-use crate::process::Storage;
+use crate::process::{MAX_UNSYNCED_ITEMS, Storage};
 use crate::retention::SegmentUse;
 use crate::tables::{Metadata, Tables, build_block_key, encode_value, read_value};
 
 /// An unsynced block counts as at least one item for each this many bytes of its memory.
-const ITEM_BYTES: u64 = 2048;
+const ITEM_BYTES: u64 = (1 << 30) / MAX_UNSYNCED_ITEMS as u64;
 
 /// The commitment of a block. Commitments are cumulative, so many blocks have none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -25,7 +25,7 @@ const SEGMENT_SIZE_BYTES: u32 = 32 << 20;
 const BLOCK_CACHE_BYTES: u64 = 64 << 20;
 const BLOCK_CACHE_ITEMS: usize = 256;
 /// About 1 GiB of memory, or ten times what a busy process accumulates between two syncs.
-const MAX_UNSYNCED_ITEMS: usize = 1_500_000;
+pub(crate) const MAX_UNSYNCED_ITEMS: usize = 1_500_000;
 
 #[derive(Clone)]
 pub(crate) struct BlockWeighter;

@@ -176,8 +176,9 @@ async fn start_node(
             Role::Operator | Role::Replica => tokio::runtime::Handle::current(),
             _ => start_executor("rpc", RPC_THREADS)?.handle().clone(),
         };
-        let server =
-            executor.spawn(async { interlane_rpc::start(Runtime::without_storage(), rollup, rpc_config).await });
+        let server = executor.spawn(async move {
+            interlane_rpc::start(Runtime::without_storage(), rollup, runtime.open_directory("rpc")?, rpc_config).await
+        });
         server.await.expect("a panic aborts the process").map_err(NodeError::for_component(&name))?;
     }
     started_services.get_or_init(|| services);

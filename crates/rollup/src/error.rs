@@ -44,7 +44,7 @@ pub enum Overload {
     PredecessorRefused { nonce: u64 },
     #[error("the transaction pool is full")]
     PoolFull,
-    #[error("more than {limit} transactions are waiting for admission")]
+    #[error("more than {limit} transactions, or too many bytes, are waiting for admission")]
     AdmissionQueueFull { limit: usize },
     #[error("too many transactions are waiting for a lower nonce")]
     GapQueueFull,

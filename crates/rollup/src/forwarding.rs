@@ -58,11 +58,15 @@ async fn admit_forwarded(
 async fn admit_chain_transactions(
     node: &Arc<Node>,
     chain: ChainId,
-    transactions: Vec<AdmittedTransaction>,
+    mut transactions: Vec<AdmittedTransaction>,
 ) -> Result<(), Refusal> {
     let handle = node.require_chain(chain)?;
     if handle.index() == ChainIndex::LEDGER {
         return Err(Refusal::Invalid("the base ledger has no replicas".into()));
+    }
+    let filler = handle.services().fillers.get_transaction(chain);
+    if transactions.pop_if(|transaction| transaction.raw == *filler).is_some() {
+        handle.request_empty_block();
     }
     // Any other error is one that the replica finds in its own state once it has caught up.
     let is_temporary = |error: &AdmissionError| {

@@ -245,12 +245,34 @@ impl ChainHandle {
         self.services.admission.submit_transactions(vec![transaction], false).await.remove(0)
     }
 
-    /// Waits briefly until the admitted transactions among `results` are executed, and so are on the storage group and
-    /// outlive this node and its batcher. An overloaded chain does not wait, nor do refusals that open a nonce gap.
+    /// Pools `transaction`, which a block after the finalized block `finalized_number` has executed, so that the node
+    /// submits it again after a rollback. Another transaction with its nonce stays in its place.
+    pub fn pool_executed_transaction(&self, transaction: Arc<Transaction>, finalized_number: u64) {
+        self.services.admission.pool_executed(transaction, finalized_number);
+    }
+
+    /// Records a drop of the transaction with `hash`, which an earlier process had admitted.
+    pub fn record_dropped_transaction(&self, hash: &Hash, record: DroppedTransaction) {
+        self.pool().lock().record_drop(self.id(), hash, record);
+    }
+
+    /// Waits briefly for [`Self::wait_for_ordering`] of the admitted transactions among `results`, and returns whether
+    /// it has completed. An overloaded chain does not wait, nor do refusals that open a nonce gap.
     ///
     /// If the chain stops meanwhile, its pool is lost, and each hash becomes [`AdmissionError::Interrupted`].
-    pub async fn wait_for_execution(&self, results: &mut [Result<Hash, AdmissionError>]) {
-        self.services.admission.wait_for_execution(results).await;
+    pub async fn wait_for_execution(&self, results: &mut [Result<Hash, AdmissionError>]) -> bool {
+        self.services.admission.wait_for_execution(results).await
+    }
+
+    /// Waits until inputs on the base layer have used the nonces of the pooled transactions among `hashes`. They are then
+    /// on the storage group, and outlive this node and its batcher. A preview does not count.
+    pub async fn wait_for_ordering(&self, hashes: &[Hash]) {
+        self.services.admission.wait_for_ordering(hashes).await;
+    }
+
+    /// Asks for a block without transactions, unless the chain has one on its way or has just been asked.
+    pub fn request_empty_block(&self) {
+        crate::empty_blocks::submit_filler(&self.node, self);
     }
 
     /// Returns a finalized state that is not older than [`Self::get_finalized_state`], under a header of `age`.

@@ -26,6 +26,7 @@ mod config;
 mod consumption;
 mod context;
 mod deliveries;
+mod empty_blocks;
 mod error;
 mod forwarding;
 mod handle;

@@ -1,10 +1,11 @@
 //! Periodic work: gauges, expiry of cached batches and states, and pruning.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_history::HistoryError;
+use interlane_primitives::ChainId;
 use metrics::gauge;
 use tracing::warn;
 
@@ -19,16 +20,39 @@ const CONSUMPTION_SAMPLE_COUNT: u32 = 16;
 
 pub(crate) async fn update_gauges(node: Arc<Node>) {
     let batch_lifetime = Duration::from_secs(5) + 2 * node.context.parameters.finality_wait();
+    let mut reported_ids = BTreeSet::new();
     loop {
         node.context.runtime.sleep(GAUGE_INTERVAL).await;
         node.batches.remove_expired(node.context.runtime.now(), batch_lifetime);
-        for handle in node.list_chains() {
+        let handles = node.list_chains();
+        let hosted_ids = BTreeSet::from_iter(handles.iter().map(ChainHandle::id));
+        reported_ids.difference(&hosted_ids).copied().for_each(clear_gauges);
+        reported_ids = hosted_ids;
+        for handle in handles {
             handle.services().proofs.expire_proved_state();
             if let Some(&retention) = node.context.state_retention.get() {
                 handle.tracker().lock_recent_states().remove_expired(retention, node.context.runtime.now());
             }
             record_gauges(&handle);
         }
+    }
+}
+
+/// The exporter cannot remove a series. Prometheus ignores NaN in comparisons, `min` and `max`.
+fn clear_gauges(id: ChainId) {
+    let labels = [("chain", id.to_string())];
+    for name in ["interlane_rollup_halted", "interlane_rollup_pool_transactions"] {
+        gauge!(name, &labels).set(0);
+    }
+    for name in [
+        "interlane_rollup_ready",
+        "interlane_rollup_base_fee",
+        "interlane_rollup_gas_backlog_seconds",
+        "interlane_rollup_finalized_block_number",
+        "interlane_rollup_unexecuted_blocks",
+        "interlane_rollup_uncommitted_blocks",
+    ] {
+        gauge!(name, &labels).set(f64::NAN);
     }
 }
 

@@ -17,6 +17,7 @@ use crate::batches::{BatchCache, BatchService};
 use crate::chain::{ChainDriver, ChainTracker, DriverDependencies, RecoveryLimits};
 use crate::consumption::ConsumedCounts;
 use crate::context::NodeContext;
+use crate::empty_blocks::Fillers;
 use crate::mempool::SharedPoolState;
 use crate::persistence::StateStore;
 use crate::pool::ChainPool;
@@ -56,6 +57,7 @@ pub(crate) struct ChainServices {
     pub batches: Arc<BatchService>,
     pub proofs: Arc<ProofService>,
     pub snapshots: Arc<SnapshotService>,
+    pub fillers: Fillers,
     driver: Arc<ChainDriver>,
 }
 
@@ -136,7 +138,7 @@ impl Node {
             store: self.store.clone(),
             limits: self.recovery_limits.clone(),
         }));
-        ChainServices { tracker, pool, admission, batches, proofs, snapshots, driver }
+        ChainServices { tracker, pool, admission, batches, proofs, snapshots, fillers: Fillers::default(), driver }
     }
 
     /// Starts and stops chains, so that the node hosts those that are assigned to it under `registry`.

@@ -4,12 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_execution::{ChainBlock, ExecutedBlock, Origin, Receipt, Transaction};
-use interlane_primitives::{ChainId, Hash, Parameters};
+use interlane_primitives::{ChainId, Parameters};
 use interlane_runtime::Instant;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::Notify;
 
-use crate::context::{NodeContext, wait_until};
+use crate::context::NodeContext;
 use crate::mempool::{Mempool, PoolLimits, SharedPoolState};
 use crate::submission::SubmissionQueue;
 
@@ -25,7 +24,6 @@ pub(crate) struct ChainPool {
     id: ChainId,
     mempool: Mutex<Mempool>,
     submissions: Arc<SubmissionQueue>,
-    block_executed: Notify,
 }
 
 impl ChainPool {
@@ -42,7 +40,7 @@ impl ChainPool {
             gap_timeout: node.config.gap_timeout,
         };
         let mempool = Mutex::new(Mempool::new(limits, shared));
-        Self { id, mempool, submissions, block_executed: Notify::new() }
+        Self { id, mempool, submissions }
     }
 
     /// Locks the pool for reading. Changes go through [`Self::update`].
@@ -63,7 +61,6 @@ impl ChainPool {
     pub fn apply_executed(&self, block: &ChainBlock, executed_at: Instant) {
         let nonces = iter_transactions(&block.receipts).map(|transaction| (transaction.sender, transaction.nonce));
         self.update(|mempool| mempool.apply_executed(nonces, executed_at));
-        self.block_executed.notify_waiters();
     }
 
     pub fn apply_finalized(&self, block: &ChainBlock) {
@@ -85,18 +82,6 @@ impl ChainPool {
     /// Drops every transaction of a chain that has stopped.
     pub fn clear(&self) {
         self.mempool.lock().clear();
-        self.block_executed.notify_waiters();
-    }
-
-    /// Waits until each of `hashes` has been executed or has left the pool.
-    pub async fn wait_for_execution(&self, hashes: &[Hash]) {
-        let mut hashes = hashes.iter().peekable();
-        let find_end = || {
-            let mempool = self.mempool.lock();
-            while hashes.next_if(|hash| !mempool.is_unexecuted(hash)).is_some() {}
-            hashes.peek().is_none().then_some(())
-        };
-        wait_until(&self.block_executed, find_end).await;
     }
 }
 

@@ -24,6 +24,8 @@ const MAX_RETURN_JOBS: usize = 8;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RemoteOutcomes {
     pub decided_count: u64,
+    /// Whether `decided_count` is the destination's counter. It is lower if the answer could not hold all returns.
+    pub is_complete: bool,
     /// By increasing nonce.
     pub returns: Vec<(u64, ReturnReason)>,
 }
@@ -79,8 +81,11 @@ fn verify_outcomes(
         ChannelOutcomes::NoReturns(proofs) => {
             let record = proofs.channels.first()?.record;
             let is_proved = record.peer == source && verify_channel_proofs(&proofs, destination, chains_root);
-            (is_proved && record.returns.leaf_count <= first_return)
-                .then(|| RemoteOutcomes { decided_count: record.consumed_messages, returns: Vec::new() })
+            (is_proved && record.returns.leaf_count <= first_return).then(|| RemoteOutcomes {
+                decided_count: record.consumed_messages,
+                is_complete: true,
+                returns: Vec::new(),
+            })
         }
         ChannelOutcomes::Returns(delivery) => {
             let queue = QueueId { producer: destination, consumer: source, kind: QueueKind::Returns };
@@ -95,6 +100,7 @@ fn verify_outcomes(
                 if is_whole_queue { record.consumed_messages } else { entries.last()?.nonce.saturating_add(1) };
             Some(RemoteOutcomes {
                 decided_count,
+                is_complete: is_whole_queue,
                 returns: entries.iter().map(|entry| (entry.nonce, entry.reason)).collect(),
             })
         }

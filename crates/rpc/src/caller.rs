@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use interlane_primitives::ChainId;
 use jsonrpsee::Extensions;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
@@ -25,6 +26,8 @@ pub(crate) struct WebSocketState {
     pub head: Arc<ClientHead>,
     /// Closes the connection, which is the only end of a subscription that Ethereum libraries notice.
     pub close_request: Notify,
+    /// Each running subscription holds a clone.
+    pub subscription_marker: Arc<()>,
 }
 
 /// The context of one request or batch.
@@ -37,6 +40,8 @@ pub(crate) struct Caller {
     pub websocket: Option<Arc<WebSocketState>>,
     /// Whether this is a batch that has sent transactions.
     pub has_sent_batch: AtomicBool,
+    /// Whether this is a batch with `eth_blockNumber`, as each send of ethers is.
+    pub has_head_query: AtomicBool,
     /// One of the concurrent calls of a WebSocket connection.
     call_permit: Mutex<Option<OwnedSemaphorePermit>>,
     /// The estimated size of the answer that is being built.
@@ -57,6 +62,7 @@ impl Caller {
             client,
             websocket,
             has_sent_batch: false.into(),
+            has_head_query: false.into(),
             call_permit,
             answer,
         })
@@ -79,6 +85,11 @@ impl Caller {
     /// Runs `call` with this as the current caller.
     pub fn run_call<F: Future>(self: Arc<Self>, call: F) -> impl Future<Output = F::Output> {
         CURRENT.scope(self, call)
+    }
+
+    /// Returns the head of `chain` as this WebSocket connection knows it, or else the HTTP requests of its address.
+    pub fn get_head(&self, chain: ChainId) -> Arc<ClientHead> {
+        self.websocket.as_ref().map_or_else(|| self.client.get_head(chain), |state| state.head.clone())
     }
 
     pub fn acquire_permit(&self, quota: &Arc<Quota>) -> Result<Permit> {

@@ -10,16 +10,18 @@ use interlane_primitives::{Address, ChainId, Hash, MessageId, Registry};
 use interlane_rollup::{ChainHandle, RollupHandle};
 use interlane_runtime::Runtime;
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::Semaphore;
 
 use crate::Config;
 use crate::caller::Caller;
 use crate::error::{Result, RpcError};
-use crate::eth::{Acknowledgements, BlockCache, Filters, ReceiptLocation};
-use crate::interlane::RemoteChannel;
+use crate::eth::{Acknowledgements, BlockCache, FilterFiles, Filters, NonceReads, ReceiptLocation};
+use crate::interlane::{MAX_FORWARDED_DELIVERY_BYTES, RemoteChannel};
 use crate::lookup::SearchCache;
 pub(crate) use crate::query_pool::JobClass;
 use crate::query_pool::{ThreadPermits, acquire_thread, start_query_threads};
 use crate::quota::{Permit, Quota, Resource, Usage};
+use crate::transaction_log::TransactionLog;
 use crate::view::{HistoryReader, Indexes, View};
 use crate::waiters::Waiters;
 
@@ -29,6 +31,11 @@ pub(crate) struct Node {
     pub rollup: RollupHandle,
     pub config: Config,
     pub searches: SearchCache,
+    pub nonce_reads: NonceReads,
+    pub transaction_log: TransactionLog,
+    pub filter_files: FilterFiles,
+    /// The bytes of clients' deliveries that are on their way to other nodes.
+    pub delivery_bytes: Semaphore,
     /// Each is created at its first use.
     chains: RwLock<BTreeMap<ChainId, Chain>>,
     /// Other nodes count as one client.
@@ -39,7 +46,13 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub fn new(runtime: Runtime, rollup: RollupHandle, config: Config) -> std::io::Result<Self> {
+    pub fn new(
+        runtime: Runtime,
+        rollup: RollupHandle,
+        transaction_log: TransactionLog,
+        filter_files: FilterFiles,
+        config: Config,
+    ) -> std::io::Result<Self> {
         Ok(Self {
             query_runtime: start_query_threads(&config)?,
             runtime,
@@ -48,6 +61,10 @@ impl Node {
             waiting_calls: Quota::new(Resource::WaitingCalls, config.max_waiting_calls),
             config,
             searches: SearchCache::default(),
+            nonce_reads: NonceReads::default(),
+            transaction_log,
+            filter_files,
+            delivery_bytes: Semaphore::new(MAX_FORWARDED_DELIVERY_BYTES),
             chains: RwLock::default(),
             peer_usage: Arc::default(),
         })

@@ -45,10 +45,14 @@ impl Clients {
         self.0.lock().entry(interlane_runtime::get_host_prefix(address)).or_insert_with(create_client).clone()
     }
 
-    /// Removes the clients with a full budget, no connection and no permit. A filter's permit outlives its connection.
+    /// Removes the clients with a full budget, no connection, no permit and no recent poll.
+    /// A filter's permit outlives its connection.
     pub fn remove_idle_clients(&self, now: Instant) {
         let is_idle = |_: &IpAddr, client: &mut Arc<Client>| {
-            Arc::strong_count(client) == 1 && Arc::strong_count(&client.usage) == 1 && client.budget.is_full(now)
+            Arc::strong_count(client) == 1
+                && Arc::strong_count(&client.usage) == 1
+                && client.budget.is_full(now)
+                && !client.heads.lock().values().any(|head| head.is_active(now))
         };
         // They are freed after the lock is released.
         let _removed = Vec::from_iter(self.0.lock().extract_if(is_idle));

@@ -29,7 +29,7 @@ impl RpcError {
         Self::new(ErrorCode::TransactionUnconfirmed, message).with_data(&hash)
     }
 
-    /// Like [`Self::describe_unconfirmed`], for bytes that another call has just sent. It begins as geth's does.
+    /// Like [`Self::describe_unconfirmed`], for bytes that another call has just sent.
     pub fn describe_repeat(hash: Hash) -> Self {
         let message = format!(
             "repeated send: transaction {hash} has just been sent, and executes only once; after a retry, ask for its \

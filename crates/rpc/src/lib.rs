@@ -12,6 +12,10 @@ mod clients;
 mod config;
 mod error;
 mod eth;
+#[cfg(test)]
+#[allow(dead_code, unreachable_pub, reason = "the rollup's own tests use the rest")]
+#[path = "../../rollup/tests/cluster/harness.rs"]
+mod harness;
 mod interlane;
 mod lookup;
 mod memory;
@@ -22,6 +26,7 @@ mod recent_index;
 mod server;
 mod size;
 mod subscription;
+mod transaction_log;
 mod view;
 mod waiters;
 

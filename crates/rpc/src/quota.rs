@@ -1,7 +1,8 @@
 //! Limits that all clients share, and that no single client can exhaust for the others.
 //!
 //! One client may fill a limit, because an unlisted proxy is one client. A further quarter of the limit is then still
-//! available to each client that holds at most 1/64 of it. See `journal/rpc-isolation.md`.
+//! available to each client that holds at most 1/64 of it, and a second quarter to each that holds at most 1/1,024, up to
+//! four units. See `journal/rpc-isolation.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -12,6 +13,8 @@ use crate::error::{Result, RpcError};
 
 pub(crate) const RESERVE_DIVISOR: usize = 4;
 const SHARE_DIVISOR: usize = 64;
+const SMALL_SHARE_DIVISOR: usize = 1024;
+const MAX_SMALL_SHARE: usize = 4;
 
 /// What a [`Quota`] counts.
 #[derive(Clone, Copy, Debug)]
@@ -40,11 +43,21 @@ impl Quota {
         Arc::new(Self { resource, limit, used: 0.into() })
     }
 
+    fn count_held(&self, usage: &Usage) -> usize {
+        usage.0[self.resource as usize].load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the client with `usage` may take `amount` from the reserve.
+    pub fn is_within_share(&self, usage: &Usage, amount: usize) -> bool {
+        self.count_held(usage) + amount <= self.limit.div_ceil(SHARE_DIVISOR)
+    }
+
     fn is_within_limit(&self, usage: &Usage, used: usize, amount: usize) -> bool {
-        let held = usage.0[self.resource as usize].load(Ordering::Relaxed);
-        let is_within_share = held + amount <= self.limit.div_ceil(SHARE_DIVISOR);
-        let reserve = if is_within_share { self.limit / RESERVE_DIVISOR } else { 0 };
-        used + amount <= self.limit.saturating_add(reserve)
+        // Connections are evicted instead, and bytes have an allowance for each connection.
+        let has_second_reserve = !matches!(self.resource, Resource::Connections | Resource::BufferedBytes)
+            && self.count_held(usage) + amount <= (self.limit / SMALL_SHARE_DIVISOR).min(MAX_SMALL_SHARE);
+        let reserve_count = usize::from(self.is_within_share(usage, amount)) + usize::from(has_second_reserve);
+        used + amount <= self.limit.saturating_add(reserve_count * (self.limit / RESERVE_DIVISOR))
     }
 
     /// Returns whether the client with `usage` has reached its limit, or half of the reserve is taken.
@@ -81,6 +94,12 @@ impl Quota {
     pub fn acquire_permit(self: &Arc<Self>, usage: &Arc<Usage>) -> Result<Permit> {
         self.try_add(usage, 1)?;
         Ok(Permit { quota: self.clone(), usage: usage.clone() })
+    }
+
+    /// Like [`Self::acquire_permit`], even beyond the limit.
+    pub fn force_permit(self: &Arc<Self>, usage: &Arc<Usage>) -> Permit {
+        self.add(usage, 1);
+        Permit { quota: self.clone(), usage: usage.clone() }
     }
 
     fn describe_refusal(&self) -> RpcError {
@@ -140,5 +159,12 @@ mod tests {
         assert_eq!(counts, [&[4096][..], &[64; 16], &[0]].concat());
         drop(permits);
         assert_eq!(acquire_all_permits(&quota).len(), 4096);
+    }
+
+    #[test]
+    fn filling_the_subscriptions_takes_hundreds_of_clients() {
+        let quota = Quota::new(Resource::Subscriptions, 4096);
+        let permits: Vec<_> = (0..274).map(|_| acquire_all_permits(&quota)).collect();
+        assert_eq!(Vec::from_iter(permits.iter().map(Vec::len)), [&[4096][..], &[64; 16], &[4; 256], &[0]].concat());
     }
 }

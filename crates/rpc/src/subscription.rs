@@ -100,10 +100,11 @@ impl StepBuilder {
 }
 
 /// Holds a request to subscribe while the chain is unready. Ethereum libraries repeat it only on a new connection, so
-/// the connection is closed after [`READINESS_TIMEOUT`].
+/// the connection is closed after [`READINESS_TIMEOUT`], unless that would end running subscriptions and lose their cursors.
 pub(crate) async fn wait_until_ready(chain: &Chain, caller: &Caller) {
+    let has_subscriptions = || caller.websocket.iter().any(|state| Arc::strong_count(&state.subscription_marker) > 1);
     while chain.get_view().is_err() {
-        if caller.received_at.elapsed() > READINESS_TIMEOUT {
+        if caller.received_at.elapsed() > READINESS_TIMEOUT && !has_subscriptions() {
             return close_connection(caller);
         }
         tokio::time::sleep(READINESS_POLL_INTERVAL).await;
@@ -137,6 +138,7 @@ pub(crate) async fn stream_blocks(
             return Ok(());
         }
     };
+    let _marker = Caller::get_current().websocket.as_ref().map(|state| state.subscription_marker.clone());
     let sink = pending.accept().await?;
     let send_steps = async {
         while !step.is_last {

@@ -161,10 +161,13 @@ impl View {
         // A block enters the history before it leaves the speculative ones, so this order misses none.
         let speculative =
             self.find_speculative_receipt(hash).filter(|(block, index)| block.receipts[*index].hash == hash);
-        speculative.or_else(|| {
-            let mut numbers = self.number() + 1..=self.history.get_latest_number();
-            numbers.find_map(|number| scan_block(self.history.get_block(number).ok()??, hash))
-        })
+        speculative.or_else(|| self.iter_newer_blocks().find_map(|block| scan_block(block, hash)))
+    }
+
+    /// Returns the blocks that have been finalized since this view was made.
+    pub fn iter_newer_blocks(&self) -> impl Iterator<Item = Arc<ChainBlock>> {
+        (self.number() + 1..=self.history.get_latest_number())
+            .filter_map(|number| self.history.get_block(number).ok()?)
     }
 
     /// Returns a speculative receipt that may have `hash`, or may have sent the message with that id.

@@ -12,10 +12,12 @@ use std::time::Duration;
 use alloy_primitives::hex;
 use interlane_api::ErrorCode;
 use interlane_execution::UnsignedTransaction;
+use interlane_network::Direction;
 use interlane_primitives::{ApprovedChange, Bytes, Fault, Hash, Hashable, RegistryChange, RegistryOperation};
 use interlane_runtime::{Runtime, RuntimeConfig};
 use interlane_wire::base::PostChange;
 use interlane_wire::rollup::{GetDeliveries, QueueRange};
+use interlane_wire::storage::GetBatches;
 use jsonrpsee::core::ClientError;
 use jsonrpsee::core::client::{ClientT, Subscription, SubscriptionClientT};
 use jsonrpsee::http_client::HttpClient;
@@ -50,7 +52,8 @@ impl Endpoint {
         };
         let (client, websocket) = executor.block_on(async {
             let runtime = Runtime::new(RuntimeConfig { data_directory, key_directory }).unwrap();
-            let server = interlane_rpc::start(runtime, cluster.nodes[OPERATOR].clone(), config).await.unwrap();
+            let (node, directory) = (cluster.nodes[OPERATOR].clone(), runtime.open_directory("rpc").unwrap());
+            let server = interlane_rpc::start(runtime, node, directory, config).await.unwrap();
             let target = format!("{}/{SOURCE}", server.local_address);
             let websocket = WsClientBuilder::new().build(format!("ws://{target}")).await.unwrap();
             (HttpClient::builder().build(format!("http://{target}")).unwrap(), Arc::new(websocket))
@@ -311,5 +314,59 @@ fn only_a_large_receipt_needs_a_query_thread() {
             cluster.sleep_ms(1_000).await;
             assert_eq!(endpoint.call_method("eth_getTransactionReceipt", json!(hash)).err(), expected);
         }
+    });
+}
+
+#[test]
+fn a_held_request_to_subscribe_does_not_end_the_other_subscriptions() {
+    run_cluster(async |mut cluster| {
+        let endpoint = Endpoint::start(&cluster);
+        let request = endpoint.start_subscription("eth_subscribe", json!("newHeads"));
+        let mut subscription = endpoint.executor.block_on(request).unwrap().unwrap();
+        cluster.simulation.set_isolated(OPERATOR, true);
+        cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 1).await;
+        cluster.simulation.wait_until(TIMEOUT, || cluster.nodes[OPERATOR].check_ready().is_err()).await;
+        let request = endpoint.start_subscription("eth_subscribe", json!("logs"));
+        std::thread::sleep(Duration::from_secs(9));
+        cluster.simulation.set_isolated(OPERATOR, false);
+        cluster.wait_for_balance(&[OPERATOR], SOURCE, 1).await;
+        endpoint.executor.block_on(request).unwrap().unwrap();
+        assert_eq!(endpoint.executor.block_on(subscription.next()).unwrap().unwrap()["number"], "0x1");
+    });
+}
+
+#[test]
+fn a_message_whose_hosted_destination_is_not_ready_has_no_status() {
+    run_cluster(async |mut cluster| {
+        cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
+        cluster.sleep_ms(2_000).await;
+        cluster.simulation.kill_process(OPERATOR);
+        cluster.send_payments(VERIFIERS[0], DESTINATION, DESTINATION, 1).await;
+        cluster.sleep_ms(1_000).await;
+        cluster.start_host(OPERATOR).await;
+        // Only the destination needs a batch to catch up.
+        cluster.networks[OPERATOR].intercept_responses::<GetBatches>(Direction::Incoming, |_, _| None);
+        let source = cluster.get_chain(OPERATOR, SOURCE);
+        cluster.simulation.wait_until(TIMEOUT, || source.check_ready().is_ok()).await;
+        let receipt = &source.get_history().unwrap().get_block(1).unwrap().unwrap().receipts[0];
+        let endpoint = Endpoint::start(&cluster);
+        for (method, hash) in [
+            ("interlane_getMessageStatus", receipt.sent_messages[0].id),
+            ("interlane_getMessagesByTransaction", receipt.hash),
+        ] {
+            assert_eq!(endpoint.call_method(method, json!(hash)), Err(ErrorCode::NotReady), "{method}");
+        }
+    });
+}
+
+#[test]
+fn bytes_that_a_speculative_block_has_executed_are_pooled_when_their_hash_is_returned() {
+    run_cluster(async |mut cluster| {
+        VERIFIERS[1..].iter().for_each(|host| cluster.simulation.kill_process(host));
+        let raw = cluster.sign_payment(SOURCE, SOURCE);
+        let hash = cluster.get_chain(VERIFIERS[0], SOURCE).submit_next_transaction(raw.clone()).await.unwrap();
+        cluster.simulation.wait_until(TIMEOUT, || cluster.get_pending_balance(OPERATOR) == 1).await;
+        assert_eq!(Endpoint::start(&cluster).send_transaction(&cluster, raw).await, Ok(json!(hash)));
+        assert!(cluster.get_chain(OPERATOR, SOURCE).get_pool_transaction(&hash).is_some());
     });
 }

@@ -21,7 +21,6 @@ const { network } = await startDevnet(
 const [url] = network.rollups[0].rpcUrls;
 const wallet = createWallet(network, { ...network.rollups[0], rpcUrls: [url] });
 const operator = network.nodes.find(({ name }) => name === "operator-0")!;
-const transfer = { to: network.accounts[1].address, value: 1n };
 const fetchReadiness = (node: typeof operator) => fetch(`${node.metricsUrl}/ready`).catch(() => null);
 
 /** The devnet stops the new processes too. */
@@ -35,13 +34,6 @@ async function restartNodes(nodes: (typeof operator)[]) {
   }
   for (const node of nodes) await waitUntil("readiness", async () => (await fetchReadiness(node))?.ok);
 }
-
-test("a wait for two confirmations ends on an idle chain", { todo: "KNOWN-17" }, async () => {
-  const hash = await wallet.sendTransaction(transfer);
-  const { blockNumber } = await wallet.waitForTransactionReceipt({ hash });
-  await sleep(5_000);
-  assert.ok(BigInt(await getResult(url, "eth_blockNumber")) > blockNumber, "no block follows the transaction's");
-});
 
 test("a restarted node stays near its memory limit with three times as much code", { todo: "KNOWN-8" }, async () => {
   const readMemoryMib = () =>
@@ -59,12 +51,4 @@ test("a restarted node stays near its memory limit with three times as much code
   await restartNodes([operator]);
   const growthMib = readMemoryMib() - initialMib;
   assert.ok(growthMib < 2 * STATE_MEMORY_MIB, `the memory grew by ${growthMib} MiB`);
-});
-
-test("an acknowledged transaction has a status after its node restarts", { todo: "KNOWN-3" }, async () => {
-  const sequencers = network.nodes.filter(({ role }) => role === "sequencer");
-  sequencers.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
-  const hash = await wallet.sendTransaction(transfer);
-  await restartNodes([operator, ...sequencers]);
-  assert.notEqual(await getResult(url, "interlane_getTransactionStatus", hash), null);
 });

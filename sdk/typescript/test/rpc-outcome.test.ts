@@ -90,3 +90,23 @@ test("at its timeout the call returns the current state", async (context) => {
   signalRole("relayer", "SIGCONT");
   await outcome;
 });
+
+test("the outcome is unknown, and not `sent`, while no node of the destination answers", async (context) => {
+  const url = network.base.rpcUrls[0];
+  const args = [BigInt(peer.chainId), network.accounts[1].address, zeroAddress, 5n, 0n, 0n, "0x"] as const;
+  const request = { abi: gatewayAbi, address: network.gateway, functionName: "send", args, value: 5n } as const;
+  const hash = await createWallet(network, network.base).writeContract(request);
+  assert.equal((await getResult(url, method, hash, { timeoutMs: 60_000 })).messages[0].status, "executed");
+  for (const role of ["operator", "verifier"]) {
+    signalRole(role, "SIGSTOP");
+    context.after(() => signalRole(role, "SIGCONT"));
+  }
+  // The node knows the outcome for as long as it follows the channel.
+  const reply = await waitUntil("another answer", async () => {
+    await sleep(1_000);
+    const answer = await postJson(url, createRequest(method, [hash, { timeoutMs: 0 }]));
+    return !answer.result?.isFinal && answer;
+  });
+  assert.deepEqual([reply.error?.code, reply.error?.data.status], [-32002, "sent"]);
+  assert.match(reply.error.message, /unknown: chain \d+ does not answer/);
+});

@@ -6,11 +6,12 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { JsonRpcProvider, Wallet, WebSocketProvider } from "ethers";
-import { encodeFunctionData, erc20Abi, keccak256, numberToHex, zeroHash } from "viem";
+import { createWalletClient, custom, fallback, http, keccak256, numberToHex, zeroHash } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import WebSocket from "ws";
+import { getChain } from "../src/index.js";
 import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
-import { assertError, createRequest, getResult, postJson } from "./support/rpc.js";
+import { assertError, createRequest, getResult, openSubscription, postJson } from "./support/rpc.js";
 
 const settingsPath = join(repositoryRoot, "sdk/typescript/test/support/short-query-queue.toml");
 const { network, signalRole } = await startDevnet("--settings", settingsPath);
@@ -21,17 +22,6 @@ const call = getResult.bind(null, url);
 function signPayment(accountIndex: number, nonce: number, value = 1n, chainId = rollup.chainId) {
   const account = privateKeyToAccount(network.accounts[accountIndex].privateKey);
   return account.signTransaction({ chainId, nonce, value, to: account.address, gas: 21_000n, maxFeePerGas: 1n });
-}
-
-const REPEAT_WINDOW_MS = 1_000;
-
-/** A node measures the age of another node's transaction by the base layer's time, which can lag. */
-function repeatUntilAccepted(nodeUrl: string, transaction: `0x${string}`) {
-  return waitUntil("the end of the repeat window", async () => {
-    const { result, error } = await postJson(nodeUrl, createRequest("eth_sendRawTransaction", [transaction]));
-    if (error) assert.deepEqual([error.code, error.data], [4, keccak256(transaction)]);
-    return result;
-  });
 }
 
 test("concurrent synchronous sends each get their receipt, in whatever order their nonces arrive", async (context) => {
@@ -75,10 +65,9 @@ test("a synchronous send behind a nonce gap is not pooled, and an invalid timeou
 test("bytes that have executed get their hash or receipt again, and only other bytes are refused", async () => {
   const transaction = await signPayment(4, 0);
   const receipt = await call("eth_sendRawTransactionSync", transaction);
-  await sleep(REPEAT_WINDOW_MS);
   for (const nodeUrl of rollup.rpcUrls) {
     await waitUntil("the receipt", () => getResult(nodeUrl, "eth_getTransactionReceipt", receipt.transactionHash));
-    assert.equal(await repeatUntilAccepted(nodeUrl, transaction), receipt.transactionHash);
+    assert.equal(await getResult(nodeUrl, "eth_sendRawTransaction", transaction), receipt.transactionHash);
     assert.deepEqual(await getResult(nodeUrl, "eth_sendRawTransactionSync", transaction), receipt);
   }
   const batch = [transaction, await signPayment(4, 0, 2n)].map((raw) => createRequest("eth_sendRawTransaction", [raw]));
@@ -88,9 +77,14 @@ test("bytes that have executed get their hash or receipt again, and only other b
   );
 });
 
-test("of two simultaneous sends of the same bytes, one succeeds and the other is a repeat", async () => {
-  for (const [nonce, method] of ["eth_sendRawTransaction", "eth_sendRawTransactionSync"].entries()) {
+test("simultaneous sends of the same bytes all succeed, unless their nonce was read for each", async () => {
+  const { address } = network.accounts[7];
+  const methods = ["eth_sendRawTransaction", "eth_sendRawTransactionSync"];
+  for (const [nonce, [method, readCount]] of methods
+    .flatMap((name) => [[name, 0] as const, [name, 2] as const])
+    .entries()) {
     const transaction = await signPayment(7, nonce);
+    for (let index = 0; index < readCount; index++) await call("eth_getTransactionCount", address, "pending");
     const replies = await postJson(
       url,
       [0, 1].map((id) => createRequest(method, [transaction], id)),
@@ -98,8 +92,35 @@ test("of two simultaneous sends of the same bytes, one succeeds and the other is
     const errors = replies.flatMap(({ error }: any) =>
       error ? [[error.code, error.data, error.message.split(":")[0]]] : [],
     );
-    assert.deepEqual(errors, [[4, keccak256(transaction), "repeated send"]]);
+    assert.deepEqual(errors, readCount ? [[4, keccak256(transaction), "repeated send"]] : []);
+    await waitUntil("the receipt", () => call("eth_getTransactionReceipt", keccak256(transaction)));
   }
+});
+
+test("viem's fallback gets the hash from the same or another node after a lost answer", async () => {
+  const account = privateKeyToAccount(network.accounts[2].privateKey);
+  const requestAndLoseHash = async ({ method, params }: any) => {
+    const result = await call(method, ...(params ?? []));
+    if (method !== "eth_sendRawTransaction") return result;
+    await waitUntil("the receipt", () => call("eth_getTransactionReceipt", result));
+    throw new Error("connection reset");
+  };
+  for (const nodeUrl of rollup.rpcUrls.slice(0, 2)) {
+    const transport = fallback([custom({ request: requestAndLoseHash }), http(nodeUrl)]);
+    const wallet = createWalletClient({ account, chain: getChain(network, rollup.name), transport });
+    const hash = await wallet.sendTransaction({ to: account.address, value: 1n });
+    assert.equal((await call("eth_getTransactionReceipt", hash)).status, "0x1");
+  }
+});
+
+test("of ethers' concurrent equal payments, only one succeeds", async (context) => {
+  const [provider, payment] = [new JsonRpcProvider(url), { to: Wallet.createRandom().address, value: 1n }];
+  context.after(() => provider.destroy());
+  const wallet = new Wallet(network.accounts[8].privateKey, provider);
+  const raw = await wallet.signTransaction(await wallet.populateTransaction(payment));
+  const results = await Promise.allSettled([0, 1].map(() => provider.broadcastTransaction(raw)));
+  assert.equal(results.filter(({ status }) => status === "fulfilled").length, 1);
+  await waitUntil("the receipt", () => call("eth_getTransactionReceipt", keccak256(raw as `0x${string}`)));
 });
 
 for (const [name, createProvider] of [
@@ -118,37 +139,25 @@ for (const [name, createProvider] of [
   });
 }
 
-// These are the requests of ethers' `waitForTransaction`, which needs a later block number than the one it has read.
-test("a receipt is not held for an HTTP client that has just read the block number", async () => {
-  const transaction = await signPayment(9, 0);
-  const requests = [
-    createRequest("eth_blockNumber", [], 0),
-    createRequest("eth_getTransactionReceipt", [keccak256(transaction)], 1),
-  ];
-  signalRole("sequencer", "SIGSTOP");
-  const replies = call("eth_sendRawTransaction", transaction).then(() => postJson(url, requests));
-  await Promise.race([replies, sleep(4_000)]).finally(() => signalRole("sequencer", "SIGCONT"));
-  assert.equal((await replies)[1].result, null);
-  await call("eth_sendRawTransactionSync", transaction);
+test("a receipt is held although its address has just read the block number", async () => {
+  const requests = [createRequest("eth_blockNumber", [], 0), createRequest("eth_getTransactionReceipt", [zeroHash], 1)];
+  const startMs = performance.now();
+  assert.equal((await postJson(url, requests))[1].result, null);
+  // A lower bound holds on a machine of any speed.
+  assert.ok(performance.now() - startMs > 900, "the answer came at once");
 });
 
-test("newHeads starts at the block of a receipt that is newer than the connection's block number", async (context) => {
-  const socket = new WebSocket(url.replace(/^http/, "ws"));
-  const messages: any[] = [];
-  context.after(() => socket.terminate());
-  await once(
-    socket.on("message", (data) => messages.push(JSON.parse(String(data)))),
-    "open",
+test("newHeads repeats only the newest header after a receipt from above the block number", async (context) => {
+  const { items, sendRequest } = await openSubscription(context, url, "eth_chainId");
+  const sendTransfer = async (nonce: number) => call("eth_sendRawTransactionSync", await signPayment(7, nonce));
+  await sendRequest("eth_blockNumber", []);
+  const [first, second] = [await sendTransfer(4), await sendTransfer(5)];
+  await sendRequest("eth_getTransactionReceipt", [first.transactionHash]);
+  await sendRequest("eth_subscribe", ["newHeads"]);
+  assert.ok(
+    BigInt((await waitUntil("a header", () => items[0])).number) >= BigInt(second.blockNumber),
+    "an old header",
   );
-  const sendRequest = (method: string, ...params: unknown[]) => {
-    socket.send(JSON.stringify(createRequest(method, params)));
-    return once(socket, "message");
-  };
-  await sendRequest("eth_blockNumber");
-  const { transactionHash, blockNumber } = await call("eth_sendRawTransactionSync", await signPayment(7, 2));
-  await sendRequest("eth_getTransactionReceipt", transactionHash);
-  await sendRequest("eth_subscribe", "newHeads");
-  assert.equal((await waitUntil("a header", () => messages[3])).params.result.number, blockNumber);
 });
 
 for (const { name, chainId, rpcUrls } of [rollup, network.base]) {
@@ -198,12 +207,14 @@ test("a synchronous send outlasts a halt of the base layer, which refuses only n
 });
 
 // viem detects a replacement only if it can read the transaction after its first request for the receipt.
-test("a held receipt ends while its replaced transaction can still be read", { todo: "STUCK-29" }, async (context) => {
+test("a held receipt ends while its replaced transaction can still be read", async (context) => {
   signalRole("sequencer", "SIGSTOP");
   context.after(() => signalRole("sequencer", "SIGCONT"));
-  const hash = await call("eth_sendRawTransaction", await signPayment(9, 1));
+  const hash = await call("eth_sendRawTransaction", await signPayment(9, 0));
   const transaction = call("eth_getTransactionReceipt", hash).then(() => call("eth_getTransactionByHash", hash));
-  const data = await call("interlane_encodeForcedTransaction", await signPayment(9, 1, 0n));
+  // The sender cancels well within `submitted_receipt_wait_ms`.
+  await Promise.race([transaction, sleep(6_000)]);
+  const data = await call("interlane_encodeForcedTransaction", await signPayment(9, 0, 0n));
   const fields = {
     chainId: network.base.chainId,
     nonce: 0,
@@ -220,26 +231,10 @@ test("a held receipt ends while its replaced transaction can still be read", { t
   assert.equal(actual?.hash, hash);
 });
 
-// ethers polls a filter again only after a further block, and an idle chain makes none.
-test("ethers reports a log that is finalized during a poll of its filter", { todo: "WRONG-27" }, async (context) => {
-  const [provider, token] = [new JsonRpcProvider(url, undefined, { pollingInterval: 500 }), network.assets[1].address];
-  context.after(() => provider.destroy());
-  const account = privateKeyToAccount(network.accounts[4].privateKey);
-  const data = encodeFunctionData({ abi: erc20Abi, functionName: "transfer", args: [account.address, 1n] });
-  const fields = { chainId: rollup.chainId, nonce: 1, to: token, data, gas: 100_000n, maxFeePerGas: 1n };
-  const sendRequest = provider.send.bind(provider);
-  let receipt: any;
-  provider.send = async (method, params) => {
-    const result = await sendRequest(method, params);
-    if (method === "eth_getFilterChanges" && !receipt) {
-      receipt = await call("eth_sendRawTransactionSync", await account.signTransaction(fields));
-      await sleep(300);
-    }
-    return result;
-  };
-  const logs: any[] = [];
-  await provider.on({ address: token }, (log) => logs.push(log));
-  await waitUntil("the transfer", () => receipt);
-  await sleep(8_000);
-  assert.equal(logs[0]?.transactionHash, receipt.logs[0].transactionHash);
+test("a transaction that is replaced at once can be read after its held receipt", { todo: "STUCK-29" }, async () => {
+  const hash = await call("eth_sendRawTransaction", await signPayment(9, 5));
+  const transaction = call("eth_getTransactionReceipt", hash).then(() => call("eth_getTransactionByHash", hash));
+  await sleep(100);
+  await call("eth_sendRawTransaction", await signPayment(9, 5, 0n));
+  assert.equal((await transaction)?.hash, hash);
 });

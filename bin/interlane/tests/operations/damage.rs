@@ -31,7 +31,7 @@ fn find_node(client: &Client, role: Role) -> &NodeEntry {
     client.network().nodes.iter().find(|node| node.role == role).unwrap()
 }
 
-async fn wait_for_metric(node: &NodeEntry, line: &str) {
+pub async fn wait_for_metric(node: &NodeEntry, line: &str) {
     let url = node.metrics_url.as_ref().unwrap();
     wait_until(async || fetch_metrics(url).await?.find(line).ok_or(format!("{} lacks {line:?}", node.name))).await;
 }

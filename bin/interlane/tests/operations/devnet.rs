@@ -9,6 +9,7 @@ use interlane_primitives::Address;
 use rustix::process::Signal;
 
 use crate::{
+    damage::wait_for_metric,
     load::{execute_payment, get_wallet},
     program::{Daemon, Workspace, send_signal, wait_until},
 };
@@ -120,6 +121,9 @@ async fn devnet_resumes_with_an_operator_that_has_no_rollup() {
     let workspace = Workspace::new().await;
     let (mut devnet, client, payment) = start_devnet(&workspace, "--rollups 2").await;
     let operator = client.network().genesis.registry.chains[2].operators[0];
+    let replaced = client.network().nodes.iter().find(|node| node.name == "operator-0").unwrap();
+    let gauge = format!("interlane_rollup_ready{{chain=\"{}\"}}", client.network().rollups[0].chain_id);
+    wait_for_metric(replaced, &format!("{gauge} 1")).await;
     for action in [
         &format!("set-operators --rollup rollup-0 --operators {operator}"),
         "sign --key devnet/keys/governor.key",
@@ -127,6 +131,7 @@ async fn devnet_resumes_with_an_operator_that_has_no_rollup() {
     ] {
         workspace.run_command(&format!("change --network devnet/network.json {action}")).await;
     }
+    wait_for_metric(replaced, &format!("{gauge} NaN")).await;
     assert!(devnet.terminate().success());
     let (_devnet, client, _) = start_devnet(&workspace, "").await;
     execute_payment(&client, &get_wallet(0), &payment).await;

@@ -189,7 +189,7 @@ fn large_logs_count_towards_the_backlog() {
         let logs = &mut std::sync::Arc::make_mut(&mut source.blocks[0].0).receipts[0].logs;
         // The copies share one buffer.
         logs[0].data.data = vec![0; 1 << 20].into();
-        *logs = vec![logs[0].clone(); 3000];
+        *logs = vec![logs[0].clone(); 1100];
         source.append_all(&chain);
         assert!(history.is_backlogged());
     });

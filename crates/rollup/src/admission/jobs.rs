@@ -123,7 +123,7 @@ impl Admission {
     }
 
     /// Returns the chain into which a transaction of the ledger forces an item.
-    fn check_ledger_rules(&self, transaction: &Transaction) -> Result<Option<ChainId>, AdmissionError> {
+    pub(super) fn check_ledger_rules(&self, transaction: &Transaction) -> Result<Option<ChainId>, AdmissionError> {
         if self.chain.index() != ChainIndex::LEDGER {
             return Ok(None);
         }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_consensus::Transaction as _;
-use interlane_execution::UnrecoveredTransaction;
+use interlane_execution::{Transaction, UnrecoveredTransaction};
 use interlane_primitives::{Bytes, Hash};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -20,7 +20,7 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 
 pub(crate) use self::merging::SmallQueues;
 use self::queue::{Request, RequestQueue};
-use crate::chain::ChainTracker;
+use crate::chain::{ChainTracker, Progress};
 use crate::context::NodeContext;
 use crate::mempool::DropCause;
 use crate::pool::ChainPool;
@@ -116,24 +116,48 @@ impl Admission {
     }
 
     /// See [`crate::ChainHandle::wait_for_execution`].
-    pub async fn wait_for_execution(&self, results: &mut [Result<Hash, AdmissionError>]) {
+    pub async fn wait_for_execution(&self, results: &mut [Result<Hash, AdmissionError>]) -> bool {
         let opens_gap = |error: &AdmissionError| {
             error.is_retryable()
                 && !matches!(error, AdmissionError::NonceUsedSpeculatively(_) | AdmissionError::NonceInUse { .. })
         };
         if results.iter().any(|result| result.as_ref().is_err_and(opens_gap)) || self.has_backlog() {
-            return;
+            return false;
         }
-        let Ok(_permit) = self.execution_waiters.try_acquire() else { return };
+        let Ok(_permit) = self.execution_waiters.try_acquire() else { return false };
         let hashes = Vec::from_iter(results.iter().flatten().copied());
-        let execution = self.pool.wait_for_execution(&hashes);
-        self.node.runtime.timeout(EXECUTION_TIMEOUT, execution).await.ok();
+        let is_ordered = self.node.runtime.timeout(EXECUTION_TIMEOUT, self.wait_for_ordering(&hashes)).await.is_ok();
         if let Err(NotReady::Halted { .. }) = self.chain.check_ready() {
             results
                 .iter_mut()
                 .filter(|result| result.is_ok())
                 .for_each(|result| *result = Err(AdmissionError::Interrupted));
         }
+        is_ordered
+    }
+
+    /// See [`crate::ChainHandle::wait_for_ordering`].
+    pub async fn wait_for_ordering(&self, hashes: &[Hash]) {
+        let mut transactions = {
+            let mempool = self.pool.lock();
+            Vec::from_iter(hashes.iter().filter_map(|hash| mempool.get_transaction(hash).cloned()))
+        };
+        let mut known_hash = None;
+        while !transactions.is_empty() {
+            let find_newer = |progress: &Progress| {
+                progress.find_ordered_state().filter(|state| Some(state.block_hash()) != known_hash).cloned()
+            };
+            let state = self.chain.wait_until(find_newer).await;
+            known_hash = Some(state.block_hash());
+            while transactions.pop_if(|last| last.nonce < state.get_account(last.sender).nonce).is_some() {}
+        }
+    }
+
+    /// See [`crate::ChainHandle::pool_executed_transaction`].
+    pub fn pool_executed(&self, transaction: Arc<Transaction>, finalized_number: u64) {
+        let Ok(forced_chain) = self.check_ledger_rules(&transaction) else { return };
+        let now = self.node.runtime.now();
+        self.pool.update(|mempool| mempool.insert_executed(transaction, forced_chain, finalized_number, now));
     }
 
     /// Returns whether a new transaction will wait in the pool for longer than [`Self::wait_for_execution`] would.

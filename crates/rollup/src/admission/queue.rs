@@ -11,6 +11,8 @@ use super::AdmissionResult;
 use crate::{NotReady, Overload};
 
 const MAX_QUEUED_TRANSACTIONS: usize = 32_768;
+/// About 128 MiB. A request stays in the queue after its client has disconnected, outside the server's memory budget.
+const MAX_QUEUED_SIZE: usize = 65_536;
 /// One chain's concurrent jobs. 50,000 tx/s need over three cores, and a thread gets a third of one on a busy machine.
 pub(super) const MAX_JOBS: usize = 12;
 /// A transaction has the size 1, and 1 more for each this many bytes, which take as long to hash as a recovery does.
@@ -45,7 +47,7 @@ pub(super) struct RequestQueue {
 
 impl RequestQueue {
     pub fn check_capacity(&self) -> Result<(), Overload> {
-        if self.transaction_count >= MAX_QUEUED_TRANSACTIONS {
+        if self.transaction_count >= MAX_QUEUED_TRANSACTIONS || self.size >= MAX_QUEUED_SIZE {
             return Err(Overload::AdmissionQueueFull { limit: MAX_QUEUED_TRANSACTIONS });
         }
         Ok(())
@@ -82,5 +84,17 @@ impl RequestQueue {
         }
         self.size -= taken_size;
         Some(job)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_large_transactions_fill_the_queue() {
+        let create_queue = |byte_count| RequestQueue { size: byte_count / BYTES_PER_SIZE, ..RequestQueue::default() };
+        assert!(create_queue(64 << 20).check_capacity().is_ok());
+        assert!(create_queue(128 << 20).check_capacity().is_err());
     }
 }

@@ -431,6 +431,12 @@ impl Progress {
         common.or((finalized_number >= start_number).then_some(finalized_number))
     }
 
+    /// Returns the state after the newest executed block whose input is on the base layer.
+    pub fn find_ordered_state(&self) -> Option<&ChainState> {
+        let number = self.find_common_number()?.min(self.inputs.get_confirmed_tip().number);
+        self.get_state(number.max(self.get_finalized_number()))
+    }
+
     /// Returns when the oldest input after block `number` reached this node through the base layer. A reorg
     /// can drop the commitment to an old input, so no input counts as older than the last reorg. One that has left the
     /// window counts as exactly that old.

@@ -64,8 +64,12 @@ impl Default for DropLog {
 impl DropLog {
     pub fn record_drop(&mut self, transaction: &Transaction, cause: DropCause, first_block: u64) {
         let Transaction { chain, ref hash, sender, nonce, .. } = *transaction;
-        let records = if cause == DropCause::Replaced { &mut self.replaced } else { &mut self.others };
-        records.insert_record(derive_key(chain, hash), DroppedTransaction { sender, nonce, cause, first_block });
+        self.insert_record(chain, hash, DroppedTransaction { sender, nonce, cause, first_block });
+    }
+
+    pub fn insert_record(&mut self, chain: ChainId, hash: &Hash, record: DroppedTransaction) {
+        let records = if record.cause == DropCause::Replaced { &mut self.replaced } else { &mut self.others };
+        records.insert_record(derive_key(chain, hash), record);
     }
 
     pub fn find_drop(&self, chain: ChainId, hash: &Hash) -> Option<DroppedTransaction> {

@@ -249,10 +249,14 @@ impl Mempool {
         self.shared.drops.lock().record_drop(transaction, DropCause::Skipped, number);
     }
 
-    /// Returns whether the pool holds the transaction with `hash`, and no executed block has used its nonce.
-    pub fn is_unexecuted(&self, hash: &Hash) -> bool {
-        let Some(transaction) = self.by_hash.get(hash) else { return false };
-        self.senders.get(&transaction.sender).is_some_and(|queue| transaction.nonce >= queue.state_nonce)
+    /// Records a drop of a transaction that has not been in this pool.
+    pub fn record_drop(&self, chain: ChainId, hash: &Hash, record: DroppedTransaction) {
+        self.shared.drops.lock().insert_record(chain, hash, record);
+    }
+
+    /// Returns whether any transaction needs no lower nonce.
+    pub fn has_released(&self) -> bool {
+        self.used_bytes > self.gapped_bytes
     }
 
     /// Returns the nonce after the released transactions of `sender`.
@@ -309,6 +313,35 @@ impl Mempool {
             self.start_timer(sender, now);
         }
         Ok(())
+    }
+
+    /// Adds a transaction that a speculative block has executed, as if it had been sent. After a rollback, its sender's
+    /// timer releases it. The speculative blocks bound the number of these.
+    pub fn insert_executed(
+        &mut self,
+        transaction: Arc<Transaction>,
+        forced_chain: Option<ChainId>,
+        finalized_number: u64,
+        now: Instant,
+    ) {
+        let Transaction { hash, sender, nonce, .. } = *transaction;
+        self.apply_executed([(sender, nonce)].into_iter(), now);
+        let queue = self.senders.entry(sender).or_insert_with(|| SenderQueue::new(nonce + 1, now));
+        if queue.transactions.contains_key(&nonce) {
+            return;
+        }
+        let footprint = get_footprint(&transaction);
+        self.used_bytes += footprint;
+        queue.byte_count += footprint;
+        queue.transactions.insert(nonce, transaction.clone());
+        queue.sent_nonce = queue.sent_nonce.max(nonce + 1);
+        queue.first_block = queue.first_block.min(finalized_number + 1);
+        queue.forced_chains.extend(forced_chain.map(|chain| (nonce, chain)));
+        queue.update_share(sender, &mut self.shares);
+        self.by_hash.insert(hash, transaction);
+        if queue.timer_deadline.is_none() {
+            self.start_timer(sender, now);
+        }
     }
 
     fn check_insertion(&mut self, candidate: &Candidate) -> Result<(), AdmissionError> {
@@ -624,6 +657,15 @@ impl Mempool {
                 self.schedule.remove_next();
                 continue;
             };
+            // The base fee can have risen since the release, which lowers the priority fee of a capped transaction.
+            let mut unsent =
+                queue.transactions.range(queue.sent_nonce.max(queue.state_nonce).min(end_nonce)..end_nonce);
+            if let Some((_, first)) = unsent.next()
+                && self.schedule.demote_next(get_priority_fee(first, self.base_fee))
+            {
+                queue.unsent_fee = queue.unsent_fee.min(get_priority_fee(first, self.base_fee));
+                continue;
+            }
             let (end_nonce, taken_count) = (end_nonce.min(queue.next_nonce), transactions.len());
             let (was_in_flight, mut is_complete) = (queue.sent_nonce > queue.state_nonce, true);
             let first_nonce = queue.sent_nonce.max(queue.state_nonce).min(end_nonce);

@@ -108,9 +108,17 @@ impl Schedule {
         level.deferred.front().map(|&release| (release, true))
     }
 
-    /// Removes the result of [`Self::find_next`].
-    pub fn remove_next(&mut self) {
-        let Some(mut entry) = self.levels.last_entry() else { return };
+    /// Moves the result of [`Self::find_next`] to `priority_fee`, if that is lower than its present one. Returns whether it did.
+    pub fn demote_next(&mut self, priority_fee: u128) -> bool {
+        let is_outbid = self.levels.iter().next_back().is_some_and(|(&fee, _)| fee > priority_fee);
+        let Some(release) = is_outbid.then(|| self.remove_next()).flatten() else { return false };
+        self.push_release(priority_fee, release);
+        true
+    }
+
+    /// Removes and returns the result of [`Self::find_next`].
+    pub fn remove_next(&mut self) -> Option<Release> {
+        let mut entry = self.levels.last_entry()?;
         let level = entry.get_mut();
         let release = if let Some(cohort) = level.find_next_cohort() {
             level.cursor = cohort + 1;
@@ -122,5 +130,6 @@ impl Schedule {
         if level.is_empty() {
             entry.remove();
         }
+        release
     }
 }

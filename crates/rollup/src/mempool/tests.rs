@@ -565,3 +565,28 @@ fn forced_call_is_sent_only_if_the_state_after_its_lower_nonces_can_pay() {
     fire_timers(&mut pool, 5, create_state(3));
     assert_eq!(take_nonces(&mut pool), [3]);
 }
+
+#[test]
+fn a_capped_transaction_is_served_by_the_priority_fee_that_it_pays_now() {
+    let mut pool = create_pool();
+    insert_priced(&mut pool, 1, 0, (60, 60)).unwrap();
+    insert_priced(&mut pool, 2, 0, (900, 20)).unwrap();
+    set_base_fee(&mut pool, 50);
+    assert_eq!(take_nonces(&mut pool), [20, 10]);
+}
+
+#[test]
+fn a_transaction_that_was_pooled_after_its_execution_is_sent_only_after_a_rollback() {
+    for pooled_nonces in [&[][..], &[1]] {
+        let mut pool = create_pool();
+        insert_nonces(&mut pool, pooled_nonces.iter().copied()).unwrap();
+        pool.insert_executed(create_transaction(0, 1), None, 4, Instant::default());
+        assert_eq!(take_nonces(&mut pool).len(), pooled_nonces.len());
+        fire_timers(&mut pool, 1, create_state(1 + pooled_nonces.len() as u64));
+        assert!(take_nonces(&mut pool).is_empty());
+        fire_timers(&mut pool, 3, create_state(0));
+        assert_eq!(take_nonces(&mut pool), [0, 1][..1 + pooled_nonces.len()]);
+        pool.apply_finalized([&*create_transaction(1, 1)].into_iter());
+        assert_eq!((pool.used_bytes, pool.gapped_bytes), (0, 0));
+    }
+}

@@ -260,3 +260,30 @@ fn a_node_that_restarts_within_each_retention_period_prunes_its_outbox() {
         assert_eq!(history.get_queue_indexes(delivery.queue()), 32..40);
     });
 }
+
+#[test]
+fn each_request_gives_an_idle_chain_one_empty_block_even_with_a_batcher_down() {
+    run_cluster(async |cluster| {
+        cluster.simulation.kill_process(SEQUENCERS[1]);
+        for handle in [cluster.get_chain(OPERATOR, SOURCE), cluster.get_chain(VALIDATORS[0], LEDGER)] {
+            for number in 1..=3 {
+                (0..2).for_each(|_| handle.request_empty_block());
+                cluster.sleep_ms(3_000).await;
+                assert_eq!(handle.get_finalized_state().unwrap().header().number, number, "{}", handle.id());
+                assert!(handle.get_history().unwrap().get_block(number).unwrap().unwrap().receipts.is_empty());
+            }
+        }
+    });
+}
+
+#[test]
+fn a_transaction_behind_a_nonce_that_its_node_never_sees_executes_once_another_node_admits_that() {
+    run_cluster(async |mut cluster| {
+        let [first, second] = [(); 2].map(|()| cluster.sign_payment(SOURCE, SOURCE));
+        cluster.get_chain(OPERATOR, SOURCE).submit_transactions(vec![second]).await.remove(0).unwrap();
+        cluster.sleep_ms(10_000).await;
+        assert_eq!(cluster.get_chain(OPERATOR, SOURCE).get_pending_nonce(cluster.wallet.address()), Ok(0));
+        cluster.get_chain(VERIFIERS[0], SOURCE).submit_next_transaction(first).await.unwrap();
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 2).await;
+    });
+}

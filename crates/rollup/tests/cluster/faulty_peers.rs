@@ -225,3 +225,17 @@ fn a_relayer_asks_another_node_after_a_proof_under_an_expired_header() {
         assert_eq!(cluster.get_balance(OPERATOR, DESTINATION), Some(1));
     });
 }
+
+#[test]
+fn a_false_preview_does_not_count_as_the_ordering_of_a_batch() {
+    run_with_faulty_batcher(async |mut cluster| {
+        inject_previews(&cluster, OPERATOR, SEQUENCERS[2], |number| number + (1 << 40));
+        let handle = cluster.get_chain(OPERATOR, SOURCE);
+        let mut results = handle.submit_transactions(vec![cluster.sign_payment(SOURCE, SOURCE)]).await;
+        cluster.send_payments(OPERATOR, DESTINATION, DESTINATION, 10).await;
+        assert_eq!(cluster.get_pending_balance(OPERATOR), 1, "expected an executed preview");
+        assert!(!handle.wait_for_execution(&mut results).await);
+        cluster.wait_for_balance(&[OPERATOR], SOURCE, 1).await;
+        assert!(handle.wait_for_execution(&mut results).await);
+    });
+}

@@ -1,7 +1,7 @@
 //! The transactions whose sending has just succeeded.
 //!
-//! A wallet that pays twice with a stale nonce signs the same bytes twice. It does so at once, while a retry follows a
-//! timeout. So an early repeat must not succeed (`journal/PAY-1-equal-payments.md`).
+//! A wallet that pays twice with a stale nonce signs the same bytes twice. It does so at once, so an early repeat must not
+//! succeed unless it is a retry (`journal/PAY-1-equal-payments.md`).
 
 use std::time::Duration;
 
@@ -10,9 +10,7 @@ use interlane_primitives::Hash;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::error::{Result, RpcError};
-
-/// For this long after a success, the same bytes get [`RpcError::describe_repeat`].
+/// For this long after a success, the same bytes can be a second payment.
 pub(super) const REPEAT_WINDOW: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -26,8 +24,8 @@ struct Records {
 pub(crate) struct Acknowledgements(Mutex<Records>);
 
 impl Acknowledgements {
-    /// Records a success for `hash`, unless it has had one within [`REPEAT_WINDOW`].
-    pub fn record_success(&self, hash: Hash) -> Result<Hash> {
+    /// Records a success for `hash`, unless it has had one within [`REPEAT_WINDOW`]. Returns whether it did.
+    pub fn record_success(&self, hash: Hash) -> bool {
         let (mut records, now) = (self.0.lock(), Instant::now());
         let is_recent = |time: Instant| now < time + REPEAT_WINDOW;
         if !records.pruned_at.is_some_and(is_recent) {
@@ -37,10 +35,10 @@ impl Acknowledgements {
             records.times.shrink_to(capacity);
         }
         if records.times.get(&hash).copied().is_some_and(is_recent) {
-            return Err(RpcError::describe_repeat(hash));
+            return false;
         }
         records.times.insert(hash, now);
-        Ok(hash)
+        true
     }
 
     pub fn find_success_time(&self, hash: Hash) -> Option<Instant> {

@@ -140,7 +140,7 @@ pub trait EthApi {
     #[method(name = "eth_getFilterLogs")]
     async fn get_filter_logs(&self, id: U128) -> RpcResult<Vec<Log>>;
     #[method(name = "eth_uninstallFilter")]
-    fn uninstall_filter(&self, id: U128) -> RpcResult<bool>;
+    async fn uninstall_filter(&self, id: U128) -> RpcResult<bool>;
 
     #[subscription(name = "eth_subscribe" => "eth_subscription", unsubscribe = "eth_unsubscribe", item = (), with_extensions)]
     async fn subscribe(&self, kind: SubscriptionKind, argument: Option<serde_json::Value>) -> SubscriptionResult;

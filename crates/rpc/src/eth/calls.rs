@@ -1,5 +1,7 @@
 //! Prepares simulated calls from the parameters of `eth_call` and `eth_estimateGas`.
 
+use std::time::Duration;
+
 use alloy_consensus::TxType;
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, Bytes, U64, address};
@@ -12,8 +14,10 @@ use super::api::Overrides;
 use crate::chain::Chain;
 use crate::error::{Result, RpcError};
 
-/// The most by which the time of a call at `latest` trails the base layer's. It is Ethereum's block interval.
+/// A call at an older `latest` block gets a new one, if its result depends on the time. It is Ethereum's block interval.
 const MAX_LATEST_BLOCK_AGE_MS: u64 = 12_000;
+/// The wait for that block, beside the wait for finality.
+const EMPTY_BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CHEAP_INPUT_BYTES: usize = 2048;
 /// `P256VERIFY`.
 const LAST_ETHEREUM_PRECOMPILE: Address = address!("0x0000000000000000000000000000000000000100");
@@ -26,8 +30,23 @@ impl Chain {
         block: Option<BlockId>,
         overrides: [Option<Overrides>; 2],
     ) -> Result<Bytes> {
-        let (state, call) = self.prepare_call(request, block.unwrap_or(BlockId::latest()), overrides).await?;
-        Ok(self.run_simulation(state, call, ChainState::call).await?.into())
+        let block = block.unwrap_or(BlockId::latest());
+        let (state, mut call) = self.prepare_call(request.clone(), block, overrides).await?;
+        let (number, base_time_ms) = (state.header().number, self.node().get_base_progress().head_timestamp_ms);
+        let is_outdated = is_newest_block(block)
+            && base_time_ms.saturating_sub(call.timestamp_ms) > MAX_LATEST_BLOCK_AGE_MS
+            && !is_cheap_call(&state, &call);
+        let mut result = self.run_simulation(state.clone(), call.clone(), ChainState::call).await;
+        call.timestamp_ms = base_time_ms;
+        // An idle chain makes no blocks, so a time lock would otherwise never open for a wallet's simulation.
+        if is_outdated && !is_same_result(&result, &self.run_simulation(state, call, ChainState::call).await) {
+            self.get_handle()?.request_empty_block();
+            let timeout = EMPTY_BLOCK_TIMEOUT + self.node().rollup.genesis().parameters.finality_wait();
+            tokio::time::timeout(timeout, self.wait_for_block(number + 1)).await.ok();
+            let (state, call) = self.prepare_call(request, block, [None, None]).await?;
+            result = self.run_simulation(state, call, ChainState::call).await;
+        }
+        Ok(result?.into())
     }
 
     /// Answers `eth_estimateGas`. By default the transaction runs after the speculative blocks.
@@ -79,7 +98,10 @@ impl Chain {
         let mut call = convert_request(request, self.id())?;
         let state = self.find_state(Some(block)).await?;
         let base_time_ms = self.node().get_base_progress().head_timestamp_ms;
-        (call.block, call.timestamp_ms) = select_environment(block, state.header().timestamp_ms, base_time_ms);
+        (call.block, call.timestamp_ms) = match block.is_pending() {
+            true => (CallBlock::Next, base_time_ms),
+            false => (CallBlock::Own, state.header().timestamp_ms),
+        };
         call.drain_times_ms = self.node().rollup.get_base_finalized().header.rules.drain_times_ms[..].into();
         Ok((state, call))
     }
@@ -96,16 +118,8 @@ fn is_newest_block(id: BlockId) -> bool {
     matches!(id, BlockId::Number(BlockNumberOrTag::Latest | BlockNumberOrTag::Safe | BlockNumberOrTag::Finalized))
 }
 
-/// Returns the block and the time that a call sees, given the time of the block that `id` names.
-fn select_environment(id: BlockId, block_time_ms: u64, base_time_ms: u64) -> (CallBlock, u64) {
-    if id.is_pending() {
-        (CallBlock::Next, base_time_ms)
-    } else if is_newest_block(id) && base_time_ms.saturating_sub(block_time_ms) > MAX_LATEST_BLOCK_AGE_MS {
-        // An idle chain makes no blocks, so a time lock would otherwise never open for a wallet's simulation.
-        (CallBlock::Own, base_time_ms)
-    } else {
-        (CallBlock::Own, block_time_ms)
-    }
+fn is_same_result<T: PartialEq>(first: &Result<T>, second: &Result<T>) -> bool {
+    first.as_ref().map_err(|error| &error.0) == second.as_ref().map_err(|error| &error.0)
 }
 
 /// As in go-ethereum, `nonce` has no effect, and the fee fields that are present decide the transaction's type.
@@ -181,21 +195,6 @@ mod tests {
         ] {
             let error = convert_json(request).unwrap_err().to_string();
             assert!(error.contains(expected), "expected {expected}, actual {error}");
-        }
-    }
-
-    #[test]
-    fn only_pending_and_an_old_latest_block_run_at_the_current_time() {
-        for (id, base_time_ms, expected) in [
-            (BlockId::pending(), 2_000, (CallBlock::Next, 2_000)),
-            (BlockId::latest(), 13_000, (CallBlock::Own, 1_000)),
-            (BlockId::latest(), 13_001, (CallBlock::Own, 13_001)),
-            (BlockId::finalized(), 13_001, (CallBlock::Own, 13_001)),
-            (BlockId::earliest(), 99_000, (CallBlock::Own, 1_000)),
-            (BlockId::number(5), 99_000, (CallBlock::Own, 1_000)),
-            (BlockId::hash(Default::default()), 99_000, (CallBlock::Own, 1_000)),
-        ] {
-            assert_eq!(select_environment(id, 1_000, base_time_ms), expected, "{id}");
         }
     }
 }

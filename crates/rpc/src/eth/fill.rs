@@ -42,7 +42,9 @@ impl Chain {
         }
         // After the estimate, which can wait for a thread.
         if request.nonce.is_none() {
-            request.nonce = Some(self.get_handle()?.wait_for_pending_nonce(request.from.unwrap_or_default()).await?);
+            let sender = request.from.unwrap_or_default();
+            let nonce = *request.nonce.insert(self.get_handle()?.wait_for_pending_nonce(sender).await?);
+            self.node().nonce_reads.record_read((self.id(), sender, nonce));
         }
         request.chain_id = Some(self.id().0);
         request.to.get_or_insert(TxKind::Create);

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::U128;
@@ -10,14 +11,18 @@ use interlane_api::ErrorCode;
 use interlane_primitives::Hashable;
 use parking_lot::Mutex;
 
+use super::filter_files::StoredFilter;
 use super::logs::{LogCursor, get_page_bytes, get_resume_number, scan_logs, validate_filter};
 use crate::caller::Caller;
+use crate::chain::{Chain, JobClass};
 use crate::error::{Result, RpcError};
 use crate::quota::{Permit, Quota, Resource};
 use crate::size::HASH_BYTES;
 use crate::view::View;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// ethers polls within 4 seconds of a block that it has noticed.
+const MAX_POLL_DELAY: Duration = Duration::from_secs(5);
 /// Block hashes in one answer. The next poll continues after them.
 const MAX_HASHES: u64 = 10_000;
 
@@ -38,7 +43,7 @@ impl InstalledFilter {
     }
 
     /// Returns what was finalized since the previous poll, and its estimated size.
-    pub fn poll_changes(&self, view: &View) -> Result<(FilterChanges, usize)> {
+    pub fn poll_changes(&self, view: &View, id: U128) -> Result<(FilterChanges, usize)> {
         let mut cursor = self.cursor.lock();
         let to_block = self.log_filter.as_ref().and_then(Filter::get_to_block);
         let last_number = to_block.unwrap_or(u64::MAX).min(view.number());
@@ -47,6 +52,12 @@ impl InstalledFilter {
         } else if let Some(filter) = &self.log_filter {
             let page = scan_logs(view, filter, *cursor, last_number, get_page_bytes(view.config()))?;
             *cursor = page.next_cursor.unwrap_or(LogCursor::at_block(last_number + 1));
+            if !page.logs.is_empty() && get_resume_number(filter).is_some() {
+                let stored = StoredFilter { filter: filter.clone(), cursor: *cursor };
+                if let Err(error) = view.node.filter_files.write_filter(view.chain_id(), id, &stored) {
+                    tracing::warn!(%error, "cannot store a filter's cursor");
+                }
+            }
             return Ok((FilterChanges::Logs(page.logs), page.byte_count));
         }
         let (mut hashes, last_number) = (Vec::new(), last_number.min(cursor.block_number + MAX_HASHES - 1));
@@ -66,17 +77,29 @@ struct Entry {
     used_number: Option<u64>,
     /// When a later block was first seen. ethers polls only after a new block, and an idle chain has none.
     first_change: Option<Instant>,
+    /// When its cursor was first seen behind the newest block, since `last_use`.
+    behind_since: Option<Instant>,
+    /// Whether it has set [`Filters::has_missed_block`] since `last_use`.
+    has_missed_block: bool,
+    /// Whether it only waits for the removal of its file.
+    is_discarded: bool,
 }
 
 /// One chain's filters.
 pub(crate) struct Filters {
     quota: Arc<Quota>,
     installed: Mutex<HashMap<U128, Entry>>,
+    /// Whether a filter has missed a block since [`Self::take_missed_block`].
+    has_missed_block: AtomicBool,
 }
 
 impl Filters {
     pub fn new(max_filters: usize) -> Self {
-        Self { quota: Quota::new(Resource::Filters, max_filters), installed: Mutex::default() }
+        Self {
+            quota: Quota::new(Resource::Filters, max_filters),
+            installed: Mutex::default(),
+            has_missed_block: false.into(),
+        }
     }
 
     pub(super) fn install(&self, view: &View, log_filter: Option<Filter>) -> Result<U128> {
@@ -87,43 +110,103 @@ impl Filters {
         let first_new_number = view.number() + 1;
         let start_number = log_filter.as_ref().and_then(get_resume_number).unwrap_or(first_new_number);
         view.history.check_retained(start_number)?;
+        let (cursor, _permit) = (Mutex::new(LogCursor::at_block(start_number)), self.acquire_permit()?);
+        // Ids sort by age, and their lower 88 bits cannot be guessed.
+        let id =
+            U128::from(u128::from(view.node.runtime.get_unix_time_ms() / 1000) << 88 | rand::random::<u128>() >> 40);
+        self.insert_filter(id, InstalledFilter { log_filter, cursor, first_new_number, _permit });
+        Ok(id)
+    }
+
+    fn acquire_permit(&self) -> Result<Permit> {
         let acquire_permit = || Caller::get_current().acquire_permit(&self.quota);
-        let _permit = acquire_permit().or_else(|_| {
+        acquire_permit().or_else(|_| {
             // An idle chain's abandoned filters do not expire.
             self.installed.lock().retain(|_, entry| entry.last_use.elapsed() < IDLE_TIMEOUT);
             acquire_permit()
-        })?;
-        let cursor = Mutex::new(LogCursor::at_block(start_number));
-        Ok(self.insert_filter(InstalledFilter { log_filter, cursor, first_new_number, _permit }))
+        })
     }
 
-    fn insert_filter(&self, filter: InstalledFilter) -> U128 {
-        let id = U128::from(rand::random::<u128>());
-        self.installed.lock().insert(
-            id,
-            Entry { filter: filter.into(), last_use: Instant::now(), used_number: None, first_change: None },
-        );
-        id
+    /// A filter that already has `id` stays.
+    fn insert_filter(&self, id: U128, filter: InstalledFilter) {
+        self.installed.lock().entry(id).or_insert_with(|| Entry {
+            filter: filter.into(),
+            last_use: Instant::now(),
+            used_number: None,
+            first_change: None,
+            behind_since: None,
+            has_missed_block: false,
+            is_discarded: false,
+        });
     }
 
     /// Returns the filter with `id`, and restarts its timeout.
-    pub(super) fn access(&self, id: U128) -> Result<Arc<InstalledFilter>> {
+    fn access(&self, id: U128) -> Result<Arc<InstalledFilter>> {
         let mut filters = self.installed.lock();
-        let entry = filters.get_mut(&id).ok_or_else(|| RpcError::new(ErrorCode::InvalidInput, "filter not found"))?;
+        let entry = filters
+            .get_mut(&id)
+            .filter(|entry| !entry.is_discarded)
+            .ok_or_else(|| RpcError::new(ErrorCode::InvalidInput, "filter not found"))?;
         (entry.last_use, entry.used_number, entry.first_change) = (Instant::now(), None, None);
+        (entry.behind_since, entry.has_missed_block) = (None, false);
         Ok(entry.filter.clone())
     }
 
-    pub fn uninstall(&self, id: U128) -> bool {
-        self.installed.lock().remove(&id).is_some()
-    }
-
-    /// Removes the filters that have left a new block unpolled for [`IDLE_TIMEOUT`].
+    /// Removes the filters that have left a new block unpolled for [`IDLE_TIMEOUT`], and notes those that have missed one.
     pub fn remove_expired(&self, newest_number: u64, now: Instant) {
         self.installed.lock().retain(|_, entry| {
+            // A poll that holds the cursor is reading the new blocks.
+            let is_behind = entry.filter.cursor.try_lock().is_some_and(|cursor| cursor.block_number <= newest_number);
+            if is_behind
+                && now.duration_since(*entry.behind_since.get_or_insert(now)) > MAX_POLL_DELAY
+                && !std::mem::replace(&mut entry.has_missed_block, true)
+            {
+                self.has_missed_block.store(true, Ordering::Relaxed);
+            }
             *entry.used_number.get_or_insert(newest_number) >= newest_number
                 || now.duration_since(*entry.first_change.get_or_insert(now)) < IDLE_TIMEOUT
         });
+    }
+
+    /// Returns, once, whether a filter's client may take an unpolled block as seen. ethers then polls after the next one.
+    pub fn take_missed_block(&self) -> bool {
+        self.has_missed_block.swap(false, Ordering::Relaxed)
+    }
+}
+
+impl Chain {
+    /// Returns the filter with `id`, from its file if the node has restarted or the filter has expired.
+    pub(super) async fn access_filter(&self, id: U128) -> Result<Arc<InstalledFilter>> {
+        if self.filters().installed.lock().contains_key(&id) {
+            return self.filters().access(id);
+        }
+        let stored = self.query(move |view| Ok(view.node.filter_files.read_filter(view.chain_id(), id))).await?;
+        if let Some(StoredFilter { filter, cursor }) = stored {
+            let (log_filter, _permit) = (Some(filter), self.filters().acquire_permit()?);
+            self.filters()
+                .insert_filter(id, InstalledFilter { log_filter, cursor: cursor.into(), first_new_number: 0, _permit });
+        }
+        self.filters().access(id)
+    }
+
+    /// Makes every later poll of the filter with `id` fail, because an answer with its changes was refused.
+    pub fn discard_filter(&self, id: U128) {
+        if let Some(entry) = self.filters().installed.lock().get_mut(&id) {
+            entry.is_discarded = true;
+        }
+        let chain = self.clone();
+        self.node().runtime.spawn(async move { chain.remove_filter(id).await });
+    }
+
+    /// Returns whether there was a filter with `id`.
+    pub(super) async fn remove_filter(&self, id: U128) -> Result<bool> {
+        let has_no_file = |entry: &Entry| entry.filter.log_filter.as_ref().and_then(get_resume_number).is_none();
+        let may_have_file = !self.filters().installed.lock().get(&id).is_some_and(has_no_file);
+        let (node, chain_id) = (self.node().clone(), self.id());
+        let remove_file = move || Ok(node.filter_files.remove_filter(chain_id, id).unwrap_or(false));
+        // The file goes first, so that no poll installs the filter again from it.
+        let had_file = may_have_file && self.run_job(JobClass::Query, remove_file).await?;
+        Ok(self.filters().installed.lock().remove(&id).is_some() || had_file)
     }
 }
 
@@ -135,7 +218,8 @@ mod tests {
     fn a_filter_expires_only_after_a_block_that_nobody_polls() {
         let (filters, start) = (Filters::new(1), Instant::now());
         let (cursor, _permit) = (LogCursor::at_block(8).into(), filters.quota.acquire_permit(&Arc::default()).unwrap());
-        let id = filters.insert_filter(InstalledFilter { log_filter: None, cursor, first_new_number: 8, _permit });
+        let id = U128::ONE;
+        filters.insert_filter(id, InstalledFilter { log_filter: None, cursor, first_new_number: 8, _permit });
         let remove_expired = |checks: [(u64, u32); 3]| {
             checks.map(|(number, timeout_count)| filters.remove_expired(number, start + IDLE_TIMEOUT * timeout_count))
         };

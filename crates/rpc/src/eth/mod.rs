@@ -7,9 +7,11 @@ mod blocks;
 mod calls;
 mod fees;
 mod fill;
+mod filter_files;
 mod filters;
 mod format;
 mod logs;
+mod nonce_reads;
 mod receipts;
 mod sending;
 mod streams;
@@ -32,11 +34,13 @@ use self::api::{Overrides, StorageLists, SubscriptionKind};
 pub(crate) use self::block_cache::BlockCache;
 use self::block_cache::BlockJson;
 use self::fill::FilledTransaction;
+pub(crate) use self::filter_files::FilterFiles;
 pub(crate) use self::filters::Filters;
 use self::format::{
     Transaction, format_receipt, format_signed_transaction, format_transaction, iter_receipt_positions,
 };
 use self::logs::{LogCursor, LogPage};
+pub(crate) use self::nonce_reads::NonceReads;
 pub(crate) use self::receipts::ReceiptLocation;
 use crate::caller::Caller;
 use crate::chain::Chain;
@@ -186,12 +190,14 @@ impl EthApiServer for Chain {
     }
 
     async fn get_nonce(&self, address: Address, block: Option<BlockId>) -> RpcResult<U64> {
-        Ok(U64::from(match block {
+        let nonce = match block {
             Some(block) if block.is_pending() => {
                 self.get_handle()?.wait_for_pending_nonce(address).await.map_err(RpcError::from)?
             }
             _ => self.find_state(block).await?.get_account(address).nonce,
-        }))
+        };
+        self.node().nonce_reads.record_read((self.id(), address, nonce));
+        Ok(U64::from(nonce))
     }
 
     async fn get_code(&self, address: Address, block: Option<BlockId>) -> RpcResult<Bytes> {
@@ -276,18 +282,18 @@ impl EthApiServer for Chain {
     }
 
     async fn get_filter_changes(&self, id: U128) -> RpcResult<FilterChanges> {
-        let installed = self.filters().access(id)?;
-        let (changes, byte_count) = self.query(move |view| installed.poll_changes(view)).await?;
+        let installed = self.access_filter(id).await?;
+        let (changes, byte_count) = self.query(move |view| installed.poll_changes(view, id)).await?;
         if let Err(error) = Caller::get_current().reserve_answer(byte_count) {
             // Its next poll would silently skip these changes.
-            self.filters().uninstall(id);
+            self.discard_filter(id);
             return Err(error.into());
         }
         Ok(changes)
     }
 
     async fn get_filter_logs(&self, id: U128) -> RpcResult<Vec<Log>> {
-        let installed = self.filters().access(id)?;
+        let installed = self.access_filter(id).await?;
         let filter = installed.log_filter.clone();
         let logs =
             self.get_logs(filter.ok_or_else(|| RpcError::new(ErrorCode::InvalidInput, "not a log filter"))?).await?;
@@ -295,8 +301,8 @@ impl EthApiServer for Chain {
         Ok(logs)
     }
 
-    fn uninstall_filter(&self, id: U128) -> RpcResult<bool> {
-        Ok(self.filters().uninstall(id))
+    async fn uninstall_filter(&self, id: U128) -> RpcResult<bool> {
+        Ok(self.remove_filter(id).await?)
     }
 
     async fn subscribe(

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use interlane_execution::ChainBlock;
-use interlane_primitives::Hash;
+use interlane_execution::{ChainBlock, Origin};
+use interlane_primitives::{Address, Hash};
 use serde_json::value::{RawValue, to_raw_value};
 use tokio::time::{Instant, sleep_until};
 
@@ -19,6 +19,8 @@ use crate::view::View;
 
 /// Pause after a failed search for a receipt.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A receipt is held only while its chain makes a block this often, or its transaction is in one.
+const MIN_ORDERING_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A larger receipt would delay the other clients of a connection thread.
 const MAX_INLINE_BYTES: usize = 32 << 10;
 
@@ -27,6 +29,14 @@ const MAX_INLINE_BYTES: usize = 32 << 10;
 pub(crate) struct ReceiptLocation {
     block: Arc<ChainBlock>,
     position: ReceiptPosition,
+}
+
+impl ReceiptLocation {
+    /// Returns `None` for the receipt of a message or return.
+    pub(super) fn find_sender_and_nonce(&self) -> Option<(Address, u64)> {
+        let Origin::Transaction(transaction) = &self.block.receipts[self.position.index].origin else { return None };
+        Some((transaction.sender, transaction.nonce))
+    }
 }
 
 impl Chain {
@@ -41,35 +51,31 @@ impl Chain {
     /// Answers `eth_blockNumber`, on which the client's next receipts depend; see [`crate::client_head`].
     pub(super) async fn read_head_number(&self) -> Result<u64> {
         let (caller, number) = (Caller::get_current(), self.get_view()?.number());
-        match &caller.websocket {
-            Some(state) => state.head.record_read(number),
-            // The client then has no cached nonce or number left.
-            None if caller.has_sent_batch.load(Ordering::Relaxed) => {
-                sleep_until(caller.received_at + CLIENT_CACHE_DURATION).await
-            }
-            None => caller.client.get_head(self.id()).record_read(number),
+        let head = caller.get_head(self.id());
+        if head.record_read(number, Instant::now())
+            && (head.awaits_confirmation(number) || self.filters().take_missed_block())
+        {
+            self.get_handle()?.request_empty_block();
+        }
+        // The client then has no cached nonce or number left.
+        if caller.websocket.is_none() && caller.has_sent_batch.load(Ordering::Relaxed) {
+            sleep_until(caller.received_at + CLIENT_CACHE_DURATION).await;
         }
         Ok(number)
     }
 
     /// Answers `eth_getTransactionReceipt`.
     pub(super) async fn get_imminent_receipt(&self, hash: Hash) -> Result<Option<Box<RawValue>>> {
+        let Some(receipt) = self.wait_for_imminent_receipt(hash).await? else { return Ok(None) };
         let caller = Caller::get_current();
-        let head =
-            caller.websocket.as_ref().map_or_else(|| caller.client.get_head(self.id()), |state| state.head.clone());
-        // That client would count no confirmation for a held receipt, and poll for a further block.
-        let receipt = match caller.websocket.is_none() && head.is_cached_since(caller.received_at) {
-            true => self.query_in_memory(move |view| find_location(view, hash)).await?,
-            false => self.wait_for_imminent_receipt(hash).await?,
-        };
-        let Some(receipt) = receipt else { return Ok(None) };
+        let head = caller.get_head(self.id());
         // The sender's next payment must not take its nonce from the cache.
         if let Some(sent_at) =
             self.acknowledgements().find_success_time(hash).filter(|&time| head.is_cached_since(time))
         {
             sleep_until(sent_at + CLIENT_CACHE_DURATION).await;
         }
-        head.record_receipt(receipt.block.header.number);
+        head.record_receipt(receipt.block.header.number, caller.received_at);
         self.serialize_receipt(receipt).await.map(Some)
     }
 
@@ -102,11 +108,29 @@ impl Chain {
             return self.query_in_memory(move |view| find_location(view, hash)).await;
         };
         caller.release_call_permit();
-        match self.wait_for_receipt(hash, caller.received_at + short_wait).await {
-            Ok(None) if long_wait > short_wait && self.get_view()?.is_submitted(hash) => {
-                self.wait_for_receipt(hash, caller.received_at + long_wait).await
+        let (short_deadline, long_deadline) = (caller.received_at + short_wait, caller.received_at + long_wait);
+        let check_interval = MIN_ORDERING_CHECK_INTERVAL.max(finality_wait);
+        let find_tip_number = || Some(self.get_handle().ok()?.get_pending_state().ok()?.header().number);
+        let mut deadline = short_deadline;
+        loop {
+            let tip_number = find_tip_number();
+            let result = self.wait_for_receipt(hash, deadline).await;
+            // While ordering stalls, the sender may cancel. viem notices that only if it has read the transaction before.
+            let is_stalled = || deadline >= caller.received_at + check_interval && tip_number == find_tip_number();
+            let is_imminent = |view: View| match is_stalled() {
+                true => view.find_pending_receipt(hash).is_some(),
+                false => view.is_submitted(hash),
+            };
+            match result {
+                Ok(None) if deadline < long_deadline && !self.get_view().is_ok_and(is_imminent) => {
+                    // It may have been finalized since the search.
+                    return self.query_while_waiting(move |view| find_location(view, hash)).await;
+                }
+                Ok(None) if deadline < long_deadline => {}
+                Err(_) if deadline < long_deadline && deadline > short_deadline => {}
+                result => return result,
             }
-            result => result,
+            deadline = long_deadline.min(deadline + check_interval);
         }
     }
 

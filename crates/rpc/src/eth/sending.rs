@@ -15,7 +15,7 @@ use interlane_rollup::{AdmissionError, ChainHandle};
 use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout};
 
-use super::acknowledgements::REPEAT_WINDOW;
+use super::acknowledgements::{Acknowledgements, REPEAT_WINDOW};
 use crate::caller::Caller;
 use crate::chain::Chain;
 use crate::error::{Result, RpcError};
@@ -26,14 +26,23 @@ use crate::view::View;
 const NONCE_GAP_TIMEOUT: Duration = Duration::from_secs(1);
 /// How soon a gap is seen closed by anything other than `eth_sendRawTransactionSync`.
 const NONCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The search for an old transaction decodes its block, and transactions have no rate limit.
+const MAX_REVIEW_DURATION: Duration = Duration::from_secs(2);
 
 type AdmissionResult = std::result::Result<Hash, AdmissionError>;
 
-/// Where the node holds a transaction that has been sent to it.
+/// A transaction that the node has pooled, or has found in a block.
 #[derive(Clone, Copy)]
-enum Acceptance {
-    Pooled(Hash),
-    Executed { hash: Hash, is_recent: bool },
+struct Acceptance {
+    hash: Hash,
+    /// Absent for a pooled one, unless it was found in a block.
+    sender_and_nonce: Option<(Address, u64)>,
+}
+
+impl From<Hash> for Acceptance {
+    fn from(hash: Hash) -> Self {
+        Self { hash, sender_and_nonce: None }
+    }
 }
 
 /// Returns the timeout that `argument` asks for. EIP-7966 replaces an invalid one by the default.
@@ -61,19 +70,17 @@ fn find_oldest_covered_state(view: &View) -> Option<ChainState> {
     view.handle.find_recent_state(view.handle.get_oldest_state_number()?.max(view.history.get_earliest_number() - 1))
 }
 
-/// If the refused transaction has itself used its nonce, returns whether it was ordered within [`REPEAT_WINDOW`].
-fn review_used_nonce(view: &View, used: &UsedNonce, oldest_state: &OnceCell<Option<ChainState>>) -> Result<bool> {
+/// Accepts the refused transaction if it has itself used its nonce.
+fn review_used_nonce(view: &View, used: &UsedNonce, oldest_state: &OnceCell<Option<ChainState>>) -> Result<Acceptance> {
     let UsedNonce { hash, ref raw, ref refusal, .. } = *used;
-    // A block's timestamp is that of the base block that was finalized when it was ordered.
-    let max_age = REPEAT_WINDOW + view.node.rollup.genesis().parameters.finality_wait();
-    let head_ms = view.node.rollup.get_base_head().header.timestamp_ms;
-    let is_recent = |timestamp_ms: u64| Duration::from_millis(head_ms.saturating_sub(timestamp_ms)) < max_age;
-    if let Some((block, _)) = view.find_pending_receipt(hash) {
-        return Ok(is_recent(block.header.timestamp_ms));
+    if let Some(transaction) = view.find_pending_transaction(hash) {
+        let sender_and_nonce = Some((transaction.sender, transaction.nonce));
+        // Its block can be rolled back, and the node that it came through can have failed.
+        view.handle.pool_executed_transaction(transaction, view.number());
+        return Ok(Acceptance { hash, sender_and_nonce });
     }
     if let Some(summary) = view.find_summary(hash).map_err(|error| describe_unchecked_nonce(hash, &error))? {
-        let stored = view.history.get_header(summary.block_number);
-        return Ok(matches!(stored, Ok(Some(stored)) if is_recent(stored.header.timestamp_ms)));
+        return Ok(Acceptance { hash, sender_and_nonce: summary.sender_and_nonce });
     }
     let is_used_in_known_block = || {
         let state = oldest_state.get_or_init(|| find_oldest_covered_state(view)).as_ref()?;
@@ -88,44 +95,70 @@ fn review_used_nonce(view: &View, used: &UsedNonce, oldest_state: &OnceCell<Opti
     Err(RpcError::describe_unconfirmed(hash, cause))
 }
 
-fn describe_unchecked_nonce(hash: Hash, cause: &RpcError) -> RpcError {
+fn describe_unchecked_nonce(hash: Hash, cause: &dyn std::fmt::Display) -> RpcError {
     RpcError::describe_unconfirmed(hash, format_args!("may have executed: its nonce is used ({cause})"))
 }
 
 impl Chain {
-    /// Answers `eth_sendRawTransaction`, at admission.
+    /// Answers `eth_sendRawTransaction`, once the transaction outlives a restart.
     pub(super) async fn submit_transaction(&self, transaction: Bytes) -> Result<Hash> {
-        let handle = self.get_handle()?;
-        let result = handle.submit_transactions(vec![transaction.clone()]).await.remove(0);
-        self.acknowledge_send(self.review_results(&handle, &[transaction], vec![result]).await.remove(0)?)
+        self.submit_all(vec![transaction], false).await.remove(0)
     }
 
-    /// Returns the transaction's hash, unless the same bytes have just been sent, to this node or to another.
-    fn acknowledge_send(&self, acceptance: Acceptance) -> Result<Hash> {
-        match acceptance {
-            Acceptance::Pooled(hash) => self.acknowledgements().record_success(hash),
-            Acceptance::Executed { hash, is_recent } => {
-                let sent_at = self.acknowledgements().find_success_time(hash);
-                let is_repeat = is_recent || sent_at.is_some_and(|time| time.elapsed() < REPEAT_WINDOW);
-                if is_repeat { Err(RpcError::describe_repeat(hash)) } else { Ok(hash) }
-            }
-        }
-    }
-
-    /// Returns one result for each of `transactions`, once they are executed speculatively.
+    /// Returns one result for each of `transactions`, once they are ordered if that is soon.
     ///
     /// A sender of batches has many nonces in flight. If an answered one were lost with this node, all later ones would
     /// wait for the sender's timeout (`journal/catching-up-under-load.md`).
     pub async fn submit_batch(&self, transactions: Vec<Bytes>) -> Vec<Result<Hash>> {
+        Caller::get_current().has_sent_batch.store(true, Ordering::Relaxed);
+        self.submit_all(transactions, true).await
+    }
+
+    async fn submit_all(&self, transactions: Vec<Bytes>, waits_for_ordering: bool) -> Vec<Result<Hash>> {
         let handle = match self.get_handle() {
             Ok(handle) => handle,
             Err(error) => return vec![Err(error); transactions.len()],
         };
+        let first_block = *handle.subscribe_finalized().borrow() + 1;
         let mut results = handle.submit_transactions(transactions.clone()).await;
-        handle.wait_for_execution(&mut results).await;
-        Caller::get_current().has_sent_batch.store(true, Ordering::Relaxed);
+        let is_ordered = waits_for_ordering && handle.wait_for_execution(&mut results).await;
+        let was_ordered = Vec::from_iter(results.iter().map(|result| is_ordered && result.is_ok()));
         let results = self.review_results(&handle, &transactions, results).await;
-        results.into_iter().map(|result| self.acknowledge_send(result?)).collect()
+        let unordered = results.iter().zip(&was_ordered).filter(|&(_, was_ordered)| !was_ordered);
+        let hashes = Vec::from_iter(unordered.filter_map(|(result, _)| Some(result.as_ref().ok()?.hash)));
+        let is_stored = self.store_transactions(&handle, &hashes, first_block).await;
+        let acknowledge_send = |(result, was_ordered): (Result<Acceptance>, bool)| {
+            let acceptance = result?;
+            if !is_stored && !was_ordered && handle.get_pool_transaction(&acceptance.hash).is_some() {
+                return Err(RpcError::describe_unconfirmed(acceptance.hash, "is in the pool, but could not be stored"));
+            }
+            self.check_repeat(&handle, self.acknowledgements(), acceptance)
+        };
+        results.into_iter().zip(was_ordered).map(acknowledge_send).collect()
+    }
+
+    /// Records a success in `acknowledgements`. It fails if the bytes have just had one, and may have been signed again.
+    fn check_repeat(
+        &self,
+        handle: &ChainHandle,
+        acknowledgements: &Acknowledgements,
+        Acceptance { hash, sender_and_nonce }: Acceptance,
+    ) -> Result<Hash> {
+        if acknowledgements.record_success(hash) {
+            return Ok(hash);
+        }
+        let find_pooled = || handle.get_pool_transaction(&hash).map(|pooled| (pooled.sender, pooled.nonce));
+        let caller = Caller::get_current();
+        let is_retry = sender_and_nonce.or_else(find_pooled).is_some_and(|(sender, nonce)| {
+            // ethers caches its reads, and reads the block number with each send.
+            match self.node().nonce_reads.count_reads((self.id(), sender, nonce)) {
+                _ if caller.has_head_query.load(Ordering::Relaxed) => false,
+                0 => true,
+                1 => !caller.get_head(self.id()).is_cached_since(caller.received_at - REPEAT_WINDOW),
+                _ => false,
+            }
+        });
+        if is_retry { Ok(hash) } else { Err(RpcError::describe_repeat(hash)) }
     }
 
     /// Replaces each refusal of a transaction that this node has admitted or executed.
@@ -138,14 +171,14 @@ impl Chain {
         let mut used_nonces = Vec::new();
         let review_result = |(index, (transaction, result)): (usize, (&Bytes, AdmissionResult))| {
             let error = match result {
-                Ok(hash) => return Ok(Acceptance::Pooled(hash)),
+                Ok(hash) => return Ok(hash.into()),
                 Err(error @ AdmissionError::Invalid(_)) => return Err(error.into()),
                 Err(error) => error,
             };
             let hash = keccak256(transaction);
             match error {
                 AdmissionError::Interrupted => return Err(describe_interruption(hash)),
-                _ if handle.acknowledge_transaction(&hash) => return Ok(Acceptance::Pooled(hash)),
+                _ if handle.acknowledge_transaction(&hash) => return Ok(hash.into()),
                 AdmissionError::NonceTooLow { .. } | AdmissionError::NonceUsedSpeculatively(_) => {
                     used_nonces.push(UsedNonce { index, hash, raw: transaction.clone(), refusal: error.clone() });
                 }
@@ -159,13 +192,17 @@ impl Chain {
         }
         let refusals = used_nonces.clone();
         let review_all = move |view: &View| {
-            let oldest_state = OnceCell::new();
-            Ok(Vec::from_iter(refusals.iter().map(|used| review_used_nonce(view, used, &oldest_state))))
+            let (oldest_state, deadline) = (OnceCell::new(), Instant::now() + MAX_REVIEW_DURATION);
+            let review_in_time = |(index, used): (usize, &UsedNonce)| match index == 0 || Instant::now() < deadline {
+                true => review_used_nonce(view, used, &oldest_state),
+                false => Err(describe_unchecked_nonce(used.hash, &"the batch has too many old transactions")),
+            };
+            Ok(Vec::from_iter(refusals.iter().enumerate().map(review_in_time)))
         };
         let reviews = self.query(review_all).await;
         for (position, UsedNonce { index, hash, .. }) in used_nonces.into_iter().enumerate() {
             results[index] = match &reviews {
-                Ok(reviews) => reviews[position].clone().map(|is_recent| Acceptance::Executed { hash, is_recent }),
+                Ok(reviews) => reviews[position].clone(),
                 Err(error) => Err(describe_unchecked_nonce(hash, error)),
             };
         }
@@ -193,8 +230,9 @@ impl Chain {
             RpcError::describe_unconfirmed(hash, format_args!("was admitted, but was not finalized within {timeout:?}"))
         })?;
         let describe_failure = |error| RpcError::describe_unconfirmed(hash, format_args!("is finalized ({error})"));
+        let acceptance = Acceptance { hash, sender_and_nonce: receipt.find_sender_and_nonce() };
         let receipt = self.serialize_receipt(receipt).await.map_err(describe_failure)?;
-        self.sync_acknowledgements().record_success(hash).map(|_| receipt)
+        self.check_repeat(&handle, self.sync_acknowledgements(), acceptance).map(|_| receipt)
     }
 
     async fn admit_without_gap(&self, handle: &ChainHandle, transaction: Bytes, deadline: Instant) -> Result<()> {
@@ -208,9 +246,8 @@ impl Chain {
             known_nonce = Some(expected.max(self.wait_for_nonce(handle, sender, actual, deadline).await));
             result = handle.submit_next_transaction(transaction.clone()).await;
         }
-        if let Acceptance::Pooled(hash) = self.review_results(handle, &[transaction], vec![result]).await.remove(0)?
-            && let Some(pooled) = handle.get_pool_transaction(&hash)
-        {
+        let Acceptance { hash, .. } = self.review_results(handle, &[transaction], vec![result]).await.remove(0)?;
+        if let Some(pooled) = handle.get_pool_transaction(&hash) {
             self.nonce_waiters().wake((pooled.sender, pooled.nonce.saturating_add(1)), || ());
         }
         Ok(())

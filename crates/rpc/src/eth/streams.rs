@@ -1,6 +1,7 @@
 //! `eth_subscribe`.
 
 use std::collections::HashSet;
+use std::convert::Infallible;
 
 use alloy_rpc_types_eth::{Filter, Header, TransactionReceipt};
 use interlane_api::{ErrorCode, InterlaneApiServer};
@@ -17,6 +18,7 @@ use super::format::{format_header, format_log, format_receipt, iter_matching_log
 use super::logs::{check_value_count, get_resume_number, validate_filter};
 use crate::caller::Caller;
 use crate::chain::{Chain, JobClass};
+use crate::client_head::{ClientHead, IDLE_DURATION};
 use crate::error::Result;
 use crate::size::estimate_receipt_bytes;
 use crate::subscription::{Blocks, Start, StepBuilder, stream_blocks, wait_until_ready};
@@ -50,9 +52,13 @@ pub(super) async fn run_subscription(
                 step.add_items(blocks.iter().map(|(stored, block)| get_shared_header(&owned_chain, stored, block)))
             };
             let caller = Caller::from_extensions(extensions);
-            let first_number = caller.websocket.as_ref().and_then(|state| state.head.take_unconfirmed_number());
-            let start = Start::at_block(chain, first_number);
-            return caller.run_call(stream_blocks(chain, pending, JobClass::BulkStream, start, add_headers)).await;
+            let head = caller.get_head(chain.id());
+            let newest_number = chain.get_view().ok().map(|view| view.number());
+            let start = Start::at_block(chain, newest_number.filter(|_| head.take_unconfirmed_receipt()));
+            return tokio::select! {
+                result = caller.run_call(stream_blocks(chain, pending, JobClass::BulkStream, start, add_headers)) => result,
+                never = request_confirmations(chain, &head) => match never {},
+            };
         }
         SubscriptionKind::Logs => match from_value::<Option<Filter>>(argument).map(Option::unwrap_or_default) {
             Ok(filter) => {
@@ -87,6 +93,20 @@ pub(super) async fn run_subscription(
     };
     pending.reject(ErrorCode::InvalidParameters.with_message(error)).await;
     Ok(())
+}
+
+/// Asks for an empty block whenever the chain is idle, and the subscriber with `head` may wait for confirmations.
+async fn request_confirmations(chain: &Chain, head: &ClientHead) -> Infallible {
+    let mut known_number = None;
+    loop {
+        if let Ok(view) = chain.get_view()
+            && known_number.replace(view.number()) == Some(view.number())
+            && head.awaits_confirmation(view.number())
+        {
+            view.handle.request_empty_block();
+        }
+        tokio::time::sleep(IDLE_DURATION).await;
+    }
 }
 
 /// Formats a header once for all subscribers, because its bloom filter hashes every log of the block.

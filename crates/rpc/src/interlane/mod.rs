@@ -17,10 +17,13 @@ use interlane_api::{
 };
 use interlane_execution::Transaction;
 use interlane_execution::abi::IGateway;
-use interlane_primitives::{Address, AssetIndex, AssetSpec, AssetTotals, ChainId, Hash, MessageId, QueueKind};
+use interlane_primitives::{
+    Address, AssetIndex, AssetSpec, AssetTotals, ChainId, Delivery, Hash, MessageId, QueueKind, codec,
+};
 use interlane_rollup::HeaderAge;
 use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
 use jsonrpsee::{Extensions, PendingSubscriptionSink};
+use tokio::sync::SemaphorePermit;
 
 pub(crate) use self::outbox_index::OutboxIndex;
 pub(crate) use self::remote::{RemoteChannel, serve_outcome_proofs};
@@ -29,6 +32,19 @@ use crate::caller::Caller;
 use crate::chain::{Chain, JobClass};
 use crate::error::{Result, RpcError};
 use crate::subscription::{Blocks, Start, StepBuilder, stream_blocks};
+
+/// Anyone can make the node pass on unchecked deliveries, over the connections that its attestations use.
+pub(crate) const MAX_FORWARDED_DELIVERY_BYTES: usize = 4 << 20;
+/// Counted for a smaller delivery.
+const MIN_DELIVERY_BYTES: usize = 16 << 10;
+
+impl Chain {
+    /// Waits until `delivery` fits [`MAX_FORWARDED_DELIVERY_BYTES`]. Its request stays in the memory budget meanwhile.
+    async fn reserve_delivery(&self, delivery: &Delivery) -> SemaphorePermit<'_> {
+        let byte_count = codec::get_encoded_length(delivery).clamp(MIN_DELIVERY_BYTES, MAX_FORWARDED_DELIVERY_BYTES);
+        self.node().delivery_bytes.acquire_many(byte_count as u32).await.expect("the semaphore is never closed")
+    }
+}
 
 /// Sends `status`, and ends the subscription if it is terminal.
 fn add_status(step: &mut StepBuilder, status: &MessageStatus) -> Result<()> {
@@ -151,10 +167,12 @@ impl InterlaneApiServer for Chain {
     }
 
     async fn submit_delivery(&self, Encoded(delivery): Encoded<SubmittedDelivery>) -> RpcResult<()> {
+        let _permit = self.reserve_delivery(&delivery.0).await;
         Ok(self.get_handle()?.submit_delivery(delivery.0.into()).await.map_err(RpcError::from)?)
     }
 
     async fn force_delivery(&self, Encoded(delivery): Encoded<SubmittedDelivery>) -> RpcResult<()> {
+        let _permit = self.reserve_delivery(&delivery.0).await;
         Ok(self.get_handle()?.force_delivery(delivery.0.into()).await.map_err(RpcError::from)?)
     }
 

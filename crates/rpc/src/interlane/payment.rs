@@ -81,21 +81,28 @@ impl Chain {
         let find_sent =
             move |view: &View| view.find_local_status(id)?.ok_or_else(|| RpcError::describe_pruned_message(id));
         let MessageStatus { destination, nonce, .. } = self.query_while_waiting(find_sent).await?;
-        let hosted = self.node().find_chain(destination);
-        let remote = hosted.is_none().then(|| self.watch_remote_channel(destination));
-        channels.extend(remote.clone().map(|channel| (destination, channel)));
         loop {
+            // The registry can move the destination during the call.
+            let hosted = self.node().find_chain(destination);
+            let remote = hosted.is_none().then(|| self.watch_remote_channel(destination));
+            channels.extend(remote.clone().map(|channel| (destination, channel)));
             let returned = self.message_waiters().register(id);
             let delivered = hosted.as_ref().map(|chain| chain.message_waiters().register(id));
             let decided = remote.as_ref().map(|channel| channel.waiters.register(nonce));
+            let unconfirmed = remote.as_ref().filter(|channel| !channel.is_current());
             // Read before the local status, so that this covers every return that these outcomes lack.
             let outcomes = remote.as_ref().and_then(|channel| channel.get_outcomes());
-            // Without them, `sent` says nothing about the destination.
-            let unfetched = remote.as_ref().filter(|_| outcomes.is_none());
-            let deadline = unfetched.map_or(deadline, |channel| deadline.max(channel.first_fetch_deadline));
+            let deadline = unconfirmed.map_or(deadline, |channel| deadline.max(channel.first_fetch_deadline));
             let result = self.query_while_waiting(move |view| view.get_status(id)).await;
-            let result =
-                result.map(|status| outcomes.iter().fold(status, |status, outcomes| outcomes.apply_to(status)));
+            let result = result.and_then(|status| {
+                let status = outcomes.iter().fold(status, |status, outcomes| outcomes.apply_to(status));
+                if status.status == Status::Sent && unconfirmed.is_some() {
+                    let message =
+                        format!("the outcome of message {id} is unknown: chain {destination} does not answer");
+                    return Err(RpcError::new(ErrorCode::NotReady, message).with_data(&status));
+                }
+                Ok(status)
+            });
             let is_terminal = result.as_ref().is_ok_and(|message| message.status.is_terminal());
             let Some(next_lookup) = find_next_lookup(&result, deadline).filter(|_| !is_terminal) else { return result };
             tokio::select! {

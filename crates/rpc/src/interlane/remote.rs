@@ -25,6 +25,8 @@ use crate::waiters::Waiters;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long calls wait for a channel's first outcomes, even past their own timeout.
 const FIRST_FETCH_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// An older answer of the destination does not show that a message is still undecided. A ready node lags no more.
+const MAX_ANSWER_AGE: Duration = Duration::from_secs(3);
 /// A larger step of the counter, which a corrupt destination chooses freely, wakes all waiters instead of each nonce's.
 const MAX_WOKEN_NONCES: u64 = 4_096;
 const PROOF_TIMEOUT: Duration = Duration::from_millis(500);
@@ -38,7 +40,7 @@ pub(super) struct ChannelOutcomes(RemoteOutcomes);
 impl ChannelOutcomes {
     /// Advances `status`, which the source has reported after these outcomes were fetched.
     pub fn apply_to(&self, status: MessageStatus) -> MessageStatus {
-        let (RemoteOutcomes { decided_count, returns }, nonce) = (&self.0, status.nonce);
+        let (RemoteOutcomes { decided_count, returns, .. }, nonce) = (&self.0, status.nonce);
         if status.status != Status::Sent || nonce >= *decided_count {
             return status;
         }
@@ -54,6 +56,8 @@ impl ChannelOutcomes {
 pub(crate) struct RemoteChannel {
     pub(super) first_fetch_deadline: Instant,
     outcomes: Mutex<Option<Arc<ChannelOutcomes>>>,
+    /// The last answer that had all outcomes, and no fewer than `outcomes`.
+    confirmed_at: Mutex<Option<Instant>>,
     /// By nonce.
     pub(super) waiters: Waiters<u64, ()>,
 }
@@ -61,19 +65,34 @@ pub(crate) struct RemoteChannel {
 impl RemoteChannel {
     fn new() -> Self {
         let first_fetch_deadline = Instant::now() + FIRST_FETCH_TIMEOUT;
-        Self { first_fetch_deadline, outcomes: Mutex::default(), waiters: Waiters::default() }
+        Self {
+            first_fetch_deadline,
+            outcomes: Mutex::default(),
+            confirmed_at: Mutex::default(),
+            waiters: Waiters::default(),
+        }
     }
 
     pub(super) fn get_outcomes(&self) -> Option<Arc<ChannelOutcomes>> {
         self.outcomes.lock().clone()
     }
 
+    /// Returns whether the destination has recently confirmed that it has decided no message beyond the known outcomes.
+    pub(super) fn is_current(&self) -> bool {
+        self.confirmed_at.lock().is_some_and(|time| time.elapsed() < MAX_ANSWER_AGE)
+    }
+
     /// Only the channel's task calls this.
     fn publish_outcomes(&self, outcomes: RemoteOutcomes) {
-        let (known_count, decided_count) =
-            (self.get_outcomes().map(|known| known.0.decided_count), outcomes.decided_count);
+        let known_count = self.get_outcomes().map(|known| known.0.decided_count);
+        let RemoteOutcomes { decided_count, is_complete, .. } = outcomes;
         if known_count < Some(decided_count) {
             *self.outcomes.lock() = Some(Arc::new(ChannelOutcomes(outcomes)));
+        }
+        if known_count <= Some(decided_count) {
+            *self.confirmed_at.lock() = is_complete.then(Instant::now);
+        }
+        if known_count < Some(decided_count) {
             match known_count.filter(|known_count| decided_count - known_count <= MAX_WOKEN_NONCES) {
                 Some(known_count) => (known_count..decided_count).for_each(|nonce| self.waiters.wake(nonce, || ())),
                 None => self.waiters.wake_all(|| ()),
@@ -164,10 +183,14 @@ mod tests {
     #[tokio::test]
     async fn a_corrupt_counter_is_published_in_bounded_time() {
         let channel = Arc::new(RemoteChannel::new());
-        channel.publish_outcomes(RemoteOutcomes { decided_count: 1, returns: Vec::new() });
+        channel.publish_outcomes(RemoteOutcomes { decided_count: 1, is_complete: true, returns: Vec::new() });
         let (waiter, publisher) = (channel.waiters.register(u64::MAX - 1), channel.clone());
         std::thread::spawn(move || {
-            publisher.publish_outcomes(RemoteOutcomes { decided_count: u64::MAX, returns: Vec::new() })
+            publisher.publish_outcomes(RemoteOutcomes {
+                decided_count: u64::MAX,
+                is_complete: true,
+                returns: Vec::new(),
+            })
         });
         timeout(Duration::from_secs(30), waiter.wait()).await.unwrap();
     }

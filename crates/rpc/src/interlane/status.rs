@@ -193,7 +193,9 @@ impl View {
             let step = Step::iter_queued(&block.receipts[index]).find(|step| step.id == id)?;
             Some(describe_step(&block.header, step, Status::Pending))
         };
-        let status = self.find_local_status(id)?.or_else(find_pending);
+        // A block enters the history before it leaves the speculative ones, so this order misses none.
+        let find_newer = || self.iter_newer_blocks().find_map(|block| describe_message(&block, id));
+        let status = self.find_local_status(id)?.or_else(find_pending).or_else(find_newer);
         let status = match status {
             None if self.history.get_earliest_number() > 1 => self.find_pruned_status(id)?,
             status => status,
@@ -289,5 +291,39 @@ impl View {
         }
         let next_cursor = (numbers.len() == limit + 2).then(|| PageCursor { block_number: numbers[0], event_index: 0 });
         Ok(MessagePage { messages, earliest_block, next_cursor })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interlane_runtime::{Directory, Runtime};
+
+    use super::*;
+    use crate::chain::Node;
+    use crate::harness::*;
+    use crate::transaction_log::open_log;
+
+    #[test]
+    fn a_message_that_is_finalized_during_a_query_is_found() {
+        run_cluster(async |mut cluster| {
+            // Nothing drives this executor, so the announcer indexes no block.
+            let executor = tokio::runtime::Builder::new_current_thread().build().unwrap();
+            let directory = tempfile::tempdir().unwrap();
+            let files = Directory::open(directory.path()).unwrap();
+            let ((log, _writer), filters) = (open_log(files.clone()).unwrap(), crate::eth::FilterFiles::new(files));
+            let runtime = executor.block_on(async { Runtime::without_storage() });
+            let node = Arc::new(
+                Node::new(runtime, cluster.nodes[OPERATOR].clone(), log, filters, Default::default()).unwrap(),
+            );
+            cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
+            cluster
+                .simulation
+                .wait_until(TIMEOUT, || !cluster.get_chain(OPERATOR, SOURCE).list_pending_blocks().is_empty())
+                .await;
+            let view = node.find_view(SOURCE).unwrap().unwrap();
+            let id = view.handle.list_pending_blocks()[0].receipts[0].sent_messages[0].id;
+            cluster.sleep_ms(1_000).await;
+            assert_eq!(view.get_message_status(id).unwrap().map(|message| message.status), Some(Status::Sent));
+        });
     }
 }

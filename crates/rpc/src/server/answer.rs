@@ -99,7 +99,7 @@ impl<'a> AnswerBudget<'a> {
         }
         // The filter's next poll would silently skip these changes.
         if let Some(id) = call.parse_parameter::<U128>("eth_getFilterChanges") {
-            self.session.chain.filters().uninstall(id);
+            self.session.chain.discard_filter(id);
         }
         refusal
     }

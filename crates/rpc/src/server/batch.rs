@@ -3,7 +3,8 @@
 //! Running the entries one after another would recover one sender at a time, and switch threads twice for each status
 //! query, which costs more than the query.
 
-use std::time::Instant;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::Bytes;
 use futures::future::{join, join_all};
@@ -16,6 +17,7 @@ use super::answer::{Answer, AnswerBudget};
 use super::message::{Call, NULL_ID, Request, create_error_response};
 use super::session::{REFUSAL_DELAY, SEND_METHOD, SYNC_SEND_METHOD, Session, record_errors};
 use crate::budget::Decision;
+use crate::caller::Caller;
 use crate::error::Result;
 use crate::view::View;
 
@@ -23,6 +25,8 @@ use crate::view::View;
 const MAX_GROUPED_QUERIES: usize = 256;
 /// A job ends early once its responses have this size.
 const MAX_GROUP_BYTES: usize = 1 << 20;
+/// So does one that has run this long. Each query for an old hash can decode a block.
+const MAX_GROUP_DURATION: Duration = Duration::from_millis(100);
 
 /// A response, after the index of its request in the batch.
 type IndexedResponse = (usize, MethodResponse);
@@ -84,6 +88,8 @@ impl Session {
                 },
             }
         }
+        let has_head_query = calls.iter().any(|(_, call)| call.method == "eth_blockNumber");
+        Caller::get_current().has_head_query.store(has_head_query, Ordering::Relaxed);
         responses.extend(self.submit_transactions(transactions).await);
 
         // Each of these waits for finality, so they run side by side.
@@ -148,8 +154,9 @@ impl Session {
     async fn answer_status_queries(&self, queries: Vec<StatusQuery>) -> Vec<MethodResponse> {
         let (start, query_count) = (Instant::now(), queries.len());
         let job = move |view: &View| {
+            let deadline = Instant::now() + MAX_GROUP_DURATION;
             let responses = queries.into_iter().scan(0, |byte_count, query| {
-                (*byte_count < MAX_GROUP_BYTES)
+                (*byte_count == 0 || (*byte_count < MAX_GROUP_BYTES && Instant::now() < deadline))
                     .then(|| query.build_response(view))
                     .inspect(|response| *byte_count += response.as_ref().len())
             });

@@ -13,9 +13,9 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::connection_table::ConnectionPermit;
 use crate::Config;
 use crate::memory::ConnectionMemory;
-use crate::quota::Permit;
 
 pub(super) struct Connection<S> {
     stream: S,
@@ -30,11 +30,16 @@ pub(super) struct Connection<S> {
     has_timed_out: bool,
     blocked_reader: Option<Waker>,
     /// Counts the connection until it closes, including after an upgrade to WebSocket.
-    _permit: Arc<Mutex<Permit>>,
+    _permit: Arc<Mutex<ConnectionPermit>>,
 }
 
 impl<S> Connection<S> {
-    pub fn new(stream: S, config: &Config, memory: Arc<ConnectionMemory>, permit: Arc<Mutex<Permit>>) -> Self {
+    pub fn new(
+        stream: S,
+        config: &Config,
+        memory: Arc<ConnectionMemory>,
+        permit: Arc<Mutex<ConnectionPermit>>,
+    ) -> Self {
         let idle_timeout = Duration::from_millis(config.idle_timeout_ms.get());
         Self {
             stream,
@@ -135,11 +140,11 @@ mod tests {
 
     use super::*;
     use crate::memory::tests::create_memory;
-    use crate::quota::{Quota, Resource};
+    use crate::server::connection_table::ConnectionTable;
 
     fn create_connection(write_timeout: Duration, idle_timeout: Duration) -> (Connection<DuplexStream>, DuplexStream) {
         let (stream, peer) = duplex(4);
-        let permit = Quota::new(Resource::Connections, 1).acquire_permit(&Arc::default()).unwrap();
+        let permit = ConnectionTable::new(1).acquire_permit(&Arc::default()).unwrap();
         let config = Config {
             write_timeout_ms: write_timeout.as_millis() as u64,
             idle_timeout_ms: (idle_timeout.as_millis() as u64).try_into().unwrap(),

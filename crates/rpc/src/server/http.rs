@@ -50,7 +50,7 @@ async fn read_body(
     while let Some(frame) = body.frame().await {
         let frame = frame.map_err(|error| describe_invalid_request(StatusCode::BAD_REQUEST, error))?;
         let Some(data) = frame.data_ref() else { continue };
-        if ((bytes.len() + data.len()) as u64).saturating_add(body.size_hint().lower()) > max_bytes.into() {
+        if ((bytes.len() + data.len()) as u64).saturating_add(body.size_hint().lower()) > u64::from(max_bytes) {
             return Err(create_refusal(StatusCode::PAYLOAD_TOO_LARGE, reject_too_big_request(max_bytes)).into());
         }
         reservation.add_bytes(data.len()).map_err(|error| create_refusal(StatusCode::SERVICE_UNAVAILABLE, error))?;

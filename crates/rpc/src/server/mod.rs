@@ -6,6 +6,7 @@
 mod answer;
 mod batch;
 mod connection;
+mod connection_table;
 mod frames;
 mod http;
 mod message;
@@ -29,7 +30,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use interlane_rollup::RollupHandle;
-use interlane_runtime::{Listener, Runtime, record_batched_event};
+use interlane_runtime::{Directory, Listener, Runtime, record_batched_event};
 use jsonrpsee::core::server::ConnectionId;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -40,6 +41,7 @@ use tower::{Layer, service_fn};
 use tower_http::cors::CorsLayer;
 
 use self::connection::Connection;
+use self::connection_table::{ConnectionPermit, ConnectionTable};
 use self::http::{HttpRequest, HttpResponse};
 use self::proxy::TrustedProxies;
 use self::refusal::{REFUSAL_TIMEOUT, refuse_request};
@@ -49,8 +51,10 @@ use crate::Config;
 use crate::chain::{Chain, Node};
 use crate::clients::Clients;
 use crate::error::RpcError;
+use crate::eth::FilterFiles;
 use crate::memory::ConnectionMemory;
-use crate::quota::{Permit, Quota, RESERVE_DIVISOR, Resource};
+use crate::quota::{Quota, RESERVE_DIVISOR, Resource};
+use crate::transaction_log::open_log;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// File descriptors that connections leave to the node's files, its peers and refused connections.
@@ -71,7 +75,14 @@ pub struct RpcHandle {
 }
 
 /// Starts to serve the chains of `rollup`, including those that it adds later. Needs a tokio runtime.
-pub async fn start(runtime: Runtime, rollup: RollupHandle, config: Config) -> io::Result<RpcHandle> {
+///
+/// `directory` holds the acknowledged transactions that are not finalized, and the cursors of filters.
+pub async fn start(
+    runtime: Runtime,
+    rollup: RollupHandle,
+    directory: Directory,
+    config: Config,
+) -> io::Result<RpcHandle> {
     // The runtime's listener has a backlog for bursts of connections, where tokio's has 128.
     #[allow(irrefutable_let_patterns, reason = "the simulation feature adds a variant")]
     let Listener::Tcp(listener) = runtime.listen(&config.listen_address)? else {
@@ -79,16 +90,20 @@ pub async fn start(runtime: Runtime, rollup: RollupHandle, config: Config) -> io
     };
     let handle = RpcHandle { local_address: listener.local_addr()? };
     rollup.set_state_retention(Duration::from_millis(config.state_retention_ms));
+    let filter_files = FilterFiles::new(directory.open_subdirectory("filters")?);
+    let (transaction_log, log_writer) =
+        runtime.run_blocking(move || open_log(directory.open_subdirectory("transactions")?)).await?;
     let server = Arc::new(Server {
         cors: build_cors_layer(&config.cors_origins)?,
         proxies: TrustedProxies::parse(&config.trusted_proxies)
             .map_err(|cause| io::Error::new(io::ErrorKind::InvalidInput, cause))?,
         clients: Clients::default(),
-        connections: Quota::new(Resource::Connections, compute_connection_limit(&config)),
+        connections: ConnectionTable::new(compute_connection_limit(&config)),
         refused_connections: Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS)),
         memory_budget: Quota::new(Resource::BufferedBytes, config.max_buffered_bytes),
-        router: Router::new(Node::new(runtime.clone(), rollup, config)?),
+        router: Router::new(Node::new(runtime.clone(), rollup, transaction_log, filter_files, config)?),
     });
+    runtime.spawn(log_writer.run_writes(server.router.node.clone()));
     crate::interlane::serve_outcome_proofs(&server.router.node);
     let executors = threads::start_connection_threads(&server.router.node.config)?;
     // On a shared thread it would wait behind every request, and the backlog would overflow.
@@ -142,7 +157,7 @@ struct Server {
     cors: CorsLayer,
     proxies: TrustedProxies,
     clients: Clients,
-    connections: Arc<Quota>,
+    connections: Arc<ConnectionTable>,
     refused_connections: Arc<Semaphore>,
     memory_budget: Arc<Quota>,
 }
@@ -175,8 +190,9 @@ impl Server {
         let usage = if proxy.is_some() { Arc::default() } else { client.usage.clone() };
         match self.connections.acquire_permit(&usage) {
             Ok(permit) => {
-                let peer =
-                    Peer { connection_id, client, memory: ConnectionMemory::new(self.memory_budget.clone(), usage) };
+                let (memory, eviction) =
+                    (ConnectionMemory::new(self.memory_budget.clone(), usage), permit.eviction.clone());
+                let peer = Peer { connection_id, client, memory, eviction };
                 // The future is large, and `spawn` would copy it several times.
                 executor.spawn(Box::pin(self.serve_connection(stream, peer, proxy, permit)));
             }
@@ -189,7 +205,13 @@ impl Server {
         }
     }
 
-    async fn serve_connection(self: Arc<Self>, stream: TcpStream, peer: Peer, proxy: Option<IpAddr>, permit: Permit) {
+    async fn serve_connection(
+        self: Arc<Self>,
+        stream: TcpStream,
+        peer: Peer,
+        proxy: Option<IpAddr>,
+        permit: ConnectionPermit,
+    ) {
         let (config, permit) = (&self.router.node.config, Arc::new(Mutex::new(permit)));
         let Ok(stream) = register_stream(stream) else { return };
         let connection = TokioIo::new(Connection::new(stream, config, peer.memory.clone(), permit.clone()));
@@ -200,7 +222,7 @@ impl Server {
             .max_buf_size(MAX_READ_BUFFER_BYTES)
             .serve_connection(connection, TowerToHyperService::new(self.cors.layer(service)))
             .with_upgrades();
-        if let Err(error) = served.await {
+        if let Some(Err(error)) = peer.eviction.run_until_cancelled(served).await {
             tracing::debug!(%error, "an RPC connection failed");
         }
     }
@@ -209,7 +231,7 @@ impl Server {
         &self,
         mut peer: Peer,
         proxy: Option<IpAddr>,
-        permit: &Mutex<Permit>,
+        permit: &Mutex<ConnectionPermit>,
         request: HttpRequest,
     ) -> Result<HttpResponse, Infallible> {
         record_batched_event();
@@ -225,7 +247,7 @@ impl Server {
             Err(error) => refuse_request(request, StatusCode::SERVICE_UNAVAILABLE, error.0, ()).await,
         };
         // At the limit, no connection stays open for a request that may never come.
-        Ok(if self.connections.is_nearly_exhausted(&usage) { request_close(response) } else { response })
+        Ok(if self.connections.quota.is_nearly_exhausted(&usage) { request_close(response) } else { response })
     }
 
     /// Answers the first request of `stream` with `error`.

@@ -15,6 +15,7 @@ use jsonrpsee::types::{ErrorObjectOwned, Id, Params, SubscriptionId};
 use parking_lot::Mutex;
 use serde_json::value::RawValue;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio_util::sync::CancellationToken;
 
 use super::answer::{Answer, AnswerBudget};
 use super::message::{Call, Message, Request, create_error_response, parse_message};
@@ -52,6 +53,8 @@ pub(super) struct Peer {
     pub connection_id: ConnectionId,
     pub client: Arc<Client>,
     pub memory: Arc<ConnectionMemory>,
+    /// Cancelled when another client takes the connection's permit.
+    pub eviction: CancellationToken,
 }
 
 /// One HTTP request, or one WebSocket connection.
@@ -90,6 +93,7 @@ impl Session {
         let caller =
             Caller::new(self.peer.memory.clone(), self.peer.client.clone(), self.websocket.clone(), call_permit);
         let answer = caller.clone().run_call(async {
+            self.chain.wait_for_restored_pool().await;
             match parse_message(bytes, self.chain.config().max_batch_entries as usize) {
                 Message::Single(request) => Some(self.answer_request(request?).await),
                 Message::Batch(requests) if requests.is_empty() => None,

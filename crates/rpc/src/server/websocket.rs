@@ -47,9 +47,10 @@ pub(super) fn upgrade_connection(session: Session, request: HttpRequest) -> Http
         let mut builder = handshake.into_builder(BufReader::new(BufWriter::new(stream)));
         builder.set_max_message_size(max_bytes);
         let ((sender, receiver), (outgoing, queue)) = (builder.finish(), mpsc::channel(MAX_OUTGOING_MESSAGES));
-        let state = Arc::<WebSocketState>::default();
+        let (state, eviction) = (Arc::<WebSocketState>::default(), session.peer.eviction.clone());
         let result = tokio::select! {
             () = state.close_request.notified() => Ok(()),
+            () = eviction.cancelled() => Ok(()),
             result = write_messages(sender, queue, ping_interval) => result,
             result = read_messages(Arc::new(session.with_subscriptions(state.clone())), receiver, reservations, outgoing) => result,
         };

@@ -67,11 +67,12 @@ export async function findBasePort(): Promise<number> {
   });
 }
 
-/** Starts a devnet with three rollups. It is stopped and deleted after the file's tests. */
+/** Starts a devnet with three rollups by default. It is stopped and deleted after the file's tests. */
 export async function startDevnet(...extraArguments: string[]) {
   const directory = mkdtempSync(join(tmpdir(), "interlane-"));
   const basePort = process.env.INTERLANE_BASE_PORT ?? String(await findBasePort());
-  const commandArguments = ["devnet", "--data-dir", directory, "--rollups", "3", "--base-port", basePort];
+  const commandArguments = ["devnet", "--data-dir", directory, "--base-port", basePort];
+  if (!extraArguments.includes("--rollups")) commandArguments.push("--rollups", "3");
   const child = spawn(interlaneBinary, [...commandArguments, ...extraArguments], {
     stdio: ["ignore", "ignore", "inherit"],
   });

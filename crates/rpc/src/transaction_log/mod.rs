@@ -1,0 +1,201 @@
+//! Keeps acknowledged transactions on disk while they are pooled, and admits them again after a restart.
+//!
+//! Otherwise a restart would lose a payment whose hash its sender holds, and give its nonce to the next one
+//! (`journal/KNOWN-3-lost-transactions.md`).
+
+mod store;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_primitives::{ChainId, Hash};
+use interlane_rollup::{AdmissionError, ChainHandle, DropCause, DroppedTransaction};
+use interlane_runtime::Directory;
+use parking_lot::RwLock;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use self::store::{PoolState, Store, StoredTransaction};
+use crate::chain::{Chain, Node};
+
+/// Further calls rely on the ordering of their transactions.
+const MAX_QUEUED_WRITES: usize = 65_536;
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+/// After a write has taken this long, the transactions' ordering is accepted in its place.
+const SLOW_WRITE_DURATION: Duration = Duration::from_millis(100);
+/// The wait for ordering after a failed write.
+const ORDERING_TIMEOUT: Duration = Duration::from_secs(2);
+/// An older transaction is reported as dropped and not restored, because its sender has probably given it up.
+const MAX_RESTORED_AGE: Duration = Duration::from_secs(600);
+const MAX_RESTORED_BATCH: usize = 1_024;
+const RESTORE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+struct Write {
+    transactions: Vec<StoredTransaction>,
+    /// Dropped if the write fails.
+    reply: oneshot::Sender<()>,
+}
+
+/// The log of all chains of the server.
+pub(crate) struct TransactionLog {
+    writes: mpsc::Sender<Write>,
+    /// The chains whose pool still lacks the transactions of the previous process.
+    unrestored_chains: RwLock<BTreeSet<ChainId>>,
+}
+
+/// The half of the log that owns its files.
+pub(crate) struct LogWriter {
+    store: Store,
+    writes: mpsc::Receiver<Write>,
+}
+
+/// Opens the log in `directory`. It blocks on the disk.
+pub(crate) fn open_log(directory: Directory) -> io::Result<(TransactionLog, LogWriter)> {
+    let (store, (sender, receiver)) = (Store::open(directory)?, mpsc::channel(MAX_QUEUED_WRITES));
+    let unrestored_chains = RwLock::new(store.iter_transactions().map(|stored| stored.chain).collect());
+    Ok((TransactionLog { writes: sender, unrestored_chains }, LogWriter { store, writes: receiver }))
+}
+
+impl LogWriter {
+    /// Restores the stored transactions, and writes new ones until the process ends. Concurrent writes share one sync.
+    pub async fn run_writes(self, node: Arc<Node>) {
+        let Self { mut store, writes: mut receiver } = self;
+        let mut chains = BTreeMap::<ChainId, Vec<_>>::new();
+        store.iter_transactions().for_each(|stored| chains.entry(stored.chain).or_default().push(stored.clone()));
+        for (chain, transactions) in chains {
+            node.runtime.spawn(restore_chain(node.clone(), chain, transactions));
+        }
+        let mut next_cleanup = Instant::now() + CLEANUP_INTERVAL;
+        loop {
+            let (mut writes, owner) = (Vec::new(), node.clone());
+            timeout_at(next_cleanup, receiver.recv_many(&mut writes, MAX_QUEUED_WRITES)).await.ok();
+            let is_cleanup_due = Instant::now() >= next_cleanup;
+            let write_all = move || {
+                let transactions = writes.iter_mut().flat_map(|write| std::mem::take(&mut write.transactions));
+                let mut result = store.add_transactions(transactions.collect());
+                for write in writes.into_iter().filter(|_| result.is_ok()) {
+                    write.reply.send(()).ok();
+                }
+                if is_cleanup_due {
+                    result = result.and(store.remove_obsolete(|stored| get_pool_state(&owner, stored)));
+                }
+                if let Err(error) = result {
+                    tracing::warn!(%error, "cannot write the transaction log");
+                }
+                store
+            };
+            store = node.runtime.run_blocking(write_all).await;
+            if is_cleanup_due {
+                next_cleanup = Instant::now() + CLEANUP_INTERVAL;
+            }
+        }
+    }
+}
+
+fn get_pool_state(node: &Node, stored: &StoredTransaction) -> PoolState {
+    if node.transaction_log.unrestored_chains.read().contains(&stored.chain) {
+        return PoolState::Pooled;
+    }
+    match node.rollup.get_chain(stored.chain) {
+        Some(handle) if handle.get_pool_transaction(&stored.hash).is_some() => PoolState::Pooled,
+        Some(handle) if handle.find_dropped_transaction(&stored.hash).is_none() => PoolState::Finalized,
+        _ => PoolState::Dropped,
+    }
+}
+
+/// Admits `transactions` once the chain with `id` is ready, or records why they are dropped.
+async fn restore_chain(node: Arc<Node>, id: ChainId, mut transactions: Vec<StoredTransaction>) {
+    let started_at = Instant::now();
+    while !transactions.is_empty() {
+        match node.rollup.get_chain(id) {
+            Some(handle) => transactions = restore_transactions(&node, &handle, transactions).await,
+            None if started_at.elapsed() > MAX_RESTORED_AGE => break,
+            None => {}
+        }
+        if !transactions.is_empty() {
+            sleep(RESTORE_POLL_INTERVAL).await;
+        }
+    }
+    node.transaction_log.unrestored_chains.write().remove(&id);
+}
+
+/// Returns those of `transactions` that must be tried again.
+async fn restore_transactions(
+    node: &Node,
+    handle: &ChainHandle,
+    mut transactions: Vec<StoredTransaction>,
+) -> Vec<StoredTransaction> {
+    let Ok(state) = handle.get_finalized_state() else { return transactions };
+    let record_drop = |&StoredTransaction { sender, nonce, hash, first_block, .. }: &StoredTransaction, cause| {
+        handle.record_dropped_transaction(&hash, DroppedTransaction { sender, nonce, cause, first_block });
+    };
+    let oldest_ms = node.runtime.get_unix_time_ms().saturating_sub(MAX_RESTORED_AGE.as_millis() as u64);
+    // A status names a receipt before any record of a drop, so an executed transaction can have one too.
+    transactions.retain(|stored| {
+        let cause = match stored.nonce < state.get_account(stored.sender).nonce {
+            true => Some(DropCause::NonceUsed),
+            false => (stored.admitted_at_ms < oldest_ms).then_some(DropCause::ChainStopped),
+        };
+        cause.map(|cause| record_drop(stored, cause)).is_none()
+    });
+    let mut remaining = Vec::new();
+    for batch in transactions.chunks(MAX_RESTORED_BATCH) {
+        let results = handle.submit_transactions(batch.iter().map(|stored| stored.raw.clone()).collect()).await;
+        for (stored, result) in batch.iter().zip(results) {
+            match result {
+                Ok(_) => {}
+                Err(AdmissionError::NotReady(_) | AdmissionError::Interrupted) => remaining.push(stored.clone()),
+                Err(AdmissionError::NonceUsedSpeculatively(_)) => {
+                    if let Ok(transaction) = interlane_execution::Transaction::recover(stored.raw.clone(), stored.chain)
+                    {
+                        handle.pool_executed_transaction(transaction.into(), stored.first_block - 1);
+                    }
+                }
+                Err(AdmissionError::NonceTooLow { .. }) => record_drop(stored, DropCause::NonceUsed),
+                Err(AdmissionError::InsufficientFunds { .. }) => record_drop(stored, DropCause::InsufficientFunds),
+                Err(AdmissionError::FeeCapTooLow { .. }) => record_drop(stored, DropCause::Underpriced),
+                Err(AdmissionError::Overloaded(_)) => record_drop(stored, DropCause::Evicted),
+                Err(_) => record_drop(stored, DropCause::ChainStopped),
+            }
+        }
+    }
+    remaining
+}
+
+impl Chain {
+    /// Holds a request while the chain is ready and its pool is being restored.
+    pub async fn wait_for_restored_pool(&self) {
+        while self.node().transaction_log.unrestored_chains.read().contains(&self.id())
+            && self.get_handle().is_ok_and(|handle| handle.check_ready().is_ok())
+        {
+            sleep(RESTORE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Waits until the pooled transactions among `hashes` are on this node's disk or ordered, and returns whether they are.
+    /// None is in a block below `first_block`.
+    pub async fn store_transactions(&self, handle: &ChainHandle, hashes: &[Hash], first_block: u64) -> bool {
+        let admitted_at_ms = self.node().runtime.get_unix_time_ms();
+        let find_transaction = |hash| {
+            let pooled = handle.get_pool_transaction(hash)?;
+            let (chain, sender, nonce, raw) = (self.id(), pooled.sender, pooled.nonce, pooled.raw.clone());
+            Some(StoredTransaction { chain, sender, nonce, hash: *hash, first_block, admitted_at_ms, raw })
+        };
+        let (transactions, (reply, written)) =
+            (Vec::from_iter(hashes.iter().filter_map(find_transaction)), oneshot::channel());
+        if transactions.is_empty() {
+            return true;
+        }
+        drop(self.node().transaction_log.writes.try_send(Write { transactions, reply }));
+        let wait_for_ordering = async {
+            sleep(SLOW_WRITE_DURATION).await;
+            handle.wait_for_ordering(hashes).await
+        };
+        tokio::select! {
+            result = written => result.is_ok() || timeout(ORDERING_TIMEOUT, handle.wait_for_ordering(hashes)).await.is_ok(),
+            () = wait_for_ordering => true,
+        }
+    }
+}

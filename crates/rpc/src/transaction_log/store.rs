@@ -1,0 +1,189 @@
+//! The files of the transaction log, and the transactions in them that a pool may still hold. Every method blocks.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_primitives::{Address, Bytes, ChainId, Hash, codec};
+use interlane_runtime::{Directory, SegmentLog};
+
+const VERSION: u8 = 1;
+const SEGMENT_SIZE_BYTES: u32 = 4 << 20;
+/// The retained transactions are written again once the files exceed twice their size by this much.
+const MAX_OBSOLETE_BYTES: u64 = 4 * SEGMENT_SIZE_BYTES as u64;
+/// What a record takes beside its transaction's bytes, at most.
+const RECORD_OVERHEAD_BYTES: u64 = 128;
+const MAX_WRITTEN_RECORDS: usize = 4_096;
+
+/// A chain, a sender and a nonce. A later transaction with the same key has replaced the earlier one.
+type Key = (ChainId, Address, u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct StoredTransaction {
+    pub chain: ChainId,
+    pub sender: Address,
+    pub nonce: u64,
+    pub hash: Hash,
+    /// The transaction is in no block below this one.
+    pub first_block: u64,
+    /// Unix time.
+    pub admitted_at_ms: u64,
+    pub raw: Bytes,
+}
+
+impl StoredTransaction {
+    fn get_key(&self) -> Key {
+        (self.chain, self.sender, self.nonce)
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Record {
+    Admitted(StoredTransaction),
+    Dropped(Key, Hash),
+}
+
+/// What has become of a stored transaction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PoolState {
+    Pooled,
+    /// It needs no further record, because a restart finds its nonce used.
+    Finalized,
+    Dropped,
+}
+
+pub(super) struct Store {
+    log: SegmentLog,
+    /// Each with the segment of its newest record.
+    transactions: BTreeMap<Key, (u32, StoredTransaction)>,
+}
+
+impl Store {
+    /// Reads the intact records. A lost one is a transaction that its sender must send again, so it is no damage.
+    pub fn open(directory: Directory) -> io::Result<Self> {
+        let log = SegmentLog::open(directory.without_damage_reports(), SEGMENT_SIZE_BYTES, None)?;
+        if !log.damaged_segments().is_empty() {
+            log.accept_damage()?;
+        }
+        let mut transactions = BTreeMap::<Key, (u32, StoredTransaction)>::new();
+        for segment in log.list_segments() {
+            for (_, payload) in log.read_intact_records(segment)?.0 {
+                match codec::decode_versioned(VERSION, &payload) {
+                    Ok(Record::Admitted(stored)) => drop(transactions.insert(stored.get_key(), (segment, stored))),
+                    Ok(Record::Dropped(key, hash)) => {
+                        if transactions.get(&key).is_some_and(|(_, stored)| stored.hash == hash) {
+                            transactions.remove(&key);
+                        }
+                    }
+                    Err(error) => tracing::warn!(segment, %error, "skipping a record of the transaction log"),
+                }
+            }
+        }
+        Ok(Self { log, transactions })
+    }
+
+    /// Returns the transactions by chain, sender and nonce.
+    pub fn iter_transactions(&self) -> impl Iterator<Item = &StoredTransaction> {
+        self.transactions.values().map(|(_, stored)| stored)
+    }
+
+    /// Makes `transactions` durable. Those that are stored already cost no write.
+    pub fn add_transactions(&mut self, mut transactions: Vec<StoredTransaction>) -> io::Result<()> {
+        transactions.retain(|new| self.transactions.get(&new.get_key()).is_none_or(|(_, old)| old.hash != new.hash));
+        self.write_transactions(&transactions)
+    }
+
+    fn write_transactions(&mut self, transactions: &[StoredTransaction]) -> io::Result<()> {
+        for chunk in transactions.chunks(MAX_WRITTEN_RECORDS) {
+            let segment = self.write_records(chunk.iter().cloned().map(Record::Admitted))?;
+            self.transactions.extend(chunk.iter().map(|stored| (stored.get_key(), (segment, stored.clone()))));
+        }
+        Ok(())
+    }
+
+    /// Returns the segment of `records`, of which there must be at least one.
+    fn write_records(&self, records: impl Iterator<Item = Record>) -> io::Result<u32> {
+        let payloads = Vec::from_iter(records.map(|record| codec::encode_versioned(VERSION, &record)));
+        let locations = self.log.append_all(&payloads)?;
+        self.log.sync().map(|()| locations[0].segment)
+    }
+
+    /// Forgets the transactions that have left their pool, and deletes the segments that only those need.
+    pub fn remove_obsolete(&mut self, get_state: impl Fn(&StoredTransaction) -> PoolState) -> io::Result<()> {
+        let mut dropped = Vec::new();
+        self.transactions.retain(|&key, (_, stored)| {
+            let state = get_state(stored);
+            dropped.extend((state == PoolState::Dropped).then_some((key, stored.hash)));
+            state != PoolState::Finalized
+        });
+        if !dropped.is_empty() {
+            self.write_records(dropped.iter().map(|&(key, hash)| Record::Dropped(key, hash)))?;
+            dropped.iter().for_each(|(key, _)| drop(self.transactions.remove(key)));
+        }
+        self.remove_unused_segments()?;
+        let retained_bytes: u64 =
+            self.iter_transactions().map(|stored| stored.raw.len() as u64 + RECORD_OVERHEAD_BYTES).sum();
+        let lengths = self.log.list_segments().into_iter().map(|segment| self.log.get_segment_length(segment));
+        if lengths.sum::<io::Result<u64>>()? > 2 * retained_bytes + MAX_OBSOLETE_BYTES {
+            self.write_transactions(&Vec::from_iter(self.iter_transactions().cloned()))?;
+            self.remove_unused_segments()?;
+        }
+        Ok(())
+    }
+
+    fn remove_unused_segments(&self) -> io::Result<()> {
+        let first_used = self.transactions.values().map(|&(segment, _)| segment).min();
+        self.log.remove_segments_below(first_used.unwrap_or(u32::MAX))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_transaction(nonce: u64, byte: u8, length: usize) -> StoredTransaction {
+        let (chain, sender, hash, raw) =
+            (ChainId(1), Address::ZERO, Hash::repeat_byte(byte), vec![byte; length].into());
+        StoredTransaction { chain, sender, nonce, hash, first_block: 1, admitted_at_ms: 0, raw }
+    }
+
+    fn open_store(directory: &tempfile::TempDir) -> Store {
+        Store::open(Directory::open(directory.path()).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn a_restart_finds_no_replaced_or_dropped_transaction() {
+        let directory = tempfile::tempdir().unwrap();
+        let transactions = [(0, 1), (0, 2), (1, 3), (2, 4)].map(|(nonce, byte)| create_transaction(nonce, byte, 100));
+        let mut store = open_store(&directory);
+        store.add_transactions(transactions.to_vec()).unwrap();
+        store.remove_obsolete(|stored| if stored.nonce == 1 { PoolState::Dropped } else { PoolState::Pooled }).unwrap();
+        assert!(open_store(&directory).iter_transactions().eq([&transactions[1], &transactions[3]]));
+    }
+
+    #[test]
+    fn a_waiting_transaction_does_not_retain_the_segments_after_its_own() {
+        let (directory, waiting) = (tempfile::tempdir().unwrap(), create_transaction(0, 1, 100));
+        let mut store = open_store(&directory);
+        store.add_transactions(vec![waiting.clone()]).unwrap();
+        for nonce in 1..=12 {
+            store.add_transactions(vec![create_transaction(nonce, 2, SEGMENT_SIZE_BYTES as usize)]).unwrap();
+            store
+                .remove_obsolete(|stored| if stored.nonce == 0 { PoolState::Pooled } else { PoolState::Finalized })
+                .unwrap();
+            assert!(store.log.list_segments().len() <= 5);
+        }
+        assert_eq!(open_store(&directory).iter_transactions().next(), Some(&waiting));
+    }
+
+    #[test]
+    fn a_damaged_record_costs_only_its_own_transaction() {
+        let (directory, transactions) =
+            (tempfile::tempdir().unwrap(), [0, 1].map(|nonce| create_transaction(nonce, 1, 100)));
+        let mut store = open_store(&directory);
+        store.add_transactions(transactions.to_vec()).unwrap();
+        let files = Directory::open(directory.path()).unwrap();
+        files.open_file(&files.list_files().unwrap()[0]).unwrap().write_at(250, &[0xff]).unwrap();
+        assert!(open_store(&directory).iter_transactions().eq(&transactions[..1]));
+    }
+}

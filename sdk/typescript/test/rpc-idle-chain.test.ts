@@ -1,0 +1,93 @@
+/** Libraries that wait for a further block of an idle chain. Each test has its own chain, and they run together. */
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { JsonRpcProvider, WebSocketProvider } from "ethers";
+import { createPublicClient, encodeFunctionData, erc20Abi, type Hex, http } from "viem";
+import { privateKeyToAccount } from "viem/accounts";
+import { startDevnet, waitUntil } from "./support/devnet.js";
+import { getResult } from "./support/rpc.js";
+
+const TIMEOUT_MS = 120_000;
+/** Creation code of a contract that returns `block.timestamp`. */
+const CLOCK_CODE = "0x66425f5260205ff35f5260076019f3";
+
+const { network } = await startDevnet("--rollups", "6");
+const account = privateKeyToAccount(network.accounts[0].privateKey);
+type Chain = typeof network.base;
+
+async function sendTransaction(
+  { chainId, rpcUrls }: Chain,
+  fields: { to?: Hex; data?: Hex } = { to: account.address },
+) {
+  const raw = await account.signTransaction({ chainId, nonce: 0, gas: 100_000n, maxFeePerGas: 1n, ...fields });
+  return getResult(rpcUrls[0], "eth_sendRawTransactionSync", raw);
+}
+
+describe("on an idle chain", { concurrency: true }, () => {
+  for (const chain of [network.rollups[0], network.base]) {
+    test(`viem's wait for three confirmations on ${chain.name} ends`, async () => {
+      const client = createPublicClient({ transport: http(chain.rpcUrls[0]), pollingInterval: 500 });
+      const hash = (await sendTransaction(chain)).transactionHash;
+      await client.waitForTransactionReceipt({ hash, confirmations: 3, timeout: TIMEOUT_MS });
+    });
+  }
+
+  test("ethers' wait for two confirmations ends over a WebSocket", async (context) => {
+    const provider = new WebSocketProvider(network.rollups[1].rpcUrls[0].replace(/^http/, "ws"));
+    context.after(() => provider.destroy());
+    await provider.waitForTransaction((await sendTransaction(network.rollups[1])).transactionHash, 2, TIMEOUT_MS);
+  });
+
+  test("ethers' waitForTransaction ends although its receipt is newer than its block number", async (context) => {
+    const options = { pollingInterval: 500, cacheTimeout: 2_000 };
+    const provider = new JsonRpcProvider(network.rollups[2].rpcUrls[0], undefined, options);
+    context.after(() => provider.destroy());
+    const number = await provider.getBlockNumber();
+    const { transactionHash } = await sendTransaction(network.rollups[2]);
+    await sleep(options.cacheTimeout);
+    // The number that ethers has read before a held receipt.
+    context.mock.method(provider, "getBlockNumber", async () => number, { times: 1 });
+    await provider.waitForTransaction(transactionHash, 1, TIMEOUT_MS);
+  });
+
+  test("ethers reports a log that is finalized during a poll of its filter", async (context) => {
+    const [chain, token] = [network.rollups[3], network.assets[1].address];
+    const provider = new JsonRpcProvider(chain.rpcUrls[0], undefined, { pollingInterval: 500 });
+    context.after(() => provider.destroy());
+    const data = encodeFunctionData({ abi: erc20Abi, functionName: "transfer", args: [account.address, 1n] });
+    const [sendRequest, logs] = [provider.send.bind(provider), [] as any[]];
+    let receipt: any;
+    provider.send = async (method, params) => {
+      const result = await sendRequest(method, params);
+      if (method === "eth_getFilterChanges" && !receipt) {
+        receipt = await sendTransaction(chain, { to: token, data });
+        await sleep(300);
+      }
+      return result;
+    };
+    await provider.on({ address: token }, (log) => logs.push(log));
+    assert.equal((await waitUntil("the log", () => logs[0])).transactionHash, receipt.transactionHash);
+  });
+
+  test("a call sees its block's time, and gets a new block only if it reads that", async () => {
+    const call = getResult.bind(null, network.rollups[4].rpcUrls[0]);
+    const { contractAddress, blockNumber } = await sendTransaction(network.rollups[4], { data: CLOCK_CODE });
+    await sleep(14_000);
+    await call("eth_call", { data: CLOCK_CODE }, "latest");
+    const oldBlock = await call("eth_getBlockByNumber", "latest", false);
+    assert.equal(oldBlock.number, blockNumber);
+    const time = await waitUntil("a later time", async () => {
+      const result = BigInt(await call("eth_call", { to: contractAddress }, "latest"));
+      return result > BigInt(oldBlock.timestamp) && result;
+    });
+    assert.equal(time, BigInt((await call("eth_getBlockByNumber", "latest", false)).timestamp));
+  });
+
+  test("a client that only polls the block number causes no block", async () => {
+    for (let index = 0; index < 16; index++, await sleep(500)) {
+      assert.equal(await getResult(network.rollups[5].rpcUrls[0], "eth_blockNumber"), "0x0");
+    }
+  });
+});
