@@ -1,13 +1,15 @@
-# WRONG-17: the explorer misses some outages (open)
+# WRONG-17: the explorer missed some outages
 
-A model tester of 8b6a3d3 found these in a browser. No fix was attempted, for lack of time. The causes come from reading.
+A model tester of 8b6a3d3 found these in a browser. There is no case. Each test is in `sdk/typescript/test/explorer.test.ts`, and fails without its fix.
 
-| Symptom | Cause |
-|---|---|
-| With all sequencers dead and a payment stuck, there is no notice | A stall needs executed blocks that are not final, and `interlane_getNodeStatus` does not report a pool that waits |
-| A stuck refund has no age | `fill_oldest_timestamps` looks only at undelivered messages |
-| A 27 s wait is shown as 6.3 s | A chain's stall is dated from its first sample, and sampling starts when a page opens |
-| With a destination's nodes paused, an address with `limit=50` searches for the whole outage | The page aborts a search after 30 s and starts it again |
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| With all sequencers dead and a payment stuck, there was no notice | A stall needed executed blocks, and no node reported its pool | `interlane_getNodeStatus` has `hasPooledTransactions`. One such node and no new block is a stall | "a payment that no sequencer orders causes a notice" |
+| A stuck refund had no age | Only undelivered messages were looked up | The oldest unpaid return is looked up first, since it is older than any of them | "a stuck refund has an age" |
+| A 27 s wait was shown as 6.3 s | A stall was dated from the first sample, and sampling starts with a page | Nodes report the time of their oldest pending block. Stalls that nothing dates say "at least" | "a wait for finality that began before any page was open is shown in full" |
+| With a destination paused, an address with `limit=50` searched for the whole outage | Each message waited twice for the hung chain, and the page started again after 30 s | A search asks no chain again that has failed, and the page allows 90 s | "an address search waits once for a hung destination, not once for each message" |
 
-The first is shown by "a payment that no sequencer orders causes a notice" in `sdk/typescript/test/explorer.test.ts`, which is marked
-as expected to fail.
+The age of the oldest pooled transaction would date the first stall too. It needs a scan of the pool under its lock, in a method that every
+client calls before it sends.
+
+**Cost.** Two more fields in a node's status. One lying node can cause the notice about sequencers, because a transaction can be in one pool alone.

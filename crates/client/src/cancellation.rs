@@ -5,7 +5,7 @@ use interlane_execution::{UnsignedTransaction, Wallet};
 use tokio::time::{Instant, sleep};
 
 use crate::client::LastFailure;
-use crate::{Client, ClientError, SignedTransaction, TransactionReceipt};
+use crate::{Client, ClientError, Rival, SignedTransaction, TransactionReceipt};
 
 /// The gas of a transfer without data.
 const TRANSFER_GAS: u64 = 21_000;
@@ -13,8 +13,11 @@ const TRANSFER_GAS: u64 = 21_000;
 /// The final result of [`Client::cancel_transaction`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Cancellation {
-    /// Another transaction has used the nonce, so this one can never execute.
+    /// A cancellation has used the nonce, so this transaction can never execute.
     Cancelled,
+    /// Another transaction has used the nonce, so this one can never execute. But a [`Client::send_transaction`] that
+    /// still waits for it may sign its request again.
+    Replaced,
     /// The transaction was finalized first.
     TooLate(TransactionReceipt),
 }
@@ -34,12 +37,21 @@ impl Client {
             return Err(ClientError::WrongSigner { expected: transaction.sender, actual: wallet.address() });
         }
         let last_failure = LastFailure::default();
+        let observation = async {
+            match self.observe_transaction(transaction, &last_failure).await {
+                Err(ClientError::NonceTaken { rival: Rival::Cancellation, .. }) => Ok(Cancellation::Cancelled),
+                Err(ClientError::NonceTaken { rival: Rival::Independent, .. }) => Ok(Cancellation::Replaced),
+                Err(ClientError::NonceTaken { rival: Rival::Unknown, .. }) => {
+                    // The receipt of this call's own transfer may be about to arrive.
+                    sleep(self.get_retry_interval()).await;
+                    Ok(Cancellation::Replaced)
+                }
+                result => result.map(Cancellation::TooLate),
+            }
+        };
         let cancellation = async {
             tokio::select! {
-                result = self.observe_transaction(transaction, &last_failure) => match result {
-                    Err(ClientError::NonceTaken { .. }) => Ok(Cancellation::Cancelled),
-                    result => result.map(Cancellation::TooLate),
-                },
+                result = observation => result,
                 result = self.take_nonce(wallet, transaction, &last_failure) => result.map(|()| Cancellation::Cancelled),
             }
         };

@@ -1,6 +1,7 @@
 //! The client, its options, and reads of the registry and of balances.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use alloy_primitives::U128;
@@ -48,7 +49,7 @@ impl ClientOptions {
 pub struct Client {
     network: NetworkFile,
     pub(crate) options: ClientOptions,
-    pub(crate) verifier: Verifier,
+    pub(crate) verifier: Arc<Verifier>,
     pub(crate) nonces: NonceReservations,
     endpoints: BTreeMap<ChainId, Endpoints>,
 }
@@ -62,15 +63,10 @@ impl Client {
 
     /// Creates a client with `options`.
     pub fn with_options(network: NetworkFile, options: ClientOptions) -> Result<Self, ClientError> {
+        let verifier = Arc::new(Verifier::new(&network.genesis).map_err(ClientError::Genesis)?);
         let chains = network.iter_chains().filter(|chain| !chain.rpc_urls.is_empty());
-        let endpoints = chains.map(|chain| (chain.chain_id, Endpoints::new(&chain.rpc_urls))).collect();
-        Ok(Self {
-            verifier: Verifier::new(&network.genesis).map_err(ClientError::Genesis)?,
-            network,
-            options,
-            nonces: NonceReservations::default(),
-            endpoints,
-        })
+        let endpoints = chains.map(|chain| (chain.chain_id, Endpoints::new(&chain.rpc_urls, &verifier))).collect();
+        Ok(Self { verifier, network, options, nonces: NonceReservations::default(), endpoints })
     }
 
     /// Returns the network file.

@@ -41,9 +41,11 @@ mod relay;
 mod search;
 mod send;
 mod signing;
+mod steps;
 pub mod text;
 mod transactions;
 mod verifier;
+mod wallet_messages;
 
 pub use cancellation::Cancellation;
 pub use client::*;

@@ -1,7 +1,7 @@
 //! Proves the status of a message, and waits for it to change.
 //!
 //! In a result that is not pending, the id, channel, nonce, content and status are proved. The steps, the revert
-//! reason and the follow-on messages are as the nodes report them.
+//! reason and the follow-on messages are as two endpoints report them.
 
 use futures::future::select_all;
 use interlane_api::{ChannelProof, DeliveryProof, ErrorCode, InterlaneApiClient, MessageStatus, OutcomeProof, Status};
@@ -15,13 +15,36 @@ use crate::verifier::check_field;
 use crate::{Client, ClientError, Outcome};
 
 impl Client {
-    /// Returns the status of a message that `source` has sent, or `None` if it is unknown or still pending.
+    /// Returns the status of a message that `source` has sent, or `None` if `source` has not finalized such a message.
+    /// The status is [`Status::Unknown`] if the destination does not answer.
     pub async fn get_message(&self, source: ChainId, id: MessageId) -> Result<Option<MessageStatus>, ClientError> {
+        self.get_message_during_outage(source, id, |_| false).await
+    }
+
+    /// Like [`Self::get_message`], but does not wait for a destination that `is_unavailable` accepts.
+    pub async fn get_message_during_outage(
+        &self,
+        source: ChainId,
+        id: MessageId,
+        is_unavailable: impl Fn(ChainId) -> bool,
+    ) -> Result<Option<MessageStatus>, ClientError> {
+        let Some(message) = self.prove_message(source, id, is_unavailable).await? else { return Ok(None) };
+        Ok(Some(self.confirm_steps(message).await))
+    }
+
+    /// Returns the proved status of a message, with the steps that one endpoint reports.
+    async fn prove_message(
+        &self,
+        source: ChainId,
+        id: MessageId,
+        is_unavailable: impl Fn(ChainId) -> bool,
+    ) -> Result<Option<MessageStatus>, ClientError> {
         let source_endpoints = self.get_endpoints(source)?;
         let Some(mut message) = source_endpoints.find_answer(|rpc| self.fetch_sending(rpc, source, id)).await? else {
             return Ok(None);
         };
         let delivery = match self.get_endpoints(message.destination) {
+            Ok(_) if is_unavailable(message.destination) => Err(ClientError::Unavailable("it is unavailable".into())),
             Ok(endpoints) => endpoints.find_answer(|rpc| self.fetch_delivery(rpc, &message)).await,
             Err(error) => Err(error),
         };
@@ -36,6 +59,7 @@ impl Client {
             }
             Err(cause @ (ClientError::Unavailable(_) | ClientError::NoEndpoints(_))) => {
                 return Ok(Some(MessageStatus {
+                    status: if message.status > Status::Sent { message.status } else { Status::Unknown },
                     waiting_for: Some(format!("an answer from the destination ({cause})")),
                     ..message
                 }));
@@ -48,7 +72,7 @@ impl Client {
         Ok(Some(message))
     }
 
-    /// Waits until the status of a message is later than `known`.
+    /// Waits until a message has provably reached a stage after `known`, and returns that stage.
     pub async fn wait_for_progress(
         &self,
         source: ChainId,
@@ -56,9 +80,12 @@ impl Client {
         known: Status,
     ) -> Result<MessageStatus, ClientError> {
         let last_failure = LastFailure::default();
-        self.limit_time(format!("the next step of {known} message {id}"), &last_failure, async {
+        let progress = self.limit_time(format!("the next step of {known} message {id}"), &last_failure, async {
             for attempt in 0u32.. {
-                let next_chain = match last_failure.record_attempt(self.get_message(source, id).await)? {
+                let message = last_failure.record_attempt(self.prove_message(source, id, |_| false).await)?;
+                let set_stage =
+                    |message: MessageStatus| MessageStatus { status: message.status.max(Status::Sent), ..message };
+                let next_chain = match message.map(set_stage) {
                     Some(message) if message.status > known => return Ok(message),
                     Some(message) if message.status == Status::Sent => message.destination,
                     _ => source,
@@ -68,8 +95,8 @@ impl Client {
                 let _ = timeout(self.get_retry_interval(), self.wait_for_notification(next_chain, id, known)).await;
             }
             unreachable!("the attempts never end")
-        })
-        .await
+        });
+        Ok(self.confirm_steps(progress.await?).await)
     }
 
     /// Returns when one of the two fastest endpoints announces a later status, or fails.
@@ -183,15 +210,15 @@ impl Client {
     }
 }
 
-/// Returns the reported status of message `id`. A node that may lack a step puts the others in its error.
+/// Returns the reported status of message `id`, or the steps that the node knows.
 pub(crate) async fn fetch_known_steps(rpc: &HttpClient, id: MessageId) -> Result<Option<MessageStatus>, ClientError> {
-    let result = rpc.get_message_status(id).await;
-    if let Err(RpcError::Call(error)) = &result
-        && let Some(Ok(status)) = error.data().map(|data| serde_json::from_str(data.get()))
-    {
-        return Ok(Some(status));
-    }
-    Ok(result?)
+    Ok(rpc.get_message_status(id).await.or_else(|error| decode_known_steps(&error).map(Some).ok_or(error))?)
+}
+
+/// A node that may lack a step of a message puts the others in its `error`.
+pub(crate) fn decode_known_steps(error: &RpcError) -> Option<MessageStatus> {
+    let RpcError::Call(error) = error else { return None };
+    serde_json::from_str(error.data()?.get()).ok()
 }
 
 /// Treats an answer that a node has pruned as absent.

@@ -64,13 +64,7 @@ impl Client {
             (message, ..) = select_all(held_calls) => message,
             result = follow_steps => return result,
         };
-        if message.delivered.is_some() || self.get_endpoints(message.destination).is_err() {
-            return Ok(message);
-        }
-        // A node that does not host the destination knows neither the delivery's block nor the revert reason.
-        let detailed = timeout(self.get_retry_interval(), self.get_message(source, id)).await;
-        let detailed = detailed.ok().and_then(Result::ok).flatten();
-        Ok(detailed.filter(|detailed| detailed.status == message.status).unwrap_or(message))
+        Ok(self.confirm_steps(message).await)
     }
 
     /// Returns the terminal status of the message with `id`, if one held call to `rpc` proves it.

@@ -22,8 +22,8 @@ use crate::{Client, ClientError, InvalidAnswer, SignedTransaction};
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How many of a sender's newest messages are searched for the transaction that used a nonce.
 const MAX_REPLACEMENT_CANDIDATES: usize = 32;
-/// How many of the newest blocks are searched for that transaction, if it sent no message.
-const MAX_REPLACEMENT_BLOCKS: usize = 128;
+/// How many blocks are searched for that transaction, if it sent no message, before an endpoint's report counts.
+const MAX_REPLACEMENT_BLOCKS: usize = 256;
 
 /// The finalized result of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -160,6 +160,12 @@ impl Client {
             let found = endpoints.poll_each(interval, last_failure, find_replacement, is_sufficient).await;
             get_proved_rival(&found).unwrap_or(Rival::Unknown)
         };
+        // Without a quorum, as with one URL, only the rival's proof decides, so every block is searched.
+        let wait_for_rival = async {
+            sleep(self.get_retry_interval() * 2).await;
+            let find_rival = |rpc| self.find_rival(rpc, transaction);
+            endpoints.poll_each(self.get_retry_interval(), last_failure, find_rival, |_| true).await[0]
+        };
         let wait_for_pruning = async {
             // Between two consecutive reports, an endpoint that has the history has time to prove the outcome.
             let (mut report_count, mut next_query) = (0, Instant::now() + self.get_retry_interval() / 2);
@@ -175,6 +181,7 @@ impl Client {
             biased;
             receipt = self.poll_receipt(chain, hash, last_failure) => receipt,
             rival = wait_for_replacement => Err(ClientError::NonceTaken { nonce, hash, rival }),
+            rival = wait_for_rival => Err(ClientError::NonceTaken { nonce, hash, rival }),
             () = wait_for_pruning => Err(ClientError::OutcomePruned { nonce, hash }),
         }
     }
@@ -233,11 +240,21 @@ impl Client {
         }
         // An endpoint that lacks history is asked again and again, for which reading its blocks is too costly.
         let last_block = if has_receipt.is_some() { block_number } else { 0 };
-        let search = timeout(self.options.timeout / 2, self.prove_replacement(&rpc, transaction, last_block));
+        let numbers = list_block_numbers(transaction.first_block, last_block).take(MAX_REPLACEMENT_BLOCKS);
+        let search = timeout(self.options.timeout / 2, self.prove_replacement(&rpc, transaction, numbers));
         if let Ok(Ok(Some(rival))) = search.await {
             return Ok(Some(Replacement::Proved(rival)));
         }
         Ok(has_receipt.map(|_| Replacement::Reported))
+    }
+
+    /// Searches all blocks that can hold another transaction with the nonce of `transaction`, and proves it.
+    async fn find_rival(&self, rpc: HttpClient, transaction: &SignedTransaction) -> Result<Option<Rival>, ClientError> {
+        let (account, last_block) = self.fetch_account(&rpc, transaction.chain, transaction.sender).await?;
+        if account.nonce <= transaction.nonce || check_receipt_presence(&rpc, transaction).await? != Some(false) {
+            return Ok(None);
+        }
+        self.prove_replacement(&rpc, transaction, list_block_numbers(transaction.first_block, last_block)).await
     }
 
     /// Returns whether `rpc` proves that the nonce of `transaction` is used, and lacks the history to prove by what.
@@ -253,17 +270,17 @@ impl Client {
         })
     }
 
-    /// Searches the blocks up to `last_block` for another transaction with the nonce of `transaction`, and proves it.
+    /// Searches the blocks with `numbers` for another transaction with the nonce of `transaction`, and proves it.
     async fn prove_replacement(
         &self,
         rpc: &HttpClient,
         transaction: &SignedTransaction,
-        last_block: u64,
+        numbers: impl Iterator<Item = u64>,
     ) -> Result<Option<Rival>, ClientError> {
         let &SignedTransaction { chain, sender, nonce, hash, .. } = transaction;
         let candidate = match search_payments(rpc, transaction).await {
             Ok(Some(payment)) => Some(payment),
-            _ => search_blocks(rpc, transaction, last_block).await?,
+            _ => search_blocks(rpc, transaction, numbers).await?,
         };
         let is_rival = |other: &SignedTransaction| (other.sender, other.nonce) == (sender, nonce) && other.hash != hash;
         let Some(other) = candidate.filter(is_rival) else { return Ok(None) };
@@ -316,14 +333,22 @@ async fn search_payments(
     Ok(None)
 }
 
-/// Searches the blocks from `last_block` downwards for a transaction with the sender and nonce of `transaction`.
+/// Returns the numbers from `first_block` to `last_block`, alternately from each end. A rival usually follows the
+/// signature or precedes the search.
+fn list_block_numbers(first_block: u64, last_block: u64) -> impl Iterator<Item = u64> {
+    let first_block = first_block.max(1);
+    let select_number = move |index| if index % 2 == 0 { last_block - index / 2 } else { first_block + index / 2 };
+    (first_block..=last_block).map(move |number| select_number(number - first_block))
+}
+
+/// Searches the blocks with `numbers` for a transaction with the sender and nonce of `transaction`.
 async fn search_blocks(
     rpc: &HttpClient,
     transaction: &SignedTransaction,
-    last_block: u64,
+    numbers: impl Iterator<Item = u64>,
 ) -> Result<Option<SignedTransaction>, ClientError> {
-    let &SignedTransaction { chain, sender, nonce, first_block, .. } = transaction;
-    for number in (first_block.max(1)..=last_block).rev().take(MAX_REPLACEMENT_BLOCKS) {
+    let &SignedTransaction { chain, sender, nonce, .. } = transaction;
+    for number in numbers {
         let block: BlockSummary = rpc.request("eth_getBlockByNumber", (U64::from(number), true)).await?;
         let has_nonce = |other: &&TransactionSummary| other.from == sender && other.nonce == U64::from(nonce);
         if let Some(other) = block.transactions.iter().find(has_nonce) {

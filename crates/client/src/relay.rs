@@ -1,13 +1,14 @@
 //! Relays one message without any relayer.
 
 use interlane_api::{Encoded, InterlaneApiClient, MessageStatus, Status, SubmittedDelivery};
+use interlane_channel::ProvenDelivery;
 use interlane_primitives::limits::MAX_DELIVERY_ENTRIES;
 use interlane_primitives::{ChainId, MessageId, QueueId, QueueKind};
 use jsonrpsee::http_client::HttpClient;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::verifier::{check_field, check_freshness, get_timestamp_ms};
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, InvalidAnswer};
 
 /// How a delivery or a transaction reaches its chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +41,10 @@ impl Client {
         let fetch_delivery = async |rpc: HttpClient| {
             let proof = rpc.get_delivery_proof(queue.consumer, queue.kind, start, MAX_DELIVERY_ENTRIES as u64).await?.0;
             check_field("start index", start, proof.delivery.start)?;
-            Ok((get_timestamp_ms(&proof.finality), self.verifier.verify_delivery(queue, proof)?))
+            let timestamp_ms = get_timestamp_ms(&proof.finality);
+            let delivery = self.verifier.verify_delivery(queue, proof)?.delivery().clone();
+            // The consumer also needs the proof of the releases, which a reader does not.
+            Ok((timestamp_ms, ProvenDelivery::new(self.verifier.network_id(), delivery).map_err(InvalidAnswer::from)?))
         };
         // The consumer refuses a valid proof whose header has left the proof window.
         let proven = self.fetch_newest(queue.producer, fetch_delivery).await?;

@@ -1,18 +1,15 @@
-//! Searches every chain for a hash or for a wallet's messages.
+//! Searches every chain for a hash.
 
-use std::cmp::Reverse;
-use std::collections::BTreeSet;
-
-use futures::{StreamExt, TryFutureExt, stream};
-use interlane_api::{InterlaneApiClient, MessageStatus, PageRequest, Status, TransactionStage, TransactionStatus};
-use interlane_primitives::{Address, ChainId, Hash, MessageId};
+use futures::{StreamExt, stream};
+use interlane_api::{InterlaneApiClient, MessageStatus, Status, TransactionStage, TransactionStatus};
+use interlane_primitives::{ChainId, Hash, MessageId};
 use jsonrpsee::http_client::HttpClient;
 use tokio::time::{Instant, sleep};
 
 use crate::messages::{fetch_known_steps, replace_status};
 use crate::overview::MAX_CONCURRENT_REQUESTS;
 use crate::receipts::fetch_transaction;
-use crate::{Client, ClientError, Partial, SignedTransaction};
+use crate::{Client, ClientError, SignedTransaction};
 
 /// What one chain establishes about a hash.
 enum Finding {
@@ -62,44 +59,6 @@ impl Client {
             Ok(status.filter(|status| status.hash == hash && status.status == TransactionStage::Dropped))
         };
         self.search_every_node(|rpc, _| fetch_report(rpc)).await.ok()?
-    }
-
-    /// Returns the newest `limit` messages that `wallet` sent or received, from two endpoints of each chain that
-    /// answers. Each message is proved; their order and completeness are not.
-    pub async fn list_wallet_messages(&self, wallet: Address, limit: usize) -> Partial<Vec<MessageStatus>> {
-        let fetch_page = |rpc: HttpClient| async move {
-            let page =
-                rpc.get_messages_by_wallet(wallet, Some(PageRequest { cursor: None, limit: Some(limit) })).await?;
-            Ok(Vec::from_iter(page.messages.into_iter().take(limit)))
-        };
-        let (Partial { value: pages, mut failures }, registry) = tokio::join!(
-            self.query_chains(|chain| async move { self.get_endpoints(chain)?.fetch_answers(2, fetch_page).await }),
-            self.fetch_available_registry()
-        );
-        let mut candidates = Vec::from_iter(pages.into_values().flatten().flatten());
-        candidates.sort_by_key(|message| Reverse(get_timestamp_ms(message)));
-        let mut seen_keys = BTreeSet::new();
-        let mut keys = Vec::from_iter(candidates.into_iter().map(|message| (message.source, message.id)));
-        keys.retain(|&key| !failures.contains_key(&key.0) && seen_keys.insert(key));
-
-        // Invented entries and those of other wallets do not count towards `limit`.
-        let mut results = stream::iter(keys)
-            .map(|(source, id)| self.get_message(source, id).map_err(move |error| (source, error)))
-            .buffered(limit.clamp(1, MAX_CONCURRENT_REQUESTS));
-        let involves_wallet = |message: &MessageStatus| {
-            message.content.as_ref().is_none_or(|content| content.sender == wallet || content.recipient == wallet)
-        };
-        let mut messages = Vec::new();
-        while messages.len() < limit
-            && let Some(result) = results.next().await
-        {
-            match result {
-                Ok(message) => messages.extend(message.filter(involves_wallet)),
-                Err((source, error)) => drop(failures.insert(source, error)),
-            }
-        }
-        failures.extend(registry.failures);
-        Partial { value: messages, failures }
     }
 
     /// Searches for something that any one node can hold alone, so that a majority's denial is not enough.
@@ -237,8 +196,4 @@ impl Finding {
             Self::Reverted => Err(ClientError::TransactionReverted(hash)),
         }
     }
-}
-
-fn get_timestamp_ms(message: &MessageStatus) -> Option<u64> {
-    message.queued.as_ref().or(message.delivered.as_ref()).map(|step| step.timestamp_ms)
 }

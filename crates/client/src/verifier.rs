@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use borsh::BorshDeserialize;
 use interlane_api::{
     BalanceProof, BalancesProof, ChainProof, ChannelProof, DeliveryProof, OutcomeProof, RegistryProof, TransactionProof,
 };
@@ -141,9 +142,10 @@ impl Verifier {
         hash: Hash,
         proof: &TransactionProof,
     ) -> Result<TransactionReceipt, InvalidAnswer> {
+        let block_hash = self.verify_commitment(chain, &proof.chain)?.block_hash;
         let receipt: ReceiptProof = codec::decode(&proof.receipt_proof)?;
         check_field("transaction", hash, receipt.hash)?;
-        let logs = receipt.verify(self.verify_commitment(chain, &proof.chain)?.block_hash)?;
+        let logs = receipt.verify(block_hash)?;
         let ReceiptProof { is_success, gas_used, header, .. } = receipt;
         Ok(TransactionReceipt { hash, block_number: header.number, is_success, gas_used, logs })
     }
@@ -164,6 +166,7 @@ impl Verifier {
     pub fn verify_delivery(&self, queue: QueueId, proof: DeliveryProof) -> Result<ProvenDelivery, InvalidAnswer> {
         check_field("queue", queue, proof.delivery.queue())?;
         let header = self.verify_finality(&proof.finality)?;
+        check_field("header height", header.block().height, proof.delivery.header.height)?;
         let proven = ProvenDelivery::from_entry_proof(self.light_client.network_id(), Arc::new(proof.delivery))?;
         proven.check_header(header.block().hash, header.header().chains_root)?;
         Ok(proven)
@@ -207,6 +210,15 @@ impl Verifier {
             }
         };
         outcome.ok_or(InvalidAnswer::Inconclusive(nonce))
+    }
+
+    /// Fails if `encoding` starts with the proof of a header whose rules this program lacks. Later versions keep the
+    /// layout of that part, and may change the rest.
+    pub fn check_rules_version(&self, mut encoding: &[u8]) -> Result<(), InvalidAnswer> {
+        match FinalityProof::deserialize(&mut encoding).map(|proof| self.verify_finality(&proof)) {
+            Ok(Err(error @ VerificationError::UnsupportedRules(_))) => Err(error.into()),
+            _ => Ok(()),
+        }
     }
 
     fn verify_finality(&self, proof: &FinalityProof) -> Result<FinalizedHeader, VerificationError> {

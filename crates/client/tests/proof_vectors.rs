@@ -36,25 +36,27 @@ struct Case {
     expected: Option<Value>,
 }
 
-fn decode_proof<T>(proof: &Value) -> T
+fn decode_proof<T>(proof: &Value) -> Result<T, InvalidAnswer>
 where
     Encoded<T>: DeserializeOwned,
 {
-    Encoded::deserialize(proof).unwrap().0
+    Ok(Encoded::deserialize(proof).map_err(InvalidAnswer::Json)?.0)
 }
 
 fn verify_case(verifier: &Verifier, case: &Case, proof: &Value) -> Result<Value, InvalidAnswer> {
     Ok(match case.kind.as_str() {
+        "account" => json!(verifier.verify_account(case.chain, case.holder, &decode_proof(proof)?)?.nonce),
+        "channel" => json!(verifier.verify_channel(case.chain, case.peer, &decode_proof(proof)?)?.consumed_returns),
         "balance" => {
-            json!(verifier.verify_balance(case.chain, case.asset, case.holder, 0, &decode_proof(proof))?.to_string())
+            json!(verifier.verify_balance(case.chain, case.asset, case.holder, 0, &decode_proof(proof)?)?.to_string())
         }
-        "message" => verifier.verify_message(case.chain, case.hash, decode_proof(proof)).map(|_| json!(case.hash))?,
-        "outcome" => match verifier.verify_outcome(case.peer, case.chain, case.nonce, decode_proof(proof))? {
+        "message" => verifier.verify_message(case.chain, case.hash, decode_proof(proof)?).map(|_| json!(case.hash))?,
+        "outcome" => match verifier.verify_outcome(case.peer, case.chain, case.nonce, decode_proof(proof)?)? {
             Outcome::Executed => json!("executed"),
             Outcome::Returned { reason, .. } => json!(reason),
         },
-        "registry" => json!(verifier.verify_registry(decode_proof(proof))?.assets.len()),
-        "transaction" => json!(verifier.verify_receipt(case.chain, case.hash, &decode_proof(proof))?.is_success),
+        "registry" => json!(verifier.verify_registry(decode_proof(proof)?)?.assets.len()),
+        "transaction" => json!(verifier.verify_receipt(case.chain, case.hash, &decode_proof(proof)?)?.is_success),
         other => panic!("unknown kind {other}"),
     })
 }
@@ -62,6 +64,7 @@ fn verify_case(verifier: &Verifier, case: &Case, proof: &Value) -> Result<Value,
 #[test]
 fn accepts_and_refuses_the_shared_vectors() {
     check_vectors(include_str!("proof-vectors.json"));
+    check_vectors(include_str!("proof-vectors-v2.json"));
     check_vectors(include_str!("proof-vectors-v1.json"));
 }
 

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use interlane_api::{InterlaneApiClient, MessageStatus};
 use interlane_client::{ChannelSummary, Client, ClientError, Partial};
-use interlane_primitives::ChainId;
+use interlane_primitives::{ChainId, QueueEntries, QueueKind};
+use jsonrpsee::http_client::HttpClient;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::Instant;
@@ -26,7 +27,7 @@ type ChannelKey = (ChainId, ChainId);
 pub(crate) struct ChannelRow {
     #[serde(flatten)]
     summary: ChannelSummary,
-    /// When the oldest message of the backlog was queued. It is looked up once the message has outlived a sample.
+    /// When the oldest open message was queued. It is looked up once the message has outlived a sample.
     oldest_timestamp_ms: Option<u64>,
 }
 
@@ -37,6 +38,13 @@ impl ChannelRow {
 
     fn get_next_nonce(&self) -> u64 {
         self.summary.sent - self.summary.backlog
+    }
+
+    /// Returns the queue and index of the oldest open entry. An unpaid return is older than any undelivered message.
+    fn find_oldest_entry(&self) -> Option<(QueueKind, u64)> {
+        let ChannelSummary { backlog, returns, return_backlog, .. } = self.summary;
+        let oldest_return = (return_backlog > 0).then(|| (QueueKind::Returns, returns - return_backlog));
+        oldest_return.or((backlog > 0).then(|| (QueueKind::Messages, self.get_next_nonce())))
     }
 }
 
@@ -107,17 +115,28 @@ fn draw_consumed_messages(
 async fn fill_oldest_timestamps(client: &Client, rows: &mut [ChannelRow], previous: &BTreeMap<ChannelKey, ChannelRow>) {
     let mut lookups = Vec::new();
     for row in rows {
-        let (key, nonce) = (row.get_key(), row.get_next_nonce());
-        let Some(earlier) = previous.get(&key).filter(|earlier| nonce < earlier.summary.sent) else { continue };
-        row.oldest_timestamp_ms = earlier.oldest_timestamp_ms.filter(|_| earlier.get_next_nonce() == nonce);
-        if row.oldest_timestamp_ms.is_none() && lookups.len() < MAX_AGE_LOOKUPS {
-            lookups.push(async move {
-                let queued = fetch_message(client, key, nonce).await.and_then(|message| message.queued);
-                row.oldest_timestamp_ms = queued.map(|step| step.timestamp_ms);
-            });
+        let (key, oldest) = (row.get_key(), row.find_oldest_entry());
+        let Some((earlier, (kind, index))) = previous.get(&key).zip(oldest) else { continue };
+        let earlier_count = if kind == QueueKind::Returns { earlier.summary.returns } else { earlier.summary.sent };
+        row.oldest_timestamp_ms = earlier.oldest_timestamp_ms.filter(|_| earlier.find_oldest_entry() == oldest);
+        if index < earlier_count && row.oldest_timestamp_ms.is_none() && lookups.len() < MAX_AGE_LOOKUPS {
+            lookups
+                .push(async move { row.oldest_timestamp_ms = fetch_queuing_time_ms(client, key, kind, index).await });
         }
     }
     join_all(lookups).await;
+}
+
+/// Returns when the message was queued whose entry, or whose return's, is at `index` of the channel's queue of `kind`.
+async fn fetch_queuing_time_ms(client: &Client, key: ChannelKey, kind: QueueKind, index: u64) -> Option<u64> {
+    let fetch_nonce = |rpc: HttpClient| async move {
+        Ok(match rpc.get_delivery_proof(key.0, kind, index, 1).await?.0.delivery.entries {
+            QueueEntries::Returns(returns) => returns.first().map(|entry| entry.nonce),
+            QueueEntries::Messages(_) => None,
+        })
+    };
+    let nonce = if kind == QueueKind::Returns { client.query_nodes(key.1, fetch_nonce).await.ok()?? } else { index };
+    Some(fetch_message(client, key, nonce).await?.queued?.timestamp_ms)
 }
 
 /// A failed lookup leaves a gap in a sample, and the next sample repeats it.

@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::Explorer;
 use crate::search::{MAX_CONCURRENT_LOOKUPS, SearchResult};
-use crate::tracking::{MessageKey, TrackedMessage};
+use crate::tracking::{MessageKey, Outages, TrackedMessage};
 
 const MAX_CACHED_TRANSACTIONS: usize = 4096;
 
@@ -83,22 +83,31 @@ impl Explorer {
             }
         }
         if result.is_empty() {
-            let (transaction, drop_report, unlisted_chains) = tokio::join!(
-                self.client.find_transaction(hash),
+            let (unresolved_chain, drop_report, unlisted_chains) = tokio::join!(
+                self.find_unresolved_chain(hash),
                 self.client.find_drop_report(hash),
                 self.list_unlisted_chains()
             );
-            result.unresolved_chain = transaction.ok().flatten().map(|transaction| transaction.chain);
+            result.unresolved_chain = unresolved_chain;
             result.drop_reason = drop_report.and_then(|report| report.reason).map(|reason| reason.to_string());
             result.unavailable_chains.extend(unlisted_chains);
         }
         result
     }
 
+    /// Returns the chain of the transaction with `hash`, if a node has it and its nonce is unused. A node also has
+    /// executed transactions whose proofs are pruned.
+    async fn find_unresolved_chain(&self, hash: Hash) -> Option<ChainId> {
+        let transaction = self.client.find_transaction(hash).await.ok()??;
+        let nonces = self.client.fetch_pending_nonces(transaction.chain, transaction.sender).await.ok()?;
+        (nonces.start <= transaction.nonce).then_some(transaction.chain)
+    }
+
     async fn search_chain(&self, chain: ChainId, hash: Hash) -> Result<Finding, ClientError> {
         // Pending messages are read first, so that one that is finalized meanwhile is found in either form.
         let pending = self.find_pending_messages(chain, hash).await;
-        match tokio::join!(self.track_message((chain, hash)), self.client.get_receipt(chain, hash)) {
+        let outages = Outages::default();
+        match tokio::join!(self.track_message((chain, hash), &outages), self.client.get_receipt(chain, hash)) {
             (Ok(Some(tracked)), _) => Ok(Finding::Message(Box::new(tracked))),
             (_, Ok(Some(receipt))) => Ok(Finding::Receipt(receipt)),
             (Err(error), _) | (_, Err(error)) if pending.is_empty() => Err(error),
@@ -120,7 +129,7 @@ impl Explorer {
     async fn describe_transaction(&self, summary: TransactionSummary, keys: Vec<MessageKey>) -> SearchResult {
         let mut result = SearchResult::default();
         result.transaction = Some(summary);
-        for ((source, _), tracked) in self.track_messages(keys).await {
+        for ((source, _), tracked) in self.track_messages(keys, Default::default()).await {
             match tracked {
                 Ok(Some(tracked)) => result.messages.push(tracked),
                 Ok(None) => drop(result.unavailable_chains.insert(source)),

@@ -19,7 +19,7 @@ use tokio::sync::Semaphore;
 use crate::Explorer;
 use crate::hash_lookup::TransactionSummary;
 use crate::proofs::StepProofs;
-use crate::tracking::{MessageKey, TrackedMessage};
+use crate::tracking::{MessageKey, Outages, TrackedMessage};
 use crate::wallet_lookup::WalletSummary;
 
 const MAX_RUNNING_SEARCHES: usize = 16;
@@ -52,7 +52,7 @@ pub(crate) struct SearchRequest {
 pub(crate) struct SearchResult {
     pub messages: Vec<TrackedMessage>,
     pub transaction: Option<TransactionSummary>,
-    /// The chain of a signed transaction that a node has, and whose result is not proved.
+    /// The chain of a signed transaction that a node has, and whose nonce is provably unused.
     pub unresolved_chain: Option<ChainId>,
     /// Why some node says that it dropped the transaction. This is not proved.
     pub drop_reason: Option<String>,
@@ -116,13 +116,15 @@ impl Explorer {
         Ok(answers.into_inner())
     }
 
-    /// Returns each of `keys`, in order, with its latest proved status.
+    /// Returns each of `keys`, in order, with its latest proved status. It does not ask `unavailable_chains`.
     pub(crate) async fn track_messages(
         &self,
         keys: Vec<MessageKey>,
+        unavailable_chains: BTreeSet<ChainId>,
     ) -> Vec<(MessageKey, Result<Option<TrackedMessage>, ClientError>)> {
-        let requests: Vec<_> =
-            keys.into_iter().map(|key| self.track_message(key).map(move |result| (key, result)).boxed()).collect();
+        let outages = &Outages::new(unavailable_chains);
+        let track_message = |key| self.track_message(key, outages).map(move |result| (key, result)).boxed();
+        let requests: Vec<_> = keys.into_iter().map(track_message).collect();
         stream::iter(requests).buffered(MAX_CONCURRENT_LOOKUPS).collect().await
     }
 }

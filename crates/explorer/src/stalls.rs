@@ -20,6 +20,8 @@ enum StallKind {
     Unavailable,
     /// The chain has executed blocks, and finalizes none.
     Unfinalized,
+    /// A node's pool has transactions, and the chain gets no block.
+    Unordered,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -37,6 +39,11 @@ struct Condition {
     stall: Stall,
     /// The finalized height or block number, whose change ends the condition.
     position: u64,
+}
+
+/// Returns how long the node's oldest unfinalized block has waited, by block times, so that no clocks must agree.
+fn compute_wait_ms(status: &NodeStatus) -> Option<u64> {
+    Some(status.base.head_timestamp_ms.saturating_sub(status.oldest_pending_timestamp_ms?))
 }
 
 pub(crate) struct StallDetector {
@@ -79,7 +86,17 @@ impl StallDetector {
             match select_median(ready.iter().map(|status| status.finalized_block), |&number| number) {
                 None => add_condition(StallKind::Unavailable, Some(chain), 0, now_ms),
                 Some(number) if 2 * waiting_count >= ready.len() => {
-                    add_condition(StallKind::Unfinalized, Some(chain), number, now_ms);
+                    let wait_ms = select_median(ready.iter().filter_map(|status| compute_wait_ms(status)), |&ms| ms);
+                    add_condition(
+                        StallKind::Unfinalized,
+                        Some(chain),
+                        number,
+                        now_ms.saturating_sub(wait_ms.unwrap_or(0)),
+                    );
+                }
+                // A transaction can be in one pool alone.
+                Some(number) if ready.iter().any(|status| status.has_pooled_transactions) => {
+                    add_condition(StallKind::Unordered, Some(chain), number, now_ms);
                 }
                 Some(_) => {}
             }
@@ -152,6 +169,22 @@ mod tests {
         assert_eq!(sample_with_lying_node(|second| create_status(second, 7, 7)), []);
         assert_eq!(sample_with_lying_node(|second| create_status(second, second, second + 2)), []);
         assert_eq!(sample_with_lying_node(|second| create_status(second - 60, 7, 7)), []);
+    }
+
+    #[test]
+    fn the_first_sample_dates_a_block_that_waits_for_finality() {
+        let mut status = NodeStatus { oldest_pending_timestamp_ms: Some(73_000), ..create_status(100, 7, 8) };
+        status.base.head_timestamp_ms = 100_000;
+        let expected = Stall { kind: StallKind::Unfinalized, chain: Some(CHAIN), since_ms: 73_000 };
+        assert_eq!(create_detector().detect_stalls(&[status], 100_000), [expected]);
+    }
+
+    #[test]
+    fn pooled_transactions_are_a_stall_only_without_new_blocks() {
+        let add_pool = |status| NodeStatus { has_pooled_transactions: true, ..status };
+        let unordered = Stall { kind: StallKind::Unordered, chain: Some(CHAIN), since_ms: 100_000 };
+        assert_eq!(sample_with_lying_node(|second| add_pool(create_status(second, 7, 7))), [unordered]);
+        assert_eq!(sample_with_lying_node(|second| add_pool(create_status(second, second, second))), []);
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! Follows proved messages. A proved status is irrevocable, so the latest one outlives any outage or lagging node.
 
+use std::collections::BTreeSet;
+
 use interlane_api::{InterlaneApiClient, MessageStatus, Status};
 use interlane_client::{ClientError, Outcome};
 use interlane_primitives::{ChainId, MessageId};
@@ -18,6 +20,9 @@ const ENTRY_BYTES: u64 = 16 << 10;
 
 /// A message's source chain and id.
 pub(crate) type MessageKey = (ChainId, MessageId);
+
+/// The chains that have not answered during one search. Waiting for them once for each message would take minutes.
+pub(crate) type Outages = Mutex<BTreeSet<ChainId>>;
 
 #[derive(Clone, Serialize)]
 #[serde(rename_all = "camelCase")]
@@ -83,32 +88,34 @@ fn is_complete(message: &MessageStatus) -> bool {
 }
 
 impl Explorer {
-    /// Returns the latest proved status of a message, or `None` if its source has not finalized it.
-    pub(crate) async fn track_message(&self, (source, id): MessageKey) -> Result<Option<TrackedMessage>, ClientError> {
+    /// Returns the latest proved status of a message, or `None` if its source has not finalized it. It asks no chain
+    /// that is in `outages`, and adds those that do not answer.
+    pub(crate) async fn track_message(
+        &self,
+        (source, id): MessageKey,
+        outages: &Outages,
+    ) -> Result<Option<TrackedMessage>, ClientError> {
         let known = self.proved_messages.get(id).filter(|known| known.message.source == source);
         if known.as_ref().is_some_and(|known| is_complete(&known.message)) {
             return Ok(known);
         }
-        let (mut tracked, is_source_available) = match (self.client.get_message(source, id).await, known) {
-            (Ok(Some(message)), _) => (self.proved_messages.advance_status(message.into()), true),
-            (_, Some(known)) => (known, false),
+        let is_unavailable = |chain| outages.lock().contains(&chain);
+        let result = match is_unavailable(source) {
+            true => Err(ClientError::Unavailable(format!("chain {source} does not answer"))),
+            false => self.client.get_message_during_outage(source, id, is_unavailable).await,
+        };
+        outages.lock().extend(matches!(result, Err(ClientError::Unavailable(_))).then_some(source));
+        let (mut tracked, unavailable_chain) = match (result, known) {
+            (Ok(Some(message)), _) => {
+                let destination = (message.status == Status::Unknown).then_some(message.destination);
+                outages.lock().extend(destination);
+                let stage = MessageStatus { status: message.status.max(Status::Sent), ..message };
+                (self.proved_messages.advance_status(stage.into()), destination)
+            }
+            (_, Some(known)) => (known, Some(source)),
             (result, None) => return result.map(|_| None),
         };
-        tracked.unavailable_chain = match tracked.message.status {
-            Status::Sent => match self.fetch_outcome(&tracked.message).await {
-                Ok(None) => None,
-                // The delivery was finalized just now, or the destination has just come back.
-                Ok(Some(_)) => match self.client.get_message(source, id).await {
-                    Ok(Some(message)) if message.status > Status::Sent => {
-                        return Ok(Some(self.proved_messages.advance_status(message.into())));
-                    }
-                    _ => Some(if is_source_available { tracked.message.destination } else { source }),
-                },
-                Err(_) => Some(tracked.message.destination),
-            },
-            Status::Reverted | Status::Expired => (!is_source_available).then_some(source),
-            _ => None,
-        };
+        tracked.unavailable_chain = unavailable_chain.filter(|_| !tracked.message.status.is_terminal());
         Ok(Some(tracked))
     }
 

@@ -125,7 +125,7 @@ impl Explorer {
         keys.retain(|key| !newest.contains(key));
         keys.extend(newest);
 
-        for ((source, _), tracked) in self.track_messages(keys).await {
+        for ((source, _), tracked) in self.track_messages(keys, result.unavailable_chains.clone()).await {
             match tracked {
                 Ok(tracked) => result.messages.extend(tracked.filter(|tracked| {
                     let content = tracked.message.content.as_ref();

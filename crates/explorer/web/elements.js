@@ -30,10 +30,10 @@ export function setChildren(id, ...children) {
   patchChildren(document.getElementById(id), createElement("div", {}, ...children));
 }
 
-/** Replaces the control and bidirectional characters of a node's or a contract's `text`, which could reorder the page. */
+/** Replaces the control and formatting characters of a node's or a contract's `text`, which could reorder the page. */
 function escapeText(text) {
   const escapeCharacter = (character) => `\\u{${character.codePointAt(0).toString(16)}}`;
-  return text.replace(/[\p{Cc}\p{Zl}\p{Zp}\p{Bidi_Control}]/gu, escapeCharacter);
+  return text.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, escapeCharacter);
 }
 
 export function createTable(headings, rows, emptyText) {

@@ -10,7 +10,8 @@ const REFRESH_INTERVAL_MS = 1000;
 const FIRST_REFRESH_MS = 200;
 const SEARCH_REFRESH_MS = 2000;
 const OVERVIEW_TIMEOUT_MS = 3000;
-const SEARCH_TIMEOUT_MS = 30_000;
+/** Each of a search's stages can wait once for the request timeout of a hung chain. */
+const SEARCH_TIMEOUT_MS = 90_000;
 /** A search result that can change counts as old after this long, plus two refresh intervals. */
 const MAX_RESULT_AGE_MS = 6000;
 

@@ -157,7 +157,7 @@ export function renderMessage(message, { assets, proofs }, context) {
       : createElement("li", { class: "waiting" }, createElement("span", {}, ...describeNextStep(message, context))),
   );
   const note =
-    "The explorer checks each status but pending against the genesis. Blocks, times and reasons are as nodes report them.";
+    "The explorer checks each status but pending against the genesis. Blocks, times and reasons are as two nodes report them, or the only one that has them.";
   return [
     createSection(`Message from ${source} to ${destination}`, createBadge(message), fields),
     createSection("Timeline", timeline, createElement("small", {}, note)),

@@ -24,9 +24,11 @@ export function renderStalls({ stalls, nowMs }, getChainName) {
   const descriptions = {
     baseHalted: (_, duration) =>
       `The base layer has finalized nothing for ${duration}. No payment completes until it does.`,
-    unavailable: (chains, duration) => `No node of ${chains} has been ready for ${duration}. Retrying.`,
+    unavailable: (chains, duration) => `No node of ${chains} has been ready for at least ${duration}. Retrying.`,
     unfinalized: (chains, duration) =>
       `Blocks of ${chains} have waited ${duration} for finality. Their payments stay pending.`,
+    unordered: (chains, duration) =>
+      `No sequencer has ordered the waiting transactions of ${chains} for at least ${duration}. They can still execute.`,
   };
   return Object.entries(descriptions).flatMap(([kind, describeStall]) => {
     const matches = stalls.filter((stall) => stall.kind === kind);

@@ -52,10 +52,10 @@ function listGaps({ unavailableChains, prunedChains }, getChainName) {
   ];
 }
 
-function listWalletNotes({ messages, wallet, unavailableChains }, getChainName) {
+function listWalletNotes({ messages, wallet, unavailableChains, prunedChains }, getChainName) {
   return [
     messages.length === 0 &&
-      (unavailableChains.length > 0
+      (unavailableChains.length + prunedChains.length > 0
         ? "The search for this address is incomplete."
         : "No finalized message from or to this address was found."),
     wallet.pendingChains.length > 0 &&
@@ -89,18 +89,17 @@ function listHashNotes(
       UNSEEN_TRANSACTION_NOTE,
     ];
   }
-  if (dropReason != null) {
-    return [
-      `A node reports that it dropped this transaction: ${dropReason}.`,
-      "That is not proved. Before paying again, cancel it with the wallet that signed it.",
-    ];
-  }
-  return unavailableChains.length + prunedChains.length === 0
-    ? ["No chain has a message or transaction with this hash yet.", UNSEEN_TRANSACTION_NOTE]
-    : [
-        "The search for this hash is incomplete.",
-        "Its transaction may have executed, or may still, so do not pay again. This page keeps searching.",
-      ];
+  const dropNotes = dropReason != null && [
+    `A node reports that it dropped this transaction: ${dropReason}.`,
+    "That is not proved. Before paying again, cancel it with the wallet that signed it.",
+  ];
+  if (unavailableChains.length + prunedChains.length === 0)
+    return dropNotes || ["No chain has a message or transaction with this hash yet.", UNSEEN_TRANSACTION_NOTE];
+  return [
+    "The search for this hash is incomplete.",
+    "Its transaction may have executed, or may still, so do not pay again. This page keeps searching.",
+    ...(dropNotes || []),
+  ];
 }
 
 export function renderResult(result, context) {

@@ -10,14 +10,13 @@ import {
   type Hex,
   type Transport,
 } from "viem";
-import { gatewayAddress } from "./abi.js";
 import { InterlaneClient, listSentMessages, type ClientOptions } from "./client.js";
 import type { SentMessage } from "./light-client.js";
 import { findChainEntry, getFinalityWaitMs, type ChainSelector, type NetworkFile } from "./network.js";
 import { checkPayment, type Payment } from "./payment.js";
 import type { WaitOptions } from "./polling.js";
 import { PaymentSender, type GatewayCall, type SendOptions } from "./sender.js";
-import { parseAddress, parseBytes } from "./text.js";
+import { isReservedAddress, parseAddress, parseBytes } from "./text.js";
 
 export type { SendOptions };
 
@@ -53,14 +52,6 @@ export type CancelResult = { status: "cancelled" } | { status: "tooLate"; hash: 
 
 const DEFAULT_CALL_GAS = 500_000n;
 const HOUR_MS = 3_600_000;
-const LAST_PRECOMPILE = 0x100n;
-/** The address of every present or future token is this, followed by its 16-bit index. */
-const ASSET_ADDRESS_PREFIX = 0xa55e70n;
-
-function isReservedAddress(address: Address): boolean {
-  const value = BigInt(address);
-  return value <= LAST_PRECOMPILE || value === BigInt(gatewayAddress) || value >> 16n === ASSET_ADDRESS_PREFIX;
-}
 
 /** Returns the argument of `walletClient.extend`. The client needs an account and a chain. */
 export function interlaneActions(network: NetworkFile, options?: ClientOptions) {

@@ -21,6 +21,8 @@ const MEDIANS: Record<string, "lower" | "upper"> = {
 /** A node holds `eth_getTransactionReceipt` for up to 8 s if the transaction was submitted to it, and otherwise for 1 s. */
 const RECEIPT_HOLD = { holdMs: 8000, expectedHoldMs: 1000 };
 const RETRY_DELAYS_MS = [0, 50, 150];
+/** An endpoint can lag behind the one that proved a fact. */
+const LAG_RETRY_DELAYS_MS = [...RETRY_DELAYS_MS, 400, 1000];
 /** One endpoint may give these alone: a false one can only get a transaction refused or reverted, which is reported. */
 const ESTIMATE_METHODS = ["eth_estimateGas", "eth_gasPrice"];
 /** After a revert with this EIP-3668 error, viem requests a URL in it, and returns another call's result. */
@@ -96,15 +98,44 @@ function selectMedian(method: string, answers: Answer[]): Answer | undefined {
 }
 
 /**
+ * Returns the value of `fetchValue` on which two endpoints agree, or that of the only one that does not fail, or else
+ * null. An endpoint whose value is null lags, and is asked again. In the last attempt it counts as failed.
+ */
+export async function findAgreedValue<T>(
+  endpoints: Endpoints,
+  fetchValue: (connection: Connection) => Promise<T | null>,
+): Promise<T | null> {
+  const findLargestGroup = (answers: Answer[]) =>
+    groupAnswers(answers.filter(({ result }) => result !== null))[0] ?? [];
+  for (const delayMs of LAG_RETRY_DELAYS_MS) {
+    if (delayMs > 0) await sleep(delayMs);
+    const answers = await endpoints
+      .query<Answer>({
+        subject: "an unproved value",
+        fetchReply: async (connection) => ({ result: await fetchValue(connection) }),
+        countMissing: (answers) => 2 - findLargestGroup(answers).length,
+      })
+      .catch(() => []);
+    const group = findLargestGroup(answers);
+    const isLast = delayMs === LAG_RETRY_DELAYS_MS.at(-1);
+    const answerCount = answers.filter(({ result }) => result !== null || !isLast).length;
+    if (group.length >= Math.min(2, answerCount)) return group[0]?.result ?? null;
+  }
+  return null;
+}
+
+/**
  * Returns the result of `method` on which two endpoints agree, or throws the refusal on which they do. If only one
  * endpoint answers, `checkLoneResult` must accept its result. Without that function, the chain must have at most two
- * endpoints, of which the other has failed for another reason than pruning.
+ * endpoints, of which the other has failed for another reason than pruning. A lone null among pruned endpoints
+ * needs `isNullProved`.
  */
 export async function fetchAgreedResult(
   endpoints: Endpoints,
   method: string,
   params: any[] = [],
   checkLoneResult?: (result: any) => Promise<void>,
+  isNullProved?: () => Promise<boolean>,
 ): Promise<any> {
   const isNull = ({ result }: Answer) => result === null;
   // A node that is behind says null too, so a majority must, and no other may have a result.
@@ -136,6 +167,10 @@ export async function fetchAgreedResult(
     if (answers.length === 1 && !isCheckable) {
       if (pruningError) throw pruningError;
       if (endpoints.count > 2) break;
+    }
+    if (answers.length === 1 && isNull(answers[0]) && pruningError && !(await isNullProved?.())) {
+      if (delayMs === RETRY_DELAYS_MS.at(-1)) throw pruningError;
+      continue;
     }
     const [groups, refusals] = [groupAnswers(answers), listSimilarRefusals(answers)];
     const agreed = groups.length === 1 ? answers : groups.find((group) => group.length >= 2 && !isNull(group[0]));

@@ -19,8 +19,8 @@ import { checkPayment, type Payment } from "./payment.js";
 import { getTimeoutMs, pollUntilFound, sleep, type WaitOptions } from "./polling.js";
 import { PaymentResolver, type Receipt } from "./resolver.js";
 import {
+  fetchDescription,
   isFinal,
-  mergeReports,
   selectLaterStatus,
   type FinalStatus,
   type MessageStatus,
@@ -112,13 +112,11 @@ export class InterlaneClient {
     return { index: this.#assets.indexOf(matches[0]), address: matches[0].address };
   }
 
-  /** Returns the later of the local Unix time and that of proved headers. Before its first proof, it asks `chain`. */
+  /** Returns the later of the local Unix time and that of the newest header that `chain` proves. Either can jump. */
   async fetchTimeMs(chain: ChainSelector): Promise<number> {
-    if (this.lightClient.getNetworkTimeMs() === -Infinity) {
-      const endpoints = this.#getEndpoints(chain);
-      const verify = (proof: Hex) => this.lightClient.verifyAccount(proof, endpoints.entry.chainId, zeroAddress);
-      await endpoints.fetchVerified("interlane_getBalanceProof", [zeroAddress, zeroAddress], verify, 2);
-    }
+    const endpoints = this.#getEndpoints(chain);
+    const verify = (proof: Hex) => this.lightClient.verifyAccount(proof, endpoints.entry.chainId, zeroAddress);
+    await endpoints.fetchVerified("interlane_getBalanceProof", [zeroAddress, zeroAddress], verify, 2);
     return Math.max(Date.now(), this.lightClient.getNetworkTimeMs());
   }
 
@@ -244,25 +242,13 @@ export class InterlaneClient {
   }
 
   /**
-   * Returns the proved status and content of `message`, with what the nodes report and do not prove: what it waits
-   * for, its steps, its revert reason and its follow-on messages. Returns null if no node reports it.
+   * Returns the proved status and content of `message`, with what it waits for, and the steps, revert reason and
+   * follow-on messages that two endpoints report. Returns null if no node reports it.
    */
   async describeMessage({ id, source, destination, nonce }: SentMessage): Promise<MessageStatus | null> {
     const message = { id, source, destination, nonce };
-    const status = await this.getOutcome(message);
-    const fetchReports = (chain: number) =>
-      this.#getEndpoints(chain).fetchVerified<MessageStatus | null>(
-        "interlane_getMessageStatus",
-        [id],
-        (report) => report,
-        3,
-      );
-    // A node with pruned history refuses an id that it does not know, as the destination does until the delivery.
-    const requests = [source, destination].map(fetchReports);
-    await Promise.any(requests).catch(() => requests[0]);
-    const answers = await Promise.all(requests.map((request) => request.catch(() => [])));
-    const reports = answers.flat().filter((report): report is MessageStatus => report?.id === id);
-    return reports.length > 0 ? mergeReports(this.lightClient.networkId, message, status, reports) : null;
+    const endpoints = [source, destination].map((chain) => this.#getEndpoints(chain));
+    return fetchDescription(this.lightClient.networkId, message, await this.getOutcome(message), endpoints);
   }
 
   /**
@@ -292,16 +278,16 @@ export class InterlaneClient {
         },
         2,
       );
-      // The consumer refuses a valid proof whose header has left the proof window.
-      const [delivery] = deliveries.sort((left, right) => Number(right.header.height - left.header.height));
-      // One endpoint can accept the delivery and drop it.
-      await this.#getEndpoints(receiver).fetchVerified(
-        method,
-        [bytesToHex(deliveryCoder.encode(delivery))],
-        () => true,
-        2,
-      );
-      next += delivery.entries.data.length;
+      // The consumer refuses a proof whose header is too old or whose releases are unproved, so each one is submitted.
+      // One endpoint can also accept a delivery and drop it.
+      const submissions = [
+        ...new Map(deliveries.map((delivery) => [bytesToHex(deliveryCoder.encode(delivery)), delivery])),
+      ].map(async ([encoding, { entries }]) => {
+        await this.#getEndpoints(receiver).fetchVerified(method, [encoding], () => true, 2);
+        return entries.data.length;
+      });
+      await Promise.any(submissions).catch(() => submissions[0]);
+      next += Math.min(...(await Promise.all(submissions.map((submission) => submission.catch(() => Infinity)))));
     }
     return start < end ? { kind, start, end } : null;
   }

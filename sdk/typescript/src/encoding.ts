@@ -101,6 +101,7 @@ const headerRules = struct({
 });
 export const headerCoder = defineWithRules(headerFields, headerRules);
 export const finalityProofCoder = struct({ headers: defineList(headerCoder), certificate: bytes });
+export const finalityPrefixCoder = struct({ finality: finalityProofCoder, rest: P.bytes(null) });
 export const certificateCoder = struct({
   view: u64,
   parentView: u64,

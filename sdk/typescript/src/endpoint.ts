@@ -4,7 +4,7 @@ import { WebSocket } from "isows";
 import { BaseError, RpcRequestError, type Hash } from "viem";
 import { getHttpRpcClient } from "viem/utils";
 import { checkCondition, checkEqual } from "./errors.js";
-import { toWebSocketUrl } from "./network.js";
+import { checkCredentials, toWebSocketUrl } from "./network.js";
 import { escapeText } from "./text.js";
 
 /** The assumed latency of an endpoint that has not been measured within `MEMORY_MS`. */
@@ -43,6 +43,7 @@ export class Endpoint {
     } catch {
       throw new RangeError(`an RPC URL of chain ${chainId} is malformed; percent-encode /, ?, # and @ in a password`);
     }
+    checkCredentials(url, chainId);
     this.name = this.#url.origin;
   }
 

@@ -31,7 +31,7 @@ export class PaymentUnresolvedError extends TimeoutError {
   ) {
     const advice = "pass error.payment to resumePayment or cancelPayment, and do not send it again";
     const reason = cause instanceof Error ? ` (${"details" in cause ? cause.details : cause.message})` : "";
-    super(`${describePayment(payment)} can still execute${reason}; ${advice}`, { cause });
+    super(`${describePayment(payment)} may have executed, or can still execute${reason}; ${advice}`, { cause });
   }
 }
 

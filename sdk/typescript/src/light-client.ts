@@ -1,5 +1,6 @@
 /** Checks nodes' answers against the genesis. Nothing here performs I/O. */
 
+import type { CoderType } from "micro-packed";
 import {
   concat,
   hexToBigInt,
@@ -91,7 +92,7 @@ export class LightClient {
 
   /** Returns the finalized receipt of the transaction with `hash` on `chainId`. */
   verifyTransaction(proof: Hex, chainId: number, hash: Hash) {
-    const { chain, receiptProof } = decodeProof(encoding.transactionProofCoder, proof);
+    const { chain, receiptProof } = this.#decodeProof(encoding.transactionProofCoder, proof);
     const { receipt, listProof, header, descendants } = receiptProof;
     let blockHash = this.#verifyChain(chain, chainId).commitment.blockHash;
     for (const block of [header, ...descendants].reverse()) {
@@ -106,22 +107,22 @@ export class LightClient {
       listProof.nodes,
     );
     checkEqual("transaction hash", hash.toLowerCase(), receipt.hash);
-    return { ...receipt, blockNumber: header.number };
+    return { ...receipt, blockNumber: header.number, timestampMs: Number(header.timestampMs) };
   }
 
   /** Returns the counters of `chainId` towards `peer`. They only grow, so an old proof gives lower bounds. */
   verifyChannel(proof: Hex, chainId: number, peer: number) {
-    return this.#verifyChannel(decodeProof(encoding.channelProofCoder, proof), chainId, peer);
+    return this.#verifyChannel(this.#decodeProof(encoding.channelProofCoder, proof), chainId, peer);
   }
 
   /** Returns a range of a queue from `producer` to `consumer`. */
   verifyDelivery(proof: Hex, producer: number, consumer: number) {
-    return this.#verifyDelivery(decodeProof(encoding.deliveryProofCoder, proof), producer, consumer);
+    return this.#verifyDelivery(this.#decodeProof(encoding.deliveryProofCoder, proof), producer, consumer);
   }
 
   /** Returns what the destination did with the message at the nonce of `message`. */
   verifyOutcome(proof: Hex, message: Omit<SentMessage, "id">): Outcome {
-    const decoded = decodeProof(encoding.outcomeProofCoder, proof);
+    const decoded = this.#decodeProof(encoding.outcomeProofCoder, proof, 1);
     const nonce = BigInt(message.nonce);
     if (decoded.TAG === "noReturns") {
       const record = this.#verifyChannel(decoded.data, message.destination, message.source);
@@ -146,10 +147,21 @@ export class LightClient {
 
   /** Returns a finalized registry. */
   verifyRegistry(proof: Hex) {
-    const { finality, registry } = decodeProof(registryProofCoder, proof);
+    const { finality, registry } = this.#decodeProof(registryProofCoder, proof);
     const { header } = this.#verifyFinality(finality);
     checkEqual("registry hash", header.registryHash, hashInDomain("registry", registryCoder.encode(registry)));
     return registry;
+  }
+
+  /** Later rules may change what follows the finality proof at `finalityOffset`. The error then names their version. */
+  #decodeProof<T>(coder: CoderType<T>, proof: Hex, finalityOffset: number = 0): T {
+    try {
+      return decodeProof(coder, proof);
+    } catch (error) {
+      const suffix: Hex = `0x${String(proof).slice(2 + 2 * finalityOffset)}`;
+      this.#verifyFinality(decodeProof(encoding.finalityPrefixCoder, suffix).finality);
+      throw error;
+    }
   }
 
   #verifyCertificate(headerHash: Hash, certificate: Hex): void {
@@ -197,7 +209,7 @@ export class LightClient {
   }
 
   #verifyState(proof: Hex, chainId: number, key: Hash) {
-    const { chain, stateProof } = decodeProof(encoding.balanceProofCoder, proof);
+    const { chain, stateProof } = this.#decodeProof(encoding.balanceProofCoder, proof);
     const { header, commitment } = this.#verifyChain(chain, chainId);
     return {
       value: verifyStateProof(commitment.stateRoot, key, stateProof),
@@ -223,6 +235,14 @@ export class LightClient {
         ? entries.data.map((message) => encoding.computeMessageLeaf(this.networkId, message))
         : entries.data.map((entry) => encoding.computeReturnLeaf(this.networkId, entry));
     verifyRange(record[entries.TAG], start, leaves, rangeProof);
+    // A chain whose verifiers all lie cannot name another chain as the source.
+    for (const [offset, { source, destination, nonce }] of entries.TAG === "messages" ? entries.data.entries() : []) {
+      checkEqual(
+        "message position",
+        [producer, consumer, start + BigInt(offset)].join(),
+        [source, destination, nonce].join(),
+      );
+    }
     return delivery;
   }
 }

@@ -45,6 +45,17 @@ export function findChainEntry(network: NetworkFile, selector: ChainSelector): C
   throw new RangeError(escapeText(problem));
 }
 
+/** Throws if `rpcUrl` of chain `chainId` would send a user name or a password to another machine without TLS. */
+export function checkCredentials(rpcUrl: string, chainId: number): void {
+  if (!URL.canParse(rpcUrl)) return;
+  const { protocol, hostname, username, password } = new URL(rpcUrl);
+  const isLoopback = /^(localhost|127(\.\d+){3}|\[::1\])$/.test(hostname);
+  if (!(username || password) || protocol === "https:" || isLoopback) return;
+  throw new RangeError(
+    `an RPC URL of chain ${chainId} would send its credentials in plaintext; use https, or a local tunnel`,
+  );
+}
+
 export function toWebSocketUrl(rpcUrl: string): string {
   return rpcUrl.replace(/^http/, "ws");
 }
@@ -62,6 +73,7 @@ export function getRetryIntervalMs(genesis: Genesis): number {
 /** Returns the viem definition of a rollup or of the base ledger. */
 export function getChain(network: NetworkFile, selector: ChainSelector): Chain {
   const { chainId, name, rpcUrls } = findChainEntry(network, selector);
+  rpcUrls.forEach((rpcUrl) => checkCredentials(rpcUrl, chainId));
   const { symbol, decimals } = network.assets[0];
   return defineChain({
     id: chainId,

@@ -7,6 +7,7 @@ import type { Connection, Endpoints } from "./endpoints.js";
 import { EndpointError } from "./errors.js";
 import { getRetryIntervalMs, type ChainEntry } from "./network.js";
 import { verifyTransactionBody, type Payment, type SignedTransaction } from "./payment.js";
+import { enforceLimit, type TimeLimit } from "./polling.js";
 
 const MAX_RESERVATIONS = 65_536;
 const MAX_PAYMENTS = 10_000;
@@ -102,22 +103,29 @@ export class TransactionOutbox {
       fetchReply: (connection) => this.fetchTransaction(connection, hash),
       countMissing: (replies) => (replies.some(Boolean) ? 0 : this.endpoints.count - replies.length),
     });
-    return transactions.find(Boolean) ?? null;
+    const transaction = transactions.find(Boolean) ?? null;
+    if (transaction || transactions.length >= Math.min(2, this.endpoints.count)) return transaction;
+    throw new EndpointError([], `only one endpoint could search for transaction ${hash}, so its null is not believed`);
   }
 
-  async fetchTransaction({ request }: Connection, hash: Hash): Promise<SignedTransaction | null> {
+  async fetchTransaction({ request }: Pick<Connection, "request">, hash: Hash): Promise<SignedTransaction | null> {
     const result = await request("eth_getTransactionByHash", [hash]);
     const transaction = result === null ? null : await verifyTransactionBody(result, hash);
     return transaction?.chainId === this.endpoints.entry.chainId ? transaction : null;
   }
 
-  /** Runs `sign` after the earlier calls for `sender`, so that one that fails leaves no gap in the nonces. */
-  runInOrder<T>(sender: Address | `${Address} forced`, sign: () => Promise<T>): Promise<T> {
+  /**
+   * Runs `sign` after the earlier calls for `sender`, so that one that fails leaves no gap in the nonces. If those
+   * last until `limit`, it throws, and `sign` never runs.
+   */
+  async runInOrder<T>(sender: Address | `${Address} forced`, limit: TimeLimit, sign: () => Promise<T>): Promise<T> {
     const [{ signers }, key] = [this.#state, sender.toLowerCase()];
-    const result = (signers.get(key) ?? Promise.resolve()).then(sign);
-    const settled: Promise<unknown> = result
-      .catch(() => {})
-      .then(() => signers.get(key) === settled && signers.delete(key));
+    const previous = signers.get(key) ?? Promise.resolve();
+    const message = "an earlier payment of the account is still in progress, so nothing was signed";
+    const result = enforceLimit(previous, limit, message).then(sign);
+    const settled: Promise<unknown> = Promise.allSettled([previous, result]).then(
+      () => signers.get(key) === settled && signers.delete(key),
+    );
     signers.set(key, settled);
     return result;
   }

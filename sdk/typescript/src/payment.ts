@@ -1,6 +1,7 @@
 /** The identity of a payment, from its signature to its receipt. */
 
 import {
+  decodeFunctionData,
   formatTransaction,
   isAddressEqual,
   keccak256,
@@ -14,6 +15,7 @@ import {
   type TransactionSerializable,
   type TransactionSerialized,
 } from "viem";
+import { gatewayAbi } from "./abi.js";
 import { checkEqual } from "./errors.js";
 
 /** One transaction, which executes at most once. It is plain JSON, so it can be stored and resumed elsewhere. */
@@ -36,6 +38,21 @@ export interface Payment {
 
 /** The fields of a payment that its signed bytes determine. */
 export type SignedTransaction = Pick<Payment, "chainId" | "sender" | "nonce" | "data"> & { hash: Hash; raw: Hex };
+
+/** A wallet can ignore the requested nonce, so only the signed bytes show which one it has taken. */
+export function isNonceUnknown({ isWalletManaged, raw }: Payment): boolean {
+  return isWalletManaged && !raw;
+}
+
+/** Returns the block time after which the gateway refuses `payment`, or Infinity if it has no deadline. */
+export function getDeadlineMs({ data }: Payment): number {
+  try {
+    const call = decodeFunctionData({ abi: gatewayAbi, data });
+    return (call.functionName === "send" && Number(call.args[4])) || Infinity;
+  } catch {
+    return Infinity;
+  }
+}
 
 export async function decodeTransaction(raw: Hex): Promise<SignedTransaction> {
   const { chainId = 0, nonce = 0, data = "0x" } = parseTransaction(raw);

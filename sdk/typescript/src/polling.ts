@@ -15,6 +15,12 @@ export interface WaitOptions {
   signal?: AbortSignal;
 }
 
+/** When an operation ends, by `performance.now()`, unless `signal` ends it sooner. */
+export interface TimeLimit {
+  deadlineMs: number;
+  signal?: AbortSignal;
+}
+
 export function getTimeoutMs({ timeoutMs }: WaitOptions, finalityWaitMs: number): number {
   return timeoutMs ?? 180_000 + 20 * finalityWaitMs;
 }
@@ -41,6 +47,7 @@ export async function limitTime<T>(
   const controller = new AbortController();
   const abortSleep = () => controller.abort();
   signal?.addEventListener("abort", abortSleep);
+  if (signal?.aborted) abortSleep();
   try {
     const delayMs = Math.min(Math.max(0, timeoutMs) + GRACE_PERIOD_MS, MAX_TIMER_MS);
     return await Promise.race([promise, sleep(delayMs, controller.signal).then(() => null)]);
@@ -48,6 +55,15 @@ export async function limitTime<T>(
     abortSleep();
     signal?.removeEventListener("abort", abortSleep);
   }
+}
+
+/** Returns the result of `promise`, or throws the signal's reason or a `TimeoutError` with `message` at `limit`. */
+export async function enforceLimit<T>(promise: Promise<T>, limit: TimeLimit, message: string): Promise<T> {
+  const wrapped = promise.then((value) => ({ value }));
+  const result = await limitTime(wrapped, limit.deadlineMs - performance.now(), limit.signal);
+  if (result) return result.value;
+  limit.signal?.throwIfAborted();
+  throw new TimeoutError(message);
 }
 
 export interface PollOptions {

@@ -1,13 +1,13 @@
 /** Follows a signed payment until it is proved final, or can never execute. It needs no key. */
 
-import { isAddressEqual, RpcRequestError, type Address, type Hash, type Hex } from "viem";
+import { isAddressEqual, numberToHex, RpcRequestError, type Address, type Hash, type Hex } from "viem";
 import { PRUNED_HISTORY_CODE } from "./agreement.js";
 import type { Connection, Endpoints } from "./endpoints.js";
 import { PaymentReplacedError, PaymentUnresolvedError, TimeoutError } from "./errors.js";
 import type { LightClient } from "./light-client.js";
 import { getFinalityWaitMs, getRetryIntervalMs } from "./network.js";
 import { TransactionOutbox, type Submission } from "./outbox.js";
-import type { Payment } from "./payment.js";
+import { getDeadlineMs, isNonceUnknown, type Payment } from "./payment.js";
 import { getTimeoutMs, limitTime, pollUntilFound, type WaitOptions } from "./polling.js";
 import type { MessageStatus } from "./status.js";
 
@@ -15,12 +15,29 @@ import type { MessageStatus } from "./status.js";
 const MAX_WALLET_PAGES = 16;
 /** With the largest payloads, a page stays below the 10 MiB that viem accepts. */
 const WALLET_PAGE_SIZE = 25;
+/** A search of the blocks for that transaction reads this many in each poll. */
+const BLOCKS_PER_POLL = 256;
 
 export type Receipt = ReturnType<LightClient["verifyTransaction"]>;
 
-/** What one endpoint says of a payment. A receipt and `replaced` are proved, and `absent` is only that node's word. */
-type Verdict = Receipt | "replaced" | "absent" | "undecided";
+/**
+ * What one endpoint says of a payment. `absent` is only that node's word. With `replaced` it proves that another payment
+ * or a cancellation of this call has used the nonce, and with `displaced` that some other transaction has.
+ */
+type Verdict = Receipt | "replaced" | "displaced" | "absent" | "undecided";
 type Decision = Exclude<Verdict, "undecided">;
+
+/** The progress of a search of the blocks, which alternates between the two ends of their range. */
+interface BlockSearch {
+  lastBlock?: number;
+  searchedCount: number;
+}
+
+function describeUnknownNonce(payment: Payment): Error {
+  const deadlineMs = getDeadlineMs(payment);
+  const end = deadlineMs < Infinity ? `; cancelPayment can rule it out after its deadline, ${deadlineMs} ms` : "";
+  return new Error(`no node has the wallet's transaction, which may have another nonce${end}`);
+}
 
 export interface ResolveOptions extends WaitOptions {
   /** Runs once in each retry interval, without being awaited. */
@@ -64,9 +81,12 @@ export class PaymentResolver {
       const [payment, drop] = await Promise.all([search, this.#findDrop(hash)]);
       if (payment) throw new PaymentUnresolvedError(payment, drop ?? error);
       const reason = drop ? ` (${drop.message})` : "";
-      throw new TimeoutError(`${error.message}${reason}; it can execute until its nonce is used`, {
-        cause: error.cause,
-      });
+      throw new TimeoutError(
+        `${error.message}${reason}; it may have executed, or can execute until its nonce is used`,
+        {
+          cause: error.cause,
+        },
+      );
     }
   }
 
@@ -89,6 +109,7 @@ export class PaymentResolver {
     let nextSubmissionMs = performance.now() + (options.isSubmitted ? retryIntervalMs : 0);
     let nextVerdictMs = nextSubmissionMs;
     let submission: Submission | undefined;
+    const blockSearch: BlockSearch = { searchedCount: 0 };
     const readResult = async () => {
       if (performance.now() >= nextSubmissionMs) {
         nextSubmissionMs = performance.now() + retryIntervalMs;
@@ -98,16 +119,17 @@ export class PaymentResolver {
         Object.assign(payment, await this.outbox.findTransaction(payment.hash).catch(() => null));
       if (performance.now() < nextVerdictMs) return payment.hash && this.#findReceipt(payment.hash);
       nextVerdictMs = performance.now() + retryIntervalMs / 4;
-      return this.#decidePayment(payment, options.cancellationHashes ?? []);
+      return this.#decidePayment(payment, options.cancellationHashes ?? [], blockSearch);
     };
     try {
       return await this.#pollUntilFound("receipt", readResult, options);
     } catch (error) {
       if (!(error instanceof TimeoutError)) throw error;
       const refusal = submission?.isAdmitted === false ? submission.cause : null;
+      const cause = refusal ?? (await this.#findDrop(payment.hash)) ?? error.cause;
       throw new PaymentUnresolvedError(
         payment,
-        refusal ?? (await this.#findDrop(payment.hash)) ?? error.cause ?? error,
+        cause ?? (isNonceUnknown(payment) ? describeUnknownNonce(payment) : error),
       );
     }
   }
@@ -140,9 +162,13 @@ export class PaymentResolver {
   }
 
   /** Returns a proved verdict, or `absent` if a majority of at least two endpoints says so. */
-  async #decidePayment(payment: Payment, cancellationHashes: Hash[]): Promise<Decision | null> {
+  async #decidePayment(
+    payment: Payment,
+    cancellationHashes: Hash[],
+    blockSearch: BlockSearch,
+  ): Promise<Decision | null> {
     const quorum = Math.max(2, this.endpoints.majority);
-    const isProved = (verdict: Verdict): verdict is Receipt | "replaced" =>
+    const isProved = (verdict: Verdict): verdict is Exclude<Decision, "absent"> =>
       verdict !== "absent" && verdict !== "undecided";
     const countAbsent = (verdicts: Verdict[]) => verdicts.filter((verdict) => verdict === "absent").length;
     const verdicts = await this.endpoints.query({
@@ -153,7 +179,45 @@ export class PaymentResolver {
         return verdicts.some(isProved) ? 0 : quorum - Math.max(absentCount, verdicts.length - absentCount);
       },
     });
-    return verdicts.find(isProved) ?? (countAbsent(verdicts) >= quorum ? "absent" : null);
+    const decision = verdicts.find(isProved) ?? (countAbsent(verdicts) >= quorum ? "absent" : null);
+    return decision ?? (countAbsent(verdicts) > 0 && payment.raw ? this.#searchBlocks(payment, blockSearch) : null);
+  }
+
+  /** Without a quorum, as with one URL, only the proof of the transaction that used the nonce decides. */
+  async #searchBlocks(payment: Payment, search: BlockSearch): Promise<Decision | null> {
+    const [firstBlock, start] = [Math.max(1, payment.firstBlock), search.searchedCount];
+    const fetchReply = async (connection: Connection) => {
+      const account = await this.fetchAccount(connection, payment.sender);
+      if (account.nonce <= payment.nonce) return null;
+      const lastBlock = (search.lastBlock ??= Number(account.blockNumber));
+      const end = Math.min(start + BLOCKS_PER_POLL, lastBlock - firstBlock + 1);
+      for (let index = start; index < end; index++) {
+        const blockNumber = index % 2 ? firstBlock + (index >> 1) : lastBlock - (index >> 1);
+        const decision = await this.#searchBlock(connection, payment, blockNumber);
+        if (decision) return decision;
+      }
+      // An endpoint can hide the transaction, so a search that ends starts again.
+      search.searchedCount = end < start + BLOCKS_PER_POLL ? 0 : end;
+      return null;
+    };
+    const decisions = await this.endpoints.query<Decision | null>({
+      subject: `the transaction with nonce ${payment.nonce}`,
+      fetchReply,
+      countMissing: (replies) => (replies.some(Boolean) ? 0 : this.endpoints.count - replies.length),
+    });
+    return decisions.find(Boolean) ?? null;
+  }
+
+  async #searchBlock(connection: Connection, payment: Payment, blockNumber: number): Promise<Decision | null> {
+    const hasNonce = (sender: Address, nonce: number) =>
+      nonce === payment.nonce && isAddressEqual(sender, payment.sender);
+    const block = await connection.request("eth_getBlockByNumber", [numberToHex(blockNumber), true]);
+    const reported = block.transactions.find(({ from, nonce }: any) => hasNonce(from, Number(nonce)));
+    const transaction = reported && (await this.outbox.fetchTransaction(connection, reported.hash));
+    if (!transaction || !hasNonce(transaction.sender, transaction.nonce)) return null;
+    const receipt = await this.#fetchReceipt(connection, transaction.hash);
+    const isSameCall = payment.isWalletManaged && transaction.data === payment.data.toLowerCase();
+    return isSameCall || transaction.hash === payment.hash ? receipt : "displaced";
   }
 
   /** The nonce is read first: a node that has finalized its use has also finalized the transaction that used it. */
@@ -162,8 +226,9 @@ export class PaymentResolver {
     const hasReceipt = payment.hash && (await this.#hasReceipt(connection, payment.hash, payment.firstBlock));
     if (hasReceipt) return this.#fetchReceipt(connection, payment.hash!);
 
+    // This comes before the search, which then covers every block in which the payment can have been sent.
+    const isExpired = isNonceUnknown(payment) && (await this.#hasExpired(connection, payment, cancellationHashes));
     const search = await this.#listSendingHashes(connection, payment).catch(() => ({ hashes: [], isComplete: false }));
-    let isCancelled = false;
     for (const hash of new Set([...cancellationHashes, ...search.hashes])) {
       const isCancellation = cancellationHashes.includes(hash);
       if (isCancellation && !(await this.#hasReceipt(connection, hash, Infinity))) continue;
@@ -179,10 +244,19 @@ export class PaymentResolver {
       await this.#fetchReceipt(connection, hash);
       // Without the signed bytes, the wallet may have chosen another nonce, so the search goes on.
       if (payment.raw) return "replaced";
-      isCancelled ||= isCancellation;
     }
-    const isRuledOut = !payment.isWalletManaged || (search.isComplete && (payment.raw !== null || isCancelled));
+    const isRuledOut = !payment.isWalletManaged || (search.isComplete && (payment.raw !== null || isExpired));
     return isRuledOut ? "absent" : "undecided";
+  }
+
+  /** Returns whether one of `hashes` is proved to be in a block from after the deadline of `payment`. */
+  async #hasExpired(connection: Connection, payment: Payment, hashes: Hash[]): Promise<boolean> {
+    for (const hash of hashes) {
+      const receipt =
+        (await this.#hasReceipt(connection, hash, Infinity)) && (await this.#fetchReceipt(connection, hash));
+      if (receipt && receipt.timestampMs > getDeadlineMs(payment)) return true;
+    }
+    return false;
   }
 
   /** Unlike its proof, the receipt itself is "pruned" only if its block may be, which `firstBlock` can rule out. */

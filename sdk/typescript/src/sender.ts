@@ -24,11 +24,19 @@ import { getTransactionError } from "viem/utils";
 import { gatewayAbi, gatewayAddress } from "./abi.js";
 import type { InterlaneClient } from "./client.js";
 import { Endpoints } from "./endpoints.js";
-import { PaymentReplacedError, PaymentUnresolvedError, TimeoutError } from "./errors.js";
+import { EndpointError, PaymentReplacedError, PaymentUnresolvedError, TimeoutError } from "./errors.js";
 import { findChainEntry, getChain, getFinalityWaitMs, getRetryIntervalMs } from "./network.js";
 import type { Submission } from "./outbox.js";
-import { decodeTransaction, type Payment, type SignedTransaction } from "./payment.js";
-import { getTimeoutMs, limitTime, pollUntilFound, sleep, type WaitOptions } from "./polling.js";
+import { decodeTransaction, getDeadlineMs, isNonceUnknown, type Payment, type SignedTransaction } from "./payment.js";
+import {
+  enforceLimit,
+  getTimeoutMs,
+  limitTime,
+  pollUntilFound,
+  sleep,
+  type TimeLimit,
+  type WaitOptions,
+} from "./polling.js";
 import { PaymentResolver, type Receipt } from "./resolver.js";
 import { createChainTransport } from "./transport.js";
 
@@ -39,11 +47,12 @@ const MAX_FILLED_NONCES = 64;
 /** The EIP-1193 and CAIP-25 errors after which a wallet has signed nothing: rejected, unauthorized and unsupported. */
 const WALLET_REFUSAL_CODES = [4001, 4100, 4200, 5000];
 const UNKNOWN_METHOD_CODES = [-32601, -32004];
+const WALLET_TIMEOUT_MESSAGE = "the wallet has not answered";
 
 export interface SendOptions extends WaitOptions {
   /**
    * Gets the payment before any node does, so that it can be stored. If it throws, nothing is sent. It is called again
-   * if the payment is signed anew because another payment took its nonce, and when a wallet returns the hash.
+   * when a wallet returns the hash. With it, a payment that loses its nonce is not signed anew.
    */
   onSigned?(payment: Payment): void | Promise<void>;
   /**
@@ -123,31 +132,27 @@ export class PaymentSender {
     if (options.force && (!isLocal || this.#chain.id === this.interlane.network.base.chainId)) {
       throw new RangeError("force needs a local account on a rollup");
     }
-    const deadlineMs = performance.now() + getTimeoutMs(options, getFinalityWaitMs(this.interlane.network.genesis));
-    const sendPayment = () => this.#signAndSubmit(call, options, deadlineMs);
-    if (!options.force) return sendPayment();
+    const limit = this.#createTimeLimit(options);
+    const sendPayment = () => this.#signAndSubmit(call, options, limit);
     // A forced transaction takes the first nonce that is not finalized, so only one can be in flight.
-    let [hasStarted, hasEnded] = [false, false];
-    const describeTimeout = () => new TimeoutError("an earlier forced payment is unresolved, so nothing was signed");
-    const result = this.#resolver.outbox.runInOrder(`${this.#address} forced`, async () => {
-      if (hasEnded) throw describeTimeout();
-      hasStarted = true;
-      return sendPayment();
-    });
-    await limitTime(result, deadlineMs - performance.now(), options.signal);
-    if (hasStarted) return result;
-    hasEnded = true;
-    options.signal?.throwIfAborted();
-    throw describeTimeout();
+    return options.force
+      ? this.#resolver.outbox.runInOrder(`${this.#address} forced`, limit, sendPayment)
+      : sendPayment();
   }
 
-  async #signAndSubmit(call: GatewayCall, options: SendOptions, deadlineMs: number): Promise<Hash> {
+  #createTimeLimit(options: WaitOptions): TimeLimit {
+    const timeoutMs = getTimeoutMs(options, getFinalityWaitMs(this.interlane.network.genesis));
+    return { deadlineMs: performance.now() + timeoutMs, signal: options.signal };
+  }
+
+  async #signAndSubmit(call: GatewayCall, options: SendOptions, limit: TimeLimit): Promise<Hash> {
+    const { deadlineMs } = limit;
     for (let minNonce = 0; ;) {
       const readMs = performance.now();
       const [prepared, account] = await Promise.all([this.prepareCall(call), this.#fetchAccount()]);
       await this.#checkBalance(prepared, account.balance);
       if (options.force) await this.#createLedgerSender().#checkForcingBalance();
-      const payment = await this.#resolver.outbox.runInOrder(this.#address, async () => {
+      const payment = await this.#resolver.outbox.runInOrder(this.#address, limit, async () => {
         // A forced transaction cannot wait for the pooled ones, so it takes the nonce of the first of them.
         const nonce = options.force
           ? account.nonce
@@ -157,7 +162,7 @@ export class PaymentSender {
               readMs,
             );
         options.signal?.throwIfAborted();
-        return this.#signPayment(prepared, nonce, Number(account.blockNumber) + 1, options);
+        return this.#signPayment(prepared, nonce, Number(account.blockNumber) + 1, options, limit);
       });
       if (payment.isWalletManaged) return payment.hash!;
       try {
@@ -171,8 +176,9 @@ export class PaymentSender {
           const isWrapped = error instanceof PaymentUnresolvedError && error.payment.hash === payment.hash;
           throw isWrapped ? error : new PaymentUnresolvedError(payment, error);
         }
-        // A payment that was cancelled must not come back. Forcing one transaction twice only costs a fee.
-        const isRepeatable = error.isRivalPayment || call.functionName === "forceTransaction";
+        // A payment that was cancelled must not come back. Nor may one that `onSigned` has disclosed, because any process
+        // can have been told that it never executes. Forcing one transaction twice only costs a fee.
+        const isRepeatable = (error.isRivalPayment && !options.onSigned) || call.functionName === "forceTransaction";
         if (!isRepeatable || performance.now() >= deadlineMs) throw error;
         minNonce = payment.nonce + 1;
       }
@@ -199,10 +205,9 @@ export class PaymentSender {
     if (!isAddressEqual(original.sender, this.#address)) {
       throw new RangeError(`the payment's sender is ${original.sender}, but the client's account is ${this.#address}`);
     }
-    const found =
-      original.hash && !original.raw ? await this.#resolver.findPayment(original.hash).catch(() => null) : null;
-    const payment = { ...(found?.raw ? found : original), firstBlock: original.firstBlock };
-    const { hash, transactions, firstUnusedNonce } = await this.#signCancellations(payment).catch((error) => {
+    const limit = this.#createTimeLimit(options);
+    const payment = { ...original, ...(await this.#findWalletTransaction(original)) };
+    const { hash, transactions, firstUnusedNonce } = await this.#signCancellations(payment, limit).catch((error) => {
       throw new PaymentUnresolvedError(payment, error);
     });
     const controller = new AbortController();
@@ -221,11 +226,27 @@ export class PaymentSender {
     };
     try {
       const cancellationHashes = hash ? [hash] : [];
-      const decision = await this.#resolver.resolvePayment(payment, { ...options, submit, cancellationHashes });
+      const timeoutMs = Math.max(0, limit.deadlineMs - performance.now());
+      const decision = await this.#resolver.resolvePayment(payment, {
+        ...options,
+        timeoutMs,
+        submit,
+        cancellationHashes,
+      });
       return typeof decision === "string" ? null : decision;
     } finally {
       controller.abort();
     }
+  }
+
+  /** Returns the signed bytes that `payment` lacks, from a node or else from the client's wallet. */
+  async #findWalletTransaction({ hash, raw }: Payment): Promise<SignedTransaction | null> {
+    if (raw || !hash) return null;
+    const { outbox } = this.#resolver;
+    const request = (method: string, params: unknown) =>
+      this.client.request<any>({ method, params }, { retryCount: 0 });
+    const found = await outbox.findTransaction(hash).catch(() => null);
+    return found ?? limitTime(outbox.fetchTransaction({ request }, hash).catch(() => null));
   }
 
   /**
@@ -344,17 +365,22 @@ export class PaymentSender {
     nonce: number,
     firstBlock: number,
     { onSigned }: SendOptions,
+    limit: TimeLimit,
   ): Promise<Payment> {
     const [{ networkId }, isWalletManaged] = [this.interlane.lightClient, this.client.account.type !== "local"];
     const identity = { networkId, chainId: this.#chain.id, sender: this.#address, nonce, data: prepared.data };
     let payment: Payment = { ...identity, hash: null, raw: null, isWalletManaged, firstBlock };
-    if (isWalletManaged) await this.#checkWalletChain();
+    if (isWalletManaged) await this.#checkWalletChain(limit);
     else payment = { ...payment, ...(await this.#signTransaction(prepared, nonce)) };
     await onSigned?.({ ...payment });
-    try {
+    // The wallet can still answer after `limit`, and `onSigned` then gets the hash.
+    const recordPayment = async () => {
       if (isWalletManaged) payment.hash = await this.#sendThroughWallet(prepared, nonce);
       this.#resolver.outbox.addPayment(payment);
       if (isWalletManaged) await onSigned?.({ ...payment });
+    };
+    try {
+      await enforceLimit(recordPayment(), limit, WALLET_TIMEOUT_MESSAGE);
       return payment;
     } catch (error) {
       throw payment.hash === null && isWalletRefusal(error) ? error : new PaymentUnresolvedError(payment, error);
@@ -371,8 +397,9 @@ export class PaymentSender {
     return { raw, hash: keccak256(raw) };
   }
 
-  async #checkWalletChain(): Promise<void> {
-    assertCurrentChain({ chain: this.#chain, currentChainId: await getChainId(this.client) });
+  async #checkWalletChain(limit: TimeLimit): Promise<void> {
+    const currentChainId = await enforceLimit(getChainId(this.client), limit, WALLET_TIMEOUT_MESSAGE);
+    assertCurrentChain({ chain: this.#chain, currentChainId });
   }
 
   /** viem's `sendTransaction` asks again after errors that can follow a submission, and throws only the second error. */
@@ -411,28 +438,43 @@ export class PaymentSender {
     return hash;
   }
 
+  /** Returns what a cancellation needs, and repeats the reads during an outage. */
+  #fetchCancellationInputs({ deadlineMs, signal }: TimeLimit) {
+    const readInputs = () =>
+      Promise.all([this.#fetchAccount(), this.#fetchFees(), performance.now()]).catch((cause) => {
+        throw new EndpointError([cause], cause.details ?? cause.message);
+      });
+    const intervalMs = getRetryIntervalMs(this.interlane.network.genesis) / 4;
+    const timeoutMs = Math.ceil(Math.max(0, deadlineMs - performance.now()));
+    return pollUntilFound(readInputs, { subject: "nonce and gas price", intervalMs, timeoutMs, signal });
+  }
+
   /**
    * Signs an empty transaction for the nonce of `payment`, whose `hash` it returns, and for the unfinalized ones below.
    * A wallet submits its own, from the nonce of `payment` down to `firstUnusedNonce`.
    */
   async #signCancellations(
     payment: Payment,
+    limit: TimeLimit,
   ): Promise<{ hash?: Hash; transactions: SignedTransaction[]; firstUnusedNonce: number }> {
-    const readMs = performance.now();
-    const [account, fees] = await Promise.all([this.#fetchAccount(), this.#fetchFees()]);
+    const [account, fees, readMs] = await this.#fetchCancellationInputs(limit);
     const prepared = { to: this.#address, data: "0x", value: 0n, gas: TRANSFER_GAS, ...fees } as const;
     const nextNonce = this.#resolver.outbox.skipReservedNonces(this.#address, account.pendingNonce, readMs);
-    const firstUnusedNonce = Math.min(nextNonce, payment.nonce);
-    const minNonce = Math.max(account.nonce, payment.nonce - MAX_FILLED_NONCES);
+    // Only a receipt from after its deadline rules out a payment of unknown nonce, and a used nonce cannot give one.
+    const isExpired = isNonceUnknown(payment) && this.interlane.lightClient.getNetworkTimeMs() > getDeadlineMs(payment);
+    const needsNewNonce = isExpired && account.nonce > payment.nonce;
+    const lastNonce = needsNewNonce ? nextNonce : payment.nonce;
+    const firstUnusedNonce = Math.min(nextNonce, lastNonce);
+    const minNonce = needsNewNonce ? lastNonce : Math.max(account.nonce, lastNonce - MAX_FILLED_NONCES);
     const [hashes, transactions]: [Hash[], SignedTransaction[]] = [[], []];
     const isLocal = this.client.account.type === "local";
-    for (let nonce = payment.nonce; nonce >= minNonce; nonce--) {
+    for (let nonce = lastNonce; nonce >= minNonce; nonce--) {
       if (isLocal) {
         transactions.unshift(await decodeTransaction((await this.#signTransaction(prepared, nonce)).raw));
         hashes.push(transactions[0].hash);
       } else if (nonce >= firstUnusedNonce) {
-        await this.#checkWalletChain();
-        hashes.push(await this.#sendThroughWallet(prepared, nonce));
+        await this.#checkWalletChain(limit);
+        hashes.push(await enforceLimit(this.#sendThroughWallet(prepared, nonce), limit, WALLET_TIMEOUT_MESSAGE));
       }
     }
     // The bytes are the same each time, so this finds an earlier cancellation.

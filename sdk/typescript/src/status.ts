@@ -1,7 +1,9 @@
 /** The stages of a message, and a node's account of them. */
 
-import type { Address, Hash, Hex } from "viem";
+import { RpcRequestError, type Address, type Hash, type Hex } from "viem";
+import { findAgreedValue } from "./agreement.js";
 import { computeMessageId, type Message } from "./encoding.js";
+import type { Connection, Endpoints } from "./endpoints.js";
 import type { SentMessage } from "./light-client.js";
 import { escapeText } from "./text.js";
 
@@ -65,34 +67,77 @@ function verifyContent(networkId: Hash, message: SentMessage, content: MessageSt
   }
 }
 
-/** Joins the nodes' `reports` of `message`, and drops every claim that goes beyond its proved `status`. */
-export function mergeReports(
+/** Returns one endpoint's report of the message with `id`. A node that may lack a step puts the others in its error. */
+async function fetchReport(
+  { request }: Connection,
+  id: Hash,
+): Promise<{ report: MessageStatus | null; error?: unknown }> {
+  try {
+    const report = await request("interlane_getMessageStatus", [id]);
+    return { report: report?.id === id ? report : null };
+  } catch (error) {
+    const report = error instanceof RpcRequestError ? (error.data as MessageStatus | undefined) : undefined;
+    if (report?.id !== id) throw error;
+    return { report, error };
+  }
+}
+
+/** Returns the `step` of the message with `id` and its `details`, if two of `endpoints` agree on all of them. */
+function findAgreedStep(
+  endpoints: Endpoints,
+  id: Hash,
+  step: "queued" | "delivered" | "returned",
+  ...details: (keyof MessageStatus)[]
+): Promise<Partial<MessageStatus> | null> {
+  return findAgreedValue(endpoints, async (connection) => {
+    const { report, error } = await fetchReport(connection, id);
+    if (report?.[step] && report.status !== "pending") {
+      return Object.fromEntries([step, ...details].map((key) => [key, report[key] ?? null]));
+    }
+    return error ? Promise.reject(error) : null;
+  });
+}
+
+/** Returns the proved `status` of `message` with what the endpoints of its two chains report, or null if none does. */
+export async function fetchDescription(
   networkId: Hash,
   message: SentMessage,
   status: Status,
-  reports: MessageStatus[],
-): MessageStatus {
-  const current = reports.filter((report) => report.status === status);
-  /** Returns the value that the most reports have. */
-  const selectField = <K extends keyof MessageStatus>(key: K, isPossible = true, candidates = reports) => {
-    const values = isPossible ? candidates.map((report) => report[key]).filter((value) => value != null) : [];
-    const countEqual = (value: unknown) =>
-      values.filter((other) => JSON.stringify(other) === JSON.stringify(value)).length;
-    return [...values].sort((left, right) => countEqual(right) - countEqual(left))[0] ?? null;
-  };
-  const escapeField = (text: unknown) => (text === null ? null : escapeText(String(text)));
-  const isReverted = status === "reverted" || status === "returned";
+  [source, destination]: Endpoints[],
+): Promise<MessageStatus | null> {
+  const requests = [source, destination].map((endpoints) =>
+    endpoints.query({
+      subject: "interlane_getMessageStatus",
+      fetchReply: async (connection) => (await fetchReport(connection, message.id)).report,
+      countMissing: (replies) => 3 - replies.length,
+      minReplies: 2,
+    }),
+  );
+  // A node with pruned history refuses an id that it does not know, as the destination does until the delivery.
+  await Promise.any(requests).catch(() => requests[0]);
+  const answers = await Promise.all(requests.map((request) => request.catch(() => [])));
+  const reports = answers.flat().filter((report) => report !== null);
+  if (reports.length === 0) return null;
+  const isPaidBack = status === "returned" || status === "refunded";
+  const [sending, delivery, payback] = await Promise.all([
+    findAgreedStep(source, message.id, "queued", "parentMessage"),
+    status === "sent" ? null : findAgreedStep(destination, message.id, "delivered", "revertData", "revertReason"),
+    isPaidBack ? findAgreedStep(source, message.id, "returned") : null,
+  ]);
+  const escapeField = (text: unknown) => (text == null ? null : escapeText(String(text)));
+  const waitingFor = escapeField(reports.find((report) => report.status === status)?.waitingFor);
   const nextStep = status === "sent" ? "a finalized delivery on the destination" : "a finalized delivery of the return";
+  const revert = status === "reverted" || status === "returned" ? delivery : null;
   return {
     ...message,
     status,
-    waitingFor: isFinal(status) ? null : (escapeField(selectField("waitingFor", true, current)) ?? nextStep),
+    waitingFor: isFinal(status) ? null : (waitingFor ?? nextStep),
     content: reports.map(({ content }) => verifyContent(networkId, message, content)).find(Boolean) ?? null,
-    parentMessage: selectField("parentMessage"),
-    queued: selectField("queued"),
-    delivered: selectField("delivered", status !== "sent"),
-    returned: selectField("returned", status === "returned" || status === "refunded"),
-    revertData: selectField("revertData", isReverted),
-    revertReason: escapeField(selectField("revertReason", isReverted)),
+    parentMessage: sending?.parentMessage ?? null,
+    queued: sending?.queued ?? null,
+    delivered: delivery?.delivered ?? null,
+    returned: payback?.returned ?? null,
+    revertData: revert?.revertData ?? null,
+    revertReason: escapeField(revert?.revertReason),
   };
 }

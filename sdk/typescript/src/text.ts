@@ -1,11 +1,16 @@
 /** Values that a user typed, and text that a node or a contract chose. */
 
 import { getAddress, type Address, type Hash, type Hex } from "viem";
+import { gatewayAddress } from "./abi.js";
 
-/** Escapes the characters that can rewrite a terminal or reorder a line. */
+const LAST_PRECOMPILE = 0x100n;
+/** The address of every present or future token is this, followed by its 16-bit index. */
+const ASSET_ADDRESS_PREFIX = 0xa55e70n;
+
+/** Escapes the characters that can rewrite a terminal, reorder a line or hide in it. */
 export function escapeText(text: string): string {
-  const escapeCharacter = (character: string) => `\\u{${character.charCodeAt(0).toString(16)}}`;
-  return text.replace(/[\p{Cc}\p{Zl}\p{Zp}\p{Bidi_Control}]/gu, escapeCharacter);
+  const escapeCharacter = (character: string) => `\\u{${character.codePointAt(0)!.toString(16)}}`;
+  return text.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, escapeCharacter);
 }
 
 const removePrefix = (text: string): string => String(text).trim().replace(/^0x/i, "");
@@ -33,4 +38,11 @@ export function parseAddress(parameter: string, text: string): Address {
   const address = getAddress(`0x${digits.toLowerCase()}`);
   if ([digits.toLowerCase(), digits.toUpperCase(), address.slice(2)].includes(digits)) return address;
   throw new RangeError(`invalid ${parameter} 0x${digits}: its EIP-55 checksum is wrong, which suggests a typing error`);
+}
+
+/** Returns whether nobody can spend from `address`. */
+export function isReservedAddress(address: Address): boolean {
+  const value = BigInt(address);
+  const isToken = value >> 16n === ASSET_ADDRESS_PREFIX && (value & 0xffffn) > 0n;
+  return value <= LAST_PRECOMPILE || value === BigInt(gatewayAddress) || isToken;
 }

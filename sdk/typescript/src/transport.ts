@@ -4,6 +4,7 @@ import {
   custom,
   numberToHex,
   RpcRequestError,
+  zeroAddress,
   type Address,
   type Hash,
   type Hex,
@@ -60,7 +61,16 @@ function fetchReceipt(endpoints: Endpoints, hash: Hash): Promise<RpcTransactionR
     checkEqual("receipt status", proved.isSuccess ? "0x1" : "0x0", receipt.status);
     checkEqual("receipt logs", formatLogs(proved.logs), formatLogs(receipt.logs));
   };
-  return fetchAgreedResult(endpoints, "eth_getTransactionReceipt", [hash], checkProof);
+  const isNonceUnused = async () => {
+    const transaction = await new TransactionOutbox(endpoints).findTransaction(hash);
+    if (!transaction) return false;
+    const [{ sender, nonce }, lightClient] = [transaction, new LightClient(endpoints.network.genesis)];
+    const verify = (proof: Hex) => lightClient.verifyAccount(proof, endpoints.entry.chainId, sender);
+    const accounts = await endpoints.fetchVerified("interlane_getBalanceProof", [sender, zeroAddress], verify, 2);
+    return accounts.every((account) => account.nonce <= nonce);
+  };
+  const isNullProved = () => isNonceUnused().catch(() => false);
+  return fetchAgreedResult(endpoints, "eth_getTransactionReceipt", [hash], checkProof, isNullProved);
 }
 
 async function sendAndWait(endpoints: Endpoints, raw: Hex, timeout?: Hex | number): Promise<RpcTransactionReceipt> {

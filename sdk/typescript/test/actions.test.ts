@@ -2,8 +2,18 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createWalletClient, encodeFunctionData, keccak256, publicActions, zeroAddress, type Hash } from "viem";
+import { setTimeout } from "node:timers/promises";
+import {
+  bytesToHex,
+  createWalletClient,
+  encodeFunctionData,
+  keccak256,
+  publicActions,
+  zeroAddress,
+  type Hash,
+} from "viem";
 import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
+import { decodeProof, deliveryProofCoder } from "../src/encoding.js";
 import {
   createTransport,
   gatewayAbi,
@@ -14,7 +24,7 @@ import {
   type SendParameters,
 } from "../src/index.js";
 import { startDevnet, waitUntil } from "./support/devnet.js";
-import { createProxy, neverAnswer, startLyingEndpoint } from "./support/lying-endpoint.js";
+import { createProxy, neverAnswer, startLyingEndpoint, type Answer } from "./support/lying-endpoint.js";
 import { getResult } from "./support/rpc.js";
 
 const { network, signalRole } = await startDevnet();
@@ -164,6 +174,20 @@ test("with every relayer dead, the sender relays a message and its return", asyn
   assert.equal(await interlane.waitForOutcome(message), "returned");
   assert.equal(await interlane.getOutcome(earlier.message), "executed");
   assert.equal(await interlane.relayMessage(message), null);
+});
+
+// The relayers are still dead.
+test("an endpoint that removes the release proof of a delivery does not block relaying", async (context) => {
+  const { message } = await sendPayment();
+  const [url] = source.rpcUrls;
+  const correct = await getResult(url, "interlane_getDeliveryProof", message.destination, "messages", message.nonce, 1);
+  const proof = decodeProof(deliveryProofCoder, correct);
+  proof.delivery.releaseProof = undefined;
+  const answers: Answer[] = [() => bytesToHex(deliveryProofCoder.encode(proof)), () => setTimeout(200, correct)];
+  const startNode = (answer: Answer) =>
+    startLyingEndpoint(context, createProxy(url, { interlane_getDeliveryProof: answer }));
+  await new InterlaneClient(replaceUrls(source, await Promise.all(answers.map(startNode)))).relayMessage(message);
+  assert.equal(await interlane.waitForOutcome(message), "executed");
 });
 
 test("with the operators and sequencers dead too, a withdrawal is forced through the base layer", async () => {

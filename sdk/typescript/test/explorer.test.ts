@@ -6,6 +6,7 @@ import { once } from "node:events";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { numberToHex, parseEther, type Hash } from "viem";
 import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
 import { interlaneActions, type NetworkFile, type SendParameters } from "../src/index.js";
@@ -335,21 +336,83 @@ test("a rollup that the network file lacks is named, and its payments are not de
   await waitForText("#result", new RegExp(`search for this hash is incomplete.*chain ${source.chain.id}`));
 });
 
-test("a payment that no sequencer orders causes a notice", { todo: "WRONG-17" }, async () => {
+test("a payment that no sequencer orders causes a notice", async () => {
   await page.goto(network.explorerUrl);
-  const [hash, hasNotice] = await pauseNodes("sequencer", Infinity, async () => {
+  const hash = await pauseNodes("sequencer", Infinity, async () => {
     const hash = await wallet.sendMessage(payment);
-    const notice = page.locator("#errors", { hasText: "sequencer" }).waitFor({ timeout: 12_000 });
-    return [
-      hash,
-      await notice.then(
-        () => true,
-        () => false,
-      ),
-    ] as const;
+    await waitForText("#errors", /No sequencer has ordered the waiting transactions of rollup-0 for at least \d/);
+    return hash;
   });
   await wallet.waitForMessageOutcome({ hash });
-  assert.ok(hasNotice, "no notice names the sequencers");
+  await page.locator("#errors").waitFor({ state: "hidden" });
+});
+
+test("a stuck refund has an age", async () => {
+  const message = await pauseNodes("relayer", Infinity, async () => {
+    const hash = await wallet.sendMessage({ ...payment, payload: "0x01" });
+    const [message] = await wallet.interlane.waitForMessages({ chain: source.chain.id, hash });
+    await wallet.interlane.relayMessage(message);
+    await waitUntil("the revert", async () => (await wallet.interlane.getOutcome(message)) === "reverted");
+    await page.goto(network.explorerUrl);
+    await waitForText("#waits tr", /rollup-101[\d.]+ m?s$/);
+    return message;
+  });
+  await wallet.interlane.waitForOutcome(message);
+});
+
+test("a wait for finality that began before any page was open is shown in full", async (context) => {
+  const hash = await pauseNodes("verifier", 2, async () => {
+    const hash = await wallet.sendMessage(payment);
+    await waitUntil("an executed block", () =>
+      getResult(source.chain.rpcUrls.default.http[0], "interlane_getMessagesByTransaction", hash),
+    );
+    await setTimeout(10_000);
+    await openExplorer(context, network);
+    await waitForText("#errors", "Blocks of rollup-0");
+    const [, seconds] = (await page.locator("#errors").innerText()).match(/have waited ([\d.]+) s/)!;
+    assert.ok(Number(seconds) > 9, `a wait of over 10 s is shown as ${seconds} s`);
+    return hash;
+  });
+  await wallet.waitForMessageOutcome({ hash });
+});
+
+test("an address search waits once for a hung destination, not once for each message", async (context) => {
+  const requestedIds = new Set<string>();
+  const recordRequest: Answer = (method, params) => {
+    if (method === "interlane_getMessageStatus") requestedIds.add(params[0]);
+    return neverAnswer(method, params);
+  };
+  const hungUrl = await startLyingEndpoint(context, recordRequest);
+  await openExplorer(
+    context,
+    await replaceEndpoints(network, ({ name, rpcUrls }) => (name === "rollup-1" ? [hungUrl] : rpcUrls)),
+  );
+  await page.goto(`${page.url()}#query=${wallet.account.address}&limit=50`);
+  await page.locator("#result .status", { hasText: "outcome unknown" }).nth(39).waitFor({ timeout: 90_000 });
+  await waitForText("#result", "No node of rollup-1 answers");
+  assert.deepEqual([...requestedIds], []);
+});
+
+test("pruned history is named, and its payments are neither denied nor shown as waiting", async (context) => {
+  const recipient = createAddress();
+  const hash = await wallet.sendMessage({ ...payment, recipient });
+  await wallet.waitForMessageOutcome({ hash });
+  const reportPruning: Answer = () => Promise.reject({ code: 4444, message: "pruned history" });
+  // A node can keep a transaction for longer than its proof.
+  const overrides = {
+    interlane_getMessageStatus: reportPruning,
+    interlane_getMessagesByTransaction: reportPruning,
+    interlane_getTransactionProof: reportPruning,
+    interlane_getMessagesByWallet: () => ({ messages: [], nextCursor: null, earliestBlock: 9 }),
+  };
+  const addPruning = async ({ rpcUrls }: NetworkFile["base"]) => [
+    await startLyingEndpoint(context, createProxy(rpcUrls[0], overrides)),
+  ];
+  await openExplorer(context, await replaceEndpoints(network, addPruning));
+  await submitSearch(hash);
+  await waitForText("#result", /search for this hash is incomplete.*may have executed.*have pruned old blocks/);
+  await submitSearch(recipient);
+  await waitForText("#result", /search for this address is incomplete.*have pruned old blocks/);
 });
 
 test("a frozen explorer shows the age of its data", async (context) => {

@@ -7,6 +7,7 @@ import {
   createWalletClient,
   custom,
   encodeFunctionData,
+  formatTransactionRequest,
   keccak256,
   numberToHex,
   parseTransaction,
@@ -28,6 +29,7 @@ import {
   type Payment,
 } from "../src/index.js";
 import { getRetryIntervalMs } from "../src/network.js";
+import { getDeadlineMs } from "../src/payment.js";
 import { PaymentSender } from "../src/sender.js";
 import { startDevnet, waitUntil } from "./support/devnet.js";
 import {
@@ -97,9 +99,12 @@ async function losePayment(context: TestContext, parameters: ReturnType<typeof c
 }
 
 /** Returns a client of a browser wallet, which passes each transaction to `handleRequest` with a function that sends it. */
-function createBrowserSender(handleRequest: (send: (overrides?: object) => Promise<Hash>) => Promise<Hash>) {
+function createBrowserSender(
+  handleRequest: (send: (overrides?: object) => Promise<Hash>) => Promise<Hash>,
+  answers: Record<string, Answer> = {},
+) {
   const request = async ({ method, params }: any) => {
-    if (method !== "eth_sendTransaction") return createProxy(sourceUrl)(method, params);
+    if (method !== "eth_sendTransaction") return createProxy(sourceUrl, answers)(method, params);
     const { to, data, value, gas, nonce } = params[0];
     const transaction = { to, data, value: BigInt(value), gas: BigInt(gas), nonce: Number(nonce) };
     return handleRequest((overrides) => plainWallet.sendTransaction({ ...transaction, ...overrides }));
@@ -252,10 +257,25 @@ test("a browser wallet's payment is found if the wallet fails after sending it, 
 test("a browser wallet's rejection sends nothing, and a payment that it lost is cancelled", async () => {
   const rejecting = createBrowserSender(() => Promise.reject({ code: 4001, message: "User rejected the request." }));
   await assert.rejects(rejecting.sendMessage(createPayment()), { name: "TransactionExecutionError" });
-  const losing = createBrowserSender(async () => generatePrivateKey());
+  const parameters = { to: account.address, nonce: await getNonce(), type: "eip1559" } as const;
+  const raw = await plainWallet.signTransaction(await plainWallet.prepareTransactionRequest(parameters));
+  const signed = formatTransactionRequest(parseTransaction(raw) as any);
+  const { r, s, yParity } = parseTransaction(raw);
+  const stored = {
+    ...signed,
+    input: "0x",
+    chainId: numberToHex(source.chainId),
+    r,
+    s,
+    v: numberToHex(yParity!),
+    yParity: numberToHex(yParity!),
+  };
+  const losing = createBrowserSender(async () => keccak256(raw));
   const hash = await losing.sendMessage(createPayment());
   const payment = await catchUnresolved(losing.waitForMessageOutcome({ hash, timeoutMs: 1 }));
-  assert.deepEqual(await createBrowserSender((send) => send()).cancelPayment(payment), { status: "cancelled" });
+  // Only the wallet has the signed bytes, which show the nonce.
+  const cancelling = createBrowserSender((send) => send({ gas: 30_000n }), { eth_getTransactionByHash: () => stored });
+  assert.deepEqual(await cancelling.cancelPayment(payment), { status: "cancelled" });
 });
 
 test("viem's own actions believe no single endpoint through the transport", async (context) => {
@@ -308,18 +328,24 @@ test("a description has the proved status and content, whatever one endpoint rep
   const lie = {
     ...report,
     status: "executed",
+    parentMessage: message.id,
+    delivered: report.queued,
     content: { ...report.content, amount: "99" },
     revertReason: "\u009b\u202e",
   };
-  const url = await startLyingEndpoint(context, createProxy(sourceUrl, { interlane_getMessageStatus: () => lie }));
-  const silentUrl = await startLyingEndpoint(
-    context,
-    createProxy(destination.rpcUrls[0], { interlane_getMessageStatus: () => null }),
-  );
-  const client = new InterlaneClient(await replaceEndpoints(network, (chain) => [chain === source ? url : silentUrl]));
+  const startLiar = async ({ rpcUrls }: NetworkFile["base"]) => [
+    await startLyingEndpoint(context, createProxy(rpcUrls[0], { interlane_getMessageStatus: () => lie })),
+  ];
+  const client = new InterlaneClient(await replaceEndpoints(network, startLiar));
   const { status, content, revertReason } = (await client.describeMessage(message))!;
   assert.deepEqual([status, content, revertReason], ["returned", null, "\\u{9b}\\u{202e}"]);
-  assert.equal((await reader.describeMessage(message))?.content?.amount, "1");
+  const expected = await reader.describeMessage(message);
+  assert.equal(expected?.content?.amount, "1");
+  const addLiar = async (chain: NetworkFile["base"]) => [...(await startLiar(chain)), ...chain.rpcUrls.slice(1)];
+  assert.deepEqual(
+    await new InterlaneClient(await replaceEndpoints(network, addLiar)).describeMessage(message),
+    expected,
+  );
 });
 
 test("a mistyped or unspendable address is refused, and an upper-case one is accepted", async () => {
@@ -470,7 +496,7 @@ test("a cancellation is proved although no node can list the sender's messages",
   assert.deepEqual(await sender.cancelPayment(payment, { timeoutMs: 60_000 }), { status: "cancelled" });
 });
 
-test("a payment is not called cancelled if a browser wallet gave it another nonce", { todo: "KNOWN-2" }, async () => {
+test("a payment is not called cancelled if a browser wallet gave it another nonce", async () => {
   await flushPayments();
   let sendLate!: () => Promise<Hash>;
   const ignoring = createBrowserSender(async (send) => {
@@ -478,11 +504,123 @@ test("a payment is not called cancelled if a browser wallet gave it another nonc
     throw new Error("connection lost");
   });
   const payment = await catchUnresolved(ignoring.sendMessage(createPayment()));
-  const result = await createSender()
-    .cancelPayment(payment, { timeoutMs: 10_000 })
-    .catch((error) => error);
+  await catchUnresolved(createSender().cancelPayment(payment, { timeoutMs: 4000 }));
+  await waitUntil("the cancellation", async () => {
+    await createSender()
+      .cancelPayment(payment, { timeoutMs: 1000 })
+      .catch(() => {});
+    return (await getNonce()) > payment.nonce;
+  });
   await waitForSuccess(plainWallet, await sendLate());
-  assert.notEqual(result.status, "cancelled");
+  assert.equal((await createSender().cancelPayment(payment)).status, "tooLate");
+});
+
+test("a payment of unknown nonce is cancelled after its deadline", async () => {
+  await flushPayments();
+  const losing = createBrowserSender(() => Promise.reject(new Error("connection lost")));
+  const payment = await waitUntil("a payment that is estimated before its deadline", () =>
+    losing.sendMessage({ ...createPayment(), deadlineMs: Date.now() + 3000 }).catch((error) => error.payment),
+  );
+  await flushPayments();
+  const sender = createBrowserSender((send) => send());
+  const cancelPayment = () => sender.cancelPayment(payment, { timeoutMs: 3000 }).catch(() => null);
+  assert.deepEqual(await waitUntil("the cancellation", cancelPayment), { status: "cancelled" });
+  assert.ok(Date.now() > getDeadlineMs(payment));
+});
+
+test("a payment that was reported as cancelled is not signed again after a lost race", async () => {
+  await flushPayments();
+  const [sender, parameters] = [createSender(), createPayment()];
+  let result: unknown;
+  const onSigned = async (payment: Payment) => {
+    if (result) return;
+    await flushPayments();
+    result = await createSender().cancelPayment(payment);
+  };
+  const outcome = sender
+    .sendMessage({ ...parameters, onSigned })
+    .then((hash) => sender.waitForMessageOutcome({ hash }));
+  await assert.rejects(outcome, { name: "PaymentReplacedError" });
+  assert.deepEqual(result, { status: "cancelled" });
+});
+
+test("one URL proves that a transfer has replaced a payment", async (context) => {
+  await flushPayments();
+  const payment = await losePayment(context, createPayment());
+  for (let count = 0; count < 3; count++) {
+    await waitForSuccess(plainWallet, await plainWallet.sendTransaction({ to: createAddress(), value: 1n }));
+  }
+  const client = new InterlaneClient(await replaceEndpoints(network, ({ rpcUrls }) => rpcUrls.slice(0, 1)));
+  await assert.rejects(client.resumePayment(payment, { timeoutMs: 30_000 }), { name: "PaymentReplacedError" });
+});
+
+test("a cancellation outlasts a brief outage", async (context) => {
+  await flushPayments();
+  const payment = await losePayment(context, createPayment());
+  let failureCount = 0;
+  const interlane_getBalanceProof: Answer = (method, params) =>
+    failureCount++ < 2 * source.rpcUrls.length
+      ? Promise.reject({ code: -32002 })
+      : createProxy(sourceUrl)(method, params);
+  const sender = createSender(await overrideSource(context, { interlane_getBalanceProof }));
+  assert.deepEqual(await sender.cancelPayment(payment), { status: "cancelled" });
+});
+
+test("an unanswered wallet prompt holds no call past its limit", { timeout: 120_000 }, async (context) => {
+  await flushPayments();
+  const handleRequest = context.mock.fn((send: () => Promise<Hash>) => send(), neverAnswer as any, { times: 1 });
+  const [sender, controller] = [createBrowserSender(handleRequest), new AbortController()];
+  const signal = controller.signal;
+  let isPrompted = false;
+  const prompted = sender.sendMessage({ ...createPayment(), signal, onSigned: () => void (isPrompted = true) });
+  await waitUntil("the prompt", () => isPrompted);
+  await assert.rejects(sender.sendMessage({ ...createPayment(), timeoutMs: 1 }), /nothing was signed/);
+  controller.abort();
+  await catchUnresolved(prompted);
+  await sender.waitForMessageOutcome({ hash: await sender.sendMessage(createPayment()) });
+});
+
+test("a backfill that ends during a lookup does not make a payment count as replaced", async (context) => {
+  let payment!: Payment;
+  const sender = createSender();
+  await sender.sendMessage({ ...createPayment(), onSigned: (signed) => void (payment = signed) });
+  await flushPayments();
+  const startBackfillingNode = (url: string) => {
+    const reportPruning: Answer = () => Promise.reject({ code: 4444, message: "pruned" });
+    const eth_getTransactionReceipt = context.mock.fn(createProxy(url), reportPruning, { times: 1 });
+    return startLyingEndpoint(context, createProxy(url, { eth_getTransactionReceipt }));
+  };
+  const networkFile = await replaceEndpoints(network, ({ rpcUrls }) => Promise.all(rpcUrls.map(startBackfillingNode)));
+  assert.equal((await new InterlaneClient(networkFile).resumePayment(payment)).length, 1);
+});
+
+test("one endpoint denies no transaction that the others have pruned", async (context) => {
+  const { transactionHash: hash } = await waitForSuccess(
+    plainWallet,
+    await plainWallet.sendTransaction({ to: account.address }),
+  );
+  const startNode = (answer: Answer) =>
+    startLyingEndpoint(
+      context,
+      createProxy(sourceUrl, { eth_getTransactionReceipt: answer, eth_getTransactionByHash: answer }),
+    );
+  const reportPruning: Answer = () => Promise.reject({ code: 4444, message: "pruned history" });
+  const urls = await Promise.all([() => null, reportPruning, reportPruning].map(startNode));
+  const sender = createSender(await replaceEndpoints(network, () => urls));
+  await assert.rejects(sender.getTransactionReceipt({ hash }), /pruned history/);
+  await assert.rejects(sender.interlane.findPayment({ chain: source.name, hash }), { name: "EndpointError" });
+});
+
+test("the default deadline follows the network's time after a jump", async (context) => {
+  const sender = createSender();
+  const quoteDeadline = async () =>
+    (await sender.quoteMessage({ ...createPayment(), deadlineMs: undefined })).deadlineMs;
+  const firstDeadlineMs = await quoteDeadline();
+  // To the client, local clocks that fall behind are a network that jumps ahead.
+  const [getWallTime, getMonotonicTime] = [Date.now, performance.now.bind(performance)];
+  context.mock.method(Date, "now", () => getWallTime() - 3_000_000);
+  context.mock.method(performance, "now", () => getMonotonicTime() - 3_000_000);
+  assert.ok((await quoteDeadline()) > firstDeadlineMs - 600_000n);
 });
 
 test("without sequencers, a stuck payment is cancelled and a withdrawal is forced past another", async () => {

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import type { Hex } from "viem";
 import { LightClient } from "../src/index.js";
 import { repositoryRoot } from "./support/devnet.js";
 
@@ -20,3 +21,9 @@ for (const { name, proof, isSupported } of cases) {
   if (isSupported) test(`accepts: ${name}`, () => assert.deepEqual(getRules(), rules));
   else test(`refuses: ${name}`, () => assert.throws(getRules, /rules version \d+.*install a newer release/));
 }
+
+test("an undecodable proof of newer rules names their version", () => {
+  const { proof } = cases.find(({ isSupported }: any) => !isSupported);
+  assert.throws(() => client.verifyRegistry(`${proof as Hex}ff`), /rules version \d+/);
+  assert.throws(() => client.verifyRegistry(`${cases[0].proof as Hex}ff`), /malformed proof/);
+});

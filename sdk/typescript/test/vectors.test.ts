@@ -18,12 +18,14 @@ test("the gateway's ABI is a subset of the Solidity interface", () => {
   );
 });
 
-for (const fileName of ["proof-vectors.json", "proof-vectors-v1.json"]) {
+for (const fileName of ["proof-vectors.json", "proof-vectors-v2.json", "proof-vectors-v1.json"]) {
   const { genesis, networkId, cases, proofs } = JSON.parse(
     readFileSync(join(repositoryRoot, "crates/client/tests", fileName), "utf8"),
   );
   const client = new LightClient(genesis);
   const verifiers: Record<string, (proof: Hex, query: any) => unknown> = {
+    account: (proof, { chain, holder }) => client.verifyAccount(proof, chain, holder).nonce,
+    channel: (proof, { chain, peer }) => Number(client.verifyChannel(proof, chain, peer).consumedReturns),
     balance: (proof, { chain, asset, holder }) => String(client.verifyBalance(proof, chain, asset, holder).balance),
     message: (proof, { chain, peer }) =>
       computeMessageId(networkId, client.verifyDelivery(proof, chain, peer).entries.data[0] as Message),

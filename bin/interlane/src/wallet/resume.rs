@@ -1,7 +1,7 @@
 //! `resume` and `cancel`.
 
-use anyhow::{Context, Result, anyhow, bail};
-use interlane_client::{Cancellation, Client, ClientError, SignedTransaction, parse};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use interlane_client::{Cancellation, Client, ClientError, Rival, SignedTransaction, parse};
 use interlane_primitives::Hash;
 use serde_json::json;
 
@@ -11,6 +11,9 @@ use super::format::{format_table, format_time};
 use super::payment::{FollowArgs, Payment};
 use super::state::{Holder, PaymentRecord, PaymentStore, list_readable_records};
 use crate::output::print_diagnostic;
+
+pub const REPLACEMENT_NOTE: &str = "another transaction has used its nonce, so the command that sent it signs the \
+                                    payment again if it is still waiting; see that command's result";
 
 #[derive(clap::Args)]
 pub struct ResumeArgs {
@@ -45,7 +48,8 @@ pub async fn resume_payment(args: ResumeArgs) -> Result<()> {
     Payment::run_command(&client, &args.common, &args.follow, async |payment| {
         payment.set_transaction(&transaction, None);
         let result = payment.resume_transaction(&transaction, payer.as_ref()).await;
-        if matches!(result, Err(ClientError::NonceTaken { .. })) {
+        if let Err(ClientError::NonceTaken { rival, .. }) = result {
+            ensure!(is_replacement_final(&client, transaction.hash, rival), REPLACEMENT_NOTE);
             payment.mark_resolved()?;
         }
         let receipt = result?;
@@ -65,6 +69,7 @@ pub async fn cancel_payment(args: CancelArgs) -> Result<()> {
         }
         record
     };
+    let is_recorded = record.is_some();
     let transaction = find_payment(&client, hash, record).await?;
     let hash = transaction.hash;
     Payment::run_command(&client, &args.common, &FollowArgs::default(), async |payment| {
@@ -76,8 +81,10 @@ pub async fn cancel_payment(args: CancelArgs) -> Result<()> {
                 Some(receipt.list_message_ids()),
                 Err(anyhow!("`interlane status {hash}` shows the payment's outcome")),
             ),
+            // Only a command on this machine sees the recorded cancellation.
+            Ok(Cancellation::Replaced) if !is_recorded => bail!(REPLACEMENT_NOTE),
             // A reverted transaction has paid nobody.
-            Ok(Cancellation::TooLate(_) | Cancellation::Cancelled) => {
+            Ok(Cancellation::TooLate(_) | Cancellation::Cancelled | Cancellation::Replaced) => {
                 ("cancelled", format!("Cancelled: the payment of transaction {hash} can never happen."), None, Ok(()))
             }
             Err(error @ ClientError::OutcomePruned { .. }) => {
@@ -92,6 +99,12 @@ pub async fn cancel_payment(args: CancelArgs) -> Result<()> {
         result.context("too late to cancel")
     })
     .await
+}
+
+/// Returns whether no running command can sign again the payment whose transaction with `hash` has lost to `rival`.
+pub fn is_replacement_final(client: &Client, hash: Hash, rival: Rival) -> bool {
+    let is_abandoned = |record: PaymentRecord| record.transaction.hash == hash && record.holder.is_none();
+    rival == Rival::Cancellation || find_record(&PaymentStore::open(client), hash).is_some_and(is_abandoned)
 }
 
 /// Tells the user of payments that earlier commands have left unresolved.

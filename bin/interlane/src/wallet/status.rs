@@ -10,7 +10,7 @@ use super::CommonArgs;
 use super::account::resolve_address;
 use super::format::{format_quantity, format_table, format_time, get_chain_name, report_omissions};
 use super::payment::UnresolvedPayment;
-use super::resume::warn_of_payments;
+use super::resume::{REPLACEMENT_NOTE, is_replacement_final, warn_of_payments};
 use super::state::{PaymentStore, list_readable_records};
 use crate::output::print_diagnostic;
 
@@ -59,6 +59,11 @@ pub async fn show_status(args: Args) -> Result<()> {
         }
     }
     args.common.print_result(json!(messages), format_messages(&client, &messages).await)?;
+    if let Some(message) = messages.iter().find(|message| hash.is_some() && message.status == Status::Unknown) {
+        let name = get_chain_name(client.network(), message.destination);
+        let cause = anyhow!("the outcome is unknown, because {name} does not answer");
+        return Err(cause.context(UnresolvedPayment::from_message(message)));
+    }
     if let Some(transaction) = recorded.filter(|_| messages.iter().all(|message| message.status.is_terminal())) {
         delete_record(&client, transaction.hash);
     }
@@ -80,7 +85,11 @@ async fn find_messages(
         let hash = recorded.map_or(hash, |transaction| transaction.hash);
         let result = find_messages_by_hash(client, hash, args.wait || args.relay, recorded).await;
         let cause = result.as_ref().err().and_then(anyhow::Error::downcast_ref);
-        if let Some(ClientError::NonceTaken { .. } | ClientError::TransactionReverted(_)) = cause {
+        if let Some(&ClientError::NonceTaken { rival, .. }) = cause
+            && !is_replacement_final(client, hash, rival)
+        {
+            return Err(anyhow!(REPLACEMENT_NOTE).context(UnresolvedPayment::new(hash)));
+        } else if let Some(ClientError::NonceTaken { .. } | ClientError::TransactionReverted(_)) = cause {
             delete_record(client, hash);
             return result.context("nothing was sent");
         }
@@ -89,7 +98,9 @@ async fn find_messages(
     let wallet = resolve_address(&args.query, client.network())
         .context("the query is neither a hash of 64 hexadecimal digits nor a wallet")?;
     let Partial { value: messages, failures } = client.list_wallet_messages(wallet, args.limit.into()).await;
-    report_omissions(client.network(), failures, client.network().iter_chains().count())?;
+    // With a retention every chain lacks old blocks, which fails the command only if nothing is left to show.
+    let chain_count = if messages.is_empty() { client.network().iter_chains().count() } else { usize::MAX };
+    report_omissions(client.network(), failures, chain_count)?;
     Ok(messages)
 }
 
@@ -110,13 +121,19 @@ async fn find_messages_by_hash(
         None => client.find_transaction(hash).await.unwrap_or_default(),
     };
     let Some(transaction @ SignedTransaction { chain, .. }) = transaction else {
-        if let Some(TransactionStatus { nonce, reason: Some(reason), .. }) = client.find_drop_report(hash).await {
+        let drop_report = client.find_drop_report(hash).await;
+        if let Some(error) = search_error {
+            let reason = drop_report.and_then(|report| report.reason);
+            let report =
+                reason.map(|reason| format!(" (one node reports it as dropped: {reason})")).unwrap_or_default();
+            return Err(error)
+                .context(format!("cannot search every chain for {hash}, which may have executed{report}"));
+        } else if let Some(TransactionStatus { nonce, reason: Some(reason), .. }) = drop_report {
             let risk = format!("; whoever has its bytes can submit it again while nonce {nonce} is unused");
             let risk = if reason == DropReason::NonceUsed { "" } else { &risk };
             bail!("transaction {hash} has not executed, and a node reports it as dropped: {reason}{risk}");
         }
-        let Some(error) = search_error else { bail!("no chain knows a message or transaction {hash}") };
-        return Err(error).with_context(|| format!("cannot search every chain for {hash}"));
+        bail!("no chain knows a message or transaction {hash}");
     };
     let result = if should_wait {
         client.wait_for_transaction(&transaction).await.map(Some)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use interlane_client::{Client, ClientError, Deadline, SendRequest, Wallet};
+use interlane_client::{Client, ClientError, Deadline, Route, SendRequest, TransactionRequest, Wallet};
 
 use crate::support::TestDevnet;
 
@@ -36,4 +36,34 @@ async fn more_balances_are_read_than_one_proof_holds() {
     let (client, assets) = (Client::new(network.clone()).unwrap(), vec![Default::default(); 1025]);
     let balances = client.get_balances(network.base.chain_id, &assets, network.accounts[0].address).await.unwrap();
     assert_eq!(balances.iter().filter(|&&balance| balance > 0).count(), assets.len());
+}
+
+#[tokio::test]
+async fn one_url_proves_a_replacement_among_many_blocks() {
+    let devnet = TestDevnet::start().await;
+    let mut network = devnet.devnet.network_file.clone();
+    network.rollups[0].rpc_urls.truncate(1);
+    let [client, other_client] = [(); 2].map(|()| Client::new(network.clone()).unwrap());
+    let get_wallet = |index: usize| Wallet::from_private_key(network.accounts[index].private_key).unwrap();
+    let (wallet, filler, chain) = (get_wallet(0), get_wallet(1), network.rollups[0].chain_id);
+    let transfer = TransactionRequest { chain, to: Some(filler.address()), value: 1, ..TransactionRequest::default() };
+    let full_client = Client::new(devnet.devnet.network_file.clone()).unwrap();
+    // The first search reads 128 blocks from each end.
+    let add_blocks = async || {
+        let send_transfer = || full_client.send_transaction(&filler, &transfer, Route::Sequencer, |_| {});
+        let first_number = send_transfer().await.unwrap().block_number;
+        while send_transfer().await.unwrap().block_number < first_number + 130 {
+            for _ in 0..30 {
+                let transaction = full_client.sign_transaction(&filler, transfer.clone()).await.unwrap();
+                full_client.submit_transaction(&transaction).await.unwrap();
+                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            }
+        }
+    };
+    let loser = client.sign_transaction(&wallet, transfer.clone()).await.unwrap();
+    add_blocks().await;
+    other_client.send_transaction(&wallet, &transfer, Route::Sequencer, |_| {}).await.unwrap();
+    add_blocks().await;
+    let result = client.execute_transaction(&loser).await;
+    assert!(matches!(result, Err(ClientError::NonceTaken { nonce: 0, .. })), "{result:?}");
 }

@@ -61,13 +61,16 @@ impl LyingNode {
             "eth_getTransactionCount",
             "eth_estimateGas",
             "eth_gasPrice",
+            "eth_getBlockByNumber",
             "eth_getTransactionByHash",
             "eth_getTransactionReceipt",
             "interlane_getChannels",
             "interlane_getMessagesByTransaction",
             "interlane_getMessagesByWallet",
             "interlane_getNodeStatus",
+            "interlane_getRegistryProof",
             "interlane_getSupply",
+            "interlane_getTransactionStatus",
         ] {
             let registration = module.register_async_method(method, move |parameters, context, _| async move {
                 if !delay.is_zero() {

@@ -201,3 +201,19 @@ async fn a_cancellation_is_forced_again_after_the_ledger_has_failed() {
     ledger.set_answers(Vec::new());
     assert!(child.wait().await.unwrap().success());
 }
+
+#[tokio::test]
+async fn a_replaced_payment_is_unresolved_while_its_command_can_sign_again() {
+    let mut devnet = TestDevnet::start().await;
+    devnet.kill_role(Role::Sequencer).await;
+    let (hash, mut sending) = start_command(&devnet, &format_send(1, "")).await;
+    let pid = rustix::process::Pid::from_raw(sending.id().unwrap() as i32).unwrap();
+    rustix::process::kill_process(pid, rustix::process::Signal::STOP).unwrap();
+    expect_success(devnet.run_command(&format_send(10, "--force --relay")).await);
+    for command in ["status", "resume"] {
+        let output = devnet.run_command(&format!("{command} {hash}")).await;
+        assert_eq!(output.status.code(), Some(3), "{output:?}");
+    }
+    sending.kill().await.unwrap();
+    expect_failure(&devnet.run_command(&format!("status {hash}")).await, "nothing was sent");
+}

@@ -1,6 +1,6 @@
 //! `status` while nodes lag or have pruned, and its `--relay`.
 
-use interlane_api::{MessageStatus, Role, Status};
+use interlane_api::{DeliveryProof, Encoded, MessageStatus, Role, Status};
 use interlane_client::{Client, Deadline, SendRequest, SignedTransaction, Wallet};
 use interlane_execution::UnsignedTransaction;
 use interlane_node::local::LocalSpec;
@@ -101,4 +101,98 @@ async fn a_wait_that_times_out_leaves_the_payment_unresolved() {
     let sent: MessageStatus = devnet.run_json(&format_send(1, "--no-wait")).await;
     let output = devnet.run_command(&format!("status {} --wait --timeout 1s", sent.id)).await;
     assert_eq!(output.status.code(), Some(3), "{output:?}");
+}
+
+#[tokio::test]
+async fn the_status_is_unknown_while_the_destination_is_down() {
+    let devnet = TestDevnet::start().await;
+    let paid: MessageStatus = devnet.run_json(&format_send(1, "")).await;
+    let (hash, original) = (paid.queued.unwrap().transaction_hash, &devnet.devnet.network_file);
+
+    let mut network = original.clone();
+    network.rollups[1].rpc_urls = vec![format!("http://127.0.0.1:{}", devnet.get_unused_port())];
+    for (query, exit_code) in [(paid.id.to_string(), 3), (hash.to_string(), 3), ("0".into(), 0)] {
+        let output = devnet.run_on_new_machine(&network, &format!("status {query} --json")).await;
+        let messages: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!((output.status.code(), &messages[0]["status"]), (Some(exit_code), &json!("unknown")), "{output:?}");
+    }
+}
+
+#[tokio::test]
+async fn missing_blocks_are_named_in_place_of_an_empty_list_or_a_drop() {
+    let devnet = TestDevnet::start().await;
+    let paid: MessageStatus = devnet.run_json(&format_send(1, "")).await;
+    let (hash, mut network) = (paid.queued.unwrap().transaction_hash, devnet.devnet.network_file.clone());
+    let node = LyingNode::start(&network, 0).await;
+    let mut report = node.fetch_answer("interlane_getTransactionStatus", json!([hash])).await;
+    (report["status"], report["reason"]) = (json!("dropped"), json!("nonceUsed"));
+    let pruned = [RECEIPT, STATUS, "eth_getTransactionByHash", "interlane_getMessagesByTransaction"];
+    let mut answers = Vec::from(pruned.map(|method| (method, json!({ "errorCode": 4444 }))));
+    answers.push(("interlane_getMessagesByWallet", json!({ "messages": [], "earliestBlock": 9 })));
+    answers.push(("interlane_getTransactionStatus", report));
+    node.set_answers(answers);
+    network.rollups[0].rpc_urls = vec![node.url.clone()];
+
+    let warnings = String::from_utf8(devnet.run_on_new_machine(&network, "status 0").await.stderr).unwrap();
+    let error = String::from_utf8(devnet.run_on_new_machine(&network, &format!("status {hash}")).await.stderr).unwrap();
+    assert!(
+        warnings.contains("lacks the blocks before 9") && error.contains("which may have executed"),
+        "{warnings}{error}"
+    );
+}
+
+/// Returns `network` with `liar` as the fastest endpoint of its rollup, and the slower endpoints, which are correct.
+async fn add_fastest_endpoint(
+    network: &interlane_api::NetworkFile,
+    rollup_index: usize,
+    liar: &LyingNode,
+) -> (interlane_api::NetworkFile, Vec<LyingNode>) {
+    let start_node = |_| LyingNode::start_with_delay(network, rollup_index, std::time::Duration::from_millis(20));
+    let (nodes, mut network) = (futures::future::join_all((0..2).map(start_node)).await, network.clone());
+    network.rollups[rollup_index].rpc_urls = [liar].into_iter().chain(&nodes).map(|node| node.url.clone()).collect();
+    (network, nodes)
+}
+
+#[tokio::test]
+async fn one_endpoint_chooses_no_revert_reason() {
+    let devnet = TestDevnet::start().await;
+    let output = devnet.run_command(&format_send(1, "--payload 01 --json")).await;
+    let failed: MessageStatus = serde_json::from_slice(&output.stdout).unwrap();
+    let liar = LyingNode::start(&devnet.devnet.network_file, 1).await;
+    let mut report = liar.fetch_answer(STATUS, json!([failed.id])).await;
+    (report["revertReason"], report["delivered"]["followOnMessages"]) = (json!("pay again"), json!([failed.id]));
+    liar.set_answers(vec![(STATUS, report)]);
+    let (network, _nodes) = add_fastest_endpoint(&devnet.devnet.network_file, 1, &liar).await;
+    let output = devnet.run_on_new_machine(&network, &format!("status {} --json", failed.id)).await;
+    assert_eq!(parse_output::<[MessageStatus; 1]>(output), [failed]);
+}
+
+#[tokio::test]
+async fn a_false_time_hides_no_newer_message() {
+    let devnet = TestDevnet::start().await;
+    let mut older: MessageStatus = devnet.run_json(&format_send(1, "")).await;
+    let newer: MessageStatus = devnet.run_json(&format_send(2, "")).await;
+    older.queued.as_mut().unwrap().timestamp_ms += 3_600_000;
+    let liar = LyingNode::start(&devnet.devnet.network_file, 0).await;
+    let page = json!({ "messages": [older], "earliestBlock": 1 });
+    liar.set_answers(vec![(STATUS, json!(older)), ("interlane_getMessagesByWallet", page)]);
+    let (network, _nodes) = add_fastest_endpoint(&devnet.devnet.network_file, 0, &liar).await;
+    let output = devnet.run_on_new_machine(&network, "status 0 --limit 1 --json").await;
+    assert_eq!(parse_output::<[MessageStatus; 1]>(output), [newer]);
+}
+
+#[tokio::test]
+async fn a_delivery_without_its_release_proof_is_not_submitted() {
+    let mut devnet = TestDevnet::start().await;
+    devnet.kill_role(Role::Relayer).await;
+    let sent: MessageStatus = devnet.run_json(&format_send(1, "--no-wait")).await;
+    let liar = LyingNode::start(&devnet.devnet.network_file, 0).await;
+    let proof = liar.fetch_answer(DELIVERY, json!([sent.destination, "messages", 0, 1])).await;
+    let Encoded::<DeliveryProof>(mut proof) = serde_json::from_value(proof).unwrap();
+    proof.delivery.release_proof.take().unwrap();
+    let queue = proof.delivery.queue();
+    let [alone, client] = liar.set_answers(vec![(DELIVERY, json!(Encoded(proof)))]);
+    let result = alone.submit_delivery(queue, 0, interlane_client::Route::Sequencer).await;
+    assert!(matches!(result, Err(interlane_client::ClientError::InvalidAnswer(_))), "{result:?}");
+    assert_eq!(client.relay_message(sent.source, sent.id).await.unwrap().status, Status::Executed);
 }

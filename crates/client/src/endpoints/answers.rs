@@ -18,6 +18,8 @@ use crate::ClientError;
 
 /// How long requests are repeated while the endpoints are unavailable.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A node that is further behind reports that it is not ready.
+const MAX_LAG: Duration = Duration::from_millis(1500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// The outcome of asking each endpoint at most once.
@@ -28,14 +30,6 @@ enum Attempt<T> {
 }
 
 impl Endpoints {
-    /// Returns the first successful result of `request`, which must check a proof.
-    pub async fn fetch_answer<T, F>(&self, request: impl Fn(HttpClient) -> F) -> Reply<T>
-    where
-        F: Future<Output = Reply<T>>,
-    {
-        Ok(self.fetch_answers(1, request).await?.swap_remove(0))
-    }
-
     /// Returns the results of `count` endpoints, or of at least one if the others fail.
     pub async fn fetch_answers<T, F>(&self, count: usize, request: impl Fn(HttpClient) -> F) -> Reply<Vec<T>>
     where
@@ -86,13 +80,36 @@ impl Endpoints {
                 Ok(votes) => votes,
                 Err(error) => return Attempt::Decided(Err(error)),
             };
-            let is_agreed = |vote: &T| votes.iter().filter(|other| *other == vote).count() >= votes.len().min(2);
-            match votes.iter().position(is_agreed) {
+            match find_repeated(&votes).or((votes.len() == 1).then_some(0)) {
                 Some(index) => Attempt::Decided(Ok(votes.swap_remove(index))),
                 None => Attempt::Undecided(ClientError::Unavailable("no two endpoints give the same answer".into())),
             }
         };
         repeat_attempts(attempt_query).await
+    }
+
+    /// Returns the unproved result that two endpoints agree on, or that of the only one that does not fail. An endpoint
+    /// whose result is `None` lags, and is asked again. After `MAX_LAG` it counts as failed.
+    pub async fn find_agreed_answer<T: PartialEq, F>(&self, request: impl Fn(HttpClient) -> F) -> Reply<T>
+    where
+        F: Future<Output = Reply<Option<T>>>,
+    {
+        let count_missing = |replies: &[Reply<Option<T>>]| {
+            let votes = Vec::from_iter(replies.iter().flatten().flatten());
+            if find_repeated(&votes).is_some() { 0 } else { 2 - votes.len().min(1) }
+        };
+        let start = Instant::now();
+        let decide = |answers: Vec<Option<T>>, mut errors: Vec<ClientError>| {
+            let answer_count = answers.len();
+            let is_lag_excluded = answer_count == 1 || start.elapsed() >= MAX_LAG;
+            let mut votes = Vec::from_iter(answers.into_iter().flatten());
+            match find_repeated(&votes).or((is_lag_excluded && votes.len() == 1).then_some(0)) {
+                Some(index) => Attempt::Decided(Ok(votes.swap_remove(index))),
+                None if answer_count == 0 => Attempt::Decided(Err(errors.swap_remove(0))),
+                None => Attempt::Undecided(ClientError::Unavailable("no two endpoints give the same answer".into())),
+            }
+        };
+        self.query_with_retries(request, count_missing, decide).await
     }
 
     /// Returns the first result of `request` that is not `None`, because a node can falsely deny knowing something.
@@ -188,6 +205,11 @@ impl Endpoints {
             error => Attempt::Undecided(error),
         }
     }
+}
+
+/// Returns the index of a vote that another one equals.
+fn find_repeated<T: PartialEq>(votes: &[T]) -> Option<usize> {
+    (0..votes.len()).find(|&index| votes[..index].contains(&votes[index]))
 }
 
 /// Returns the text of `error` without the URL that `Endpoint` puts before the cause of its unavailability.

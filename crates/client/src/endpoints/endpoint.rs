@@ -1,10 +1,11 @@
 //! One RPC endpoint, and the memory of how fast it answers.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use alloy_primitives::keccak256;
+use alloy_primitives::{Bytes, keccak256};
 use interlane_primitives::Hash;
+use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::client::get_unix_time;
 use crate::text::escape_text;
-use crate::{ClientError, EndpointUrl};
+use crate::{ClientError, EndpointUrl, InvalidAnswer, Verifier};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The assumed latency of an endpoint without a current sample.
@@ -42,14 +43,15 @@ pub(crate) struct Endpoint {
     /// An invalid URL fails its own requests, and leaves the chain's other endpoints usable.
     url: Result<EndpointUrl, String>,
     client: OnceLock<HttpClient>,
+    verifier: Arc<Verifier>,
     pub sample: Mutex<Option<LatencySample>>,
 }
 
 impl Endpoint {
-    pub fn new(text: &str) -> Self {
+    pub fn new(text: &str, verifier: Arc<Verifier>) -> Self {
         let url = EndpointUrl::parse(text).map_err(|error| error.to_string());
         let id = keccak256(url.as_ref().map_or(text, EndpointUrl::as_str));
-        Self { id, url, client: OnceLock::new(), sample: Mutex::default() }
+        Self { id, url, client: OnceLock::new(), verifier, sample: Mutex::default() }
     }
 
     pub fn get_url(&self) -> Result<&EndpointUrl, ClientError> {
@@ -78,6 +80,9 @@ impl Endpoint {
                 timer.is_answered = true;
                 return result;
             }
+            Err(error @ ClientError::InvalidAnswer(InvalidAnswer::Json(_))) => {
+                self.find_unsupported_rules().await.unwrap_or(error)
+            }
             Err(error) => error,
         };
         self.set_latency(FAILURE_LATENCY);
@@ -87,6 +92,13 @@ impl Endpoint {
         }
         tracing::warn!(%url, error = escape_text(&error.to_string()), "ignored an endpoint's answer");
         Err(error)
+    }
+
+    /// Returns an error if the endpoint proves rules that this program lacks, which explains an undecodable answer.
+    async fn find_unsupported_rules(&self) -> Option<ClientError> {
+        let rpc = self.connect_http().ok()?;
+        let proof: Bytes = rpc.request("interlane_getRegistryProof", jsonrpsee::rpc_params![]).await.ok()?;
+        self.verifier.check_rules_version(&proof).err().map(Into::into)
     }
 
     /// Returns the HTTP client. A held call uses it directly, because its duration is not a latency.

@@ -7,6 +7,7 @@ mod tests;
 mod url;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -18,8 +19,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use self::endpoint::Endpoint;
 pub use self::endpoint::LatencySample;
 pub use self::url::EndpointUrl;
-use crate::ClientError;
 use crate::client::LastFailure;
+use crate::{ClientError, Verifier};
 
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(25);
 /// How long the last endpoints may take once others have replied.
@@ -31,9 +32,10 @@ pub(crate) struct Endpoints(Vec<Endpoint>);
 
 impl Endpoints {
     /// `urls` must not be empty. A repeated URL counts once, so that no node agrees with itself.
-    pub fn new(urls: &[String]) -> Self {
+    pub fn new(urls: &[String], verifier: &Arc<Verifier>) -> Self {
         let mut ids = BTreeSet::new();
-        Self(urls.iter().map(|url| Endpoint::new(url)).filter(|endpoint| ids.insert(endpoint.id)).collect())
+        let endpoints = urls.iter().map(|url| Endpoint::new(url, verifier.clone()));
+        Self(endpoints.filter(|endpoint| ids.insert(endpoint.id)).collect())
     }
 
     pub fn get_count(&self) -> usize {

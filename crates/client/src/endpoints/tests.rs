@@ -22,6 +22,12 @@ use Behavior::*;
 const CORRECT: Behavior = Answer(Some(7), 0);
 const ABSENT: Behavior = Answer(None, 0);
 
+fn create_endpoints(urls: &[String]) -> Endpoints {
+    let vectors: serde_json::Value = serde_json::from_str(include_str!("../../tests/proof-vectors.json")).unwrap();
+    let genesis = serde_json::from_value(vectors["genesis"].clone()).unwrap();
+    Endpoints::new(urls, &Arc::new(Verifier::new(&genesis).unwrap()))
+}
+
 struct MockChain {
     endpoints: Endpoints,
     behaviors: Vec<Behavior>,
@@ -31,7 +37,7 @@ struct MockChain {
 impl MockChain {
     fn new(behaviors: &[Behavior]) -> Self {
         let urls = Vec::from_iter((0..behaviors.len()).map(|index| format!("http://endpoint-{index}.invalid")));
-        Self { endpoints: Endpoints::new(&urls), behaviors: behaviors.to_vec(), asked_indexes: RefCell::default() }
+        Self { endpoints: create_endpoints(&urls), behaviors: behaviors.to_vec(), asked_indexes: RefCell::default() }
     }
 
     /// Acts as the endpoint of `rpc`, which it never uses to connect.
@@ -53,7 +59,7 @@ impl MockChain {
 
     /// Makes each kind of request, and returns the indexes of the endpoints that were asked.
     async fn send_requests(&self) -> Vec<usize> {
-        self.endpoints.fetch_answer(|rpc| self.respond(rpc)).await.unwrap();
+        self.endpoints.fetch_answers(1, |rpc| self.respond(rpc)).await.unwrap();
         self.endpoints.fetch_answers(2, |rpc| self.respond(rpc)).await.unwrap();
         self.endpoints.fetch_votes(|rpc| self.respond(rpc)).await.unwrap();
         self.endpoints.find_answer(|rpc| self.respond(rpc)).await.unwrap();
@@ -95,6 +101,7 @@ async fn one_fast_liar_decides_nothing() {
     let chains = liars.flat_map(|liar| list_placements(liar, slow, 4).chain(list_placements(liar, CORRECT, 3)));
     let check_chain = async |chain: MockChain| {
         assert_eq!(chain.endpoints.fetch_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
+        assert_eq!(chain.endpoints.find_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), 7);
         assert!(chain.endpoints.find_answer(|rpc| chain.respond(rpc)).await.unwrap().is_some());
     };
     join_all(chains.map(check_chain)).await;
@@ -132,6 +139,6 @@ async fn the_only_node_with_old_history_is_found() {
 
 #[test]
 fn a_repeated_url_counts_once() {
-    let urls = ["http://host/1", "HTTP://reader:password@HOST:80/1"].map(String::from);
-    assert_eq!(Endpoints::new(&urls).get_majority(), 1);
+    let urls = ["https://host/1", "HTTPS://reader:password@HOST:443/1"].map(String::from);
+    assert_eq!(create_endpoints(&urls).get_majority(), 1);
 }

@@ -8,7 +8,7 @@ use interlane_api::format_websocket_url;
 use jsonrpsee::http_client::{HeaderMap, HeaderValue, HttpClient};
 use jsonrpsee::ws_client::{WsClient, WsClientBuilder};
 use percent_encoding::percent_decode_str;
-use url::{Position, Url};
+use url::{Host, Position, Url};
 
 use crate::ClientError;
 
@@ -36,6 +36,11 @@ impl EndpointUrl {
         }
         let mut headers = HeaderMap::new();
         if !url.username().is_empty() || url.password().is_some() {
+            if url.scheme() == "http" && !is_loopback(&url) {
+                return Err(create_error(
+                    &"http would send its credentials in plaintext; use https, or a local tunnel",
+                ));
+            }
             let credentials = format!("{}:{}", url.username(), url.password().unwrap_or_default());
             let encoded = BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(&credentials)));
             let mut value = HeaderValue::try_from(format!("Basic {encoded}")).expect("Base64 is printable ASCII");
@@ -60,6 +65,14 @@ impl EndpointUrl {
     /// Opens a WebSocket to the same endpoint.
     pub async fn connect_websocket(&self) -> Result<WsClient, ClientError> {
         Ok(WsClientBuilder::new().set_headers(self.headers.clone()).build(format_websocket_url(self.as_str())).await?)
+    }
+}
+
+fn is_loopback(url: &Url) -> bool {
+    match url.host() {
+        Some(Host::Ipv4(address)) => address.is_loopback(),
+        Some(Host::Ipv6(address)) => address.is_loopback(),
+        host => host == Some(Host::Domain("localhost")),
     }
 }
 

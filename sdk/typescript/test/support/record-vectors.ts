@@ -6,6 +6,7 @@ import { test } from "node:test";
 import type { CoderType } from "micro-packed";
 import { bytesToHex, zeroAddress, zeroHash, type Hex } from "viem";
 import * as encoding from "../../src/encoding.js";
+import { registryProofCoder } from "../../src/genesis.js";
 import { interlaneActions } from "../../src/index.js";
 import { repositoryRoot, startDevnet } from "./devnet.js";
 import { getResult } from "./rpc.js";
@@ -54,6 +55,8 @@ function addFinalityCases(proof: Hex, query: object) {
   const alterations: Record<string, (finality: encoding.FinalityProof) => unknown> = {
     "signatures below the quorum": alterSignatures((signatures) => signatures.splice(2)),
     "one validator counted twice": alterSignatures((signatures) => (signatures[1] = signatures[0])),
+    "signer that is no validator": alterSignatures((signatures) => (signatures[signatures.length - 1].index = 9)),
+    "signatures out of order": alterSignatures((signatures) => signatures.reverse()),
     "altered certified header": ({ headers }) => headers[headers.length - 1].timestampMs++,
     "altered finalized header": ({ headers }) => headers[0].timestampMs++,
     "certified header that is not finalized": ({ headers }) => headers.splice(0, headers.length - 1),
@@ -93,6 +96,7 @@ test("record the vectors", async () => {
   addCase("message", "message", delivery, messageQuery, first.id);
   const alterations: Record<string, (proof: encoding.DeliveryProof) => unknown> = {
     "altered amount": ({ delivery }) => delivery.entries.data[0].amount++,
+    "altered header height": ({ delivery }) => delivery.header.height++,
     "shifted range": ({ delivery }) => delivery.start++,
     "unused range node": ({ delivery }) => delivery.rangeProof.push(zeroHash),
     "altered channel record": ({ delivery }) => delivery.channel.record.consumedReturns++,
@@ -109,7 +113,36 @@ test("record the vectors", async () => {
   addCase("receipt", "transaction", receipt, { chain: source, hash: first.hash }, true);
   addCase("receipt of another transaction", "transaction", receipt, { chain: source, hash: zeroHash }, null);
   addCase("receipt without a log", "transaction", withoutLogs, { chain: source, hash: first.hash }, null);
-  addCase("registry", "registry", await fetchProof(source, "Registry"), {}, network.assets.length);
+  const asReverted = alterProof(
+    encoding.transactionProofCoder,
+    receipt,
+    ({ receiptProof }) => (receiptProof.receipt.isSuccess = false),
+  );
+  addCase("receipt with another result", "transaction", asReverted, { chain: source, hash: first.hash }, null);
+  addCase("receipt on another chain", "transaction", receipt, { chain: other, hash: first.hash }, null);
+
+  const registry = await fetchProof(source, "Registry");
+  addCase("registry", "registry", registry, {}, network.assets.length);
+  const withoutAsset = alterProof(registryProofCoder, registry, ({ registry }) => registry.assets.pop());
+  addCase("registry without an asset", "registry", withoutAsset, {}, null);
+
+  const channel = await fetchProof(source, "Channel", destination);
+  const withReturn = alterProof(encoding.channelProofCoder, channel, ({ channel }) => channel.record.consumedReturns++);
+  addCase("paid returns", "channel", channel, { chain: source, peer: destination }, 2);
+  addCase("returns from another peer", "channel", channel, { chain: source, peer: other }, null);
+  addCase("one more paid return", "channel", withReturn, { chain: source, peer: destination }, null);
+  addCase("trailing byte", "channel", `${channel}00`, { chain: source, peer: destination }, null);
+  addCase("missing byte", "channel", channel.slice(0, -2) as Hex, { chain: source, peer: destination }, null);
+
+  const account = await fetchProof(source, "Balance", wallet.account.address, zeroAddress);
+  const accountQuery = { chain: source, holder: wallet.account.address };
+  const withoutLeaf = alterProof(
+    encoding.balanceProofCoder,
+    account,
+    ({ stateProof }) => (stateProof.leaf = undefined),
+  );
+  addCase("nonce", "account", account, accountQuery, 5);
+  addCase("account shown as absent", "account", withoutLeaf, accountQuery, null);
 
   const balance = await fetchProof(destination, "Balance", recipient, network.assets[1].address);
   const balanceQuery = { chain: destination, asset: 1, holder: recipient };
