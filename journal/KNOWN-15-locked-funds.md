@@ -10,7 +10,7 @@ later deposits could never be swept. Version 1 must replay, but version 3 frees 
 The state cannot tell such an account from one whose constructor returned no code, and contracts rely on that one never running twice. So the creation
 still collides unless its constructor ends in `SELFDESTRUCT`, and the rule is off on a network that never had version 1.
 
-**Test.** `version_3_sweeps_the_deposits_that_version_1_stranded_and_repeats_no_other_creation`. It was not tried on real processes.
+**Test.** `version_3_sweeps_the_deposits_that_version_1_stranded_and_repeats_no_other_creation`. It fails with the fix disabled. It was not tried on real processes.
 
 **Limits.** A contract that version 1 left with code is not created again, because it looks like a live one. Its functions can still be called.
 

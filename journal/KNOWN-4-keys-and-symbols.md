@@ -10,7 +10,7 @@ newest checks under any version. Tests: `a_key_of_small_order_is_refused`,
 
 **Cost.** A new symbol cannot have a space or a currency sign outside ASCII.
 
-**The gaps of governance** are fixed in rules version 3 too. The tests are in `crates/settlement/tests/rules`.
+**The gaps of governance** are fixed in rules version 3 too. The tests are in `crates/settlement/tests/rules`, and each fails with its fix disabled.
 
 | Gap | Fix | Test |
 |---|---|---|

@@ -25,7 +25,7 @@ The number is encoded only for a call whose destination has raised costs, so a n
 that versions 1 and 2 refuse, so they replay unchanged. A flag in the release index was rejected, because version 2 accepts any value there.
 A grace period after a raise was rejected too: a frozen destination outlasts any.
 
-**Tests.** `call_pays_the_lower_of_the_gas_costs_at_its_send_and_at_its_delivery`, a vector that Rust and TypeScript share, and `gas_costs.rs` in `crates/execution/tests/execution`. Its two tests of version 3 failed without the fix, and the third pins version 2.
+**Tests.** `call_pays_the_lower_of_the_gas_costs_at_its_send_and_at_its_delivery`, which fails with the fix disabled, a vector that Rust and TypeScript share, and `gas_costs.rs` in `crates/execution/tests/execution`. Its two tests of version 3 failed without the fix, and the third pins version 2.
 The first version of the callback test failed with the fix too, because 70,000 gas did not cover the script runner's own storage reads.
 
 **Cost.** Four bytes for each call to a chain with raised costs. A delivery of a version 1 call rebuilds the instruction table twice, which ends when the old escrow closes. It was not measured.

@@ -14,3 +14,5 @@ free deliveries. Execution is unchanged. The deposit that stayed stuck afterward
 
 **A faulty proposer** could still void its own block's batch, the ledger's too. Validators now make the check when they vote, which replay does not
 repeat. Test: `a_proposal_neither_voids_a_batch_nor_forces_a_transaction_without_a_call`.
+
+**Seen failing.** A build with this fix disabled fails both tests.

@@ -15,3 +15,5 @@ entry, and its 1 MiB batch holds too few. Execution is unchanged, so this holds 
 Its port gives each call its own payer, and submits all in one request. On 8b6a3d3 it leaves 20 of 20 transfers unexecuted, and now none.
 
 **Cost.** Free deliveries into a rollup get 212,028,800 gas in a block instead of 500,000,000. That lowers their rate with long block times.
+
+**Seen failing.** A build with this fix disabled fails the test.

@@ -15,3 +15,6 @@ It shows 68 s on 8b6a3d3, and passes. The variant with large logs under a memory
 
 **Cost.** The window counts declared gas, and one origin's calls are served by arrival. So a flood from many accounts delays other
 forced calls through the same node, also if it uses little of its gas. A restarted validator forgets the finalized part of the window.
+The window caused STUCK-42.
+
+**Seen failing.** A build with this fix disabled fails the test.

@@ -13,3 +13,5 @@ other reads, of accounts and storage, go through revm's journal and pay for a co
 tester's case `execution/backlog-delays-transactions.mjs` passes: the slowest transfer took 892 ms on a loaded machine.
 
 **Cost.** 8 KiB while a block that uses the instruction executes.
+
+**Seen failing.** A build with this fix disabled fails the test.

@@ -26,3 +26,5 @@ or if the proposer never received the rival transaction. For a faulty validator,
 
 **Cost.** One account forces at most one item for each ledger block through one node. Each validator recovers each ledger transaction once more;
 that was not measured. After a skipped ledger transaction, a forcing call with its nonce waits 5 s by default. The holding caused STUCK-38.
+
+**Seen failing.** A build with this fix disabled fails all three tests.

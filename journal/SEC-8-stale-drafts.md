@@ -15,3 +15,5 @@ computes for the draft so far, so the partial models are gone.
 **Tests.** `an_outdated_draft_is_refused`, `a_revocation_covers_a_rollup_of_its_own_draft`.
 
 **Cost.** A draft must be made again after another change is applied.
+
+**Seen failing.** A build with this fix disabled fails both tests.

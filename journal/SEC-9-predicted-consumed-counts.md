@@ -18,3 +18,5 @@ The port shows the bug on 8b6a3d3 (confirmed by a second run: nonce 124 undelive
 **Cost.** Up to four requests a second from each validator to each chain with forced deliveries. A skipped delivery must be submitted again.
 
 The forced route's fixes made `slow_batcher_costs_no_more_than_a_dead_one` fail, by exposing the relayer's bug STUCK-32.
+
+**Seen failing.** A build with this fix disabled fails the test.

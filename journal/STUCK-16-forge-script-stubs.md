@@ -20,3 +20,5 @@ code of an earlier devnet. The port shows the bug on 8b6a3d3, and passes.
 
 **Cost.** The emulations' bytecode is part of the rules, so a new compiler must not change it. An emulated send returns the id 0, checks less than the
 gateway, and assumes minimum prices. Under versions 1 and 2 a script still fails, because their contracts can read the placeholder.
+
+**Seen failing.** A build with this fix disabled fails both tests of `emulation.rs`.

@@ -11,3 +11,5 @@ pending raise and waited with it. The command now drafts two: the new values alo
 `a_higher_gas_target_does_not_wait_for_a_pending_raise`.
 
 **Cost.** None. The pending raise starts its delay again, as it did before.
+
+**Seen failing.** A build with this fix disabled fails both tests.

@@ -12,3 +12,5 @@ nonce, whether by an executed block or a snapshot.
 **Test.** `transaction_behind_a_held_call_is_sent_after_another_node_uses_that_nonce`. The tester's script passes.
 
 **Cost.** None.
+
+**Seen failing.** A build with this fix disabled fails the test.

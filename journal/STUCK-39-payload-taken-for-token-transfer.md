@@ -12,3 +12,5 @@ A bound of 20 bytes on the recipient was rejected: it still matches empty data, 
 **Test.** `payload_that_only_resembles_a_token_transfer_to_zero_is_sent`. The tester's script and LOSS-13's test pass.
 
 **Cost.** A token that takes another amount than it sends, or emits over 15 logs in between, is not protected from address zero.
+
+**Seen failing.** A build with this fix disabled fails the test.

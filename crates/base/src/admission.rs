@@ -212,7 +212,7 @@ impl Validator {
         is_validator.then_some(()).ok_or_else(|| refuse_invalid(format!("node {peer} is not a validator")))
     }
 
-    fn check_sequencer(&self, node: NodeId) -> Result<(), Refusal> {
+    pub fn check_sequencer(&self, node: NodeId) -> Result<(), Refusal> {
         let may_lead = self.get_head().settlement.registry().leaders().contains(&node);
         may_lead.then_some(()).ok_or_else(|| refuse_invalid(SettlementError::UnknownSequencer(node)))
     }

@@ -26,6 +26,7 @@ pub(crate) struct PostedItems {
 #[derive(Clone, Copy)]
 pub(crate) struct ForcedBlock {
     pub number: u64,
+    pub timestamp_ms: u64,
     /// The declared gas of the items that ledger transactions pay for.
     pub paid_gas: u64,
 }
@@ -82,10 +83,14 @@ impl Validator {
     fn collect_posted_items(&self, parent: &Settlement, block: &Block, settlement: &Settlement) -> PostedItems {
         let has_rollup_batch = block.body.forced.iter().any(|batch| batch.chain != self.ledger_id());
         let paid_items = has_rollup_batch.then(|| list_paid_items(&block.body.forced, &parent.registry().chains));
+        let timestamp_ms = block.header.timestamp_ms;
         let describe_block = |batch: &ForcedBatch| {
             let number = settlement.get_record(settlement.find_chain(batch.chain)?)?.input.number;
             let items = paid_items.iter().filter_map(|items| items.get(&batch.chain)).flatten();
-            Some((batch.chain, ForcedBlock { number, paid_gas: items.map(|item| item.declared_gas).sum() }))
+            Some((
+                batch.chain,
+                ForcedBlock { number, timestamp_ms, paid_gas: items.map(|item| item.declared_gas).sum() },
+            ))
         };
         let ledger_batch = block.body.forced.iter().find(|batch| batch.chain == self.ledger_id());
         let ledger_transactions =

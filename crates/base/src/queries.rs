@@ -150,7 +150,7 @@ impl Validator {
     /// Returns no block if `start_height` is not finalized yet.
     pub async fn get_blocks(self: Arc<Self>, peer: NodeId, request: GetBlocks) -> Result<Vec<Block>, Refusal> {
         // Bodies are read through the actor that also stores proposals, so few reads may wait there at once.
-        let _permit = self.query_permits.acquire_permit(&self.network, peer).await;
+        let _permit = self.query_permits.0.acquire_permit(&self.network, peer).await;
         let finalized_height = self.chain.read().finalized.header.height;
         let (mut blocks, mut byte_count) = (Vec::new(), 0);
         for height in (request.start_height..=finalized_height).take(request.count.min(MAX_BLOCKS_PER_ANSWER) as usize)

@@ -8,10 +8,10 @@ use futures::channel::oneshot;
 use futures::{FutureExt, TryFutureExt};
 use interlane_primitives::NodeId;
 use interlane_wire::base::{
-    CompressedAttestation, GetBaseStatus, ListSettlementSnapshots, PostChange, PostDeliveries, PostEpochVote,
-    PostEquivocation, PostFault, PostLedgerTransactions, PostSlots,
+    CompressedAttestation, GetBaseStatus, ListSettlementSnapshots, MAX_CHANGE_OPERATIONS, PostChange, PostDeliveries,
+    PostEpochVote, PostEquivocation, PostFault, PostLedgerTransactions, PostSlots,
 };
-use interlane_wire::{Method, Refusal};
+use interlane_wire::{Method, Refusal, Undecoded};
 use parking_lot::Mutex;
 
 use crate::admission::apply_to_all;
@@ -45,7 +45,7 @@ pub(crate) fn register_handlers(validator: &Arc<Validator>) {
     serve_ledger_transactions(validator);
     serve_inline(validator, |validator, peer, PostEpochVote(vote)| validator.admit_vote(peer, vote));
     serve_on_thread(validator, |validator, _, PostEquivocation(slots)| validator.admit_equivocation(slots));
-    serve_on_thread(validator, |validator, _, PostChange(change)| validator.admit_change(change));
+    serve_method(validator, route_change, |validator, _, PostChange(change)| validator.admit_change(change));
     serve_on_thread(validator, |validator, _, PostFault(request)| validator.admit_fault(request));
     serve_on_thread(validator, |validator, _, PostDeliveries(deliveries)| {
         apply_to_all(deliveries, |delivery| validator.admit_delivery(delivery))
@@ -53,30 +53,48 @@ pub(crate) fn register_handlers(validator: &Arc<Validator>) {
 }
 
 /// Where a request is handled.
-enum Route {
+enum Route<M> {
     /// On the connection's task, in the order of arrival. Consensus shares its threads.
-    Inline,
-    /// On the bounded reader threads, in the peer's turn.
+    Inline(M),
+    /// On the bounded reader threads, in the peer's turn. The request waits for it encoded.
     Thread,
 }
 
+type Routing<M> = Result<Route<M>, Refusal>;
 type Handler<M> = fn(&Validator, NodeId, M) -> Result<<M as Method>::Response, Refusal>;
 
 /// Another signer's slot needs a check of its signature.
-fn route_slots(_: &Validator, peer: NodeId, PostSlots(slots): &PostSlots) -> Result<Route, Refusal> {
+fn route_slots(validator: &Validator, peer: NodeId, request: &Undecoded<PostSlots>) -> Routing<PostSlots> {
+    if validator.check_sequencer(peer).is_err() {
+        return Ok(Route::Thread);
+    }
+    let PostSlots(slots) = request.decode()?;
     let is_cheap = slots.len() <= MAX_INLINE_SLOTS && slots.iter().all(|slot| slot.header.signature.signer == peer);
-    Ok(if is_cheap { Route::Inline } else { Route::Thread })
+    Ok(if is_cheap { Route::Inline(PostSlots(slots)) } else { Route::Thread })
 }
 
-fn route_attestation(validator: &Validator, peer: NodeId, request: &CompressedAttestation) -> Result<Route, Refusal> {
-    validator.check_attester(peer, request)?;
+fn route_attestation(
+    validator: &Validator,
+    peer: NodeId,
+    request: &Undecoded<CompressedAttestation>,
+) -> Routing<CompressedAttestation> {
+    let request = request.decode()?;
+    validator.check_attester(peer, &request)?;
     let max_length = MAX_INLINE_REPORT_BYTES.min(MAX_INLINE_EXPANSION_RATIO * request.reports.0.len());
-    Ok(if request.reports.get_uncompressed_length() <= max_length { Route::Inline } else { Route::Thread })
+    Ok(if request.reports.get_uncompressed_length() <= max_length { Route::Inline(request) } else { Route::Thread })
+}
+
+/// Anyone may post a change, and its signatures follow its operations.
+fn route_change(_: &Validator, _: NodeId, request: &Undecoded<PostChange>) -> Routing<PostChange> {
+    match request.peek_operation_count() {
+        0..=MAX_CHANGE_OPERATIONS => Ok(Route::Thread),
+        count => Err(Refusal::Invalid(format!("operation count is {count}, the maximum is {MAX_CHANGE_OPERATIONS}"))),
+    }
 }
 
 /// Serves `M`, whose handler takes no longer than the transfer of its request, or first authorizes the peer.
 fn serve_inline<M: Method>(validator: &Arc<Validator>, handler: Handler<M>) {
-    serve_method(validator, |_, _, _| Ok(Route::Inline), handler);
+    serve_method(validator, |_, _, request| request.decode().map(Route::Inline), handler);
 }
 
 /// Serves `M`, whose handler reads the disk, hashes much data, or checks signatures for any peer.
@@ -86,17 +104,17 @@ fn serve_on_thread<M: Method>(validator: &Arc<Validator>, handler: Handler<M>) {
 
 fn serve_method<M: Method>(
     validator: &Arc<Validator>,
-    select_route: fn(&Validator, NodeId, &M) -> Result<Route, Refusal>,
+    select_route: fn(&Validator, NodeId, &Undecoded<M>) -> Routing<M>,
     handler: Handler<M>,
 ) {
     let shared = validator.clone();
     validator.network.serve_calls(move |peer, request| {
         let result = match select_route(&shared, peer, &request) {
             Err(refusal) => ready(Err(refusal)).left_future(),
-            Ok(Route::Inline) => ready(handler(&shared, peer, request)).left_future(),
+            Ok(Route::Inline(request)) => ready(handler(&shared, peer, request)).left_future(),
             Ok(Route::Thread) => {
                 let shared = shared.clone();
-                async move { shared.run_query(peer, move |validator| handler(validator, peer, request)).await }
+                async move { shared.run_query(peer, move |validator| handler(validator, peer, request.decode()?)).await }
                     .right_future()
             }
         };
@@ -107,7 +125,7 @@ fn serve_method<M: Method>(
 /// Recovers senders on one thread for each validator. Its requests keep their order, and so each sender's nonces do.
 fn serve_ledger_transactions(validator: &Arc<Validator>) {
     let (shared, last_requests) = (validator.clone(), Mutex::new(BTreeMap::new()));
-    validator.network.serve_calls(move |peer, request: PostLedgerTransactions| {
+    validator.network.serve_calls(move |peer, request: Undecoded<PostLedgerTransactions>| {
         let (completion, completed) = oneshot::channel::<()>();
         let previous = shared.check_validator(peer).map(|()| last_requests.lock().insert(peer, completed));
         let shared = shared.clone();
@@ -115,7 +133,9 @@ fn serve_ledger_transactions(validator: &Arc<Validator>) {
             if let Some(previous) = previous? {
                 let _ = previous.await;
             }
-            let result = shared.run_blocking(move |validator| validator.admit_ledger_transactions(peer, request)).await;
+            let result = shared
+                .run_blocking(move |validator| validator.admit_ledger_transactions(peer, request.decode()?))
+                .await;
             drop(completion);
             result
         };

@@ -181,7 +181,7 @@ impl Validator {
         peer: NodeId,
         query: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
-        let _permit = self.query_permits.acquire_permit(&self.network, peer).await;
+        let _permit = self.query_permits.0.acquire_permit(&self.network, peer).await;
         self.run_blocking(query).await
     }
 }

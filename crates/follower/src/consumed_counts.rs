@@ -7,6 +7,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use interlane_merkle::verify_inclusion;
 use interlane_network::Network;
+use interlane_primitives::limits::MAX_CHAINS;
 use interlane_primitives::{BlockRef, ChainId, Hash, QueueId, Registry};
 use interlane_runtime::{Runtime, Task};
 use interlane_wire::rollup::{ChannelProofs, GetChannels};
@@ -16,6 +17,7 @@ use rand::seq::IteratorRandom;
 pub fn verify_channel_proofs(proofs: &ChannelProofs, chain: ChainId, chains_root: Hash) -> bool {
     let commitment = &proofs.chain.record.commitment;
     commitment.chain == chain
+        && proofs.channels.len() <= MAX_CHAINS
         && verify_inclusion(chains_root, &proofs.chain).is_ok()
         && proofs.channels.iter().all(|channel| verify_inclusion(commitment.outbox_root, channel).is_ok())
 }

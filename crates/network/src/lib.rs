@@ -15,6 +15,7 @@ mod handshake;
 mod hedging;
 mod interceptor;
 mod outbox;
+mod peer_permits;
 mod progress;
 mod routing;
 mod server;
@@ -31,6 +32,7 @@ use interlane_primitives::{Genesis, NetworkId, NodeId, NodeKey, codec};
 use interlane_runtime::{Runtime, TimedOut};
 use interlane_wire::{Payload, Refusal};
 use parking_lot::{Mutex, RwLock};
+pub use peer_permits::PeerPermits;
 use rand::Rng;
 pub use server::Publisher;
 

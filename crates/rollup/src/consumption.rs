@@ -107,7 +107,9 @@ impl ConsumedCounts {
         };
         self.failed_at.lock().remove(&consumer);
         let mut counts = self.counts.lock();
-        for Inclusion { record, .. } in proofs.channels {
+        // A corrupt consumer can name new peers in every answer.
+        let channels = proofs.channels.into_iter().filter(|channel| request.peers.contains(&channel.record.peer));
+        for Inclusion { record, .. } in channels {
             let queue = QueueId { producer: record.peer, consumer, kind: QueueKind::Messages };
             self.resolutions.lock().entry(queue).or_default().awaited.get_or_insert(record);
             for kind in QueueKind::ALL {

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use interlane_channel::ProvenDelivery;
 use interlane_follower::verify_channel_proofs;
+use interlane_network::PeerPermits;
 use interlane_primitives::{
     BlockRef, ChainId, Hash, Height, NetworkId, NodeId, QueueEntries, QueueId, QueueKind, ReturnReason,
 };
 use interlane_wire::Refusal;
 use interlane_wire::rollup::{ChannelOutcomes, ChannelProofs, GetOutcomes, QueueRange};
-use tokio::sync::Semaphore;
 
 use crate::RollupHandle;
 use crate::node::Node;
@@ -108,13 +108,16 @@ fn verify_outcomes(
 }
 
 pub(crate) fn register_handler(node: &Arc<Node>) {
-    let (server, permits) = (node.clone(), Arc::new(Semaphore::new(MAX_RETURN_JOBS)));
-    node.context.network.serve_calls(move |_, request| prove_outcomes(server.clone(), permits.clone(), request));
+    let (server, permits) = (node.clone(), Arc::new(PeerPermits::new(MAX_RETURN_JOBS, MAX_RETURN_JOBS)));
+    node.context
+        .network
+        .serve_calls(move |peer, request| prove_outcomes(server.clone(), permits.clone(), peer, request));
 }
 
 async fn prove_outcomes(
     node: Arc<Node>,
-    permits: Arc<Semaphore>,
+    permits: Arc<PeerPermits>,
+    peer: NodeId,
     request: GetOutcomes,
 ) -> Result<ChannelOutcomes, Refusal> {
     let GetOutcomes { header, source, destination, first_return } = request;
@@ -126,7 +129,7 @@ async fn prove_outcomes(
         return Ok(ChannelOutcomes::NoReturns(Box::new(proofs)));
     }
     let queue = QueueId { producer: destination, consumer: source, kind: QueueKind::Returns };
-    let _permit = permits.acquire().await;
+    let _permit = permits.acquire_permit(&node.context.network, peer).await;
     let build = move || outbox.build_delivery(&registry, QueueRange { queue, start: first_return, end: u64::MAX });
     node.context.runtime.run_blocking(build).await.map(ChannelOutcomes::Returns)
 }

@@ -8,16 +8,15 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use interlane_channel::Channels;
-use interlane_network::Publisher;
+use interlane_network::{PeerPermits, Publisher};
 use interlane_primitives::limits::MAX_CHAINS;
-use interlane_primitives::{BlockRef, ChainId, ChainIndex, Delivery, codec};
+use interlane_primitives::{BlockRef, ChainId, ChainIndex, Delivery, NodeId, codec};
 use interlane_wire::Refusal;
 use interlane_wire::base::ChainFilter;
 use interlane_wire::rollup::{
     ChainChannels, ChannelProofs, ChannelsUpdate, GetChannels, GetDeliveries, MAX_REQUESTED_RANGES, QueueRange,
     SubscribeChannels,
 };
-use tokio::sync::Semaphore;
 
 use crate::ChainHandle;
 use crate::chain::MAX_CHAIN_LAG;
@@ -39,8 +38,10 @@ pub(crate) fn register_handlers(node: &Arc<Node>) {
     let server = node.clone();
     node.context.network.serve_calls(move |_, request| prove_channels(server.clone(), request));
     let server = node.clone();
-    let permits = Arc::new(Semaphore::new(MAX_DELIVERY_JOBS));
-    node.context.network.serve_calls(move |_, request| build_deliveries(server.clone(), permits.clone(), request));
+    let permits = Arc::new(PeerPermits::new(MAX_DELIVERY_JOBS, MAX_DELIVERY_JOBS));
+    node.context
+        .network
+        .serve_calls(move |peer, request| build_deliveries(server.clone(), permits.clone(), peer, request));
     let server = node.clone();
     node.context.network.serve_subscriptions(move |peer, request, publisher| {
         crate::snapshot::publish_snapshot(server.clone(), peer, request, publisher)
@@ -145,7 +146,8 @@ async fn prove_channels(node: Arc<Node>, request: GetChannels) -> Result<Channel
 
 async fn build_deliveries(
     node: Arc<Node>,
-    permits: Arc<Semaphore>,
+    permits: Arc<PeerPermits>,
+    peer: NodeId,
     GetDeliveries { header, ranges }: GetDeliveries,
 ) -> Result<Vec<Result<Arc<Delivery>, Refusal>>, Refusal> {
     check_count("ranges", ranges.len(), MAX_REQUESTED_RANGES)?;
@@ -173,11 +175,6 @@ async fn build_deliveries(
     if ranges.is_empty() {
         return Ok(Vec::new());
     }
-    // The job holds the permit, because it continues after its caller has disconnected.
-    let permit = permits.acquire_owned().await;
-    let build_all = move || {
-        let _permit = permit;
-        ranges.into_iter().map(build_delivery).collect()
-    };
-    Ok(node.context.runtime.run_blocking(build_all).await)
+    let _permit = permits.acquire_permit(&node.context.network, peer).await;
+    Ok(node.context.runtime.run_blocking(move || ranges.into_iter().map(build_delivery).collect()).await)
 }

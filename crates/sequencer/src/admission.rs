@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use interlane_channel::ProvenDelivery;
 use interlane_follower::BaseView;
+use interlane_primitives::limits::MAX_CHAINS;
 use interlane_primitives::{ChainId, ChainSpec, Delivery, NodeId};
 use interlane_wire::Refusal;
 use interlane_wire::sequencer::{AdmittedTransaction, SubmitDeliveries, SubmitTransactions};
@@ -33,6 +34,9 @@ fn admit_transactions(
     peer: NodeId,
     chains: Vec<(ChainId, Vec<AdmittedTransaction>)>,
 ) -> Result<Vec<(ChainId, Refusal)>, Refusal> {
+    if chains.len() > MAX_CHAINS {
+        return Err(Refusal::Invalid(format!("chain count is {}, the maximum is {MAX_CHAINS}", chains.len())));
+    }
     sequencer.get_readiness().map_err(Refusal::Unavailable)?;
     let view = sequencer.base.get_view();
     let admit_chain = |chain, transactions| {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use interlane_follower::{BaseClient, ViewWatch};
-use interlane_network::Network;
+use interlane_network::{Network, PeerPermits};
 use interlane_primitives::{ChainId, ChainIndex, ChainSpec, Genesis, Height, NodeId, Parameters, Registry};
 use interlane_runtime::Runtime;
 use interlane_wire::Refusal;
@@ -52,6 +52,8 @@ pub(crate) struct StorageNode {
     pub snapshot_copy_lock: tokio::sync::Mutex<()>,
     genesis_registry: Arc<Registry>,
     disk_requests: Semaphore,
+    /// For the reads that anyone may request.
+    pub read_permits: PeerPermits,
     snapshot_writer: Semaphore,
 }
 
@@ -84,6 +86,7 @@ impl StorageNode {
             snapshot_copy_lock: Default::default(),
             genesis_registry: Arc::new(genesis.registry.clone()),
             disk_requests: Semaphore::new(DISK_REQUEST_COUNT),
+            read_permits: PeerPermits::new(DISK_REQUEST_COUNT, DISK_REQUEST_COUNT),
             snapshot_writer: Semaphore::new(1),
         })
     }

@@ -49,8 +49,13 @@ where
     node.network.serve_calls(move |peer, request| handler(shared.clone(), peer, request));
 }
 
-async fn read_batches(node: Arc<StorageNode>, _: NodeId, request: GetBatches) -> Result<Vec<Option<Batch>>, Refusal> {
+async fn read_batches(
+    node: Arc<StorageNode>,
+    peer: NodeId,
+    request: GetBatches,
+) -> Result<Vec<Option<Batch>>, Refusal> {
     check_limit("digest count", request.0.len(), MAX_REQUESTED_BATCHES)?;
+    let _permit = node.read_permits.acquire_permit(&node.network, peer).await;
     node.access_disk(move |node| {
         let (mut batches, mut byte_count) = (Vec::new(), 0);
         for digest in request.0 {
@@ -115,12 +120,13 @@ async fn write_chunk(node: Arc<StorageNode>, peer: NodeId, request: UploadSnapsh
     node.write_snapshots(move |snapshots| snapshots.write_chunk(request.chain, peer, &request.chunk)).await
 }
 
-async fn read_chunk(node: Arc<StorageNode>, _: NodeId, request: GetStoredSnapshotChunk) -> Result<Bytes, Refusal> {
+async fn read_chunk(node: Arc<StorageNode>, peer: NodeId, request: GetStoredSnapshotChunk) -> Result<Bytes, Refusal> {
     let GetStoredSnapshotChunk { chain, hash } = request;
     node.find_rollup(&node.get_registry(), chain)?;
     let read_chunk = move |node: &StorageNode| {
         node.snapshots.read_chunk(chain, hash, || node.report_corruption(Corruption::Chunk(chain, hash)))
     };
+    let _permit = node.read_permits.acquire_permit(&node.network, peer).await;
     let chunk = node.access_disk(read_chunk).await?;
     chunk.map(Bytes::from).ok_or_else(|| Refusal::NotFound(format!("snapshot chunk {hash} of chain {chain}")))
 }

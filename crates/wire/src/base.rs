@@ -15,6 +15,8 @@ use crate::compression::{CompressedField, compress_field, decompress_field};
 
 /// Commitments under one signature. A base block that uses one of them holds the hashes of all.
 pub const MAX_ATTESTED_COMMITMENTS: usize = 256;
+/// Operations in one [`PostChange`]: twice the most assets.
+pub const MAX_CHANGE_OPERATIONS: u32 = 1 << 17;
 /// The encoded reports of one attestation. Each can have the totals of every asset of rules version 1.
 const MAX_ATTESTED_BYTES: usize = 16 << 20;
 /// One encoded report. It exceeds [`MAX_REPORT_RELEASES`] of the longest releases, with all totals.
@@ -265,6 +267,13 @@ pub struct PostDeliveries(pub Vec<Arc<Delivery>>);
 /// Call: a change of the registry.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PostChange(pub ApprovedChange);
+
+impl crate::Undecoded<PostChange> {
+    /// Returns the stated number of operations, which follows the sequence number.
+    pub fn peek_operation_count(&self) -> u32 {
+        <(u64, u32)>::deserialize(&mut &self.bytes[..]).map_or(0, |(_, count)| count)
+    }
+}
 
 /// Call: a reorg or finality stall, signed with the fault key.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -10,8 +10,10 @@ pub mod replica;
 pub mod rollup;
 pub mod sequencer;
 pub mod storage;
+mod undecoded;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use undecoded::Undecoded;
 
 /// Version of the formats in this crate. Peers with different versions do not connect.
 pub const WIRE_VERSION: u8 = 3;

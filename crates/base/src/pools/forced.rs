@@ -34,6 +34,10 @@ const BLOCK_BYTES: u64 = MAX_BODY_BYTES as u64 / 4;
 const DELIVERY_BUDGET: Usage = Usage { bytes: MAX_FORCED_BYTES as u64 / 2, gas: MAX_FORCED_GAS / 2 };
 /// In a rollup's batch, free deliveries leave the gas of the largest paid item.
 const ROLLUP_DELIVERY_GAS: u64 = RELEASE_CAP_GAS - MAX_DELIVERY_GAS;
+/// Paid items leave their window without a commitment after this long, plus [`SLOWEST_EXECUTION_FACTOR`] times their
+/// duration at the target. Their senders' ledger accounts would otherwise wait for a stopped rollup.
+const COMMITMENT_TIMEOUT_MS: u64 = 5_000;
+const SLOWEST_EXECUTION_FACTOR: u64 = 8;
 /// The length prefix of a batch's items.
 const EMPTY_BATCH_USAGE: Usage = Usage { bytes: 4, gas: 0 };
 
@@ -98,7 +102,7 @@ pub(crate) struct ForcedPool {
     /// Its consumed counts include `posted_ranges`. Proposals take from a copy, so it never has a range in flight.
     pub deliveries: DeliveryPool,
     pub posted_ranges: PostedRanges,
-    /// The finalized blocks with paid items that their rollups have not committed.
+    /// The finalized blocks with paid items that are still in their rollups' windows.
     paid_blocks: Vec<(ChainId, ForcedBlock)>,
     /// The last base block that `paid_blocks` covers.
     finalized_height: Height,
@@ -272,7 +276,7 @@ impl ForcedPool {
         let unfinalized = parent.posted.iter().filter(|items| items.height > self.finalized_height);
         let finalized = self.paid_blocks.iter().filter(|(chain, _)| *chain == rollup).map(|(_, block)| block);
         let blocks = finalized.chain(unfinalized.filter_map(|items| items.blocks.get(&rollup)));
-        let uncommitted = blocks.filter(|block| !is_committed(settlement, rollup, block.number));
+        let uncommitted = blocks.filter(|block| is_in_window(settlement, rollup, block));
         let fees = settlement.registry().rules.get_fee_parameters(rollup);
         let window_gas = GasWindow::compute_size(settlement.parameters(), &fees).div_ceil(2);
         window_gas.saturating_sub(uncommitted.map(|block| block.paid_gas).sum())
@@ -295,8 +299,7 @@ impl ForcedPool {
             self.remove_transactions(|transaction, _| items.ledger_transactions.contains(&transaction.raw));
         }
         self.finalized_height = last.header.height;
-        self.paid_blocks
-            .retain(|(chain, block)| block.paid_gas > 0 && !is_committed(&head.settlement, *chain, block.number));
+        self.paid_blocks.retain(|(chain, block)| block.paid_gas > 0 && is_in_window(&head.settlement, *chain, block));
         let lowest_height = last.header.height.saturating_sub(head.settlement.parameters().proof_window);
         self.deliveries.retain_headers(|header| header.height >= lowest_height);
         // A ledger node keeps submitting what can still pay. An item whose transaction cannot would be forced for free.
@@ -323,6 +326,15 @@ impl ForcedPool {
             !is_removed
         });
     }
+}
+
+/// Returns whether the paid items of `block` still count against the gas window of `rollup`.
+fn is_in_window(settlement: &Settlement, rollup: ChainId, block: &ForcedBlock) -> bool {
+    let target = settlement.registry().rules.get_fee_parameters(rollup).target_gas_per_second;
+    let timeout_ms = COMMITMENT_TIMEOUT_MS + SLOWEST_EXECUTION_FACTOR * block.paid_gas * 1000 / target;
+    let age_ms = settlement.header().timestamp_ms.saturating_sub(block.timestamp_ms);
+    age_ms < timeout_ms + settlement.parameters().finality_wait().as_millis() as u64
+        && !is_committed(settlement, rollup, block.number)
 }
 
 /// Returns the base fee that follows from the ledger's latest commitment. Its uncommitted blocks can only raise it.

@@ -3,9 +3,9 @@
 use interlane_primitives::{ApprovedChange, Hash, Hashable, RegistryChange, RegistryOperation};
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
-use interlane_wire::base::PostChange;
+use interlane_wire::base::{MAX_CHANGE_OPERATIONS, PostChange};
 
-use crate::cluster::{Cluster, ROLLUP, TIMEOUT};
+use crate::cluster::{Cluster, ROLLUP, TIMEOUT, assert_refused};
 
 pub fn sign_change(cluster: &Cluster, sequence: u64, operation: RegistryOperation) -> PostChange {
     let change = RegistryChange { sequence, operations: vec![operation] };
@@ -59,5 +59,16 @@ fn what_was_attested_before_or_during_a_freeze_is_not_committed_on_resumption() 
         cluster.finalize_blocks(8).await;
         assert_eq!(cluster.get_record().commitment.block_number, 0);
         cluster.commit_root(Hash::ZERO).await;
+    });
+}
+
+#[test]
+fn a_change_with_too_many_operations_is_refused_before_it_is_decoded() {
+    Simulation::run(3, |simulation| async move {
+        let cluster = Cluster::start(simulation).await;
+        let operations = vec![RegistryOperation::FreezeChain(ROLLUP); MAX_CHANGE_OPERATIONS as usize + 1];
+        let change = RegistryChange { sequence: 0, operations };
+        let request = PostChange(ApprovedChange { change, signatures: Vec::new() });
+        assert_refused(cluster.call(0, &request).await, "operation count is 131073");
     });
 }

@@ -380,6 +380,20 @@ fn paid_items_wait_for_their_gas_window_and_each_origin_has_a_share_of_it() {
 }
 
 #[test]
+fn gas_window_of_a_stopped_rollup_opens_again() {
+    Simulation::run(14, |simulation| async move {
+        let mut cluster = Cluster::start(simulation).await;
+        post_transactions(&cluster, (2..19).map(force_maximum_gas).collect());
+        cluster.finalize_blocks(5).await;
+        post_transactions(&cluster, vec![force_transaction(ROLLUP, 0, 0)]);
+        for expected in [17, 18] {
+            cluster.finalize_blocks(100).await;
+            assert_eq!(list_forced_items(&cluster, ROLLUP).await.len(), expected);
+        }
+    });
+}
+
+#[test]
 fn forced_batch_has_too_little_gas_to_reach_the_release_cap() {
     Simulation::run(11, |simulation| async move {
         let mut keys = TestNetwork::new(2);

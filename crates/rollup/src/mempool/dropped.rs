@@ -12,7 +12,7 @@ const REPLACED_GENERATION_LENGTH: usize = 7 << 14;
 /// Why a transaction left the pool without executing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DropCause {
-    /// Its nonce gap stayed open for too long.
+    /// Its nonce gap stayed open for too long, or its rollup took no forced item for as long.
     Expired,
     /// The gapped transactions were at their limit, and its sender had the most. Or the pool was full, and another
     /// paid more. Or it was provisional and withdrawn.

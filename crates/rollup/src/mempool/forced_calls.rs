@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use interlane_primitives::Address;
 use interlane_runtime::Instant;
 
-use super::{Mempool, SenderQueue};
+use super::{DropCause, Mempool, SenderQueue};
 
 impl SenderQueue {
     pub(super) fn is_held(&self, nonce: u64) -> bool {
@@ -19,9 +19,27 @@ impl SenderQueue {
     pub(super) fn needs_release(&self) -> bool {
         self.is_held(self.state_nonce) || (self.is_paused && self.state_nonce >= self.sent_nonce)
     }
+
+    /// Records that the transaction at `state_nonce` can pay, and is released.
+    pub(super) fn record_balance_check(&mut self, now: Instant) {
+        if self.checked_nonce.replace(self.state_nonce) != Some(self.state_nonce) {
+            self.checked_at = now;
+        }
+        self.is_paused = false;
+    }
 }
 
 impl Mempool {
+    /// Drops the next call of `sender` if its rollup has had no capacity for `gap_timeout`, which frees its nonce.
+    pub(super) fn drop_unordered_call(&mut self, sender: Address, now: Instant) {
+        let Some(queue) = self.senders.get(&sender) else { return };
+        let nonce = queue.state_nonce;
+        let is_released_call = queue.forced_chains.contains_key(&nonce) && queue.checked_nonce == Some(nonce);
+        if is_released_call && now - queue.checked_at > self.limits.gap_timeout {
+            self.remove_transaction(sender, nonce, |_| Some(DropCause::Expired));
+        }
+    }
+
     /// Makes the timer of `sender` due, without a timeout. It reads the state, and releases or drops the held call.
     pub(super) fn schedule_balance_check(&mut self, sender: Address, now: Instant) {
         let Some(queue) = self.senders.get_mut(&sender) else { return };

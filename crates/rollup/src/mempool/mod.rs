@@ -115,6 +115,8 @@ struct SenderQueue {
     forced_chains: BTreeMap<u64, ChainId>,
     /// The last nonce whose cost was checked against a state in which all lower nonces had executed.
     checked_nonce: Option<u64>,
+    /// When it was first checked.
+    checked_at: Instant,
     /// Whether sending stopped at a held call, which took the later nonces out of the schedule too.
     is_paused: bool,
     /// What [`Shares`] has recorded for the sender.
@@ -142,6 +144,7 @@ impl SenderQueue {
             gapped_bytes: 0,
             forced_chains: BTreeMap::new(),
             checked_nonce: None,
+            checked_at: now,
             is_paused: false,
             share: Share::default(),
         }
@@ -293,7 +296,7 @@ impl Mempool {
         queue.first_block = queue.first_block.min(finalized_number + 1);
         queue.forced_chains.extend(forced_chain.map(|chain| (nonce, chain)));
         if nonce == state.nonce {
-            queue.checked_nonce = Some(nonce);
+            (queue.checked_nonce, queue.checked_at) = (Some(nonce), now);
         }
         let next_nonce = queue.next_nonce;
         if nonce > next_nonce.max(state.nonce) {
@@ -548,6 +551,7 @@ impl Mempool {
                 queue.set_state_nonce(state.nonce);
                 if state.nonce < queue.timer_nonce {
                     queue.timeout_count += 1;
+                    self.drop_unordered_call(sender, now);
                     resubmitted_count += usize::from(self.resubmit_sender(sender, state, now));
                 } else if queue.needs_release() {
                     queue.timeout_count = 0;
@@ -621,7 +625,7 @@ impl Mempool {
         }
         if let Some(queue) = self.senders.get_mut(&sender) {
             queue.set_state_nonce(state.nonce);
-            (queue.checked_nonce, queue.is_paused) = (Some(state.nonce), false);
+            queue.record_balance_check(now);
         }
         self.release_from(sender, state.nonce, now)
     }

@@ -535,6 +535,20 @@ fn transaction_behind_a_held_call_is_sent_after_another_node_uses_that_nonce() {
 }
 
 #[test]
+fn forced_call_that_validators_do_not_order_frees_its_nonce() {
+    for (forced_chain, expected) in [(Some(2.into()), Some(DropCause::Expired)), (None, None)] {
+        let mut pool = create_pool();
+        pool.limits.capacity_bytes *= FORCED_CHAIN_DIVISOR;
+        pool.insert(Candidate { forced_chain, ..create_candidate(0, 10, 0) }, Instant::default()).unwrap();
+        for (timeout_count, expected) in [(2, None), (9, None), (40, expected)] {
+            assert_eq!(take_nonces(&mut pool), [0]);
+            fire_timers(&mut pool, timeout_count, create_state(0));
+            assert_eq!(find_cause(&pool, 0, 10), expected, "timeout_count {timeout_count}");
+        }
+    }
+}
+
+#[test]
 fn forced_call_is_sent_only_if_the_state_after_its_lower_nonces_can_pay() {
     let (mut pool, now) = (create_pool(), Instant::default());
     pool.limits.capacity_bytes *= FORCED_CHAIN_DIVISOR;

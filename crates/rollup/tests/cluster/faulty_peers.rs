@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use interlane_network::{Direction, Network};
 use interlane_primitives::{
-    AvailabilityCertificate, Batch, BatchInfo, Hash, Hashable, Manifest, Parameters, Slot, SlotEntry, SlotInput,
-    SlotTip, Usage,
+    AvailabilityCertificate, Batch, BatchInfo, Hash, Hashable, Manifest, Parameters, QueueId, QueueKind, Slot,
+    SlotEntry, SlotInput, SlotTip, Usage,
 };
 use interlane_storage::certify_batches;
 use interlane_wire::base::PostSlots;
-use interlane_wire::rollup::GetDeliveries;
+use interlane_wire::rollup::{GetDeliveries, QueueRange};
 use interlane_wire::sequencer::{
     RequestSlots, SequencerUpdate, ShareCertificates, ShareLosingSlot, ShareSlot, SubscribeSequencer,
 };
@@ -237,5 +237,22 @@ fn a_false_preview_does_not_count_as_the_ordering_of_a_batch() {
         assert!(!handle.wait_for_execution(&mut results).await);
         cluster.wait_for_balance(&[OPERATOR], SOURCE, 1).await;
         assert!(handle.wait_for_execution(&mut results).await);
+    });
+}
+
+#[test]
+fn one_peers_backlog_of_delivery_requests_does_not_delay_another() {
+    run_cluster(async |mut cluster| {
+        cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
+        cluster.sleep_ms(1_000).await;
+        cluster.simulation.set_job_delay(OPERATOR, Duration::from_millis(50));
+        let queue = QueueId { producer: SOURCE, consumer: DESTINATION, kind: QueueKind::Messages };
+        let request = GetDeliveries { header: None, ranges: vec![QueueRange { queue, start: 0, end: 1 }] };
+        let (node, runtime) = (cluster.get_node_id(OPERATOR), cluster.simulation.start_process("flooder"));
+        let flooder = Network::from_genesis(&runtime, &cluster.keys.genesis, None);
+        let _flood = Vec::from_iter((0..2_000).map(|_| flooder.call(node, &request, TIMEOUT)));
+        cluster.sleep_ms(100).await;
+        let answer = cluster.client.call(node, &request, Duration::from_millis(500)).await.unwrap();
+        assert!(answer[0].is_ok());
     });
 }

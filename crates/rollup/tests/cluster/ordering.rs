@@ -363,6 +363,9 @@ fn a_rollup_at_its_cap_refuses_transactions_and_delays_no_other() {
 
         let refusals = cluster.client.call(batcher, &request, TIMEOUT).await.unwrap();
         assert!(refusals[0].1.to_string().contains("not an operator or verifier"), "{refusals:?}");
+        let request = SubmitTransactions(vec![(SOURCE, Vec::new()); 2049]);
+        let error = cluster.client.call(batcher, &request, TIMEOUT).await.map(drop).unwrap_err();
+        assert!(error.to_string().contains("chain count is 2049"), "{error}");
     });
 }
 

@@ -166,3 +166,16 @@ fn ordered_batches_and_repeated_uploads_use_no_quota() {
         }
     });
 }
+
+#[test]
+fn one_peers_backlog_of_reads_does_not_delay_another() {
+    Simulation::run(9, |simulation| async move {
+        let group = Group::start(simulation.clone(), None).await;
+        let (member, request) = (group.members[0], GetBatches(vec![Hash::ZERO]));
+        simulation.set_job_delay("base-0", Duration::from_millis(10));
+        let flooder = group.connect_as(&interlane_primitives::NodeKey::from_secret([77; 32]));
+        let _flood = Vec::from_iter((0..2_000).map(|_| flooder.call(member, &request, TIMEOUT)));
+        simulation.sleep(Duration::from_millis(50)).await;
+        group.sequencer.call(member, &request, Duration::from_millis(200)).await.unwrap();
+    });
+}
