@@ -10,6 +10,7 @@ mod idle_replay;
 mod message_fees;
 mod ordering;
 mod outbox;
+mod overload;
 mod recovery;
 mod relaying;
 mod resolved_proofs;
