@@ -6,7 +6,7 @@ use std::time::Duration;
 use interlane_log::CommittedEntry;
 use interlane_primitives::{Block, Hashable, Header, UnsupportedRules, codec};
 use interlane_runtime::ExitRequest;
-use interlane_settlement::SettlementError;
+use interlane_settlement::{SettlementError, list_extended_notices};
 
 use crate::archiver::ArchiveWrite;
 use crate::chain::CommittedBlock;
@@ -88,6 +88,15 @@ impl Validator {
         self.proposals.lock().retain(|&(index, _), _| index > log_index);
         for registry in finalized.iter().filter_map(|block| block.registry.as_ref()) {
             self.client.learn_addresses(registry);
+        }
+        if is_live && head.has_new_registry && block.header.parent_hash == parent.settlement.head().hash {
+            for (chain, due_height) in list_extended_notices(parent.settlement.registry(), head.settlement.registry()) {
+                tracing::warn!(
+                    %chain,
+                    due_height,
+                    "new verifiers are postponed while their rollup does not commit; start its verifiers, or freeze it and set them"
+                );
+            }
         }
         if is_live {
             metrics::histogram!("interlane_base_consensus_seconds").record(now - head.applied_at);

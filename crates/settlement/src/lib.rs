@@ -32,4 +32,5 @@ pub use error::SettlementError;
 pub use fees::raises_prices;
 pub use governance::{preview_change, verify_approval};
 pub use log::Settlement;
+pub use notice::list_extended_notices;
 pub use validation::{ConfigurationError, validate_genesis};

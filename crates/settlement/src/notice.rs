@@ -4,6 +4,19 @@ use interlane_primitives::{ChainId, Height, Registry, RegistryOperation, RulesVe
 
 use crate::BlockBuilder;
 
+/// Returns each rollup whose notice a block extended, with its new end, given the registries of that block and its parent.
+pub fn list_extended_notices(parent: &Registry, registry: &Registry) -> Vec<(ChainId, Height)> {
+    let find_extension = |entry: &(Height, RegistryOperation)| match *entry {
+        (due_height, RegistryOperation::SetVerifiers { chain, .. })
+            if parent.change_count == registry.change_count && !parent.scheduled.contains(entry) =>
+        {
+            Some((chain, due_height))
+        }
+        _ => None,
+    };
+    registry.scheduled.iter().filter_map(find_extension).collect()
+}
+
 impl BlockBuilder<'_> {
     /// Checks each notice once per period, lastly at its end. If its rollup is blocked, that period is repeated.
     pub(crate) fn extend_blocked_notices(&mut self) {

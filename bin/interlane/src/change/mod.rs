@@ -173,6 +173,13 @@ async fn submit_change(network_file: &NetworkFile, approved: ApprovedChange) -> 
     issuance::wait_for_issuance(&validators.client, &request.0.change, height, timeout).await?;
     if let Some((effective_height, _)) = block.registry.scheduled.last() {
         println!("Scheduled verifiers, rollups and prices take effect by height {effective_height}.");
+        let sets_verifiers = |(_, operation): &(_, _)| matches!(operation, RegistryOperation::SetVerifiers { .. });
+        if block.registry.scheduled.iter().any(sets_verifiers) {
+            println!(
+                "New verifiers can be postponed while their rollup does not commit. Keep the old ones running until \
+                 `interlane registry` no longer lists the new ones as scheduled."
+            );
+        }
     }
     if block.registry.rules.pending.is_some() {
         println!("{} `interlane registry` shows its progress.", activation::describe_rules(&block.registry));

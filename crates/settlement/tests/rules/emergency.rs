@@ -142,10 +142,16 @@ fn new_verifiers_wait_while_a_revocation_keeps_users_from_withdrawing() {
         harness.apply_change(operations).unwrap();
         // One of the two remaining verifiers is silent, so this forced withdrawal is not committed.
         harness.append(|_, builder| builder.add_forced(create_forced(chain)));
+        let mut extensions = Vec::new();
         for index in 0..30 {
+            let parent = harness.settlement.registry().clone();
             let batch = ForcedBatch { gas: if index < 6 { limits::MAX_FORCED_GAS } else { 0 }, ..create_forced(chain) };
             harness.append(|_, builder| if is_flooded { builder.add_forced(batch) } else { Ok(()) });
+            extensions.extend(interlane_settlement::list_extended_notices(&parent, harness.settlement.registry()));
         }
+        let scheduled = harness.settlement.registry().scheduled.first().map(|(due_height, _)| (chain, *due_height));
+        assert_eq!(extensions.last().copied(), scheduled);
+        assert!(extensions.is_sorted_by(|earlier, later| earlier < later), "{extensions:?}");
         assert_eq!(get_verifiers(&harness) != [successor], is_extended, "version {version}, is_flooded {is_flooded}");
         if is_extended {
             let report = create_empty_report(&harness);
