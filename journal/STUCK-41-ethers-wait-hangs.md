@@ -12,6 +12,7 @@ header, and only if the receipt was requested within 2 s of the block number.
 **Tests.** "A receipt is held although its address has just read the block number" and "newHeads repeats only the newest header after a receipt from above the
 block number", both seen to fail without the fix. They replace the two tests of STUCK-2's mechanism; `rpc-idle-chain.test.ts` has its behaviour.
 
-**Cases.** The tester's `1-ethers-wait-hangs.mjs` exits 0, and so does STUCK-2's case.
+**Cases.** The tester's `1-ethers-wait-hangs.mjs` exits 0, and so does STUCK-2's case. So do two further cases that the fix of STUCK-2 had missed:
+`7-wait-for-transaction-hangs-with-latency.mjs`, with a round trip of 260 ms, and `10-websocket-wait-hangs-with-block-listener.mjs`.
 
 **Cost.** `waitForTransaction` over HTTP, called before finality on a chain that then stays idle, takes up to three of ethers' polling intervals instead of one.

@@ -9,3 +9,5 @@ Found by a model tester of 8b6a3d3 (history). It was accepted, and sent nothing.
 **Test.** `a_subscription_to_a_message_that_a_missing_block_may_hold_is_refused`. The tester's case `history/message-subscription-silent.mjs` passes.
 
 **Cost.** Such a node also refuses the id of a message that has yet to reach its chain.
+
+That cost was STUCK-45, whose fix replaced the error by a first item with the status `unknown`.

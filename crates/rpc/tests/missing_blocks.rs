@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use alloy_primitives::hex;
 use interlane_api::ErrorCode;
+use interlane_channel::compute_message_ids;
 use interlane_execution::UnsignedTransaction;
 use interlane_network::Direction;
 use interlane_primitives::{ApprovedChange, Bytes, Fault, Hash, Hashable, RegistryChange, RegistryOperation};
@@ -244,10 +245,19 @@ fn a_message_below_the_earliest_block_does_not_fail_a_wallet_page() {
 }
 
 #[test]
-fn a_subscription_to_a_message_that_a_missing_block_may_hold_is_refused() {
-    run_with_skipped_message(async |_, endpoint, _| {
-        let request = endpoint.start_subscription("interlane_subscribeMessage", json!(Hash::ZERO));
-        assert_eq!(endpoint.executor.block_on(request).unwrap().err(), Some(ErrorCode::PrunedHistory));
+fn a_subscription_to_a_message_that_a_missing_block_may_hold_says_so_and_continues() {
+    run_with_skipped_message(async |cluster, endpoint, _| {
+        cluster.send_payments(OPERATOR, DESTINATION, SOURCE, 1).await;
+        cluster.sleep_ms(1_000).await;
+        let delivery = cluster.fetch_delivery(VERIFIERS[0], DESTINATION, SOURCE, 0).await.unwrap();
+        let id = compute_message_ids(cluster.keys.id(), &delivery.entries)[0];
+        let request = endpoint.start_subscription("interlane_subscribeMessage", json!(id));
+        let mut subscription = endpoint.executor.block_on(request).unwrap().unwrap();
+        cluster.get_chain(VERIFIERS[0], SOURCE).submit_delivery(delivery).await.unwrap();
+        cluster.sleep_ms(2_000).await;
+        let [first, second] = [(); 2].map(|()| endpoint.executor.block_on(subscription.next()).unwrap().unwrap());
+        assert!(first["earliestBlock"].as_u64() > Some(1), "{first}");
+        assert_eq!([&first["status"], &second["status"]], ["unknown", "executed"]);
     });
 }
 

@@ -47,19 +47,22 @@ test("acknowledged transactions keep their nonces and execute", async (context) 
   await waitUntil("the execution", async () => (await getStatus(gapped)) === "executed");
 });
 
-test("a filter with a fromBlock continues after the logs that it has delivered", async () => {
+test("a filter continues after the blocks that it has polled, with or without logs", async () => {
   const [account, to] = [privateKeyToAccount(network.accounts[1].privateKey), network.assets[1].address];
   const data = encodeFunctionData({ abi: erc20Abi, functionName: "transfer", args: [account.address, 1n] });
   const sendTransfer = async (nonce: number) => {
     const raw = await account.signTransaction({ chainId, nonce, to, data, gas: 100_000n, maxFeePerGas: 1n });
     return (await call("eth_sendRawTransactionSync", raw)).logs;
   };
+  const unmatchedId = await call("eth_newFilter", { address: account.address });
   const firstLogs = await sendTransfer(0);
+  assert.deepEqual(await call("eth_getFilterChanges", unmatchedId), []);
   const id = await call("eth_newFilter", { address: to, fromBlock: firstLogs[0].blockNumber });
   assert.deepEqual(await call("eth_getFilterChanges", id), firstLogs);
   const secondLogs = await sendTransfer(1);
   await restartOperator();
   assert.deepEqual(await call("eth_getFilterChanges", id), secondLogs);
+  assert.deepEqual(await call("eth_getFilterChanges", unmatchedId), []);
   assert.equal(await call("eth_uninstallFilter", id), true);
   await assertError(rpcUrls[0], -32000, /filter not found/, "eth_getFilterChanges", id);
 });

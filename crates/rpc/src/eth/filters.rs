@@ -11,7 +11,6 @@ use interlane_api::ErrorCode;
 use interlane_primitives::Hashable;
 use parking_lot::Mutex;
 
-use super::filter_files::StoredFilter;
 use super::logs::{LogCursor, get_page_bytes, get_resume_number, scan_logs, validate_filter};
 use crate::caller::Caller;
 use crate::chain::{Chain, JobClass};
@@ -52,11 +51,10 @@ impl InstalledFilter {
         } else if let Some(filter) = &self.log_filter {
             let page = scan_logs(view, filter, *cursor, last_number, get_page_bytes(view.config()))?;
             *cursor = page.next_cursor.unwrap_or(LogCursor::at_block(last_number + 1));
-            if !page.logs.is_empty() && get_resume_number(filter).is_some() {
-                let stored = StoredFilter { filter: filter.clone(), cursor: *cursor };
-                if let Err(error) = view.node.filter_files.write_filter(view.chain_id(), id, &stored) {
-                    tracing::warn!(%error, "cannot store a filter's cursor");
-                }
+            if let Err(error) =
+                view.node.filter_files.write_filter(view.chain_id(), id, *cursor, filter, !page.logs.is_empty())
+            {
+                tracing::warn!(%error, "cannot store a filter's cursor");
             }
             return Ok((FilterChanges::Logs(page.logs), page.byte_count));
         }
@@ -181,7 +179,7 @@ impl Chain {
             return self.filters().access(id);
         }
         let stored = self.query(move |view| Ok(view.node.filter_files.read_filter(view.chain_id(), id))).await?;
-        if let Some(StoredFilter { filter, cursor }) = stored {
+        if let Some((cursor, filter)) = stored {
             let (log_filter, _permit) = (Some(filter), self.filters().acquire_permit()?);
             self.filters()
                 .insert_filter(id, InstalledFilter { log_filter, cursor: cursor.into(), first_new_number: 0, _permit });
@@ -200,7 +198,7 @@ impl Chain {
 
     /// Returns whether there was a filter with `id`.
     pub(super) async fn remove_filter(&self, id: U128) -> Result<bool> {
-        let has_no_file = |entry: &Entry| entry.filter.log_filter.as_ref().and_then(get_resume_number).is_none();
+        let has_no_file = |entry: &Entry| entry.filter.log_filter.is_none();
         let may_have_file = !self.filters().installed.lock().get(&id).is_some_and(has_no_file);
         let (node, chain_id) = (self.node().clone(), self.id());
         let remove_file = move || Ok(node.filter_files.remove_filter(chain_id, id).unwrap_or(false));

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use alloy_rpc_types_eth::{Filter, FilterBlockOption, Log};
+use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_api::ErrorCode;
 use interlane_history::Term;
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,9 @@ const MAX_SCANNED_BYTES: usize = 4 << 30;
 const MAX_PAGE_BYTES: usize = 8 << 20;
 
 /// The position of the first log that a scan has not covered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct LogCursor {
     pub block_number: u64,

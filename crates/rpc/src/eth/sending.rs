@@ -148,8 +148,10 @@ impl Chain {
             return Ok(hash);
         }
         let find_pooled = || handle.get_pool_transaction(&hash).map(|pooled| (pooled.sender, pooled.nonce));
+        // It can have been finalized since its admission.
+        let find_finalized = || self.get_view().ok()?.find_recent(hash).0.receipt?.sender_and_nonce;
         let caller = Caller::get_current();
-        let is_retry = sender_and_nonce.or_else(find_pooled).is_some_and(|(sender, nonce)| {
+        let is_retry = sender_and_nonce.or_else(find_pooled).or_else(find_finalized).is_some_and(|(sender, nonce)| {
             // ethers caches its reads, and reads the block number with each send.
             match self.node().nonce_reads.count_reads((self.id(), sender, nonce)) {
                 _ if caller.has_head_query.load(Ordering::Relaxed) => false,

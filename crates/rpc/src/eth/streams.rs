@@ -12,6 +12,7 @@ use jsonrpsee::core::SubscriptionResult;
 use jsonrpsee::{Extensions, PendingSubscriptionSink};
 use serde::Deserialize;
 use serde_json::{Value, from_value};
+use tokio::time::timeout;
 
 use super::api::SubscriptionKind;
 use super::format::{format_header, format_log, format_receipt, iter_matching_logs, iter_receipt_positions};
@@ -97,16 +98,18 @@ pub(super) async fn run_subscription(
 
 /// Asks for an empty block whenever the chain is idle, and the subscriber with `head` may wait for confirmations.
 async fn request_confirmations(chain: &Chain, head: &ClientHead) -> Infallible {
-    let mut known_number = None;
-    loop {
-        if let Ok(view) = chain.get_view()
-            && known_number.replace(view.number()) == Some(view.number())
-            && head.awaits_confirmation(view.number())
-        {
-            view.handle.request_empty_block();
+    if let Ok(handle) = chain.get_handle() {
+        let mut finalized = handle.subscribe_finalized();
+        loop {
+            match timeout(IDLE_DURATION, finalized.changed()).await {
+                Ok(Err(_)) => break,
+                Err(_) if head.awaits_confirmation(*finalized.borrow()) => handle.request_empty_block(),
+                _ => {}
+            }
         }
-        tokio::time::sleep(IDLE_DURATION).await;
     }
+    // The node has given up the chain, which ends the subscription.
+    std::future::pending().await
 }
 
 /// Formats a header once for all subscribers, because its bloom filter hashes every log of the block.

@@ -12,8 +12,8 @@ use alloy_primitives::Bytes;
 use alloy_sol_types::SolCall;
 use interlane_api::{
     AssetSupply, BalanceProof, BalancesProof, ChainProof, ChannelCounters, ChannelProof, DeliveryProof, Encoded,
-    InterlaneApiServer, MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeOptions, OutcomeProof,
-    PageRequest, PaymentOutcome, RegistryProof, SubmittedDelivery, TransactionProof, TransactionStatus,
+    ErrorCode, InterlaneApiServer, MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeOptions, OutcomeProof,
+    PageRequest, PaymentOutcome, RegistryProof, Status, SubmittedDelivery, TransactionProof, TransactionStatus,
 };
 use interlane_execution::Transaction;
 use interlane_execution::abi::IGateway;
@@ -23,6 +23,7 @@ use interlane_primitives::{
 use interlane_rollup::HeaderAge;
 use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
 use jsonrpsee::{Extensions, PendingSubscriptionSink};
+use serde_json::json;
 use tokio::sync::SemaphorePermit;
 
 pub(crate) use self::outbox_index::OutboxIndex;
@@ -210,10 +211,21 @@ impl InterlaneApiServer for Chain {
         id: MessageId,
     ) -> SubscriptionResult {
         let (caller, mut known) = (Caller::from_extensions(extensions), None);
-        let find_status =
-            self.query_in_memory(move |view| Ok((view.number(), view.confirm_lookup(id, view.find_status(id)?)?)));
-        let start = caller.clone().run_call(find_status).await.and_then(|(number, status)| {
+        let find_status = self.query_in_memory(move |view| {
+            // A destination knows no message before its delivery, so this is no error, unlike in a query.
+            let (status, earliest_block) = match view.confirm_lookup(id, view.find_status(id)?) {
+                Err(error) if error.0.code() == ErrorCode::PrunedHistory as i32 => {
+                    (None, Some(view.history.get_earliest_number()))
+                }
+                result => (result?, None),
+            };
+            Ok((view.number(), status, earliest_block))
+        });
+        let start = caller.clone().run_call(find_status).await.and_then(|(number, status, earliest_block)| {
             let mut initial_step = StepBuilder::default();
+            initial_step.add_items(
+                earliest_block.map(|block| json!({ "id": id, "status": Status::Unknown, "earliestBlock": block })),
+            )?;
             known = status;
             known.iter().try_for_each(|status| add_status(&mut initial_step, status))?;
             Ok(Start { next_number: number + 1, initial_step, message_id: Some(id) })
