@@ -11,17 +11,22 @@
 vote, with no further sync, and within 500 ms on a halted log. A refusal is no answer (KNOWN-15). The remaining peers get 250 ms more.
 
 **Two restored validators.** Let 3 be down, and let 0, 1 and 2 lose power at the instant of the copy, with 2 dead for good. Then 0, 1 and 3 have the same bytes as in the
-case and get the same messages, and they must resume. Clocks do not help, because an outage has any length. So nothing in the protocol can tell the two apart.
+case and get the same messages, and they must resume. Clocks do not help, because an outage has any length. So the validators alone cannot tell the two apart.
 
 The file system sometimes can: a copied file has a new creation time. A manifest beside the mark records that time. If it differs, the validator needs the answers of 2f+1 peers, as with
-a lost disk, or `force-rejoin`. That covers a restore into new files, as the case's is. **It does not cover a block-level image**, a restore that overwrites the mark in place, or a file system
-without creation times. There, more than f restored validators can still finalize a second history while every validator that knows better is unreachable.
+a lost disk, or `force-rejoin`. That covers a restore into new files, as the case's is. It does not cover a block-level image, a restore that overwrites the mark in place, or a file system without creation times.
 
-**Also open, for the same reason (KNOWN-15).** A vote that reached only silent peers is unknown to everyone else. A forced rejoin believes its survivors, since a
-liar among them may hold the only record of a finalization.
+**Other nodes can.** The argument above overlooked that the two runs differ for every node that follows the log. Each now tells anyone of its newest finalization. A validator with a silent peer asks up to
+64 of them for 500 ms, and takes its own signature in one as a vote that its journal must cover. Any quorum includes f+1 signers of that finalization, so no second history forms. A true power loss
+is not delayed further, because a validator journals each vote before it sends it. The case, changed to overwrite the key directory in place, lost 5 of 5 transfers before this.
+
+**Still open.** More than f validators are restored from images, every validator that knows better is unreachable, and so is every other node that has kept running. The restored ones then have the same files, and get the
+same answers, as after a power loss of the whole network at the instant of the copy, from which one host never returns. They must resume then, so no protocol can refuse here. Storing the followers' finalizations
+on disk would also cover followers that have restarted; it was not built, since such a copy lags or costs a sync for each block on every node. [KNOWN-15](KNOWN-15-votes.md) has the related limits.
 
 **Tests.** `restored_replica_does_not_vote_twice_after_the_only_peers_that_answer_have_lost_power`, `two_replicas_restored_from_copied_files_commit_no_second_history`,
+`two_replicas_restored_from_disk_images_learn_of_their_votes_from_a_follower`, `a_follower_tells_anyone_of_its_newest_certificate`,
 `replicas_with_copied_files_resume_once_all_answer_or_when_forced` and `a_mark_from_a_backup_is_a_copy_until_it_is_accepted`.
-`two_replicas_restored_from_disk_images_commit_no_second_history` is expected to fail. Both cases failed on `8b6a3d3` and pass.
+`two_replicas_restored_from_disk_images_commit_no_second_history`, which has no follower, is expected to fail. Both cases failed on `8b6a3d3` and pass.
 
-**Cost.** With a peer down, a start votes 250 ms later. A validator whose key directory was copied does not vote while a peer is down, unless it is forced.
+**Cost.** With a peer down, a start votes 250 ms later, or 750 ms if a follower is silent too. A validator whose key directory was copied does not vote while a peer is down, unless it is forced.

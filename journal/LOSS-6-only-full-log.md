@@ -16,8 +16,7 @@ store, but needs f+1 peers whatever the node's current setting is.
 | A validator without retention is down past its peers' retention | The snapshot import deleted its archive and log | It keeps both, and serves the blocks before the gap |
 | It is rebuilt while its only source is away for 30 s (KNOWN-1) | It skipped the history for good, and was ready | It skips and votes, because the log may need it. It is unready until every peer has answered, copies the skipped entries, and then recomputes its store from them |
 
-Waiting for the source instead would halt the log when that peer is down for good. After a restart the copying continues, but only a peer that
-supplies entries keeps the node unready; a silent one does not.
+Waiting for the source instead would halt the log when that peer is down for good. A restart [no longer ends the wait](LOSS-18-restart-forgets-sources.md).
 
 **Tests.** `the_only_validator_without_retention_keeps_its_log_when_a_recent_entry_is_damaged`,
 `validator_without_retention_keeps_its_blocks_after_an_outage_beyond_the_retention_of_its_peers` and

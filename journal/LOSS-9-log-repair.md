@@ -15,10 +15,14 @@ to give up the whole log, which needs one peer without any damage.
 
 **Fix.** Each log index has a checksummed slot at a fixed offset of an index file. A value that fails its check counts as missing, and its replacement is appended.
 A task asks the peers for every missing entry (`GetLogEntries`), and accepts one by its successor's hash link or by its certificate. A peer answers from whatever
-it has, damaged or not, so nobody waits for anybody. Lost slots are recomputed from the values. Meanwhile `/ready` names the file. `truncated/` no longer exists.
+it has, damaged or not, so nobody waits for anybody. Lost slots are recomputed from the values. Meanwhile `/ready` names the file. Nothing is moved to `truncated/` any more.
 
 The first start converts the library's key files. A release that finds no key files would delete the values, so a file with a name that it cannot parse makes it
-refuse the archive instead (read in the library's source, not run).
+refuse the archive instead. That was [not enough](LOSS-17-rollback-discards-log.md) for `8b6a3d3`.
+
+**A log that `8b6a3d3` had already cut** stayed halted, as a model tester of this fix showed with `1-truncated-log-stays-halted.mjs`. The repair now reads `truncated/` as it reads a peer's answer. It looks
+for a correct checksum at every offset of a damaged value, and stores an entry only if its certificate or its successor proves it, so an imitation is harmless. The directory goes at a start that finds no entry missing.
+The test is `logs_that_an_earlier_release_has_cut_at_a_damaged_value_are_restored`.
 
 **Also fixed.** A pruned validator that lost marshal's own files waited for entry 1 and filled no later gap. It now gives marshal a floor. An unreadable
 journal or cache file sets only that file aside.

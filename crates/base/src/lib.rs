@@ -69,6 +69,11 @@ impl Handle {
         self.0.get_readiness()
     }
 
+    /// Returns whether the validator has applied the log up to its known tip, and knows of no missing entry.
+    pub fn has_intact_log(&self) -> bool {
+        self.get_head().height > 0 && !self.0.is_catching_up() && self.0.log.check_entries().is_ok()
+    }
+
     /// Returns the header of the newest block that the validator has applied.
     pub fn get_head(&self) -> Header {
         self.0.get_head().settlement.header().clone()

@@ -8,17 +8,19 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use interlane_network::{Network, NetworkError};
 use interlane_primitives::{
-    BlockRef, Genesis, Header, Height, NodeId, Registry, UnsupportedRules, get_fault_tolerance,
+    BlockRef, ChainSet, Genesis, Header, Height, NodeId, Registry, UnsupportedRules, get_fault_tolerance,
 };
 use interlane_runtime::{ExitRequest, Runtime, Task};
 use interlane_settlement::ConfigurationError;
-use interlane_wire::base::{ChainFilter, GetHeaders};
+use interlane_wire::base::{ChainFilter, GetBaseStatus, GetCheckpoint, GetHeaders};
+use interlane_wire::log::GetNewestFinalization;
 use interlane_wire::{Method, Refusal};
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tracing::debug;
 
 use crate::discovery::start_discovery;
-use crate::{BaseFeed, BaseView, FetchError, FinalizedState, LightClient, VerificationError};
+use crate::{BaseBlock, BaseFeed, BaseView, FetchError, FinalizedState, LightClient, VerificationError};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -27,6 +29,7 @@ struct Inner {
     network: Network,
     light_client: LightClient,
     validators: Vec<NodeId>,
+    newest_certified_block: Arc<Mutex<Option<Arc<BaseBlock>>>>,
     /// Present in the first client of `network`, and aborted with it.
     _discovery: Option<Task>,
 }
@@ -40,8 +43,18 @@ impl BaseClient {
     /// Creates a client of the network that starts from `genesis`.
     pub fn new(network: &Network, genesis: &Genesis) -> Result<Self, ConfigurationError> {
         let light_client = LightClient::new(genesis)?;
+        let newest_certified_block = Arc::new(Mutex::new(None::<Arc<BaseBlock>>));
+        if !network.has_handler::<GetNewestFinalization>() {
+            // A validator that was restored from a disk image learns of its later votes from this certificate.
+            let shared = newest_certified_block.clone();
+            network.serve_calls(move |_, GetNewestFinalization| {
+                let block = shared.lock().clone();
+                std::future::ready(Ok(block.and_then(|block| Some((block.hash, block.certificate.clone()?)))))
+            });
+        }
         Ok(Self(Arc::new(Inner {
             network: network.clone(),
+            newest_certified_block,
             _discovery: start_discovery(network, &light_client, &genesis.validators),
             light_client,
             validators: genesis.validators.clone(),
@@ -80,6 +93,19 @@ impl BaseClient {
                 self.request_upgrade(unsupported);
                 std::future::pending().await
             }
+        }
+    }
+
+    /// Fails if `validator` proves that the network follows rules that this program lacks, which may encode the registry
+    /// and the chain records differently. It asks only for headers, which every version can decode.
+    pub(crate) async fn check_rules_version(&self, validator: NodeId) -> Result<(), UnsupportedRules> {
+        let Ok(status) = self.network().call(validator, &GetBaseStatus, CALL_TIMEOUT).await else { return Ok(()) };
+        let chains = ChainFilter::Only(ChainSet::default());
+        let request = GetCheckpoint { height: None, chains, known_registry_hash: status.head.registry_hash };
+        let checkpoint = self.network().call(validator, &request, CALL_TIMEOUT).await;
+        match checkpoint.map(|checkpoint| self.light_client().verify_finality(&checkpoint.finality)) {
+            Ok(Err(VerificationError::UnsupportedRules(unsupported))) => Err(unsupported),
+            _ => Ok(()),
         }
     }
 
@@ -125,12 +151,17 @@ impl BaseClient {
             if is_retry {
                 self.runtime().sleep(RETRY_DELAY).await;
             }
-            (validator, self.network().call_with_idle_timeout(validator, request, CALL_TIMEOUT).await)
+            let answer = self.network().call_with_idle_timeout(validator, request, CALL_TIMEOUT).await;
+            if matches!(answer, Err(NetworkError::Malformed { .. })) {
+                self.check_rules_version(validator).await?;
+            }
+            Ok((validator, answer))
         };
         let mut calls: FuturesUnordered<_> =
             self.validators().iter().map(|&validator| call_validator(validator, false)).collect();
         loop {
-            let (validator, answer) = calls.next().await.expect("a validator is asked again until it has `min_height`");
+            let (validator, answer) =
+                calls.next().await.expect("a validator is asked again until it has `min_height`")?;
             match answer.map(|checkpoint| self.light_client().verify_checkpoint(checkpoint, None, chains)) {
                 Ok(Ok(state)) => {
                     self.learn_addresses(&state.registry);
@@ -202,6 +233,15 @@ impl BaseClient {
     /// Gives the addresses of the finalized `registry` to the network, unless it has those of a later registry.
     pub fn learn_addresses(&self, registry: &Registry) {
         self.network().learn_addresses(registry.change_count, &registry.addresses);
+    }
+
+    /// Keeps `block`, which is verified, if it is the newest one with a certificate.
+    pub(crate) fn record_block(&self, block: &Arc<BaseBlock>) {
+        let mut newest = self.0.newest_certified_block.lock();
+        let is_newer = newest.as_ref().is_none_or(|newest| newest.header.log_index < block.header.log_index);
+        if is_newer && block.certificate.is_some() {
+            *newest = Some(block.clone());
+        }
     }
 
     pub(crate) fn shuffle_validators(&self) -> Vec<NodeId> {

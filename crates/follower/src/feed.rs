@@ -159,6 +159,7 @@ impl BaseFeed {
             }
             if let Some(event) = event {
                 self.client.learn_addresses(&self.view.finalized().registry);
+                self.client.record_block(&event.block);
                 self.failures.clear();
                 return Poll::Ready(Ok(event));
             }
@@ -176,6 +177,13 @@ impl BaseFeed {
             &FetchError::Verification(VerificationError::UnsupportedRules(unsupported)) => {
                 self.client.request_upgrade(unsupported);
                 return Err(FeedError::UnsupportedRules(unsupported));
+            }
+            FetchError::Network(error @ NetworkError::Malformed { .. }) => {
+                debug!(%validator, %error, "base subscription ended");
+                let client = self.client.clone();
+                self.client.runtime().spawn(async move {
+                    client.check_rules_version(validator).await.unwrap_or_else(|error| client.request_upgrade(error));
+                });
             }
             FetchError::Network(error) => debug!(%validator, %error, "base subscription ended"),
             FetchError::Verification(error) => warn!(%validator, %error, "validator sent an invalid base update"),

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use interlane_execution::{BlockHeader, ChainBlock};
 use interlane_primitives::{ChainId, Hash, NetworkId};
 use interlane_runtime::{
-    Directory, FIRST_SCAN_DELAY, RecordLocation, Runtime, SCAN_INTERVAL, SegmentLog, SegmentScan, WriteBatch,
+    Directory, RecordLocation, Runtime, SCAN_INTERVAL, ScanSchedule, SegmentLog, SegmentScan, WriteBatch,
 };
 use parking_lot::Mutex;
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
@@ -183,9 +183,12 @@ async fn run_compaction(runtime: Runtime, storage: Weak<Storage>, mut requests: 
 }
 
 async fn scan_index(runtime: Runtime, storage: Weak<Storage>) {
-    runtime.sleep(FIRST_SCAN_DELAY).await;
-    while let Some(scan) = storage.upgrade().map(|storage| storage.index.scan_runs(runtime.clone())) {
+    let mut schedule = ScanSchedule::new(&runtime, SCAN_INTERVAL);
+    loop {
+        let pace = schedule.wait_for_pass().await;
+        let Some(scan) = storage.upgrade().map(|storage| storage.index.scan_runs(runtime.clone(), pace)) else {
+            return;
+        };
         scan.await;
-        runtime.sleep(SCAN_INTERVAL).await;
     }
 }

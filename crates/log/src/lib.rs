@@ -132,17 +132,18 @@ impl Log {
             let progress = Arc::new(Progress::default());
             let directory = network.runtime().open_directory(LOG_DIRECTORY)?;
             let store = Arc::new(EntryStore::open(directory, config.validators.len(), config.pruned_index)?);
-            let marshal = engine::start_engine(network, config, application, progress.clone(), store.clone()).await?;
+            let copied_index = store.read_copied_index()?;
             let transfer = Arc::new(EntryTransfer {
                 network: network.clone(),
                 peers,
                 verifier,
-                store,
+                store: store.clone(),
                 progress: progress.clone(),
             });
             transfer.serve_peers();
+            let marshal = engine::start_engine(network, config, application, progress.clone(), store).await?;
             tip_sync::start_tip_sync(&transfer, &marshal);
-            let repair = Repair::start(transfer.clone(), keeps_all_entries);
+            let repair = Repair::start(transfer.clone(), keeps_all_entries, copied_index);
             Ok(Self { marshal, progress, transfer, repair, certification_timeout })
         })
     }

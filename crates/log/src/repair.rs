@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_primitives::{NodeId, get_quorum};
+use interlane_wire::log::MAX_LOG_ENTRIES;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
@@ -24,6 +25,8 @@ pub(crate) struct Repair {
     requested_indexes: Mutex<BTreeMap<NodeId, u64>>,
     /// The peers that hold entries which this replica has skipped, or that have not answered since the skip.
     possible_sources: Mutex<BTreeSet<NodeId>>,
+    /// The pruned index at which `possible_sources` last became empty before this start.
+    copied_index: u64,
     keeps_all_entries: bool,
 }
 
@@ -33,9 +36,9 @@ fn count_damage(count: u64) {
 
 impl Repair {
     /// Starts the tasks, which run until the process stops.
-    pub fn start(transfer: Arc<EntryTransfer>, keeps_all_entries: bool) -> Arc<Self> {
+    pub fn start(transfer: Arc<EntryTransfer>, keeps_all_entries: bool, copied_index: u64) -> Arc<Self> {
         let (requested_indexes, possible_sources) = Default::default();
-        let repair = Arc::new(Self { transfer, requested_indexes, possible_sources, keeps_all_entries });
+        let repair = Arc::new(Self { transfer, requested_indexes, possible_sources, copied_index, keeps_all_entries });
         let runtime = repair.transfer.network.runtime();
         runtime.spawn(repair.clone().restore_damaged_entries());
         for &peer in &repair.transfer.peers {
@@ -47,10 +50,12 @@ impl Repair {
         repair
     }
 
-    /// Records that the replica continues after `index`, without the entries up to there.
+    /// Records that the replica continues after `index`, without the entries up to there. Each start repeats the call.
     pub fn record_skip(&self, index: u64) {
-        if self.transfer.store.raise_pruned_index(index) && self.keeps_all_entries {
-            self.possible_sources.lock().extend(&self.transfer.peers);
+        let mut possible_sources = self.possible_sources.lock();
+        self.transfer.store.raise_pruned_index(index);
+        if self.keeps_all_entries && self.copied_index < index {
+            possible_sources.extend(&self.transfer.peers);
         }
     }
 
@@ -61,7 +66,7 @@ impl Repair {
         if let Some(peer) = self.possible_sources.lock().first() {
             return Err(format!(
                 "the validator has no retention_ms and lacks log entries up to {pruned_index}, which validator {peer} \
-                 may hold"
+                 may hold; start that validator, or set retention_ms to do without them"
             ));
         }
         let is_current = |requested_index: u64| {
@@ -82,6 +87,10 @@ impl Repair {
     async fn restore_damaged_entries(self: Arc<Self>) {
         let EntryTransfer { store, network, progress, .. } = &*self.transfer;
         let (runtime, mut peers) = (network.runtime(), self.transfer.peers.clone());
+        if let Err(error) = self.transfer.restore_truncated_values().await {
+            tracing::warn!(%error, "cannot restore the log's truncated values");
+        }
+        progress.tip_index.send_modify(|_| {});
         loop {
             let Err(cause) = store.check_entries() else {
                 runtime.sleep(CHECK_INTERVAL).await;
@@ -109,7 +118,7 @@ impl Repair {
         }
     }
 
-    /// Finds the entries in `gaps` of which only the index is damaged.
+    /// Finds the entries in `gaps` of which only the index is damaged, or that an earlier release has cut off.
     async fn restore_slots(&self, gaps: &[RangeInclusive<u64>]) -> io::Result<()> {
         let sections = gaps.iter().flat_map(|gap| gap.start() / ENTRIES_PER_SECTION..=gap.end() / ENTRIES_PER_SECTION);
         let sections = BTreeSet::from_iter(sections);
@@ -118,27 +127,52 @@ impl Repair {
                 let entries = &transfer.store.entries;
                 sections.into_iter().try_for_each(|section| entries.restore_slots(section * ENTRIES_PER_SECTION))
             })
-            .await
+            .await?;
+        self.transfer.restore_truncated_values().await
     }
 
     async fn restore_skipped_entries(self: Arc<Self>) {
-        let EntryTransfer { network, peers, .. } = &*self.transfer;
+        let EntryTransfer { network, peers, store, .. } = &*self.transfer;
         loop {
             for &peer in peers {
-                if let Err(cause) = self.copy_skipped_entries(peer).await {
-                    tracing::debug!(%peer, cause, "cannot copy skipped log entries");
+                let pruned_index = store.get_pruned_index();
+                let result = self.copy_skipped_entries(peer).await;
+                let result =
+                    result.inspect_err(|cause| tracing::debug!(%peer, cause, "cannot copy skipped log entries"));
+                let is_exhausted = result.is_ok() || self.transfer.lacks_entry_method(peer).await;
+                if is_exhausted && self.remove_source(peer, pruned_index) {
+                    // Without the record, the next start asks every peer again.
+                    self.transfer
+                        .write_durably(move |transfer| transfer.store.write_copied_index(pruned_index))
+                        .await
+                        .ok();
                 }
             }
             network.runtime().sleep(RETRY_DELAY).await;
         }
     }
 
-    /// Copies entries below the pruned index, newest first, until `peer` has no more.
+    /// Records that `peer` has no more entries up to `index`, and returns whether it was the last possible source.
+    fn remove_source(&self, peer: NodeId, index: u64) -> bool {
+        let mut sources = self.possible_sources.lock();
+        self.transfer.store.get_pruned_index() <= index && sources.remove(&peer) && sources.is_empty()
+    }
+
+    /// Copies entries below the pruned index, until `peer` has none at either end of any gap.
     async fn copy_skipped_entries(&self, peer: NodeId) -> Result<(), String> {
         let store = &self.transfer.store;
-        while let Some(gap) = store.entries.iter_gaps(1..=store.get_pruned_index()).last() {
-            let first_index = gap.end().saturating_sub(ENTRIES_PER_SECTION / 4).max(*gap.start());
-            if self.transfer.copy_entries(peer, first_index..=*gap.end()).await? == 0 {
+        loop {
+            let mut copied_count = 0;
+            for gap in Vec::from_iter(store.entries.iter_gaps(1..=store.get_pruned_index())) {
+                let (first, last) = gap.into_inner();
+                let newest = first.max(last.saturating_sub(MAX_LOG_ENTRIES as u64 - 1))..=last;
+                let oldest = first..=last.min(first + MAX_LOG_ENTRIES as u64 - 1);
+                copied_count += match self.transfer.copy_entries(peer, newest.clone()).await? {
+                    0 if oldest != newest => self.transfer.copy_entries(peer, oldest).await?,
+                    count => count,
+                };
+            }
+            if copied_count == 0 {
                 break;
             }
             self.possible_sources.lock().insert(peer);
@@ -148,7 +182,6 @@ impl Repair {
             let result = self.transfer.write_durably(move |transfer| transfer.store.reset_pruned_index(pruned_index));
             result.await.map_err(|error| error.to_string())?;
         }
-        self.possible_sources.lock().remove(&peer);
         Ok(())
     }
 
@@ -166,12 +199,13 @@ impl Repair {
             }
             let (first_index, last_index) = store.get_required_range().into_inner();
             let range = first_index.max(requested_index + 1)..=last_index;
-            let answered_index = self.transfer.copy_certificates(peer, range).await.unwrap_or_else(|cause| {
-                tracing::debug!(%peer, cause, "cannot copy log certificates");
-                None
-            });
+            let result = self.transfer.copy_certificates(peer, range).await;
+            let result = result.inspect_err(|cause| tracing::debug!(%peer, cause, "cannot copy log certificates"));
+            // A rolling upgrade reaches that peer only once this replica is ready. It is asked again after that.
+            let is_exempt = result.is_err() && self.transfer.lacks_entry_method(peer).await;
+            let answered_index = result.unwrap_or(None);
             requested_index = answered_index.unwrap_or(requested_index);
-            self.requested_indexes.lock().insert(peer, requested_index);
+            self.requested_indexes.lock().insert(peer, if is_exempt { last_index } else { requested_index });
             if answered_index.is_none() {
                 runtime.sleep(CHECK_INTERVAL).await;
             }

@@ -1,5 +1,7 @@
 //! Copies committed entries and certificates between validators, by log index.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -9,13 +11,13 @@ use commonware_codec::EncodeSize;
 use interlane_network::Network;
 use interlane_primitives::{Block, CertificateVerifier, Hash, Hashable, NodeId};
 use interlane_wire::Refusal;
-use interlane_wire::log::{GetLogEntries, LogEntry, MAX_LOG_ENTRIES};
+use interlane_wire::log::{GetHighestCertificate, GetLogEntries, LogEntry, MAX_LOG_ENTRIES};
 use tokio::sync::Mutex;
 
 use crate::certificate::{decode_finalization, encode_finalization};
 use crate::entry::Entry;
 use crate::progress::Progress;
-use crate::store::EntryStore;
+use crate::store::{ArchivedValue, EntryStore};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// An answer ends with the entry that reaches this size.
@@ -77,6 +79,15 @@ impl EntryTransfer {
         let answer = self.network.call_with_idle_timeout(peer, &request, IDLE_TIMEOUT).await;
         let answer = Vec::from_iter(request.indexes.into_iter().zip(answer.map_err(|error| error.to_string())?));
         if answer.is_empty() { Err("the validator has not reached the requested entry".into()) } else { Ok(answer) }
+    }
+
+    /// Returns whether `peer` runs a release without [`GetLogEntries`]. Any later one serves that before it answers a
+    /// rejoining validator.
+    pub async fn lacks_entry_method(&self, peer: NodeId) -> bool {
+        let request = GetLogEntries { indexes: Vec::new(), includes_blocks: false };
+        self.network.call(peer, &GetHighestCertificate, IDLE_TIMEOUT).await.is_ok()
+            && (self.network.call(peer, &request, IDLE_TIMEOUT).await)
+                .is_err_and(|error| error.is_missing_handler::<GetLogEntries>())
     }
 
     /// Runs `write` on another thread, and then syncs the store.
@@ -145,6 +156,39 @@ impl EntryTransfer {
             Ok(last_index)
         };
         self.write_durably(store_answer).await.map_err(|error| error.to_string())
+    }
+
+    /// Stores the committed entries and the certificates that an earlier release has cut from the archives, and
+    /// deletes its copy once no entry is missing.
+    pub async fn restore_truncated_values(self: &Arc<Self>) -> io::Result<()> {
+        let store_values = |transfer: &Self| {
+            let (store, validator_count) = (&transfer.store, transfer.peers.len() + 1);
+            let Some((mut entries, finalizations)) = store.read_truncated_values(validator_count)? else {
+                return Ok(false);
+            };
+            let mut certificates =
+                BTreeMap::from_iter(finalizations.iter().map(|value| (value.get_digest(), encode_finalization(value))));
+            // Each entry authenticates its predecessor.
+            entries.sort_by_key(|entry| Reverse(entry.block.header.log_index));
+            for entry in entries {
+                let (index, certificate) = (entry.block.header.log_index, certificates.remove(&entry.get_digest()));
+                transfer.store_entry(index, LogEntry { block: Some(entry.block), certificate })?;
+            }
+            for (digest, certificate) in certificates {
+                if let Some(entry) = store.entries.find_value(&digest)? {
+                    transfer.store_certificate(
+                        entry.block.header.log_index,
+                        Hash::from_slice(&digest),
+                        &certificate,
+                    )?;
+                }
+            }
+            Ok(store.check_entries().is_ok())
+        };
+        if self.write_durably(store_values).await? {
+            self.write_durably(|transfer| transfer.store.remove_truncated_values()).await?;
+        }
+        Ok(())
     }
 
     /// Returns the hash of entry `index`, if the store has that entry, its successor or its certificate.

@@ -124,6 +124,13 @@ impl Settings {
     }
 }
 
+/// Returns `path` without the symbolic links and `..` components of the part that exists.
+fn resolve_links(path: &Path) -> PathBuf {
+    let resolve_ancestor =
+        |ancestor: &Path| Some(ancestor.canonicalize().ok()?.join(path.strip_prefix(ancestor).ok()?));
+    path.ancestors().find_map(resolve_ancestor).unwrap_or_else(|| path.into())
+}
+
 impl NodeConfig {
     /// Reads and checks the file at `path`. Relative paths are resolved against its directory.
     pub fn read(path: &Path) -> Result<Self, NodeError> {
@@ -149,7 +156,7 @@ impl NodeConfig {
         );
         require!(listen.rpc.is_none() || has_chains(*role), "a {role} node serves no JSON-RPC; remove listen.rpc");
         require!(
-            !key_file.starts_with(data_directory),
+            !resolve_links(key_file.parent().unwrap_or(key_file)).starts_with(resolve_links(data_directory)),
             "key_file {} is inside data_directory, so restoring a backup would also rewind the record of what the key has signed",
             key_file.display()
         );

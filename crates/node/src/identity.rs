@@ -14,6 +14,9 @@ use crate::NodeError;
 
 const IDENTITY_FILE: &str = "identity";
 const IDENTITY_MANIFEST: &str = "identity.v1";
+/// Follows the network in the manifest. The previous release then refuses the directory, where it would take the newer
+/// formats for damage and set them aside.
+const FORMAT_SUFFIX: &str = " with data that only a later release opens";
 const REMEDY: &str = "set data_directory to this node's own directory, or to an empty one";
 
 /// The owner of a data directory.
@@ -34,21 +37,31 @@ impl Identity {
         if let Some(mismatch) = identity.find_mismatch().map_err(NodeError::for_path(path))? {
             return Err(NodeError::Configuration(format!("data directory {} {mismatch}; {REMEDY}", path.display())));
         }
-        if !identity.has_data().map_err(NodeError::for_path(path))? {
+        // The services convert the data, so a manifest gets its suffix before they start.
+        let has_manifest = identity.read_manifest().map_err(NodeError::for_path(path))?.is_some();
+        if has_manifest || !identity.has_data().map_err(NodeError::for_path(path))? {
             identity.claim_directory()?;
         }
         Ok(identity)
     }
 
+    fn read_manifest(&self) -> io::Result<Option<[String; 3]>> {
+        self.directory.read_manifest(IDENTITY_MANIFEST)
+    }
+
     fn has_data(&self) -> io::Result<bool> {
-        Ok(self.directory.contains_entry(STORE_DIRECTORY)? || self.directory.contains_entry(LOG_DIRECTORY)?)
+        // An earlier release created an empty log directory after its data directory had vanished.
+        Ok(self.directory.contains_entry(STORE_DIRECTORY)?
+            || (self.directory.contains_entry(LOG_DIRECTORY)?
+                && !self.directory.open_subdirectory(LOG_DIRECTORY)?.list_files()?.is_empty()))
     }
 
     fn find_mismatch(&self) -> io::Result<Option<String>> {
         let describe = |owner: &str, expected: &str, actual: &str| {
             (expected != actual).then(|| format!("belongs to another {owner}: expected {expected}, actual {actual}"))
         };
-        if let Some(actual) = self.directory.read_manifest::<[String; 3]>(IDENTITY_MANIFEST)? {
+        if let Some([network, role, key]) = self.read_manifest()? {
+            let actual = [network.trim_end_matches(FORMAT_SUFFIX).to_owned(), role, key];
             let mut fields = ["genesis", "role", "node key"].into_iter().zip(self.fields.iter().zip(&actual));
             return Ok(fields.find_map(|(owner, (expected, actual))| describe(owner, expected, actual)));
         }
@@ -74,9 +87,11 @@ impl Identity {
 
     /// Records the identity. For a directory with data, call it once the services have accepted that data.
     pub fn claim_directory(&self) -> Result<(), NodeError> {
+        let mut manifest = self.fields.clone();
+        manifest[0] += FORMAT_SUFFIX;
         let write_files = || {
-            if self.directory.read_manifest(IDENTITY_MANIFEST)?.as_ref() != Some(&self.fields) {
-                self.directory.write_manifest(IDENTITY_MANIFEST, &self.fields)?;
+            if self.read_manifest()?.as_ref() != Some(&manifest) {
+                self.directory.write_manifest(IDENTITY_MANIFEST, &manifest)?;
             }
             if self.directory.read_replaceable_file(IDENTITY_FILE)?.as_deref() != Some(self.fields[0].as_bytes()) {
                 self.directory.write_file(IDENTITY_FILE, self.fields[0].as_bytes())?;
@@ -93,6 +108,37 @@ mod tests {
     use interlane_settlement::testing::TestNetwork;
 
     use super::*;
+
+    #[test]
+    fn a_log_directory_without_an_identity_is_accepted_only_if_it_is_empty() {
+        Simulation::run(1, async |simulation| {
+            let keys = TestNetwork::new(1);
+            for (host, file_names) in [("empty", &[][..]), ("used", &["journal-0.wal"])] {
+                let runtime = simulation.start_process(host);
+                let directory = runtime.open_directory(LOG_DIRECTORY).unwrap();
+                file_names.iter().for_each(|name| directory.write_file(name, b"votes").unwrap());
+                let network = Network::from_genesis(&runtime, &keys.genesis, Some(keys.validators[0].clone()));
+                assert_eq!(Identity::check_directory(&network, Role::Base).is_ok(), file_names.is_empty());
+            }
+        });
+    }
+
+    #[test]
+    fn the_previous_release_refuses_a_directory_once_this_one_has_checked_it() {
+        Simulation::run(1, async |simulation| {
+            let (keys, runtime) = (TestNetwork::new(1), simulation.start_process("node"));
+            let network = Network::from_genesis(&runtime, &keys.genesis, Some(keys.validators[0].clone()));
+            let directory = runtime.open_data_directory().unwrap();
+            // That release accepts exactly this manifest.
+            let previous = [format!("network {}", network.network_id()), "base".into(), network.node_id().to_string()];
+            directory.write_manifest(IDENTITY_MANIFEST, &previous).unwrap();
+            runtime.open_store().unwrap();
+            for _ in 0..2 {
+                let manifest = Identity::check_directory(&network, Role::Base).unwrap().read_manifest().unwrap();
+                assert_ne!(manifest.unwrap(), previous);
+            }
+        });
+    }
 
     #[test]
     fn either_identity_file_restores_an_unreadable_other_one() {

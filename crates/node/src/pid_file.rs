@@ -1,7 +1,7 @@
 //! A locked file that names the one process that uses a key or a devnet directory.
 
 use std::{
-    fs::{File, TryLockError},
+    fs::{File, Metadata, TryLockError},
     io::Write,
     os::{fd::AsFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
@@ -23,11 +23,25 @@ pub(crate) struct PidFile {
     file: File,
 }
 
+fn is_same_file(left: &Metadata, right: &Metadata) -> bool {
+    (left.dev(), left.ino()) == (right.dev(), right.ino())
+}
+
+/// Returns whether the process `pid` has the file at `path` open. An id from another PID namespace names another process.
+fn has_open_file(pid: i32, path: &Path) -> bool {
+    let (Ok(expected), Ok(descriptors)) = (path.metadata(), std::fs::read_dir(format!("/proc/{pid}/fd"))) else {
+        return false;
+    };
+    descriptors
+        .flatten()
+        .filter_map(|entry| entry.path().metadata().ok())
+        .any(|actual| is_same_file(&actual, &expected))
+}
+
 /// Returns the standard input if it is `file`, as it is after [`crate::restart`]. That description holds the lock.
 fn find_inherited_file(file: &File) -> Option<File> {
     let input = File::from(std::io::stdin().as_fd().try_clone_to_owned().ok()?);
-    let get_identity = |file: &File| file.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()));
-    (get_identity(&input)? == get_identity(file)?).then_some(input)
+    is_same_file(&input.metadata().ok()?, &file.metadata().ok()?).then_some(input)
 }
 
 impl From<PidFile> for Stdio {
@@ -82,9 +96,33 @@ impl PidFile {
         {
             // A process that has only just taken the lock has not replaced the stale id yet.
             tokio::time::sleep(POLL_INTERVAL).await;
-            if Self::find_holder(path) == Some(pid) {
+            if Self::find_holder(path) == Some(pid) && has_open_file(pid.as_raw_nonzero().get(), path) {
                 kill_process(pid, Signal::KILL).ok();
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_process_that_has_the_locked_file_open_is_killed() {
+        let directory = tempfile::tempdir().unwrap();
+        for is_holder in [false, true] {
+            let path = directory.path().join(is_holder.to_string());
+            let mut pid_file = Some(PidFile::acquire(&path).unwrap());
+            let input = pid_file.take_if(|_| is_holder).map_or(Stdio::null(), Stdio::from);
+            let mut child = Command::new("sleep").arg("600").stdin(input).spawn().unwrap();
+            std::fs::write(&path, child.id().to_string()).unwrap();
+            PidFile::kill_holder(&path).await;
+            let is_killed =
+                if is_holder { !child.wait().unwrap().success() } else { child.try_wait().unwrap().is_some() };
+            child.kill().and_then(|()| child.wait()).unwrap();
+            assert_eq!(is_killed, is_holder);
         }
     }
 }

@@ -50,7 +50,10 @@ impl Services {
             return std::future::pending().await;
         }
         let error = match Self::start_role(setup).await {
-            Ok(services) => return Ok(monitored_services.get_or_init(|| services).clone()),
+            Ok(services) => {
+                disk::start_store_scan(runtime.clone());
+                return Ok(monitored_services.get_or_init(|| services).clone());
+            }
             Err(error) => error,
         };
         if health.get_resource_error().is_some_and(|error| error.is_disk_full()) {
@@ -101,6 +104,7 @@ impl Services {
 
     /// Succeeds if every service has caught up and does its job. The error says what one of them is waiting for.
     pub fn get_readiness(&self) -> Result<(), String> {
+        let scan_result = self.disk_health.check_start_scans();
         self.disk_health.check_reports()?;
         let results = [
             self.validator.as_ref().map(|handle| handle.get_readiness()),
@@ -109,7 +113,7 @@ impl Services {
             self.rollup.as_ref().map(|handle| check_chains_ready(handle, self.is_verifier)),
             self.relayer.as_ref().map(|handle| handle.get_readiness()),
         ];
-        results.into_iter().flatten().collect()
+        results.into_iter().flatten().chain([scan_result]).collect()
     }
 }
 

@@ -44,6 +44,8 @@ struct State {
     resource_error_count: u64,
     /// A write failed in a way that only reopening the files can undo.
     fatal_write_error: Option<String>,
+    /// Each scan holds a clone during its first pass.
+    start_scan_token: Arc<()>,
 }
 
 /// The reports of one process. Clones share them.
@@ -115,6 +117,19 @@ impl DiskHealth {
         let mut state = self.0.lock();
         if state.resource_error_count == error_count {
             state.resource_error = None;
+        }
+    }
+
+    /// Makes [`Self::check_start_scans`] fail until the result is dropped.
+    pub(crate) fn begin_start_scan(&self) -> Arc<()> {
+        self.0.lock().start_scan_token.clone()
+    }
+
+    /// Succeeds if every scan has ended its first pass. Call it before the checks that those scans' finds fail.
+    pub fn check_start_scans(&self) -> Result<(), String> {
+        match Arc::strong_count(&self.0.lock().start_scan_token) - 1 {
+            0 => Ok(()),
+            count => Err(format!("the node is verifying its stored data, with {count} scans left")),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Rereads stored data in the background, so that damage is found while other nodes still have a copy.
 
-use std::{io, ops::Bound, time::Duration};
+use std::{io, ops::Bound, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::seq::SliceRandom;
@@ -9,9 +9,10 @@ use crate::{Keyspace, Runtime, SegmentLog};
 
 /// The default pause between two passes of a scan.
 pub const SCAN_INTERVAL: Duration = Duration::from_secs(3600);
-/// Files are mostly altered while their node is stopped, so the first pass begins soon after the start.
+/// The pause after the start's own pass. The next one also covers what the start has written.
 pub const FIRST_SCAN_DELAY: Duration = Duration::from_secs(5);
 const SCAN_BYTES_PER_SECOND: f64 = 16e6;
+const START_SCAN_BYTES_PER_SECOND: f64 = 256e6;
 /// The store is read in steps of this size, because an open iterator keeps obsolete tables on the disk.
 const STORE_STEP_BYTES: usize = 1 << 20;
 /// What reading one entry of the store costs, beyond its bytes.
@@ -20,6 +21,8 @@ const ENTRY_COST_BYTES: usize = 256;
 /// How fast a scan reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ScanPace {
+    /// 256 MB per second.
+    Start,
     /// 16 MB per second.
     Background,
     Unlimited,
@@ -28,9 +31,40 @@ pub enum ScanPace {
 impl ScanPace {
     /// Waits for as long as reading `byte_count` bytes may take.
     pub async fn wait_after_read(self, runtime: &Runtime, byte_count: usize) {
-        if self == Self::Background {
-            runtime.sleep(Duration::from_secs_f64(byte_count as f64 / SCAN_BYTES_PER_SECOND)).await;
-        }
+        let bytes_per_second = match self {
+            Self::Start => START_SCAN_BYTES_PER_SECOND,
+            Self::Background => SCAN_BYTES_PER_SECOND,
+            Self::Unlimited => return,
+        };
+        runtime.sleep(Duration::from_secs_f64(byte_count as f64 / bytes_per_second)).await;
+    }
+}
+
+/// Times the passes of one scan. Files are mostly altered while their node is stopped, and a ready node lets its peers
+/// give up their copies, so the first pass runs at once, and the node is not ready until it has ended.
+pub struct ScanSchedule {
+    runtime: Runtime,
+    interval: Duration,
+    next_pause: Option<Duration>,
+    start_scan_token: Option<Arc<()>>,
+}
+
+impl ScanSchedule {
+    /// Creates a schedule that waits `interval` between its background passes.
+    pub fn new(runtime: &Runtime, interval: Duration) -> Self {
+        let start_scan_token = Some(runtime.disk_health().begin_start_scan());
+        Self { runtime: runtime.clone(), interval, next_pause: None, start_scan_token }
+    }
+
+    /// Ends the current pass, if there is one. Waits until the next is due, and returns its pace.
+    pub async fn wait_for_pass(&mut self) -> ScanPace {
+        let Some(pause) = self.next_pause else {
+            self.next_pause = Some(self.interval.min(FIRST_SCAN_DELAY));
+            return ScanPace::Start;
+        };
+        (self.next_pause, self.start_scan_token) = (Some(self.interval), None);
+        self.runtime.sleep(pause).await;
+        ScanPace::Background
     }
 }
 
@@ -39,23 +73,23 @@ pub struct SegmentScan {
     runtime: Runtime,
     log: SegmentLog,
     name: &'static str,
-    interval: Duration,
-    next_pause: Duration,
+    schedule: ScanSchedule,
+    pace: ScanPace,
     remaining_segments: Vec<u32>,
 }
 
 impl SegmentScan {
     /// Creates a scan that waits `interval` between passes. `name` identifies `log` in metrics.
     pub fn new(runtime: &Runtime, log: &SegmentLog, name: &'static str, interval: Duration) -> Self {
-        let next_pause = interval.min(FIRST_SCAN_DELAY);
-        Self { runtime: runtime.clone(), log: log.clone(), name, interval, next_pause, remaining_segments: Vec::new() }
+        let (schedule, pace) = (ScanSchedule::new(runtime, interval), ScanPace::Start);
+        Self { runtime: runtime.clone(), log: log.clone(), name, schedule, pace, remaining_segments: Vec::new() }
     }
 
     /// Continues until a segment is damaged, reports it, and returns its number.
     pub async fn find_corrupt_segment(&mut self) -> u32 {
         loop {
             let Some(segment) = self.remaining_segments.pop() else {
-                self.runtime.sleep(std::mem::replace(&mut self.next_pause, self.interval)).await;
+                self.pace = self.schedule.wait_for_pass().await;
                 self.remaining_segments = self.log.list_segments();
                 // In a fixed order, a node that restarts before a pass ends would never reach some segments.
                 self.remaining_segments.shuffle(&mut self.runtime.create_rng());
@@ -63,7 +97,7 @@ impl SegmentScan {
             };
             let log = self.log.clone();
             match self.runtime.run_blocking(move || log.verify_segment(segment)).await {
-                Ok(byte_count) => ScanPace::Background.wait_after_read(&self.runtime, byte_count).await,
+                Ok(byte_count) => self.pace.wait_after_read(&self.runtime, byte_count).await,
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                     metrics::counter!("interlane_corrupt_segments_total", "log" => self.name).increment(1);
                     tracing::error!(log = self.name, segment, %error, "a segment is corrupt");

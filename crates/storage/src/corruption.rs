@@ -8,20 +8,19 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use interlane_primitives::{ChainId, Hash};
-use interlane_runtime::{FIRST_SCAN_DELAY, SegmentScan};
+use interlane_runtime::{ScanSchedule, SegmentScan};
 use tracing::warn;
 
 use crate::batch_store::{BatchRecord, UNKNOWN_CHAIN};
 use crate::node::StorageNode;
-use crate::repair::RepairError;
+use crate::repair::{POLL_INTERVAL, RepairError};
 use crate::retention::Progress;
 use crate::snapshot_repair::copy_chain_snapshots;
 use crate::uploads::store_records;
 use crate::{fetch_batches, fetch_snapshot_chunk};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// With chunks of 2 MiB, a scan reads 8 MiB per second.
-const PAUSE_PER_CHUNK: Duration = Duration::from_millis(250);
+const MIN_CHUNK_SCAN_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_PENDING_CORRUPTIONS: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,20 +64,24 @@ pub(crate) async fn scan_batches(node: Arc<StorageNode>) {
 }
 
 pub(crate) async fn scan_chunks(node: Arc<StorageNode>) {
-    let interval = Duration::from_millis(node.config.scan_interval_ms).max(PAUSE_PER_CHUNK);
-    let mut pause = interval.min(FIRST_SCAN_DELAY);
+    let interval = Duration::from_millis(node.config.scan_interval_ms).max(MIN_CHUNK_SCAN_INTERVAL);
+    let mut schedule = ScanSchedule::new(node.runtime(), interval);
+    // The genesis does not list an added rollup.
+    while node.require_registry().is_err() {
+        node.runtime().sleep(POLL_INTERVAL).await;
+    }
     loop {
-        node.runtime().sleep(std::mem::replace(&mut pause, interval)).await;
+        let pace = schedule.wait_for_pass().await;
         let chains = Vec::from_iter(node.iter_rollups(&node.get_registry()).map(|(_, spec)| spec.id));
         for chain in chains {
             let descriptors = node.snapshots.list_descriptors(chain).into_iter();
             for hash in BTreeSet::from_iter(descriptors.flat_map(|descriptor| descriptor.value.chunk_hashes)) {
-                node.runtime().sleep(PAUSE_PER_CHUNK).await;
                 let corruption = Corruption::Chunk(chain, hash);
                 let read_chunk = move |node: &StorageNode| {
                     node.snapshots.read_chunk(chain, hash, || node.report_corruption(corruption))
                 };
-                node.access_disk(read_chunk).await.ok();
+                let chunk = node.access_disk(read_chunk).await.ok().flatten();
+                pace.wait_after_read(node.runtime(), chunk.map_or(0, |chunk| chunk.len())).await;
             }
         }
     }

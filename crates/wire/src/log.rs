@@ -66,7 +66,9 @@ pub struct LogEntry {
     pub certificate: Option<Bytes>,
 }
 
-/// Call: the header hash and the encoded `LogCertificate` of the validator's newest committed entry.
+/// Call: the header hash and the encoded `LogCertificate` of the node's newest committed entry.
+///
+/// The log's followers answer it too, to anyone.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetNewestFinalization;
 

@@ -5,10 +5,12 @@ use std::time::Duration;
 use interlane_base::Config;
 use interlane_network::Direction;
 use interlane_primitives::Height;
-use interlane_runtime::simulation::Simulation;
+use interlane_runtime::simulation::{FileDamage, Simulation};
 use interlane_settlement::testing::TestNetwork;
 use interlane_wire::base::{GetBaseStatus, GetBlocks, GetSettlementSnapshot, ListSettlementSnapshots, SnapshotInfo};
+use interlane_wire::log::{GetLogEntries, LogEntry};
 use interlane_wire::storage::GetRebuildHeight;
+use interlane_wire::{Method, Refusal};
 
 use crate::cluster::{Cluster, HOSTS, TIMEOUT, follow_from_genesis};
 
@@ -94,6 +96,18 @@ fn peer_that_hides_its_old_snapshots_cannot_make_a_rebuilt_validator_skip_needed
     });
 }
 
+async fn assert_first_validator_serves_certificates(cluster: &mut Cluster) {
+    let simulation = cluster.simulation.clone();
+    let entry_count = cluster.events.len();
+    cluster.finalize_blocks(100).await;
+    HOSTS[1..].iter().for_each(|host| simulation.kill_process(host));
+    let mut feed = follow_from_genesis(&cluster.client);
+    for expected in &cluster.events[..entry_count] {
+        let block = simulation.runtime().timeout(TIMEOUT, feed.next()).await.unwrap().unwrap().block;
+        assert!(block.certificate.is_some() || expected.block.certificate.is_none(), "{}", block.header.height);
+    }
+}
+
 #[test]
 fn rebuilt_validator_serves_the_certificates_of_the_entries_that_it_fetched_by_hash() {
     Simulation::run(4, |simulation| async move {
@@ -101,14 +115,7 @@ fn rebuilt_validator_serves_the_certificates_of_the_entries_that_it_fetched_by_h
         cluster.finalize_blocks(1500).await;
         simulation.wipe_disk(HOSTS[0]);
         restart_validator(&mut cluster, 0, None).await;
-        let entry_count = cluster.events.len();
-        cluster.finalize_blocks(100).await;
-        HOSTS[1..].iter().for_each(|host| simulation.kill_process(host));
-        let mut feed = follow_from_genesis(&cluster.client);
-        for expected in &cluster.events[..entry_count] {
-            let block = simulation.runtime().timeout(TIMEOUT, feed.next()).await.unwrap().unwrap().block;
-            assert!(block.certificate.is_some() || expected.block.certificate.is_none(), "{}", block.header.height);
-        }
+        assert_first_validator_serves_certificates(&mut cluster).await;
     });
 }
 
@@ -208,5 +215,87 @@ fn rebuilt_validator_fetches_the_history_that_it_skipped_while_its_only_source_w
         }
         restart_validator(&mut cluster, 0, None).await;
         assert_holds_blocks_from(&cluster, 0, 0).await;
+    });
+}
+
+#[test]
+fn validator_that_has_skipped_history_stays_unready_after_a_restart_until_every_peer_has_answered() {
+    Simulation::run(9, |simulation| async move {
+        let mut cluster = start_pruned_cluster(simulation.clone(), [None, Some(1), Some(1), Some(1)]).await;
+        simulation.wipe_disk(HOSTS[0]);
+        let silent_peer = cluster.validators[&1].1.clone();
+        silent_peer.intercept_requests(Direction::Incoming, |_, _: GetLogEntries| None);
+        cluster.config = Config::default();
+        for _ in 0..2 {
+            cluster.start_validator(0).await;
+            cluster.finalize_blocks(600).await;
+            assert!(cluster.validators[&0].0.get_readiness().unwrap_err().contains("may hold"));
+        }
+        restart_validator(&mut cluster, 1, Some(1)).await;
+        simulation.kill_process(HOSTS[1]);
+        cluster.validators.remove(&1);
+        restart_validator(&mut cluster, 0, None).await;
+    });
+}
+
+#[test]
+fn validator_is_ready_among_peers_that_cannot_be_asked_for_certificates_and_asks_after_their_upgrade() {
+    Simulation::run(10, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        cluster.finalize_blocks(1500).await;
+        let refusal = Refusal::Unavailable(format!("method {} has no Call handler", GetLogEntries::ID));
+        for (_, network) in cluster.validators.values() {
+            let refusal = refusal.clone();
+            network.serve_calls(move |_, _: GetLogEntries| std::future::ready(Err(refusal.clone())));
+        }
+        simulation.wipe_disk(HOSTS[0]);
+        for index in [0, 1, 2] {
+            restart_validator(&mut cluster, index, None).await;
+        }
+        assert_first_validator_serves_certificates(&mut cluster).await;
+    });
+}
+
+#[test]
+fn certificates_that_are_cut_from_an_old_section_are_restored() {
+    Simulation::run(11, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        cluster.finalize_blocks(1500).await;
+        simulation.kill_process(HOSTS[0]);
+        let path = "data/log-v1/archive-certificates-values.0000000000000000";
+        simulation.damage_file(HOSTS[0], path, &FileDamage::Truncate { offset: 3001 });
+        restart_validator(&mut cluster, 0, None).await;
+        let request = GetLogEntries { indexes: Vec::from_iter(768..1024), includes_blocks: false };
+        let call_validator =
+            |index: usize| cluster.validators[&2].1.call(cluster.keys.validators[index].id(), &request, TIMEOUT);
+        let count_certificates = |entries: Vec<LogEntry>| entries.iter().flat_map(|entry| &entry.certificate).count();
+        let expected = count_certificates(call_validator(1).await.unwrap());
+        assert!(expected > 200 && count_certificates(call_validator(0).await.unwrap()) >= expected);
+    });
+}
+
+#[test]
+fn snapshot_that_takes_longer_than_its_timeout_arrives_over_a_narrow_link() {
+    Simulation::run(12, |simulation| async move {
+        let mut cluster = start_pruned_cluster(simulation.clone(), [Some(1); 4]).await;
+        const PADDING_BYTES: usize = 10 << 20;
+        for (_, network) in cluster.validators.values() {
+            network.intercept_responses::<GetSettlementSnapshot>(Direction::Outgoing, |_, mut snapshot| {
+                snapshot.state = [&vec![0; PADDING_BYTES][..], &snapshot.state].concat().into();
+                Some(snapshot)
+            });
+        }
+        simulation.wipe_disk(HOSTS[0]);
+        simulation.set_bandwidth(HOSTS[0], Some(10_000_000));
+        cluster.start_validator(0).await;
+        cluster.validators[&0].1.intercept_responses::<GetSettlementSnapshot>(
+            Direction::Incoming,
+            |_, mut snapshot| {
+                snapshot.state = snapshot.state.slice(PADDING_BYTES..);
+                Some(snapshot)
+            },
+        );
+        cluster.wait_until_ready().await;
+        assert_holds_blocks_from(&cluster, 0, EARLIEST_HEIGHT).await;
     });
 }

@@ -1,5 +1,7 @@
 //! The light client and the feed, against a recorded log with a reorg and validators that lie about it.
 
+mod newer_rules;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -11,7 +13,8 @@ use interlane_runtime::simulation::Simulation;
 use interlane_settlement::Settlement;
 use interlane_settlement::testing::TestNetwork;
 use interlane_wire::Refusal;
-use interlane_wire::base::{BaseUpdate, ChainFilter, ChainUpdate, SubscribeBase};
+use interlane_wire::base::{BaseUpdate, ChainFilter, ChainUpdate, GetHeaders, SubscribeBase};
+use interlane_wire::log::GetNewestFinalization;
 
 /// The log entry that drops the three before it.
 const REORG_INDEX: usize = 10;
@@ -213,5 +216,58 @@ fn a_validator_that_is_overtaken_after_an_uncertified_block_keeps_its_subscripti
             assert!(subscription_count.load(Ordering::Relaxed) <= 2, "a source was replaced at height {height}");
             assert_eq!(event.unwrap().unwrap().block.header.height, height);
         }
+    });
+}
+
+#[test]
+fn a_follower_tells_anyone_of_its_newest_certificate() {
+    Simulation::run(1, |simulation| async move {
+        let network = TestNetwork::new(1);
+        let log = record_log(&network);
+        drop(start_feed(&simulation, &network, [(); 4].map(|()| Some(log.clone()))));
+        let key = &network.sequencers[0];
+        let endpoint =
+            Network::from_genesis(&simulation.start_process("follower"), &network.genesis, Some(key.clone()));
+        let caller = Network::from_genesis(simulation.runtime(), &network.genesis, None);
+        caller.set_address(key.id(), &endpoint.listen("follower:1").unwrap());
+        let client = BaseClient::new(&endpoint, &network.genesis).unwrap();
+        let mut feed =
+            client.follow(client.light_client().get_genesis_state(&ChainFilter::All), ChainFilter::All, true);
+        for _ in 0..3 {
+            feed.next().await.unwrap();
+        }
+        let expected = Some((log[1].header.compute_hash(), log[1].certificate.clone().unwrap()));
+        assert_eq!(caller.call(key.id(), &GetNewestFinalization, Duration::from_secs(1)).await, Ok(expected));
+    });
+}
+
+#[test]
+fn updates_and_answers_that_take_longer_than_their_timeouts_arrive_over_a_narrow_link() {
+    Simulation::run(1, |simulation| async move {
+        let network = TestNetwork::new(1);
+        let mut log = record_log(&network);
+        // A follower ignores a registry that the header does not change.
+        let mut registry = network.genesis.registry.clone();
+        registry.addresses.insert(NodeId::default(), "x".repeat(2 << 20));
+        log[0].registry = Some(Arc::new(registry));
+        let mut feed = start_feed(&simulation, &network, [Some(log.clone()), None, None, None]);
+        simulation.set_bandwidth("base-0", Some(2_000_000));
+        let (runtime, timeout) = (simulation.runtime(), Duration::from_secs(60));
+        let start = runtime.now();
+        assert_eq!(runtime.timeout(timeout, feed.next()).await.unwrap().unwrap().block.header, log[0].header);
+        assert!(runtime.now() - start > Duration::from_secs(8));
+        drop(feed);
+
+        let key = Some(network.validators[0].clone());
+        let server = Network::from_genesis(&simulation.start_process("base-0"), &network.genesis, key);
+        let headers = vec![log[0].header.clone(); (2 << 20) / codec::get_encoded_length(&log[0].header)];
+        server.serve_calls(move |_, _: GetHeaders| std::future::ready(Ok(headers.clone())));
+        server.listen("base-0:1").unwrap();
+        let client =
+            BaseClient::new(&Network::from_genesis(runtime, &network.genesis, None), &network.genesis).unwrap();
+        let (request, start) = (GetHeaders { last: log[0].header.compute_ref(), count: 1 }, runtime.now());
+        (1..4).for_each(|index| simulation.set_isolated(&format!("base-{index}"), true));
+        client.fetch(&request, Ok).await.unwrap();
+        assert!(runtime.now() - start > Duration::from_secs(8));
     });
 }

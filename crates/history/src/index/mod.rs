@@ -84,7 +84,7 @@ impl Index {
     }
 
     /// Reads every run once, which reports the damaged ones. The future does not borrow the index.
-    pub fn scan_runs(&self, runtime: Runtime) -> impl Future<Output = ()> + use<> {
+    pub fn scan_runs(&self, runtime: Runtime, pace: ScanPace) -> impl Future<Output = ()> + use<> {
         let runs = self.runs.read().iter().map(Arc::downgrade).collect_vec();
         async move {
             for listed in runs {
@@ -96,7 +96,7 @@ impl Index {
                     let Ok(byte_count) = runtime.run_blocking(move || listed.run.verify_pages(step_index)).await else {
                         break;
                     };
-                    ScanPace::Background.wait_after_read(&runtime, byte_count).await;
+                    pace.wait_after_read(&runtime, byte_count).await;
                 }
             }
         }

@@ -46,6 +46,18 @@ pub(crate) enum VotingStart {
     AfterView(u64),
 }
 
+/// What the journal was at the start.
+#[derive(Clone, Copy)]
+enum JournalStatus {
+    Current,
+    /// It is old or missing, as it also is in a new network.
+    Lost {
+        has_voted: bool,
+    },
+    /// It is old or missing, and the operator has forced a rejoin.
+    Abandoned,
+}
+
 impl From<&Vote<Scheme, Digest>> for VoteId {
     fn from(vote: &Vote<Scheme, Digest>) -> Self {
         let kind = match vote {
@@ -87,14 +99,13 @@ impl RejoinGuard {
         }
         let last_voted_view = known_votes.iter().map(|vote| vote.view).max().unwrap_or(0);
         let start = if is_current(&known_votes) {
-            self.serve_peers(None);
+            self.serve_peers(JournalStatus::Current);
             VotingStart::FromJournal
         } else if is_forced {
-            self.serve_peers(Some(Ok(None)));
-            VotingStart::AfterView(self.fetch_surviving_view().await)
+            self.serve_peers(JournalStatus::Abandoned);
+            VotingStart::AfterView(self.fetch_surviving_view(&known_votes).await)
         } else {
-            let refusal = Refusal::Unavailable("the validator is rejoining".into());
-            self.serve_peers((last_voted_view > 0).then_some(Err(refusal)));
+            self.serve_peers(JournalStatus::Lost { has_voted: last_voted_view > 0 });
             let floor = self.wait_for_safe_floor(last_voted_view, certificates, marshal).await;
             floor.map_or(VotingStart::FromJournal, VotingStart::AfterFinalization)
         };
@@ -114,15 +125,20 @@ impl RejoinGuard {
         Ok(is_requested)
     }
 
-    /// Answers other validators' guards. A node that has lost votes knows too little, and gives `initial_answer` until
-    /// it has rejoined.
-    fn serve_peers(&self, initial_answer: Option<Result<Option<Bytes>, Refusal>>) {
+    /// Answers other validators' guards. A node that may have lost votes knows too little until it has rejoined, and a
+    /// forced peer would take a certificate from it for that of a survivor.
+    fn serve_peers(&self, status: JournalStatus) {
         let progress = self.progress.clone();
         self.network.serve_calls(move |_, GetHighestCertificate| {
-            let answer = initial_answer.clone().filter(|_| !progress.is_voting.load(Ordering::Relaxed));
-            std::future::ready(
-                answer.unwrap_or_else(|| Ok(progress.highest_certificate.lock().as_ref().map(Encode::encode))),
-            )
+            let certificate = progress.highest_certificate.lock().as_ref().map(Encode::encode);
+            let status = if progress.is_voting.load(Ordering::Relaxed) { JournalStatus::Current } else { status };
+            std::future::ready(match status {
+                JournalStatus::Current => Ok(certificate),
+                JournalStatus::Lost { has_voted } if has_voted || certificate.is_some() => {
+                    Err(Refusal::Unavailable("the validator is rejoining".into()))
+                }
+                JournalStatus::Lost { .. } | JournalStatus::Abandoned => Ok(None),
+            })
         });
     }
 
@@ -173,9 +189,11 @@ impl RejoinGuard {
 
     fn accept_certificate(&self, bytes: Bytes) -> Option<Certificate> {
         let certificate = Certificate::decode_cfg(bytes, &self.scheme.participants().len()).ok()?;
-        let is_valid = certificate.epoch() == Epoch::zero()
-            && certificate.verify(&mut self.context.clone(), &self.scheme, &Sequential);
-        is_valid.then(|| self.progress.observe_certificate(certificate.clone()))?;
+        self.is_valid_certificate(&certificate).then(|| self.progress.observe_certificate(certificate.clone()))?;
         Some(certificate)
+    }
+
+    fn is_valid_certificate(&self, certificate: &Certificate) -> bool {
+        certificate.epoch() == Epoch::zero() && certificate.verify(&mut self.context.clone(), &self.scheme, &Sequential)
     }
 }

@@ -1,5 +1,6 @@
 //! What a starting validator asks the others.
 
+use std::future::ready;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,22 +10,27 @@ use commonware_consensus::simplex::types::{Attributable, Vote};
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::sha256::Digest;
 use commonware_parallel::Sequential;
+use commonware_utils::Participant;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use interlane_network::NetworkError;
+use interlane_network::{Network, NetworkError};
 use interlane_primitives::{NodeId, get_quorum};
 use interlane_wire::Method;
-use interlane_wire::log::{GetHighestCertificate, GetReceivedVotes};
+use interlane_wire::log::{GetHighestCertificate, GetNewestFinalization, GetReceivedVotes};
+use rand::seq::IteratorRandom;
 
-use super::{REQUEST_TIMEOUT, RejoinGuard};
-use crate::certificate::Scheme;
-use crate::vote_mark::VoteId;
+use super::{REQUEST_TIMEOUT, RejoinGuard, VIEW_MARGIN};
+use crate::certificate::{Certificate, Finalization, Scheme, decode_finalization};
+use crate::vote_mark::{VoteId, VoteKind};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The wait for the peers beyond those that must answer. The slowest may be the only one that has seen later votes.
 const LATE_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
 /// The same after a forced rejoin, for which an operator starts all validators.
 const FORCED_LATE_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Covers a new connection. No follower must answer, since all may be down.
+const FOLLOWER_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_QUERIED_FOLLOWERS: usize = 64;
 const ATTEMPTS_PER_WARNING: u64 = 200;
 
 impl RejoinGuard {
@@ -42,6 +48,7 @@ impl RejoinGuard {
 
     /// Returns the votes of this key that peers remember. It waits for as many peers as the log needs to advance, and
     /// for one more if its files are a copy: all of the former may have been restored too, or stopped at that time.
+    /// In place of a silent peer, it looks for its signature in the newest finalizations of the log's followers.
     pub(super) async fn fetch_sent_votes(&self, is_forced: bool) -> Vec<VoteId> {
         let check_answer = |answer: Result<_, NetworkError>| answer.map_err(|error| error.to_string());
         let mut queries = FuturesUnordered::from_iter(
@@ -50,8 +57,34 @@ impl RejoinGuard {
         let required_count = self.get_quorum() - usize::from(is_forced || !self.vote_mark.is_copy());
         let mut votes = queries.by_ref().take(required_count).concat().await;
         let timeout = if is_forced { FORCED_LATE_ANSWER_TIMEOUT } else { LATE_ANSWER_TIMEOUT };
-        votes.extend(queries.take_until(self.context.runtime().sleep(timeout)).concat().await);
-        votes.into_iter().filter_map(|bytes| self.verify_own_vote(bytes)).collect()
+        votes.extend(queries.by_ref().take_until(self.context.runtime().sleep(timeout)).concat().await);
+        let mut votes = Vec::from_iter(votes.into_iter().filter_map(|bytes| self.verify_own_vote(bytes)));
+        if !queries.is_empty() {
+            let finalizations = self.fetch_followed_finalizations().await.into_iter();
+            let signed = finalizations.filter(|value| value.certificate.signers.iter().any(|key| self.is_own_key(key)));
+            votes.extend(signed.map(|value| VoteId { view: value.view().get(), kind: VoteKind::Finalize }));
+        }
+        votes
+    }
+
+    /// Returns the valid finalizations that registered nodes of other roles have received last.
+    async fn fetch_followed_finalizations(&self) -> Vec<Finalization> {
+        let (runtime, mut addresses) = (self.context.runtime(), self.network.get_addresses());
+        addresses.retain(|&node, _| self.scheme.participants().iter().all(|key| NodeId::from(key) != node));
+        // Dropping this endpoint closes its connections, which the validator has no other use for.
+        let endpoint = Network::new(runtime, self.network.network_id(), self.network.key().clone());
+        endpoint.set_addresses(&addresses);
+        let followers = addresses.into_keys().choose_multiple(&mut runtime.create_rng(), MAX_QUERIED_FOLLOWERS);
+        let calls = followers.into_iter().map(|node| endpoint.call(node, &GetNewestFinalization, FOLLOWER_TIMEOUT));
+        let answers = futures::future::join_all(calls).await.into_iter().flatten().flatten();
+        let decoded =
+            answers.filter_map(|(hash, bytes)| decode_finalization(hash, &bytes, self.scheme.participants().len()));
+        decoded.filter(|value| self.is_valid_certificate(&Certificate::Finalization(value.clone()))).collect()
+    }
+
+    fn is_own_key(&self, signer: Participant) -> bool {
+        let key = self.scheme.participants().iter().nth(signer.get() as usize);
+        key.is_some_and(|key| NodeId::from(key) == self.network.node_id())
     }
 
     fn verify_own_vote(&self, bytes: Bytes) -> Option<VoteId> {
@@ -61,8 +94,7 @@ impl RejoinGuard {
             Vote::Nullify(vote) => (vote.signer(), vote.verify::<_, Digest>(rng, &self.scheme, &Sequential)),
             Vote::Finalize(vote) => (vote.signer(), vote.verify(rng, &self.scheme, &Sequential)),
         };
-        let signer = self.scheme.participants().iter().nth(signer_index.get() as usize)?;
-        (is_valid && NodeId::from(signer) == self.network.node_id()).then(|| VoteId::from(&vote))
+        (is_valid && self.is_own_key(signer_index)).then(|| VoteId::from(&vote))
     }
 
     /// Returns the highest certified view that this node and a quorum of the other validators know.
@@ -72,19 +104,33 @@ impl RejoinGuard {
         self.get_certified_view()
     }
 
-    /// Returns the highest view that any other validator knows to be certified.
+    /// Returns the highest view that the other validators know to be certified, once f+1 have answered with a certificate.
     ///
-    /// Every quorum has one of the validators that kept a certificate, so if they are all correct, no later view is final.
-    pub(super) async fn fetch_surviving_view(&self) -> u64 {
+    /// Every quorum has one of those, so if they are all correct, no later view is final. A view that is too low for
+    /// `own_votes`, or for a follower's finalization, proves that one of them lies or has old data.
+    pub(super) async fn fetch_surviving_view(&self, own_votes: &[VoteId]) -> u64 {
         let expected = self.scheme.participants().len() - self.get_quorum() + 1;
+        let sent_votes = own_votes.iter().filter(|vote| vote.kind != VoteKind::Unknown);
+        let mut min_view = sent_votes.map(|vote| vote.view.saturating_sub(VIEW_MARGIN)).max().unwrap_or(0);
+        let start_timeout = || self.context.runtime().sleep(FORCED_LATE_ANSWER_TIMEOUT);
         loop {
-            let answers = futures::future::join_all(self.iter_peers().map(|peer| self.fetch_certificate(peer))).await;
-            let actual = answers.into_iter().filter(|&has_certificate| has_certificate).count();
-            if let Some(view) = self.get_certified_view().filter(|_| actual >= expected) {
-                tracing::warn!(view, "forced to rejoin; voting in every later view");
-                return view;
+            // A survivor that answers after a follower knows at least as much.
+            let finalizations = self.fetch_followed_finalizations().await;
+            min_view = finalizations.iter().map(|value| value.view().get()).fold(min_view, u64::max);
+            let queries = FuturesUnordered::from_iter(self.iter_peers().map(|peer| self.fetch_certificate(peer)));
+            let mut survivors = queries.filter(|&has_certificate| ready(has_certificate));
+            let actual = survivors.by_ref().take(expected).take_until(start_timeout()).count().await;
+            if actual < expected {
+                tracing::error!(expected, actual, "too few validators have kept their journals to force a rejoin");
+            } else {
+                survivors.take_until(start_timeout()).count().await;
+                let view = self.get_certified_view().unwrap_or(0);
+                if view >= min_view {
+                    tracing::warn!(view, "forced to rejoin; voting in every later view");
+                    return view;
+                }
+                tracing::error!(view, min_view, "cannot force a rejoin until a validator with newer data answers");
             }
-            tracing::error!(expected, actual, "too few validators have kept their journals to force a rejoin");
             self.context.runtime().sleep(REQUEST_TIMEOUT).await;
         }
     }

@@ -15,7 +15,7 @@ use super::section::{Slot, format_file_name, get_section_start, list_sections, r
 const PHYSICAL_PAGE_BYTES: usize = 1024;
 const PAGE_BYTES: usize = PHYSICAL_PAGE_BYTES - 12;
 const RECORD_BYTES: usize = 52;
-/// An earlier release would delete values that have no key file. It refuses to open an archive with this file name.
+/// Release 0.4.0 would delete values that have no key file. It refuses to open an archive with this file name.
 const DOWNGRADE_GUARD_FILE: &str = "archive-certificates-keys.00";
 
 /// Converts every key file of `archive`. After a crash the call may be repeated.

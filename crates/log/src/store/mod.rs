@@ -6,6 +6,7 @@
 mod archive;
 mod migration;
 mod section;
+mod truncated;
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -13,16 +14,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use commonware_codec::EncodeSize;
-use interlane_runtime::{Directory, FIRST_SCAN_DELAY, Runtime, SCAN_INTERVAL, ScanPace};
+use interlane_runtime::{Directory, Runtime, SCAN_INTERVAL, ScanSchedule};
 use parking_lot::Mutex;
 
 pub(crate) use self::archive::{Archive, ArchivedValue};
+use self::truncated::{TRUNCATED_DIRECTORY, read_truncated_values};
 use crate::adapter::LOG_DIRECTORY;
 use crate::certificate::Finalization;
 use crate::entry::Entry;
 
 /// Holds the index up to which entries may be missing, because they were pruned or skipped.
 const PRUNED_INDEX_MANIFEST: &str = "pruned-index.v1";
+/// Holds the pruned index up to which every peer has supplied the skipped entries that it had.
+const COPIED_INDEX_MANIFEST: &str = "copied-index.v1";
 /// What reading an entry costs a scan, beyond its bytes.
 const ENTRY_COST_BYTES: usize = 4096;
 /// This much of the newest part of the log is checked before the validator starts, and the rest by the scan.
@@ -125,6 +129,30 @@ impl EntryStore {
         Err(format!("{} is damaged: it lacks log entries {first} to {last}", self.entries.format_path(first)))
     }
 
+    /// Returns the index that was last passed to [`Self::write_copied_index`]. It blocks on the disk.
+    pub fn read_copied_index(&self) -> io::Result<u64> {
+        Ok(self.directory.read_manifest(COPIED_INDEX_MANIFEST)?.unwrap_or(0))
+    }
+
+    /// Records that no peer has a skipped entry up to `index` that the store lacks. It blocks on the disk.
+    pub fn write_copied_index(&self, index: u64) -> io::Result<()> {
+        self.directory.write_manifest(COPIED_INDEX_MANIFEST, &index)
+    }
+
+    /// Returns the unverified values that an earlier release has cut from the archives, if it has. It blocks on the disk.
+    pub fn read_truncated_values(&self, validator_count: usize) -> io::Result<Option<(Vec<Entry>, Vec<Finalization>)>> {
+        if !self.directory.contains_entry(TRUNCATED_DIRECTORY)? {
+            return Ok(None);
+        }
+        let certificates = read_truncated_values(&self.directory, &validator_count)?;
+        Ok(Some((read_truncated_values(&self.directory, &())?, certificates)))
+    }
+
+    /// Deletes the files of [`Self::read_truncated_values`]. It blocks on the disk.
+    pub fn remove_truncated_values(&self) -> io::Result<()> {
+        self.directory.remove_subdirectory(TRUNCATED_DIRECTORY)
+    }
+
     /// Makes every stored value durable. It blocks on the disk.
     pub fn sync(&self) -> io::Result<()> {
         self.entries.sync().and_then(|()| self.certificates.sync())
@@ -153,17 +181,17 @@ impl EntryStore {
 
     /// Reads every entry and certificate again and again, which finds the damaged ones.
     pub async fn scan_values(self: Arc<Self>, runtime: Runtime) {
-        runtime.sleep(FIRST_SCAN_DELAY).await;
+        let mut schedule = ScanSchedule::new(&runtime, SCAN_INTERVAL);
         loop {
+            let pace = schedule.wait_for_pass().await;
             let mut indexes = self.get_required_range();
             while !indexes.is_empty() {
                 let store = self.clone();
                 let verify_step = move || (store.verify_values(&mut indexes, SCAN_STEP_BYTES), indexes);
                 let (byte_count, remaining_indexes) = runtime.run_blocking(verify_step).await;
                 indexes = remaining_indexes;
-                ScanPace::Background.wait_after_read(&runtime, byte_count).await;
+                pace.wait_after_read(&runtime, byte_count).await;
             }
-            runtime.sleep(SCAN_INTERVAL).await;
         }
     }
 }

@@ -1,10 +1,10 @@
 //! Fetching missed entries over links of limited bandwidth.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use interlane_network::Direction;
-use interlane_runtime::simulation::Simulation;
+use interlane_runtime::simulation::{LinkConfig, Simulation};
 use interlane_wire::log::BackfillMessage;
 
 use crate::cluster::{Cluster, HOSTS};
@@ -77,4 +77,40 @@ fn peer_that_is_blocked_for_an_invalid_entry_gets_no_more_requests() {
 fn malformed_answer_delays_its_request_only_by_the_fetch_timeout() {
     let overhead = measure_overhead(100, 1 << 10, 50_000_000, Peer::Altering(|bytes| bytes.push(0)));
     assert!(overhead < Duration::from_secs(4), "the overhead is {overhead:?}");
+}
+
+#[test]
+fn peer_that_sends_only_unrequested_answers_delays_a_catch_up_by_one_backfill_timeout() {
+    for liar in 1..4 {
+        Simulation::run(1, |simulation| async move {
+            let mut cluster = Cluster::start(simulation.clone()).await;
+            simulation.kill_process(HOSTS[0]);
+            let last_index = cluster.read_header(1, cluster.logs[&1].get_tip_index() + 600).await.log_index;
+            let (network, victim) = (cluster.networks[&liar].clone(), cluster.networks[&0].node_id());
+            // An empty response to a request id that is never used.
+            const ANSWER: &[u8] = &[255, 0, 0, 0, 0, 0, 0, 0, 1, 0];
+            // Its first answers make it a preferred peer.
+            let sent_count = AtomicUsize::new(0);
+            network.intercept_requests(Direction::Outgoing, move |_, message: BackfillMessage| {
+                (message.0 == ANSWER || sent_count.fetch_add(1, Ordering::Relaxed) < 100).then_some(message)
+            });
+            network.runtime().clone().spawn(async move {
+                loop {
+                    network.notify(victim, &BackfillMessage(ANSWER.into()));
+                    network.runtime().sleep(Duration::from_millis(100)).await;
+                }
+            });
+            for peer in (1..4).filter(|&peer| peer != liar) {
+                let link = LinkConfig { latency: Duration::from_millis(10), ..LinkConfig::default() };
+                simulation.set_link(HOSTS[peer], HOSTS[0], link);
+            }
+            let start = simulation.runtime().now();
+            cluster.start_replica(0).await;
+            for index in 1..=last_index {
+                cluster.read_header(0, index).await;
+            }
+            let duration = simulation.runtime().now() - start;
+            assert!(duration < Duration::from_secs(35), "the catch-up took {duration:?}");
+        });
+    }
 }

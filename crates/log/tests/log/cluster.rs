@@ -17,7 +17,7 @@ use interlane_network::{Direction, Network};
 use interlane_primitives::{Block, Body, ChainId, ForcedBatch, Hashable, Header, Item, NetworkId, NodeId, NodeKey};
 use interlane_runtime::Runtime;
 use interlane_runtime::simulation::Simulation;
-use interlane_wire::log::ConsensusMessage;
+use interlane_wire::log::{ConsensusMessage, GetNewestFinalization};
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 use tokio::sync::watch;
@@ -25,8 +25,13 @@ use tokio::sync::watch;
 pub const BLOCK_TIME: Duration = Duration::from_millis(50);
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const HOSTS: [&str; 4] = ["replica-0", "replica-1", "replica-2", "replica-3"];
+const FOLLOWER_HOST: &str = "follower";
 
-/// Proposes blocks that differ in their timestamps.
+fn get_follower_key() -> NodeKey {
+    NodeKey::from_secret([9; 32])
+}
+
+/// Proposes blocks that differ in their timestamps. A header's `height` is the index of its proposer.
 struct PaddedBlocks {
     padding_bytes: Arc<AtomicUsize>,
     build_duration: Arc<Mutex<Duration>>,
@@ -57,6 +62,7 @@ impl Application for PaddedBlocks {
                     log_index: parent.header.log_index + 1,
                     log_parent_hash: parent.header.compute_hash(),
                     timestamp_ms: self.runtime.get_unix_time_ms(),
+                    height: self.index as u64,
                     ..Header::default()
                 },
                 self.padding_bytes.load(Ordering::Relaxed),
@@ -111,6 +117,18 @@ impl Cluster {
         self.votes.lock().clear();
     }
 
+    /// Starts a node of another role that has received the newest finalization of `replica`.
+    pub async fn start_follower(&self, replica: usize) {
+        let log = &self.logs[&replica];
+        self.read_header(replica, log.get_tip_index()).await;
+        let (block, certificate) = log.find_certified_entry(log.get_tip_index()).await.unwrap();
+        let network =
+            Network::new(&self.simulation.start_process(FOLLOWER_HOST), NetworkId::default(), get_follower_key());
+        let answer = Some((block.header.compute_hash(), certificate));
+        network.serve_calls(move |_, GetNewestFinalization| std::future::ready(Ok(answer.clone())));
+        network.listen(FOLLOWER_HOST).unwrap();
+    }
+
     pub fn list_validators(&self) -> Vec<NodeId> {
         self.keys.iter().map(NodeKey::id).collect()
     }
@@ -119,6 +137,7 @@ impl Cluster {
         let runtime = self.simulation.start_process(HOSTS[index]);
         let network = Network::new(&runtime, NetworkId::default(), self.keys[index].clone());
         self.keys.iter().zip(HOSTS).for_each(|(key, host)| network.set_address(key.id(), host));
+        network.set_address(get_follower_key().id(), FOLLOWER_HOST);
         network.listen(HOSTS[index]).unwrap();
         let votes = self.votes.clone();
         network.intercept_requests(Direction::Outgoing, move |_, message: ConsensusMessage| {

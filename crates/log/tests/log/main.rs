@@ -2,6 +2,8 @@
 
 mod catch_up;
 mod cluster;
+mod rejoin;
+mod slow_views;
 
 use std::time::Duration;
 
@@ -135,13 +137,16 @@ fn mark_as_copy(simulation: &Simulation, index: usize) {
 }
 
 /// Restores replicas 0 and 1 to a time when replica 3 was down, and starts all three while replica 2 is isolated.
-fn restore_two_replicas(are_files_copied: bool) {
+fn restore_two_replicas(are_files_copied: bool, has_follower: bool) {
     Simulation::run(10, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone()).await;
         simulation.kill_process(HOSTS[3]);
         simulation.sleep(Duration::from_secs(1)).await;
         let images = [0, 1].map(|index| simulation.copy_disk(HOSTS[index]));
         let committed = cluster.read_header(2, cluster.logs[&2].get_tip_index() + 10).await;
+        if has_follower {
+            cluster.start_follower(2).await;
+        }
         simulation.set_isolated(HOSTS[2], true);
         for (index, image) in images.iter().enumerate() {
             simulation.restore_machine(HOSTS[index], image);
@@ -167,14 +172,19 @@ fn restore_two_replicas(are_files_copied: bool) {
 
 #[test]
 fn two_replicas_restored_from_copied_files_commit_no_second_history() {
-    restore_two_replicas(true);
+    restore_two_replicas(true, false);
+}
+
+#[test]
+fn two_replicas_restored_from_disk_images_learn_of_their_votes_from_a_follower() {
+    restore_two_replicas(false, true);
 }
 
 // Expected to fail: LOSS-10 in the README's known issues.
 #[test]
 #[should_panic(expected = "LOSS-10")]
 fn two_replicas_restored_from_disk_images_commit_no_second_history() {
-    restore_two_replicas(false);
+    restore_two_replicas(false, false);
 }
 
 #[test]

@@ -15,7 +15,7 @@ use interlane_wire::Refusal;
 use parking_lot::Mutex;
 
 use super::{
-    MAX_UNREAD_BYTES, Responder, Window,
+    MAX_UNREAD_BYTES, Responder, Window, create_missing_handler_refusal,
     quota::{Allowance, Quota},
 };
 use crate::{
@@ -75,7 +75,8 @@ impl Network {
     async fn serve_connection(self, peer: NodeId, host: String, session: Session, quotas: Quotas) {
         let is_registered = self.is_registered(peer);
         let (key, create_quota) = (is_registered.then_some(peer), || Quota::new(is_registered));
-        let Some(allowance) = quotas.lock().entry(key).or_insert_with(create_quota).admit_connection(host) else {
+        let now = self.runtime().now();
+        let Some(allowance) = quotas.lock().entry(key).or_insert_with(create_quota).admit_connection(host, now) else {
             return tracing::debug!(%peer, "refused a connection above the limit");
         };
         let outbox = allowance.outbox.clone();
@@ -138,7 +139,7 @@ impl Connection {
         let is_subscription = kind == Kind::Subscribe;
         let Some(handler) = self.network.0.handlers.by_method.read().get(&(method, is_subscription)).cloned() else {
             responder.method = UNKNOWN_METHOD;
-            return Err(Refusal::Unavailable(format!("method {method} has no {kind:?} handler")));
+            return Err(create_missing_handler_refusal(method, kind));
         };
         if self.allowance.outbox.get_queued_bytes(method) >= MAX_UNREAD_BYTES / 4 {
             return Err(Refusal::Unavailable(format!("earlier responses of method {method} are unread")));

@@ -20,7 +20,7 @@ use parking_lot::RwLock;
 use tokio::sync::Notify;
 
 use crate::{
-    Direction, Encoded, Network,
+    Direction, Encoded, Network, NetworkError,
     frame::{Frame, Kind, MAX_RESPONSE_BYTES, SUBSCRIPTION_WINDOW_BYTES},
     interceptor::Target,
     outbox::Outbox,
@@ -46,6 +46,17 @@ fn create_handler<M: Method>(
     Arc::new(move |responder, payload| {
         Ok(start(responder, codec::decode(payload).map_err(|error| Refusal::Invalid(error.to_string()))?))
     })
+}
+
+fn create_missing_handler_refusal(method: u16, kind: Kind) -> Refusal {
+    Refusal::Unavailable(format!("method {method} has no {kind:?} handler"))
+}
+
+impl NetworkError {
+    /// Returns whether the peer has no handler for calls of `M`, because it is starting or runs an earlier release.
+    pub fn is_missing_handler<M: Method>(&self) -> bool {
+        *self == create_missing_handler_refusal(M::ID, Kind::Call).into()
+    }
 }
 
 /// The flow control of one subscription.

@@ -270,6 +270,42 @@ fn one_anonymous_host_cannot_exclude_another() {
 }
 
 #[test]
+fn many_anonymous_hosts_cannot_keep_every_connection() {
+    run_pair(14, async |simulation, server, client, peer| {
+        for index in 0..256 {
+            let runtime = simulation.start_process(&format!("host-{index}"));
+            let (holder, _) = create_client(&runtime, &server);
+            runtime.clone().spawn(async move {
+                loop {
+                    holder.call(peer, &Record(0), TIMEOUT).await.ok();
+                    runtime.sleep(Duration::from_millis(500)).await;
+                }
+            });
+        }
+        simulation.sleep(Duration::from_secs(2)).await;
+        let mut subscription = client.subscribe(peer, &Count { item_count: 40, padding_bytes: 1 << 20 });
+        for expected in 0..40 {
+            assert_eq!(subscription.next().await.unwrap().0, expected);
+            simulation.sleep(Duration::from_millis(500)).await;
+        }
+    });
+}
+
+#[test]
+fn a_call_outlasts_its_idle_timeout_while_its_response_arrives() {
+    run_pair(15, async |simulation, server, client, peer| {
+        let idle_timeout = Duration::from_secs(1);
+        server.network.serve_calls(|_, _: Echo| async { Ok(vec![1; 5 << 20]) });
+        simulation.set_bandwidth("server", Some(4_000_000));
+        assert_eq!(client.call_with_idle_timeout(peer, &Echo(vec![]), idle_timeout).await.unwrap().len(), 5 << 20);
+        server.network.serve_calls(|_, _: Echo| std::future::pending());
+        let start = simulation.runtime().now();
+        client.call_with_idle_timeout(peer, &Echo(vec![]), idle_timeout).await.unwrap_err();
+        assert!(simulation.runtime().now() - start < 2 * idle_timeout);
+    });
+}
+
+#[test]
 fn a_running_request_counts_by_its_size() {
     run_pair(13, async |_, server, client, peer| {
         server.network.serve_calls(|_, _: Echo| std::future::pending());

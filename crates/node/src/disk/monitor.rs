@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use interlane_api::Role;
-use interlane_log::has_unpruned_log;
+use interlane_log::{LOG_DIRECTORY, has_unpruned_log};
 use interlane_primitives::get_fault_tolerance;
 use interlane_runtime::{
-    Damage, Directory, ExitRequest, FIRST_SCAN_DELAY, ResourceError, Runtime, SCAN_INTERVAL, STORE_DIRECTORY, ScanPace,
+    Damage, Directory, ExitRequest, ResourceError, Runtime, SCAN_INTERVAL, STORE_DIRECTORY, ScanPace, ScanSchedule,
     scan_store,
 };
 use interlane_wire::log::HasIntactLog;
@@ -41,7 +41,7 @@ struct Monitor {
     has_seen_store: AtomicBool,
 }
 
-/// Starts the monitor and the scan of the store. The caller sets the returned cell once the services have started.
+/// Starts the monitor. The caller sets the returned cell once the services have started.
 pub(crate) fn start_monitor(
     setup: &NodeSetup,
     data_directory: Directory,
@@ -61,20 +61,27 @@ pub(crate) fn start_monitor(
         setup.network.serve_calls(move |_, HasIntactLog| std::future::ready(Ok(monitor.has_intact_log())));
     }
     runtime.spawn(monitor.run_checks());
-    runtime.clone().spawn(async move {
-        runtime.sleep(FIRST_SCAN_DELAY).await;
-        loop {
-            scan_store(&runtime, ScanPace::Background).await.ok();
-            runtime.sleep(SCAN_INTERVAL).await;
-        }
-    });
     services
 }
 
+/// Starts the scan of the store, which the services have opened.
+pub(crate) fn start_store_scan(runtime: Runtime) {
+    let mut schedule = ScanSchedule::new(&runtime, SCAN_INTERVAL);
+    runtime.clone().spawn(async move {
+        loop {
+            scan_store(&runtime, schedule.wait_for_pass().await).await.ok();
+        }
+    });
+}
+
 impl Monitor {
+    fn has_retention(&self) -> bool {
+        self.setup.settings.base.retention_ms.or(self.setup.settings.retention_ms).is_some()
+    }
+
     fn has_intact_log(&self) -> bool {
         let validator = self.services.get().and_then(|services| services.validator.as_ref());
-        validator.is_some_and(|validator| validator.get_head().height > 0)
+        validator.is_some_and(interlane_base::Handle::has_intact_log)
             && self.runtime.disk_health().get_damage().is_none()
             && !self.is_rebuilding.load(Ordering::Relaxed)
     }
@@ -187,20 +194,21 @@ impl Monitor {
     }
 
     async fn schedule_rebuild(&self, damage: Damage) -> Result<(), String> {
-        let (role, description) = (self.setup.role, damage.to_string());
-        let plan = self.access_disk(move |directory| RebuildPlan::create(directory, role, &damage)).await?;
-        if plan.includes_log() {
-            self.check_peers().await.map_err(|cause| format!("{description}; {cause}"))?;
+        // The store can be recomputed from the log only if that starts at the genesis.
+        let has_pruned_log = self.setup.role == Role::Base && !self.access_disk(has_unpruned_log).await?;
+        // Without retention, the entries before a gap may exist nowhere else.
+        let plan = RebuildPlan::create(&self.data_directory, &damage, has_pruned_log && self.has_retention());
+        if plan.includes_entry(LOG_DIRECTORY) || (has_pruned_log && plan.includes_entry(STORE_DIRECTORY)) {
+            self.check_peers().await.map_err(|cause| format!("{damage}; {cause}"))?;
         }
         self.access_disk(move |directory| plan.schedule(directory)).await
     }
 
     /// Succeeds if the other validators can supply the log. Until then, this one's damaged copy may be the best there is.
     async fn check_peers(&self) -> Result<(), String> {
-        let NodeSetup { network, genesis, settings, .. } = &self.setup;
+        let NodeSetup { network, genesis, .. } = &self.setup;
         // Entries are certified, but a snapshot is trusted only if f+1 validators list it.
-        let prunes_log = settings.base.retention_ms.or(settings.retention_ms).is_some()
-            || !self.access_disk(has_unpruned_log).await?;
+        let prunes_log = self.has_retention() || !self.access_disk(has_unpruned_log).await?;
         let expected = if prunes_log { get_fault_tolerance(genesis.validators.len()) + 1 } else { 1 };
         let peers = genesis.validators.iter().filter(|&&peer| peer != network.node_id());
         let answers = join_all(peers.map(|&peer| network.call(peer, &HasIntactLog, PEER_TIMEOUT))).await;

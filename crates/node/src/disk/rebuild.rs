@@ -10,7 +10,7 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_api::Role;
-use interlane_log::{LOG_DIRECTORY, has_unpruned_log, set_log_aside};
+use interlane_log::{LOG_DIRECTORY, set_log_aside};
 use interlane_runtime::{Damage, Directory, STORE_DIRECTORY};
 use tracing::warn;
 
@@ -41,7 +41,7 @@ struct Rebuild {
 }
 
 impl RebuildPlan {
-    pub fn create(data_directory: &Directory, role: Role, damage: &Damage) -> io::Result<Self> {
+    pub fn create(data_directory: &Directory, damage: &Damage, replaces_log_with_store: bool) -> Self {
         let path = damage.path.strip_prefix(data_directory.path()).unwrap_or(Path::new(""));
         let mut names = path.iter().map(|name| name.to_string_lossy().into_owned());
         let (entry, file_name) = (names.next().unwrap_or(STORE_DIRECTORY.into()), names.next().unwrap_or_default());
@@ -51,16 +51,15 @@ impl RebuildPlan {
             entries = vec![format!("{entry}/{file_name}")];
         } else if entry != LOG_DIRECTORY && !entries.contains(&entry) {
             entries = vec![entry];
-        // The store can be recomputed from the log only if that starts at the genesis.
-        } else if entry == LOG_DIRECTORY || (role == Role::Base && !has_unpruned_log(data_directory)?) {
+        } else if entry == LOG_DIRECTORY || replaces_log_with_store {
             entries.push(LOG_DIRECTORY.into());
         }
-        Ok(Self { description: damage.to_string(), entries, file_name })
+        Self { description: damage.to_string(), entries, file_name }
     }
 
-    /// Returns whether the plan gives up data that only other validators hold.
-    pub fn includes_log(&self) -> bool {
-        self.entries.iter().any(|entry| entry == LOG_DIRECTORY)
+    /// Returns whether the plan gives up `name`, an entry of the data directory.
+    pub fn includes_entry(&self, name: &str) -> bool {
+        self.entries.iter().any(|entry| entry == name)
     }
 
     /// Records the plan for the next start.

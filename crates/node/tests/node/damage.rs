@@ -12,6 +12,7 @@ use interlane_runtime::simulation::{FileDamage, START_TIME_MS, Simulation};
 use interlane_runtime::{ExitRequest, Runtime};
 use interlane_settlement::testing::TestNetwork;
 use interlane_wire::base::GetBlocks;
+use interlane_wire::log::GetLogEntries;
 
 const HOSTS: [&str; 4] = ["base-0", "base-1", "base-2", "base-3"];
 const TIMEOUT: Duration = Duration::from_secs(150);
@@ -75,6 +76,11 @@ impl Cluster {
 
     fn has_set_data_aside(&self, index: usize) -> bool {
         self.simulation.list_files(HOSTS[index]).iter().any(|path| path.starts_with("data/damaged/"))
+    }
+
+    fn has_set_log_aside(&self, index: usize) -> bool {
+        let paths = self.simulation.list_files(HOSTS[index]);
+        paths.iter().any(|path| path.starts_with("data/damaged/") && path.contains("/log-v1/"))
     }
 
     /// Serves the processes' requests for a restart until `condition` holds.
@@ -160,13 +166,14 @@ fn validators_with_a_pruned_log_are_rebuilt_in_turn() {
         cluster
             .wait_until(|_| HOSTS.iter().all(|host| !simulation.list_files(host).contains(&BLOCK_VALUES.into())))
             .await;
-        for (index, prefix) in
-            ["data/store", "data/log-v1/archive-blocks-values", "data/base/0"].into_iter().enumerate()
-        {
+        // The last validator only fetches its entries again.
+        let prefixes = ["data/store", "data/store", "data/base/0", "data/log-v1/archive-blocks-values"];
+        for (index, prefix) in prefixes.into_iter().enumerate() {
             let path = simulation.list_files(HOSTS[index]).into_iter().rfind(|path| path.starts_with(prefix)).unwrap();
             cluster.restart_with_damage(index, &path, &FileDamage::Delete);
             cluster.wait_until(|cluster| cluster.get_readiness(index).is_ok()).await;
-            assert_eq!(cluster.has_set_data_aside(index), !path.contains("log-v1"), "{path}");
+            assert_eq!(cluster.has_set_log_aside(index), index < 3, "{path}");
+            assert_eq!(cluster.has_set_data_aside(index), index < 3, "{path}");
             cluster.run_for(Duration::from_secs(1)).await;
         }
     });
@@ -228,6 +235,104 @@ fn validators_with_damage_in_different_entries_repair_each_other() {
         let path = BLOCK_VALUES.replace("values", "index");
         (0..HOSTS.len()).for_each(|index| cluster.restart_with_damage(index, &path, &FileDamage::Delete));
         cluster.assert_all_recover("no index").await;
+    });
+}
+
+#[test]
+fn logs_that_an_earlier_release_has_cut_at_a_damaged_value_are_restored() {
+    Simulation::run(1, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone(), None).await;
+        cluster.run_for(Duration::from_secs(3)).await;
+        HOSTS.iter().for_each(|host| simulation.kill_process(host));
+        for (index, host) in HOSTS.into_iter().enumerate() {
+            let directory = simulation.start_process(host).open_directory("log-v1").unwrap();
+            for archive in ["blocks", "certificates"] {
+                let name = format!("archive-{archive}-values.0000000000000000");
+                let mut bytes = directory.read_file(&name).unwrap().unwrap();
+                // A slot of 32 bytes starts with a key and the value's offset.
+                let slots = directory.read_file(&name.replace("values", "index")).unwrap().unwrap();
+                let offset = u64::from_le_bytes(*slots[32 * (10 + 5 * index) + 8..].first_chunk().unwrap()) as usize;
+                bytes[offset + 7 * index] ^= 1;
+                let truncated = directory.open_subdirectory("truncated").unwrap();
+                truncated.write_file(&format!("{name}.{offset}"), &bytes[offset..]).unwrap();
+                directory.write_file(&name, &bytes[..offset]).unwrap();
+            }
+        }
+        cluster.processes = (0..HOSTS.len()).map(|index| cluster.start_process(index)).collect();
+        cluster.assert_all_recover("cut logs").await;
+        cluster.processes[0] = cluster.start_process(0);
+        cluster.wait_until(|_| !simulation.list_files(HOSTS[0]).iter().any(|path| path.contains("truncated"))).await;
+        cluster.assert_all_recover("no truncated files").await;
+    });
+}
+
+#[test]
+fn a_validator_without_retention_keeps_a_log_with_a_gap_when_its_store_is_damaged() {
+    Simulation::run(1, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone(), Some(1000)).await;
+        cluster.retention_ms = None;
+        cluster.processes[0] = cluster.start_process(0);
+        cluster.run_for(Duration::from_secs(3)).await;
+        simulation.kill_process(HOSTS[0]);
+        cluster.wait_until_pruned(&HOSTS[1..]).await;
+        cluster.processes[0] = cluster.start_process(0);
+        cluster.wait_until(|cluster| cluster.get_readiness(0).is_ok()).await;
+        cluster.restart_with_damage(0, "data/store", &FLIP);
+        cluster.wait_until(|cluster| cluster.get_readiness(0).is_ok()).await;
+        assert!(cluster.has_set_data_aside(0));
+        cluster.assert_serves_first_blocks(0, "log with a gap").await;
+    });
+}
+
+#[test]
+fn a_pruned_log_is_not_set_aside_on_the_word_of_peers_that_lack_entries() {
+    Simulation::run(1, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone(), Some(1000)).await;
+        cluster.wait_until_pruned(&HOSTS).await;
+        // The newest snapshot is above the damaged entries, so the peers still start.
+        let (path, height) = ("data/log-v1/archive-blocks-values.0000000000000400", cluster.get_height(0));
+        let get_last_section =
+            || simulation.list_files(HOSTS[0]).into_iter().rfind(|path| path.contains("blocks-values"));
+        assert_eq!(get_last_section().as_deref(), Some(path), "height {height}");
+        HOSTS.iter().for_each(|host| simulation.kill_process(host));
+        let length = simulation
+            .start_process(HOSTS[1])
+            .open_directory("log-v1")
+            .unwrap()
+            .open_file(&path[12..])
+            .unwrap()
+            .get_length()
+            .unwrap();
+        let damage = FileDamage::ZeroBytes { offset: length / 2, length: 8192 };
+        (1..HOSTS.len()).for_each(|index| cluster.restart_with_damage(index, path, &damage));
+        cluster.restart_with_damage(0, "data/store", &FLIP);
+        cluster.run_for(Duration::from_secs(10)).await;
+        assert!(cluster.get_readiness(1).unwrap_err().contains("lacks log entries"));
+        assert!(!cluster.has_set_log_aside(0));
+    });
+}
+
+#[test]
+fn a_validator_is_not_ready_until_it_has_replaced_damaged_data_that_its_start_does_not_read() {
+    Simulation::run(1, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone(), None).await;
+        // A start reads the newest 4,096 entries at most.
+        for _ in 0..3 {
+            cluster.run_for(Duration::from_secs(70)).await;
+        }
+        for path in [BLOCK_VALUES, "data/base/0000000000.v1.segment"] {
+            cluster.restart_with_damage(0, path, &FLIP);
+            cluster.wait_until(|cluster| cluster.get_readiness(0).is_ok()).await;
+            let network = Network::from_genesis(
+                simulation.runtime(),
+                &cluster.keys.genesis,
+                Some(cluster.keys.validators[1].clone()),
+            );
+            let request = GetLogEntries { indexes: Vec::from_iter(1..=64), includes_blocks: true };
+            let entries = network.call(cluster.keys.genesis.validators[0], &request, TIMEOUT).await.unwrap();
+            assert_eq!(entries.iter().flat_map(|entry| &entry.block).count(), 64);
+            assert_eq!(cluster.has_set_data_aside(0), path != BLOCK_VALUES);
+        }
     });
 }
 

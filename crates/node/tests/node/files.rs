@@ -123,6 +123,9 @@ fn documented_node_configuration_parses_and_wrong_ones_are_refused() {
     ] {
         assert_error(read_config(&example.replace(old, new)), expected);
     }
+    std::fs::create_dir_all(config.data_directory.join("keys")).unwrap();
+    std::os::unix::fs::symlink(config.data_directory.join("keys"), directory.path().join("linked")).unwrap();
+    assert_error(read_config(&example.replace("keys/verifier-0", "linked")), "inside data_directory");
     for name in
         ["rpc.max_request_bytes", "rpc.max_response_bytes", "rpc.max_queued_queries", "rollup.pool_capacity_bytes"]
     {

@@ -83,8 +83,6 @@ impl Driver<'_> {
         if self.schedule.retention_ms.is_none() {
             self.wait_for_all_batches().await?;
         }
-        // The first scans have found the rest by then.
-        self.run_for(6_000).await?;
         self.wait_until(|driver| driver.cluster.check_ready()).await?;
         let (host, backup) =
             backups.iter().find(|(host, _)| *host == self.schedule.faulty_validator).expect("it has data");

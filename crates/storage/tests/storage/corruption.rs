@@ -25,11 +25,6 @@ fn corrupt_batches_are_replaced_in_full_and_last_segments() {
             let segment = directory.open_file(&directory.list_files().unwrap()[usize::from(segment_index)]).unwrap();
             segment.write_at(100, &[0xff]).unwrap();
             group.restart_member(0).await;
-            // A read finds the corruption of a full segment, and the restart that of the last one.
-            if segment_index == 0 {
-                assert!(!group.has_batch(0, &create_batch(0)).await);
-            }
-            simulation.sleep(REPAIR_DELAY).await;
             assert!(group.has_batch(0, &create_batch(segment_index)).await, "segment {segment_index}");
         });
     }
@@ -44,11 +39,8 @@ fn a_corrupt_snapshot_chunk_is_replaced() {
         let directory = simulation.start_process("base-0").open_directory("stored-snapshots").unwrap();
         directory.open_subdirectory(&CHAIN.to_string()).unwrap().write_file(&hash.to_string(), b"corrupt").unwrap();
         group.restart_member(0).await;
-        simulation.sleep(REPAIR_DELAY).await;
-        let fetch_chunk = || fetch_snapshot_chunk(&group.sequencer, &group.members[..1], CHAIN, hash);
-        assert!(fetch_chunk().await.is_err());
-        simulation.sleep(REPAIR_DELAY).await;
-        assert_eq!(fetch_chunk().await.unwrap(), create_chunks(1)[0]);
+        let chunk = fetch_snapshot_chunk(&group.sequencer, &group.members[..1], CHAIN, hash).await;
+        assert_eq!(chunk.unwrap(), create_chunks(1)[0]);
     });
 }
 
@@ -184,9 +176,7 @@ fn repair_detects_omitted_inputs() {
     });
 }
 
-// Expected to fail: KNOWN-1 in the README's known issues.
 #[test]
-#[should_panic(expected = "KNOWN-1")]
 fn a_member_is_not_ready_with_a_corrupt_batch_in_an_old_segment() {
     Simulation::run(1, |simulation| async move {
         let group = Group::start(simulation.clone(), None).await;
@@ -200,6 +190,6 @@ fn a_member_is_not_ready_with_a_corrupt_batch_in_an_old_segment() {
             &FileDamage::FlipBit { bit_offset: 800 },
         );
         group.restart_member(0).await;
-        assert!(group.has_batch(0, &create_batch(0)).await, "KNOWN-1");
+        assert!(group.has_batch(0, &create_batch(0)).await);
     });
 }

@@ -1,0 +1,152 @@
+//! Rejoins while a peer is dead or silent, or lies.
+
+use std::time::Duration;
+
+use commonware_codec::DecodeExt;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::Vote;
+use commonware_cryptography::sha256::Digest;
+use interlane_network::Direction;
+use interlane_runtime::simulation::{DiskImage, Simulation};
+use interlane_wire::log::{ConsensusMessage, GetHighestCertificate};
+
+use crate::cluster::{BLOCK_TIME, Cluster, HOSTS, TIMEOUT};
+use crate::{read_tip_within_view, request_forced_rejoin};
+
+#[test]
+fn forced_rejoin_needs_no_answer_of_a_dead_peer() {
+    Simulation::run(12, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        simulation.kill_process(HOSTS[3]);
+        cluster.logs.remove(&3);
+        for step in 0..12 {
+            let image = simulation.copy_disk(HOSTS[0]);
+            cluster.wait_for_agreement().await;
+            let committed = read_tip_within_view(&simulation, &cluster, 2 * step).await;
+            HOSTS.iter().for_each(|host| simulation.kill_process(host));
+            match step % 4 {
+                0 => simulation.restore_machine(HOSTS[0], &image),
+                1 => simulation.restore_disk(HOSTS[0], &image),
+                2 => simulation.wipe_disk(HOSTS[0]),
+                _ => simulation.restore_machine(HOSTS[0], &DiskImage::default()),
+            }
+            request_forced_rejoin(&simulation, 0);
+            // A forced replica may repeat a view above the survivors' certificates, in which nothing is final.
+            cluster.forget_votes();
+            for index in 0..3 {
+                cluster.start_replica(index).await;
+            }
+            cluster.wait_for_agreement().await;
+            cluster.assert_committed(&committed).await;
+        }
+    });
+}
+
+#[test]
+fn a_replica_with_an_empty_disk_does_not_count_as_a_survivor() {
+    Simulation::run(13, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        simulation.kill_process(HOSTS[3]);
+        cluster.read_header(2, cluster.logs[&2].get_tip_index() + 20).await;
+        simulation.kill_process(HOSTS[2]);
+        HOSTS[..2].iter().for_each(|host| simulation.restore_machine(host, &DiskImage::default()));
+        request_forced_rejoin(&simulation, 0);
+        for index in [3, 1, 0] {
+            cluster.start_replica(index).await;
+            simulation.sleep(Duration::from_secs(1)).await;
+        }
+        simulation.sleep(TIMEOUT).await;
+        assert!(!cluster.logs[&0].is_voting());
+    });
+}
+
+/// What remembers the entries that a lying survivor hides.
+#[derive(PartialEq)]
+enum Evidence {
+    VoteMark,
+    Follower,
+    Nothing,
+}
+
+/// Replicas 0 and 1 lose their data while replica 3 is behind. Replica 2 then claims to be as far behind.
+fn force_rejoin_with_lying_survivor(evidence: Evidence) {
+    Simulation::run(14, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        let (liar, image) = (cluster.networks[&2].node_id(), simulation.copy_disk(HOSTS[0]));
+        let old_certificate = cluster.networks[&0].call(liar, &GetHighestCertificate, TIMEOUT).await.unwrap();
+        simulation.kill_process(HOSTS[3]);
+        cluster.read_header(2, cluster.logs[&2].get_tip_index() + 20).await;
+        if evidence == Evidence::Follower {
+            cluster.start_follower(2).await;
+        }
+        for index in [0, 1] {
+            match evidence {
+                Evidence::VoteMark if index == 0 => simulation.restore_disk(HOSTS[index], &image),
+                _ => simulation.restore_machine(HOSTS[index], &DiskImage::default()),
+            }
+        }
+        cluster.networks[&2].intercept_requests(Direction::Outgoing, |_, _: ConsensusMessage| None);
+        cluster.networks[&2].intercept_responses::<GetHighestCertificate>(Direction::Outgoing, move |_, _| {
+            Some(old_certificate.clone())
+        });
+        // The messages that are queued for the stopped replicas are dropped meanwhile.
+        simulation.sleep(Duration::from_secs(10)).await;
+        cluster.forget_votes();
+        [0, 1].into_iter().for_each(|index| request_forced_rejoin(&simulation, index));
+        for index in [0, 1, 3] {
+            cluster.start_replica(index).await;
+        }
+        simulation.sleep(TIMEOUT).await;
+        assert!(!cluster.logs[&0].is_voting(), "KNOWN-15: replica 0 votes in views that are final");
+    });
+}
+
+#[test]
+fn a_vote_mark_or_a_follower_exposes_a_survivor_that_hides_finalizations() {
+    force_rejoin_with_lying_survivor(Evidence::VoteMark);
+    force_rejoin_with_lying_survivor(Evidence::Follower);
+}
+
+// Expected to fail: KNOWN-15 in the README's known issues.
+#[test]
+#[should_panic(expected = "KNOWN-15")]
+fn a_survivor_with_the_only_record_of_a_finalization_cannot_hide_it() {
+    force_rejoin_with_lying_survivor(Evidence::Nothing);
+}
+
+// Expected to fail: KNOWN-15 in the README's known issues.
+#[test]
+#[should_panic(expected = "KNOWN-15")]
+fn a_restored_proposer_whose_vote_reached_only_a_silent_peer_does_not_vote_again() {
+    Simulation::run(15, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        let mut proposer = cluster.proposer.subscribe();
+        proposer.changed().await.unwrap();
+        let index = *proposer.borrow();
+        simulation.sleep(BLOCK_TIME / 2).await;
+        let image = simulation.copy_disk(HOSTS[index]);
+        let receiver = cluster.networks[&((index + 1) % 4)].clone();
+        let (sender, has_proposal) = tokio::sync::watch::channel(false);
+        receiver.intercept_requests(Direction::Incoming, move |_, message: ConsensusMessage| {
+            if let ConsensusMessage::Vote(bytes) = &message {
+                sender.send_modify(|value| {
+                    *value |= matches!(Vote::<Scheme, Digest>::decode(bytes.clone()), Ok(Vote::Notarize(_)))
+                });
+            }
+            Some(message)
+        });
+        [2, 3].into_iter().for_each(|offset| simulation.kill_process(HOSTS[(index + offset) % 4]));
+        simulation.wait_until(TIMEOUT, || *has_proposal.borrow()).await;
+        simulation.kill_process(HOSTS[(index + 1) % 4]);
+        simulation.restore_machine(HOSTS[index], &image);
+        cluster.forget_votes();
+        for offset in [0, 2, 3] {
+            cluster.start_replica((index + offset) % 4).await;
+        }
+        simulation.sleep(Duration::from_secs(3)).await;
+        assert!(
+            !cluster.logs[&index].is_voting(),
+            "KNOWN-15: the proposer has forgotten its vote, and votes in that view"
+        );
+    });
+}
