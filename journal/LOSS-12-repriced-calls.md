@@ -28,5 +28,7 @@ A grace period after a raise was rejected too: a frozen destination outlasts any
 **Tests.** `call_pays_the_lower_of_the_gas_costs_at_its_send_and_at_its_delivery`, which fails with the fix disabled, a vector that Rust and TypeScript share, and `gas_costs.rs` in `crates/execution/tests/execution`. Its two tests of version 3 failed without the fix, and the third pins version 2.
 The first version of the callback test failed with the fix too, because 70,000 gas did not cover the script runner's own storage reads.
 
+On a devnet with raised costs, the SDK and the command line proved both an executed and a returned call with the number.
+
 **Cost.** Four bytes for each call to a chain with raised costs. A delivery of a version 1 call rebuilds the instruction table twice, which ends when the old escrow closes. It was not measured.
 A contract whose fixed gas limit is too low for the new costs still fails for messages that it sends after the activation.

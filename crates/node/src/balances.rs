@@ -98,11 +98,28 @@ fn parse_row(fields: &[&str], assets: &[AssetSpec]) -> Result<(Address, AssetInd
 }
 
 fn parse_balance(text: &str) -> Result<Amount, String> {
-    if text.contains("E+") {
+    // Programs print a floating-point number with the sign of its exponent, or with all the digits that it holds.
+    let is_rounded = text.split_once(['e', 'E']).is_some_and(|(mantissa, exponent)| {
+        exponent.starts_with('+') || mantissa.bytes().filter(u8::is_ascii_digit).count() >= f64::DIGITS as usize
+    });
+    if is_rounded {
         return Err("a spreadsheet may have rounded the amount; format its column as text".into());
     }
     // Without an exponent, a point may be a thousands separator. A comma may be a decimal mark.
     let is_ambiguous = text.contains(',') || (text.contains('.') && !text.contains(['e', 'E']));
     let amount = parse_amount(text, 0).ok().filter(|_| !is_ambiguous);
     amount.ok_or_else(|| "the amount is not a whole number of the asset's smallest unit".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_printed_floating_point_number_is_refused() {
+        for text in ["1.234568e+19", "1.2345678901234567E19"] {
+            assert!(parse_balance(text).is_err_and(|error| error.contains("may have rounded")), "{text}");
+        }
+        assert_eq!(parse_balance("1.5e18"), Ok(1_500_000_000_000_000_000));
+    }
 }

@@ -219,9 +219,15 @@ impl ForcedPool {
         let ledger = parent.settlement.registry().chains[0].id;
         let posted: HashSet<_> = parent.posted.iter().flat_map(|items| &items.ledger_transactions).collect();
         let transactions = self.transactions.iter().map(|(transaction, _)| transaction);
-        // What waits for a stopped rollup is not hashed for each block, and earns its origin no share.
+        let mut used_nonces: HashSet<_> =
+            posted.iter().filter_map(|&raw| Some(self.known_transactions.get(raw)?.2)).collect();
+        // Comparing the nonce first saves hashing every waiting transaction for each block.
+        let is_posted = |transaction: &LedgerTransaction| {
+            used_nonces.contains(&transaction.nonce) && posted.contains(&transaction.raw)
+        };
+        // What waits for a stopped rollup earns its origin no share.
         let pending: Vec<_> = transactions
-            .filter(|transaction| selection.has_target_capacity(transaction) && !posted.contains(&transaction.raw))
+            .filter(|transaction| selection.has_target_capacity(transaction) && !is_posted(transaction))
             .collect();
         let mut origin_usages: BTreeMap<_, _> =
             pending.iter().map(|transaction| (transaction.origin, Usage::default())).collect();
@@ -229,10 +235,7 @@ impl ForcedPool {
         let share = Usage { bytes: capacity.bytes / origin_count, gas: capacity.gas / origin_count };
         let mut allowances = BTreeMap::<(ChainId, NodeId), u64>::new();
         let mut window_shares = BTreeMap::<ChainId, u64>::new();
-        let (mut used_nonces, base_fee) = (HashSet::new(), compute_ledger_base_fee(&parent.settlement));
-        if pending.iter().any(|transaction| transaction.forced.is_some()) {
-            used_nonces.extend(posted.iter().filter_map(|&raw| Some(self.known_transactions.get(raw)?.2)));
-        }
+        let base_fee = compute_ledger_base_fee(&parent.settlement);
         for transaction in pending {
             let is_unpaid =
                 || transaction.max_fee_per_gas < base_fee.into() || used_nonces.contains(&transaction.nonce);
@@ -296,7 +299,9 @@ impl ForcedPool {
             for (.., nonce) in items.ledger_transactions.iter().filter_map(|raw| self.known_transactions.get(raw)) {
                 self.used_nonces.insert(*nonce, items.height);
             }
-            self.remove_transactions(|transaction, _| items.ledger_transactions.contains(&transaction.raw));
+            self.remove_transactions(|transaction, used_nonces| {
+                used_nonces.contains(&transaction.nonce) && items.ledger_transactions.contains(&transaction.raw)
+            });
         }
         self.finalized_height = last.header.height;
         self.paid_blocks.retain(|(chain, block)| block.paid_gas > 0 && is_in_window(&head.settlement, *chain, block));
