@@ -6,7 +6,7 @@ SEC-35 and SEC-36. All rows come from reading, apart from what those two files m
 ## What bounds every method
 
 Anyone can connect, and the handshake authenticates a key. A request has at most 16 MiB. A registered peer, or all unregistered peers together, can have
-4,096 open requests or 512 MiB of them, and 512 MiB of buffers. A connection with 32 MiB of one method's responses unread gets no more. Unless a row
+4,096 open requests or 512 MiB of them, and 512 MiB of buffers. A connection with 32 MiB of one method's responses unread gets no more, and a call that is sent as a notification is dropped (**SEC-36**). Unless a row
 says *deferred*, the request is decoded on the connection's task, before any check of the caller. That takes time in proportion to its bytes, and up to 8
 times as much memory for a moment. A *turn* is a place in `PeerPermits`.
 

@@ -143,6 +143,10 @@ impl Network {
     ) {
         let handler = create_handler(start);
         let handler: Handler = Arc::new(move |responder, payload| {
+            // The caller's link and its unread responses bound the work of a call, but not that of a discarded response.
+            if responder.stream_id.is_none() && size_of::<M::Response>() > 0 {
+                return Err(Refusal::Invalid(format!("{} is not a notification", M::NAME)));
+            }
             let diversion = responder.network.0.handlers.diversions.read().get(&(M::ID, is_subscription)).cloned();
             match diversion.map_or(Ok(None), |diversion| diversion(responder.clone(), payload))? {
                 None => handler(responder, payload),
@@ -157,7 +161,7 @@ impl Network {
         self.0.handlers.by_method.read().contains_key(&(M::ID, false))
     }
 
-    /// Answers calls of `M`, and takes its notifications too. `handler` gets the caller's authenticated id.
+    /// Answers calls of `M`, and its notifications if the response is `()`. `handler` gets the caller's authenticated id.
     ///
     /// `handler` itself runs on the connection's task, in request order, and must be quick. The futures that it
     /// returns run concurrently and to completion, even if the caller has gone.

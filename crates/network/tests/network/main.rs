@@ -34,10 +34,28 @@ struct Count {
     padding_bytes: usize,
 }
 
+/// Has the id and the encoding of `Echo`.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct EchoNotification(Vec<u8>);
+
 define_methods! {
+    1: EchoNotification => (),
     1: Echo => Vec<u8>,
     2: Record => (),
     3: Count => (u64, Vec<u8>),
+}
+
+#[test]
+fn a_call_that_is_sent_as_a_notification_is_not_handled() {
+    Simulation::run(1, |simulation| async move {
+        let server = start_server(&simulation.start_process("server"), "server:1");
+        let client = Network::new(simulation.runtime(), NetworkId::default(), NodeKey::from_secret([2; 32]));
+        let peer = server.network.node_id();
+        client.set_address(peer, &server.address);
+        client.notify(peer, &EchoNotification(vec![0; 3]));
+        client.call(peer, &Echo(vec![0; 5]), TIMEOUT).await.unwrap();
+        assert_eq!(*server.arrivals.lock(), [5]);
+    });
 }
 
 struct Server {
