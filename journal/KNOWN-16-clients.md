@@ -8,7 +8,7 @@ A model tester of 8b6a3d3 collected these from the journal. There is no case. Ea
 | False times can hide a message from a wallet's list | A reported time is only an upper bound. Messages are proved in that order until `limit` of them have agreed times above every remaining bound | `a_false_time_hides_no_newer_message` |
 | A client that meets newer rules reports a decoding error | Every proof starts with a finality proof, whose layout later rules keep. After a decoding error both clients verify that part, and name the version. The Rust client asks the endpoint for its registry proof to do so | `crates/client/tests/newer_rules.rs`; "an undecodable proof of newer rules names their version" |
 
-The tests fail without the fixes; `newer_rules.rs` has not been run so.
+The tests fail without the fixes.
 
 The SDK already took the most frequent report, but skipped nulls, so a liar's parent message or reason won where the truth was "none". It also
 counted a node twice that hosts both chains. The explorer uses the Rust client. `waitingFor` stays one node's text, since correct nodes differ in it.

@@ -7,7 +7,7 @@ messages, and the Rust client also in the newest 128 blocks.
 
 **Fix.** Without a quorum, both clients search every block from the payment's first possible one to the newest, alternately from each end.
 
-**Tests.** `one_url_proves_a_replacement_among_many_blocks`. The Rust test has not been run without the fix. "one URL proves that a transfer has replaced a payment" fails without the fix.
+**Tests.** `one_url_proves_a_replacement_among_many_blocks`. The Rust test fails without the fix. "one URL proves that a transfer has replaced a payment" fails without the fix.
 
 **Cost.** One request for each block. A rival in the middle of more blocks than one timeout can read needs a longer timeout or a second URL. An index by sender and
 nonce would avoid that, for one more write in every transaction.

@@ -14,7 +14,7 @@ two endpoints, and one that is accepted suffices.
 
 ## Test
 
-`cli/status.rs`: `a_delivery_without_its_release_proof_is_not_submitted`. The Rust test has not been run without the fix. `actions.test.ts`: "an endpoint that removes the release proof of a
+`cli/status.rs`: `a_delivery_without_its_release_proof_is_not_submitted`. The Rust test fails without the fix. `actions.test.ts`: "an endpoint that removes the release proof of a
 delivery does not block relaying", which fails without the fix. Its first version passed there, because the correct answer arrived first and had an equal header.
 
 ## Cost

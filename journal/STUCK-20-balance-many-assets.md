@@ -13,7 +13,7 @@ It asks for 1,024 at a time. The SDK reads one asset for each call.
 
 ## Test
 
-`bin/interlane/tests/cli/client.rs`: `more_balances_are_read_than_one_proof_holds`. It was not run without the fix. The case passes.
+`bin/interlane/tests/cli/client.rs`: `more_balances_are_read_than_one_proof_holds`. It fails without the fix. The case passes.
 
 ## Cost
 

@@ -12,4 +12,8 @@ A model tester of 8b6a3d3 found these in a browser. There is no case. Each test 
 The age of the oldest pooled transaction would date the first stall too. It needs a scan of the pool under its lock, in a method that every
 client calls before it sends.
 
+With the destination's operator and all verifiers paused on a loaded devnet, the first fix still took 22 s for 50 messages and 47 s for 200. Three of the source's four
+endpoints hang then too, and each group of messages waited 5 s for a second report of its steps (KNOWN-16). The client now waits only 1 s for endpoints that have timed
+out before, which gave 16 s and 23 s, in one run each. Its test is `endpoints_that_have_timed_out_are_asked_but_not_awaited`, which was not run without that change.
+
 **Cost.** Two more fields in a node's status. One lying node can cause the notice about sequencers, because a transaction can be in one pool alone.

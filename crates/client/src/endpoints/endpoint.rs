@@ -63,6 +63,11 @@ impl Endpoint {
         sample.map_or(DEFAULT_LATENCY, |sample| Duration::from_micros(sample.latency_us.into()))
     }
 
+    /// Returns whether a request has timed out, and none has been answered since. Its latency then counts double.
+    pub fn has_timed_out(&self) -> bool {
+        self.get_latency() >= REQUEST_TIMEOUT * 2
+    }
+
     fn set_latency(&self, latency: Duration) {
         let latency_us = latency.as_micros().try_into().unwrap_or(u32::MAX);
         *self.sample.lock() = Some(LatencySample { latency_us, timestamp_seconds: get_unix_time().as_secs() });

@@ -69,9 +69,13 @@ impl Endpoints {
         let get_straggler_timeout = |replies: &[Reply<T>], unanswered_ranks: &BTreeSet<usize>| {
             let is_usable = |reply: &&Reply<T>| matches!(reply, Ok(_) | Err(ClientError::Refused { .. }));
             let is_known_hung = |&rank: &usize| ranked[rank].get_latency() >= STRAGGLER_TIMEOUT * 2;
-            // One fast liar must not end the wait for several slow endpoints.
-            (replies.iter().filter(is_usable).count() >= unanswered_ranks.len().min(2))
-                .then(|| if unanswered_ranks.iter().all(is_known_hung) { hedge.first_delay } else { STRAGGLER_TIMEOUT })
+            let usable_count = replies.iter().filter(is_usable).count();
+            // One fast liar must not end the wait for several slow endpoints, unless all of those have timed out.
+            if usable_count < unanswered_ranks.len().min(2) {
+                let have_timed_out = unanswered_ranks.iter().all(|&rank| ranked[rank].has_timed_out());
+                return (usable_count > 0 && have_timed_out).then_some(STRAGGLER_TIMEOUT);
+            }
+            Some(if unanswered_ranks.iter().all(is_known_hung) { hedge.first_delay } else { STRAGGLER_TIMEOUT })
         };
         let send_request = |rank: usize| ranked[rank].send_request(request);
         hedge.collect_replies(send_request, count_missing, get_straggler_timeout, |delay, _| sleep(delay)).await

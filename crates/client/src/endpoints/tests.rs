@@ -95,6 +95,19 @@ async fn requests_end_although_the_only_other_endpoint_hangs() {
 }
 
 #[tokio::test]
+async fn endpoints_that_have_timed_out_are_asked_but_not_awaited() {
+    let now_seconds = crate::client::get_unix_time().as_secs();
+    let sample = serde_json::json!({ "latencyUs": 10_000_000, "timestampSeconds": now_seconds });
+    for behaviors in [[CORRECT, Hung, Hung], [Answer(Some(8), 0), CORRECT, CORRECT]] {
+        let chain = MockChain::new(&behaviors);
+        for endpoint in &chain.endpoints.0[1..] {
+            *endpoint.sample.lock() = serde_json::from_value(sample.clone()).unwrap();
+        }
+        assert_eq!(chain.endpoints.find_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), 7);
+    }
+}
+
+#[tokio::test]
 async fn one_fast_liar_decides_nothing() {
     let slow = Answer(Some(7), STRAGGLER_TIMEOUT.as_millis() as u64 * 2);
     let liars = [ABSENT, Answer(Some(8), 0), Refuse(ErrorCode::ExecutionReverted)].into_iter();
