@@ -30,4 +30,8 @@ simulation. The tester's case `recovery/rebuilt-storage-skips-batches.mjs` passe
 
 ## Cost
 
-If the running peers have pruned what such a node lacks, it waits for a stopped one that may hold it (STUCK-35). A node that has already skipped batches does not notice that; rebuilding it fetches them.
+If the running peers have pruned what such a node lacks, it waits for a stopped one that may hold it (STUCK-35).
+
+A node that an earlier release let skip batches trusted its progress. It now compares all retained base blocks once more, after the
+upgrade and after `retention_ms` is removed, and is unready meanwhile; that was not measured on a long history.
+`a_member_that_becomes_an_archive_fetches_the_batches_that_its_progress_has_passed` fails without that.

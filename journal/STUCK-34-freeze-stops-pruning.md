@@ -25,7 +25,7 @@ A storage node copied any snapshot of a current verifier that one peer listed. D
 ## Tests
 
 `pruning_passes_a_frozen_rollup_once_every_verifier_has_uploaded_its_last_block` fails without the fix. The first version
-refused the last verifier's repeated offer, which confirms an upload.
+refused the last verifier's repeated offer, which confirms an upload. The tester's script passes.
 
 ## Cost
 

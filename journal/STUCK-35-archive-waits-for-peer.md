@@ -25,7 +25,7 @@ Skipping pruned base blocks waited for every validator in the same way, and now 
 ## Tests
 
 `a_member_without_retention_passes_a_silent_peer_and_returns_for_its_batches` fails without the fix. It covers a pruning
-and a keeping peer, pruned batches and pruned blocks, and a restart.
+and a keeping peer, pruned batches and pruned blocks, and a restart. The tester's script passes, and so does the case of LOSS-7.
 
 ## Cost
 

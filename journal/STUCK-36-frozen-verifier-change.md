@@ -25,7 +25,7 @@ current ones. The new verifiers can also upload during the freeze (STUCK-34).
 ## Tests
 
 `a_rebuilt_member_holds_the_snapshots_of_the_former_verifiers_of_a_frozen_rollup` rebuilds all four members in turn, and
-fails without the fix.
+fails without the fix. The tester's script passes.
 
 ## Cost
 

@@ -32,7 +32,8 @@ pub(crate) struct ConsumedCounts {
     resolutions: Mutex<BTreeMap<QueueId, Resolution>>,
     /// The consumers of which no node proved the counters at the last request, with that request's end.
     failed_at: Mutex<BTreeMap<ChainId, Instant>>,
-    refreshed_at: tokio::sync::Mutex<BTreeMap<ChainId, Instant>>,
+    /// The start of the last request to each consumer. Each has its own lock, so that a silent one delays no other.
+    refreshed_at: Mutex<BTreeMap<ChainId, Arc<tokio::sync::Mutex<Option<Instant>>>>>,
 }
 
 /// Returns the queues of `producer` that are not empty.
@@ -82,14 +83,17 @@ impl ConsumedCounts {
     }
 
     /// Updates the counters that `consumers` keep for all hosted chains, unless they were requested within `max_age`.
-    pub async fn refresh_counts(&self, mut consumers: BTreeSet<ChainId>, max_age: Duration) {
+    pub async fn refresh_counts(&self, consumers: BTreeSet<ChainId>, max_age: Duration) {
         let called_at = self.node.runtime.now();
-        let mut refreshed_at = self.refreshed_at.lock().await;
-        let now = self.node.runtime.now();
-        consumers.retain(|consumer| refreshed_at.get(consumer).is_none_or(|&time| called_at > time + max_age));
-        let requests = futures::stream::iter(consumers.clone());
-        requests.for_each_concurrent(MAX_CONCURRENT_CALLS, |consumer| self.fetch_consumed_counts(consumer)).await;
-        refreshed_at.extend(consumers.into_iter().map(|consumer| (consumer, now)));
+        let refresh_count = |consumer| async move {
+            let lock = self.refreshed_at.lock().entry(consumer).or_default().clone();
+            let (mut refreshed_at, now) = (lock.lock().await, self.node.runtime.now());
+            if refreshed_at.is_none_or(|time| called_at > time + max_age) {
+                self.fetch_consumed_counts(consumer).await;
+                *refreshed_at = Some(now);
+            }
+        };
+        futures::stream::iter(consumers).for_each_concurrent(MAX_CONCURRENT_CALLS, refresh_count).await;
     }
 
     /// Asks the nodes of `consumer` until one proves its finalized counters.

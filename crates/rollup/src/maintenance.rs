@@ -4,15 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_history::HistoryError;
 use interlane_primitives::ChainId;
 use metrics::gauge;
 use tracing::warn;
 
-use crate::ChainHandle;
 use crate::consumption::list_queues;
 use crate::node::Node;
 use crate::retention::RetentionClock;
+use crate::{ChainHandle, StorageError};
 
 const GAUGE_INTERVAL: Duration = Duration::from_millis(500);
 /// Samples of the consumed counts in one retention period.
@@ -101,7 +100,8 @@ pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
         let timestamp_ms = node.context.base.get_finalized().header.timestamp_ms;
         let before_ms = clock.update_cutoff_ms(timestamp_ms, node.context.runtime.now());
         let pruner = node.clone();
-        let prune_all = move || -> Result<(), HistoryError> {
+        let prune_all = move || -> Result<(), StorageError> {
+            pruner.store.remove_backfill_starts()?;
             pruner.history.prune_blocks(before_ms)?;
             let interval_ms = (retention / CONSUMPTION_SAMPLE_COUNT).as_millis() as u64;
             let old_counts = pruner.history.sample_resolved_counts(&counts, timestamp_ms, interval_ms, before_ms)?;
@@ -110,7 +110,7 @@ pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
                 history.prune_queue(queue, old_counts.get(&queue).copied().unwrap_or(0), before_ms)?;
                 producers.insert(queue.producer, history);
             }
-            producers.values().try_for_each(|history| history.prune_release_log(before_ms))
+            Ok(producers.values().try_for_each(|history| history.prune_release_log(before_ms))?)
         };
         if let Err(error) = node.context.runtime.run_blocking(prune_all).await {
             warn!(%error, "failed to prune the history");

@@ -5,11 +5,13 @@
 //! a finalized block that the history reaches.
 
 use std::cmp::Ordering;
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_execution::{ChainState, RestoreError, StateChanges, decode_channel_entry};
 use interlane_history::{BlockCommitment, ChainHistory, HistoryError};
+use interlane_primitives::limits::MAX_CHAINS;
 use interlane_primitives::{Bytes, ChainIndex, ChannelRecord, Height, codec};
 use interlane_runtime::{Directory, Entries, Keyspace, Runtime, STORE_DIRECTORY, Store, WriteBatch};
 use itertools::{EitherOrBoth, Itertools};
@@ -24,6 +26,10 @@ use crate::snapshot::ChangeLog;
 const STATE_VERSION: u8 = 2;
 /// The head of an idle chain, in which only the resume height changes, is written at one checkpoint in this many.
 const IDLE_CHECKPOINT_PERIOD: u64 = 16;
+
+/// Added to a chain's index in the keys of the state from which its backfill starts. No chain has such an index.
+const BACKFILL_INDEX_OFFSET: u16 = 1 << 15;
+const _: () = assert!(MAX_CHAINS <= BACKFILL_INDEX_OFFSET as usize);
 
 /// Keys of one chain's entries.
 pub(crate) type KeyRange = std::ops::Range<Bytes>;
@@ -172,6 +178,41 @@ impl StateStore {
         Ok(self.keyspace.ingest_sorted(std::iter::once(Ok(head)).chain(writes))?)
     }
 
+    /// Durably copies the chain's stored state, which a snapshot is about to replace, as the start of its backfill.
+    pub fn save_backfill_start(&self, index: ChainIndex) -> Result<(), StorageError> {
+        self.remove_backfill_start(index)?;
+        let prefix = to_backfill_index(index).0.to_be_bytes();
+        let rows = remove_key_prefix(self.keyspace.scan_prefix(index.0.to_be_bytes()));
+        self.ingest_rows(rows.map_ok(|(key, value)| ([&prefix, &key[..]].concat(), Some(value))))
+    }
+
+    /// Applies the state of [`Self::save_backfill_start`], if there is one, to `genesis`.
+    pub fn read_backfill_start(&self, index: ChainIndex, genesis: ChainState) -> Result<FinalizedBlock, StorageError> {
+        self.read_state(to_backfill_index(index), genesis)
+    }
+
+    pub fn remove_backfill_start(&self, index: ChainIndex) -> Result<(), StorageError> {
+        let rows = self.keyspace.scan_prefix(to_backfill_index(index).0.to_be_bytes());
+        self.ingest_rows(rows.map_ok(|(key, _)| (key.to_vec(), None)))
+    }
+
+    /// Once the history is pruned, it is no longer complete up to any of these states.
+    pub fn remove_backfill_starts(&self) -> Result<(), StorageError> {
+        let rows = self.keyspace.scan_range(BACKFILL_INDEX_OFFSET.to_be_bytes()..);
+        self.ingest_rows(rows.map_ok(|(key, _)| (key.to_vec(), None)))
+    }
+
+    fn ingest_rows(
+        &self,
+        rows: impl Iterator<Item = io::Result<(Vec<u8>, Option<Bytes>)>>,
+    ) -> Result<(), StorageError> {
+        let mut rows = rows.peekable();
+        if rows.peek().is_some() {
+            self.keyspace.ingest_sorted(rows)?;
+        }
+        Ok(())
+    }
+
     fn write_changes(
         &self,
         updates: &[(ChainIndex, FinalizedBlock, Vec<Arc<StateChanges>>)],
@@ -203,6 +244,10 @@ impl StateStore {
             batch.insert(&self.keyspace, &stored_key, value);
         }
     }
+}
+
+fn to_backfill_index(index: ChainIndex) -> ChainIndex {
+    ChainIndex(index.0 + BACKFILL_INDEX_OFFSET)
 }
 
 fn remove_key_prefix(rows: Entries) -> Entries {

@@ -3,10 +3,12 @@
 //! Background work must not delay the requests of any process on the machine. A nice value of 19 is not enough for that
 //! (`journal/catching-up-under-load.md`).
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use rustix::process::{Pid, getpid, getpriority_process, setpriority_process};
+
+use crate::Runtime;
 
 /// How a job of [`Runtime::run_bulk_job`](crate::Runtime::run_bulk_job) competes for the CPU.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,6 +17,41 @@ pub enum Priority {
     /// The job, with its parallel iterators, gets little more than the time that no other thread needs. So it must not
     /// hold a lock for long.
     Background,
+}
+
+const PRIORITY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Runtime {
+    /// Like [`Self::run_bulk_job`] with the result of `get_priority`. If that rises meanwhile, `job` starts again, because
+    /// an unprivileged thread cannot leave `SCHED_IDLE`. The first result counts.
+    pub async fn run_repeatable_job<T: Send + 'static>(
+        &self,
+        get_priority: impl Fn() -> Priority,
+        job: impl Fn() -> T + Send + Sync + 'static,
+    ) -> T {
+        let job = Arc::new(job);
+        let start_attempt = |priority| {
+            // An attempt that is still queued when the result arrives does nothing.
+            let job = Arc::downgrade(&job);
+            self.run_bulk_job(priority, move || job.upgrade().map(|job| job()))
+        };
+        let priority = get_priority();
+        let repeat = async {
+            if priority == Priority::Normal {
+                return std::future::pending().await;
+            }
+            while get_priority() == Priority::Background {
+                self.sleep(PRIORITY_CHECK_INTERVAL).await;
+            }
+            start_attempt(Priority::Normal).await
+        };
+        let result = tokio::select! {
+            biased;
+            result = start_attempt(priority) => result,
+            result = repeat => result,
+        };
+        result.expect("the job lives until this function returns")
+    }
 }
 
 pub(crate) static BACKGROUND_POOL: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {

@@ -28,6 +28,8 @@ const PROGRESS_KEY: &[u8] = b"p";
 const UNCOMMITTED_KEY: &[u8] = b"u";
 /// Holds [`Progress::gap`].
 const GAP_KEY: &[u8] = b"g";
+/// Whether the progress is that of a node without retention. Earlier releases, whose repair could skip batches, lack it.
+const IS_ARCHIVE_KEY: &[u8] = b"a";
 const PRUNING_NODES_KEY: &[u8] = b"n";
 /// The location of the newest record when the progress was written.
 const TAIL_KEY: &[u8] = b"t";
@@ -325,6 +327,17 @@ impl BatchStore {
     pub fn read_progress(&self) -> io::Result<Progress> {
         let (uncommitted, gap) = (self.read_value(UNCOMMITTED_KEY)?, self.read_value(GAP_KEY)?);
         Ok(Progress { uncommitted, gap, ..self.read_value(PROGRESS_KEY)? })
+    }
+
+    /// Resets the progress if the node now `is_archive`, and may have passed or pruned batches that it must keep.
+    pub fn set_archive_mode(&self, is_archive: bool) -> io::Result<()> {
+        if is_archive == self.read_value::<bool>(IS_ARCHIVE_KEY)? {
+            return Ok(());
+        }
+        if is_archive {
+            self.write_progress(&Progress::default())?;
+        }
+        self.write_value(IS_ARCHIVE_KEY, &is_archive)
     }
 
     pub fn read_pruning_nodes(&self) -> io::Result<BTreeSet<NodeId>> {

@@ -65,6 +65,7 @@ impl StorageNode {
         writes: mpsc::Sender<Write>,
     ) -> Result<Self, StartError> {
         let batches = BatchStore::open(network.runtime(), config.segment_size_bytes)?;
+        batches.set_archive_mode(config.retention_ms.is_none())?;
         let directory = network.runtime().open_directory("stored-snapshots")?.without_damage_reports();
         let snapshots = SnapshotStore::open(directory, network.network_id())?;
         Ok(Self {

@@ -13,7 +13,7 @@ use interlane_runtime::WriteBatch;
 
 use super::rows::{QueueRecord, slice_append};
 use super::{Outbox, UnsyncedQueue};
-use crate::error::{HistoryError, Result};
+use crate::error::Result;
 use crate::tables::{Metadata, build_queue_key, encode_value, read_value};
 
 fn build_prefix_key(queue: QueueId) -> Vec<u8> {
@@ -52,10 +52,9 @@ impl Outbox {
             }
             let (start, end) = (appends[0].start, appends[appends.len() - 1].get_end());
             let missing = self.read_prefix_length(queue)?..indexes.start.min(end);
-            if missing.is_empty() {
+            // An earlier gap needs a backfill from the genesis, and must not hold up that of the blocks.
+            if missing.is_empty() || start > missing.start {
                 continue;
-            } else if start > missing.start {
-                return Err(HistoryError::EntryGap { queue, expected: missing.start, actual: start });
             }
             let appends = appends.iter().filter_map(|append| slice_append(append, missing.clone())).map(Arc::new);
             let record = QueueRecord { queue, indexes: 0..missing.end };

@@ -9,7 +9,6 @@ use std::time::Duration;
 use interlane_history::{BlockCommitment, SkippedBlock};
 use tracing::{info, warn};
 
-use super::recovery::get_bulk_priority;
 use super::replay::{FeedPosition, Replay, ReplayError};
 use super::{ChainDriver, FinalizedBlock, Halt, RETRY_DELAY};
 
@@ -32,7 +31,7 @@ impl ChainDriver {
             let guard = self.limits.backfill_lock.lock().await;
             let result = self.replay_skipped_blocks().await;
             drop(guard);
-            if let Err(error) = result {
+            if let Err(error) = result.and(self.remove_obsolete_start().await) {
                 warn!(chain = %self.chain.id(), %error, "failed to backfill the history");
                 self.node.runtime.sleep(retry_delay).await;
                 retry_delay = RETRY_DELAYS.1.min(2 * retry_delay);
@@ -40,13 +39,27 @@ impl ChainDriver {
         }
     }
 
+    async fn remove_obsolete_start(&self) -> Result<(), ReplayError> {
+        let (_guard, store, index) = (self.store.write_lock.lock().await, self.store.clone(), self.chain.index());
+        if self.chain.get_history().is_ok_and(|history| history.get_earliest_number() == 1) {
+            self.node.runtime.run_blocking(move || store.remove_backfill_start(index)).await?;
+        }
+        Ok(())
+    }
+
     async fn replay_skipped_blocks(self: &Arc<Self>) -> Result<(), ReplayError> {
         let Ok(history) = self.chain.get_history() else { return Ok(()) };
-        let known_start = self.backfill_start.lock().take();
-        let start = match known_start {
-            Some(start) => start,
-            None => FinalizedBlock::from_genesis(self.load_genesis_state(get_bulk_priority(&self.chain)).await?),
+        let (jobs, store, chain) = (self.create_bulk_jobs(None), self.store.clone(), self.chain.clone());
+        // If only outbox entries are missing, they are from before the last snapshot.
+        let has_all_blocks = history.get_earliest_number() == 1;
+        let load_start = move || -> Result<_, ReplayError> {
+            let genesis = chain.build_genesis_state()?;
+            match has_all_blocks {
+                true => Ok(FinalizedBlock::from_genesis(genesis)),
+                false => Ok(store.read_backfill_start(chain.index(), genesis)?),
+            }
         };
+        let start = jobs.run_job(load_start).await?;
         let mut replay = Replay::start(self, start, VecDeque::new(), PEER_TIMEOUT).await?;
         let latest_number = history.get_latest_number();
         // If only outbox entries are missing, any block may have appended them.
@@ -61,7 +74,7 @@ impl ChainDriver {
                 self.node.runtime.sleep(RETRY_DELAY).await;
             }
             let missing = ReplayError::MissingInput { number: replay.state.header().number + 1 };
-            let span = replay.execute_next_blocks(get_bulk_priority(&self.chain), is_end).await?.ok_or(missing)?;
+            let span = replay.execute_next_blocks(&jobs, is_end).await?.ok_or(missing)?;
             let receipt_count: u32 = span.blocks.iter().map(|block| block.executed.block.header.receipt_count).sum();
             blocks.extend(span.blocks.iter().map(|pending| SkippedBlock {
                 block: pending.executed.block.clone(),

@@ -73,6 +73,9 @@ impl ChainDriver {
                     let min_height = earliest.map_or(0, |height| height.saturating_add(1));
                     self.run_replay(min_height, false, peer_timeout, &recovery).await?
                 }
+                SyncAction::LoadSnapshot { .. } if state == SyncState::ReplayTooSlow && self.must_replay().await => {
+                    SyncOutcome::SnapshotUnavailable
+                }
                 SyncAction::LoadSnapshot { accepts_unproved } => {
                     self.replace_by_snapshot(accepts_unproved, state, &recovery).await?
                 }
@@ -146,7 +149,7 @@ impl ChainDriver {
         let (mut start, executed) = self.chain.wait_until(find_start).await;
         start.resume_height = recovery.get_resume_height(&start).max(min_height);
         let mut replay = Replay::start(self, start, executed, peer_timeout).await?;
-        while let Some(span) = replay.execute_next_blocks(recovery.get_priority(), is_end).await? {
+        while let Some(span) = replay.execute_next_blocks(&recovery.jobs, is_end).await? {
             if let Some(first) = span.blocks.first() {
                 self.discard_after(first.number() - 1);
             }
@@ -170,6 +173,14 @@ impl ChainDriver {
         }
     }
 
+    /// Returns whether the node keeps all of its history, while the validators could prune what a snapshot would skip
+    /// before a backfill reaches it.
+    async fn must_replay(&self) -> bool {
+        let is_pruned = self.node.base_client.fetch(&GetBaseStatus, |status| Ok(status.earliest_height > 0));
+        let has_history = self.chain.read_progress().get_finalized_number() > 0;
+        self.node.config.retention.is_none() && has_history && is_pruned.await.unwrap_or(true)
+    }
+
     async fn replace_by_snapshot(
         &self,
         accepts_unproved: bool,
@@ -185,14 +196,8 @@ impl ChainDriver {
         let mut import =
             SnapshotImport { number, is_last_resort, accepts_unproved, peer_timeout, genesis: None, recovery };
         if tip_number > 0 {
-            let is_complete = self.chain.get_history().is_ok_and(|history| history.get_earliest_number() == 1);
-            if !self.snapshots.load_snapshot(&mut import).await? {
-                return Ok(SyncOutcome::SnapshotUnavailable);
-            }
-            if number > 0 && is_complete && self.node.config.retention.is_none() {
-                *self.backfill_start.lock() = Some(current);
-            }
-            return Ok(SyncOutcome::SnapshotLoaded);
+            let is_loaded = self.snapshots.load_snapshot(&mut import).await?;
+            return Ok(if is_loaded { SyncOutcome::SnapshotLoaded } else { SyncOutcome::SnapshotUnavailable });
         }
         // Building the genesis can be most of an import's work, so the chain gives up its own.
         self.chain.update_progress(|progress| progress.reset_state(None));

@@ -22,7 +22,6 @@ use std::time::Duration;
 use interlane_execution::{ExecutionError, GenesisError};
 use interlane_history::{History, HistoryError};
 use interlane_primitives::Commitment;
-use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tracing::error;
 
@@ -83,8 +82,6 @@ pub(crate) struct ChainDriver {
     history: Arc<History>,
     store: Arc<StateStore>,
     limits: Arc<RecoveryLimits>,
-    /// The state that a snapshot replaced, if the history is complete up to it.
-    backfill_start: Mutex<Option<FinalizedBlock>>,
     removal: Notify,
 }
 
@@ -103,7 +100,6 @@ impl ChainDriver {
             history,
             store,
             limits,
-            backfill_start: Mutex::default(),
             removal: Notify::new(),
         }
     }

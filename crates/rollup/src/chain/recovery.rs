@@ -7,6 +7,7 @@ use std::time::Duration;
 use interlane_execution::ChainState;
 use interlane_primitives::Height;
 use interlane_runtime::{Instant, Priority, Runtime};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tracing::warn;
 
@@ -50,12 +51,39 @@ impl RecoveryLimits {
     }
 }
 
-/// The CPU priority and the permits of one catch-up from an old state to the live feed.
-pub(crate) struct Recovery {
+/// Runs the jobs on one chain's whole state or history, for which no client is waiting.
+#[derive(Clone)]
+pub(crate) struct BulkJobs {
     runtime: Runtime,
     chain: Arc<ChainTracker>,
+    /// Absent for a backfill, on which no commitment depends.
+    recovery_start: Option<Instant>,
+}
+
+impl BulkJobs {
+    /// A recovery yields to live work while the chain's other nodes keep committing its blocks.
+    fn get_priority(&self) -> Priority {
+        let (now, progress) = (self.runtime.now(), self.chain.read_progress());
+        let is_urgent = self.recovery_start.is_some_and(|started_at| {
+            let arrival = progress.get_arrival_after(progress.get_committed_number());
+            arrival.is_some_and(|arrival| now > arrival.max(started_at) + MAX_CHAIN_LAG)
+                || now > started_at + MAX_BACKGROUND_DURATION
+        });
+        let is_new = progress.get_committed_number() < MIN_BACKGROUND_BLOCKS;
+        if is_urgent || is_new { Priority::Normal } else { Priority::Background }
+    }
+
+    /// Runs `job`, and a second time if it becomes urgent before it has ended.
+    pub async fn run_job<T: Send + 'static>(&self, job: impl Fn() -> T + Send + Sync + 'static) -> T {
+        self.runtime.run_repeatable_job(|| self.get_priority(), job).await
+    }
+}
+
+/// The CPU priority and the permits of one catch-up from an old state to the live feed.
+pub(crate) struct Recovery {
+    pub jobs: BulkJobs,
+    chain: Arc<ChainTracker>,
     limits: Arc<RecoveryLimits>,
-    started_at: Instant,
     is_resume_height_rejected: AtomicBool,
 }
 
@@ -75,44 +103,20 @@ impl Recovery {
         self.is_resume_height_rejected.store(true, Ordering::Relaxed);
     }
 
-    /// A recovery yields to live work while the chain's other nodes keep committing its blocks.
-    pub fn get_priority(&self) -> Priority {
-        let now = self.runtime.now();
-        let is_stalled = {
-            let progress = self.chain.read_progress();
-            progress
-                .get_arrival_after(progress.get_committed_number())
-                .is_some_and(|arrival| now > arrival.max(self.started_at) + MAX_CHAIN_LAG)
-        };
-        if is_stalled || now > self.started_at + MAX_BACKGROUND_DURATION {
-            return Priority::Normal;
-        }
-        get_bulk_priority(&self.chain)
-    }
-
     /// Waits until the chain may build a whole state.
     pub async fn acquire_load_permit(&self) -> SemaphorePermit<'_> {
         self.limits.load_permits.acquire().await.expect("the semaphore is never closed")
     }
 }
 
-/// Returns the priority of work on the whole state or history of `chain`, for which no client is waiting.
-pub(super) fn get_bulk_priority(chain: &ChainTracker) -> Priority {
-    let is_new = chain.read_progress().get_committed_number() < MIN_BACKGROUND_BLOCKS;
-    if is_new { Priority::Normal } else { Priority::Background }
-}
-
 impl ChainDriver {
-    pub(super) async fn load_genesis_state(&self, priority: Priority) -> Result<ChainState, Halt> {
-        let chain = self.chain.clone();
-        self.node.runtime.run_bulk_job(priority, move || chain.build_genesis_state()).await
+    pub(super) fn create_bulk_jobs(&self, recovery_start: Option<Instant>) -> BulkJobs {
+        BulkJobs { runtime: self.node.runtime.clone(), chain: self.chain.clone(), recovery_start }
     }
 
     pub(super) fn start_recovery(&self) -> Recovery {
-        let runtime = self.node.runtime.clone();
         Recovery {
-            started_at: runtime.now(),
-            runtime,
+            jobs: self.create_bulk_jobs(Some(self.node.runtime.now())),
             chain: self.chain.clone(),
             limits: self.limits.clone(),
             is_resume_height_rejected: AtomicBool::new(false),
@@ -126,8 +130,9 @@ impl ChainDriver {
         self.node.runtime.timeout(MAX_CHAIN_LAG, first_record).await.ok();
         let _permit = recovery.acquire_load_permit().await;
         loop {
-            let genesis = self.load_genesis_state(recovery.get_priority()).await?;
-            match self.read_stored_state(genesis, recovery.get_priority()).await {
+            let chain = self.chain.clone();
+            let genesis = recovery.jobs.run_job(move || chain.build_genesis_state()).await?;
+            match self.read_stored_state(genesis, &recovery.jobs).await? {
                 Ok(block) => {
                     self.chain.reset_state(block);
                     return Ok(());
@@ -138,11 +143,24 @@ impl ChainDriver {
         }
     }
 
-    async fn read_stored_state(&self, genesis: ChainState, priority: Priority) -> Result<FinalizedBlock, StorageError> {
+    async fn read_stored_state(
+        &self,
+        genesis: ChainState,
+        jobs: &BulkJobs,
+    ) -> Result<Result<FinalizedBlock, StorageError>, Halt> {
         let (history, header, state_root) = (self.history.clone(), *genesis.header(), genesis.compute_state_root());
-        let history = self.node.runtime.run_blocking(move || history.open_chain(header, state_root)).await?;
+        let history = match self.node.runtime.run_blocking(move || history.open_chain(header, state_root)).await {
+            Ok(history) => history,
+            Err(error) => return Ok(Err(error.into())),
+        };
         self.chain.set_history(history.clone());
-        let (store, index) = (self.store.clone(), self.chain.index());
-        self.node.runtime.run_bulk_job(priority, move || store.restore_state(index, genesis, &history)).await
+        let (store, chain, genesis) = (self.store.clone(), self.chain.clone(), Mutex::new(Some(genesis)));
+        let restore_state = move || {
+            // A second attempt builds its own.
+            let genesis = genesis.lock().take();
+            let genesis = genesis.map_or_else(|| chain.build_genesis_state(), Ok)?;
+            Ok(store.restore_state(chain.index(), genesis, &history))
+        };
+        jobs.run_job(restore_state).await
     }
 }

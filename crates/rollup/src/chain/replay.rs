@@ -10,11 +10,13 @@ use std::time::Duration;
 use interlane_execution::{ChainState, ExecutionError, PreparedBatch, UnpreparedBatch, prepare_batches};
 use interlane_follower::{BaseFeed, FeedError, FetchError};
 use interlane_primitives::{Commitment, Hash, Height, InputCursor};
-use interlane_runtime::{Priority, Task};
+use interlane_runtime::Task;
 use interlane_wire::base::ChainFilter;
 
 use super::job::{ExecutionJob, HashingPolicy, MAX_JOB_BLOCKS, ReadyInput};
+use super::recovery::BulkJobs;
 use super::{ChainDriver, FinalizedBlock, Halt, PendingBlock};
+use crate::StorageError;
 use crate::batches::{BatchError, list_batches};
 use crate::headers::{ExecutionView, FinalizedHeaders};
 use crate::inputs::{ChainInput, get_window_length};
@@ -34,6 +36,8 @@ pub(super) enum ReplayError {
     Feed(#[from] FeedError),
     #[error(transparent)]
     Batch(#[from] BatchError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
     #[error("the input of block {number} is below the state's resume height")]
     MissingInput { number: u64 },
     #[error("wrong hash of a replayed block: expected {expected}, actual {actual}")]
@@ -120,13 +124,13 @@ impl Replay {
     /// Runs the next job, and returns its blocks with the commitments that have become executed. There is none once
     /// everything has been returned up to a position that `is_end` accepts.
     ///
-    /// Only the recovery of senders has `priority`. It is most of the work, and paces the sequential execution.
+    /// Only the recovery of senders runs through `jobs`. It is most of the work, and paces the sequential execution.
     pub async fn execute_next_blocks(
         &mut self,
-        priority: Priority,
+        jobs: &BulkJobs,
         is_end: impl Fn(FeedPosition) -> bool,
     ) -> Result<Option<Span<PendingBlock>>, ReplayError> {
-        if self.ready.is_empty() && !self.load_next_span(priority, is_end).await? {
+        if self.ready.is_empty() && !self.load_next_span(jobs, is_end).await? {
             return Ok(None);
         }
         let blocks = if self.ready.is_empty() { Vec::new() } else { self.run_job().await? };
@@ -138,13 +142,13 @@ impl Replay {
     /// Returns whether there was another span.
     async fn load_next_span(
         &mut self,
-        priority: Priority,
+        jobs: &BulkJobs,
         is_end: impl Fn(FeedPosition) -> bool,
     ) -> Result<bool, ReplayError> {
         while self.prefetched.len() < PREFETCHED_SPANS && self.end.is_none() && self.can_read_ahead(&[]) {
             let span = self.read_span(&is_end).await?;
             let digests = span.blocks.iter().flat_map(|input| list_batches(&input.input)).map(|info| info.digest);
-            let preparation = self.driver.clone().prepare_span(digests.collect(), self.peer_timeout, priority);
+            let preparation = self.driver.clone().prepare_span(digests.collect(), self.peer_timeout, jobs.clone());
             let batches = self.driver.node.runtime.spawn(preparation).abort_on_drop();
             self.prefetched.push_back(PrefetchedSpan { span, batches });
         }
@@ -263,7 +267,7 @@ impl ChainDriver {
         self: Arc<Self>,
         digests: Vec<Hash>,
         peer_timeout: Duration,
-        priority: Priority,
+        jobs: BulkJobs,
     ) -> Result<PreparedBatches, ReplayError> {
         let batches = self.batches.fetch_old_batches(&digests, peer_timeout).await?;
         let (network_id, chain) = (self.node.network.network_id(), self.chain.id());
@@ -277,6 +281,6 @@ impl ChainDriver {
             }));
             prepare_batches(network_id, &batches).into_iter().map(Arc::new).collect()
         };
-        Ok(self.node.runtime.run_bulk_job(priority, prepare).await)
+        Ok(jobs.run_job(prepare).await)
     }
 }

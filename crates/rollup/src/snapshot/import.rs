@@ -9,6 +9,7 @@ use futures::stream::FuturesUnordered;
 use interlane_execution::ChainState;
 use interlane_primitives::{Bytes, ChainIndex, get_fault_tolerance};
 use interlane_runtime::Instant;
+use parking_lot::Mutex;
 use tracing::{info, warn};
 
 use super::entries::SnapshotEntries;
@@ -152,10 +153,16 @@ impl SnapshotService {
     ) -> Result<VerifiedSnapshot, SnapshotError> {
         self.check_block_number(&bytes, import.number)?;
         let _permit = import.recovery.acquire_load_permit().await;
-        let (runtime, priority) = (&self.node.runtime, import.recovery.get_priority());
-        let (snapshot, entries) = runtime.run_bulk_job(priority, move || Snapshot::decode(&bytes)).await?;
-        let (service, genesis) = (self.clone(), import.genesis.take());
-        runtime.run_bulk_job(priority, move || service.verify_snapshot(snapshot, entries, genesis)).await
+        let (service, genesis) = (self.clone(), Arc::new(Mutex::new(import.genesis.take())));
+        let shared_genesis = genesis.clone();
+        let verify = move || {
+            let (snapshot, entries) = Snapshot::decode(&bytes)?;
+            let genesis = shared_genesis.lock().take();
+            service.verify_snapshot(snapshot, entries, genesis)
+        };
+        let result = import.recovery.jobs.run_job(verify).await;
+        import.genesis = genesis.lock().take();
+        result
     }
 
     /// Restores the state of `snapshot`, and checks it and the queues against the snapshot's verified record.
@@ -213,6 +220,10 @@ impl SnapshotService {
         let service = self.clone();
         let write_snapshot = move || {
             let header = *block.state.header();
+            // The inputs up to the replaced state may be pruned, so a backfill cannot start at the genesis.
+            if service.node.config.retention.is_none() && history.get_earliest_number() == 1 {
+                service.store.save_backfill_start(service.chain.index())?;
+            }
             history.import_snapshot(
                 header,
                 block.state.compute_state_root(),

@@ -2,9 +2,15 @@
 
 use std::time::Duration;
 
+use alloy_primitives::U256;
+use alloy_sol_types::SolCall;
+use interlane_execution::UnsignedTransaction;
+use interlane_execution::abi::IGateway;
 use interlane_network::Direction;
-use interlane_primitives::{QueueId, QueueKind};
+use interlane_primitives::limits::MAX_PAYLOAD_BYTES;
+use interlane_primitives::{Address, GATEWAY_ADDRESS, QueueId, QueueKind};
 use interlane_wire::rollup::GetOlderEntries;
+use interlane_wire::storage::GetBatches;
 
 use crate::harness::*;
 
@@ -72,4 +78,41 @@ fn a_rebuilt_node_copies_the_resolved_messages_that_its_snapshot_omits() {
             cluster.simulation.wait_until(TIMEOUT, || get_first_index(&cluster, OPERATOR) == 0).await;
         },
     );
+}
+
+// Expected to fail: LOSS-4 in the README's known issues.
+#[test]
+#[should_panic(expected = "LOSS-4")]
+fn a_large_history_of_resolved_messages_survives_the_loss_of_every_rollup_node() {
+    run_configured_cluster(upload_often_with_retention, async |mut cluster| {
+        cluster.start_default_relayer();
+        let (value, payload) = (U256::from(1), vec![0; MAX_PAYLOAD_BYTES].into());
+        let call = IGateway::sendCall::from((DESTINATION.0, RECIPIENT, Address::ZERO, value, 0, 2_000_000, payload));
+        let (message_count, input) = ((17 << 20) / MAX_PAYLOAD_BYTES as u64, call.abi_encode().into());
+        let (to, gas_limit) = (Some(GATEWAY_ADDRESS), 16_000_000);
+        let template = UnsignedTransaction {
+            chain: SOURCE,
+            gas_limit,
+            fee_cap: 1_000_000,
+            to,
+            value,
+            input,
+            ..Default::default()
+        };
+        for nonce in 0..message_count {
+            let transaction = cluster.wallet.sign_transaction(UnsignedTransaction { nonce, ..template.clone() });
+            cluster.get_chain(OPERATOR, SOURCE).submit_transactions(vec![transaction]).await.remove(0).unwrap();
+            cluster.sleep_ms(50).await;
+        }
+        cluster.sleep_ms(30_000).await;
+        let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
+        assert_eq!(history.get_queue_indexes(QUEUE), 0..message_count);
+        // The batches are older than the retention of storage nodes, which starts before a message's resolution.
+        for host in VALIDATORS {
+            cluster.networks[host]
+                .intercept_responses::<GetBatches>(Direction::Outgoing, |_, batches| Some(vec![None; batches.len()]));
+        }
+        rebuild_hosts(&mut cluster, &ROLLUP_HOSTS).await;
+        assert_eq!(get_first_index(&cluster, OPERATOR), 0, "LOSS-4");
+    });
 }

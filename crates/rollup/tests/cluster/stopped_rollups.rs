@@ -1,15 +1,18 @@
 //! Rollups whose nodes are down for long.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use interlane_execution::UnsignedTransaction;
 use interlane_network::{Direction, Network};
+use interlane_primitives::Hash;
 use interlane_primitives::limits::MAX_BATCH_GAS;
-use interlane_wire::base::GetHeaders;
+use interlane_wire::base::{GetBaseStatus, GetHeaders};
 use interlane_wire::sequencer::SubmitTransactions;
-use interlane_wire::storage::UploadBatches;
+use interlane_wire::storage::{GetBatches, UploadBatches};
+use parking_lot::Mutex;
 
 use crate::harness::*;
 use crate::traffic::count_requests;
@@ -93,4 +96,62 @@ fn a_replay_that_needs_a_pruned_header_ends_in_a_snapshot() {
         cluster.wait_for_balance(&[OPERATOR], DESTINATION, 2).await;
         assert!(cluster.get_chain(OPERATOR, DESTINATION).get_history().unwrap().get_earliest_number() > 1);
     });
+}
+
+/// Stops the operator, which has no retention, for 200 blocks. Returns the digests of the batches from before that.
+async fn skip_blocks(cluster: &mut Cluster) -> BTreeSet<Hash> {
+    let digests = Arc::new(Mutex::new(BTreeSet::new()));
+    for host in SEQUENCERS {
+        let digests = digests.clone();
+        cluster.networks[host].intercept_requests::<UploadBatches>(Direction::Outgoing, move |_, upload| {
+            digests.lock().extend(upload.manifest.batches.iter().map(|batch| batch.digest));
+            Some(upload)
+        });
+    }
+    cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 5).await;
+    cluster.sleep_ms(2_000).await;
+    cluster.simulation.kill_process(OPERATOR);
+    let old_digests = digests.lock().clone();
+    cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 400).await;
+    cluster.sleep_ms(1_000).await;
+    old_digests
+}
+
+#[test]
+fn a_backfill_continues_after_a_restart_although_the_earlier_batches_are_pruned() {
+    run_configured_cluster(
+        |config| config.max_replay_duration = Duration::ZERO,
+        async |mut cluster| {
+            let pruned_digests = skip_blocks(&mut cluster).await;
+            let get_history = |cluster: &Cluster| cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
+            for has_restarted in [false, true] {
+                cluster.start_host(OPERATOR).await;
+                let pruned_digests = pruned_digests.clone();
+                cluster.networks[OPERATOR].intercept_requests::<GetBatches>(Direction::Outgoing, move |_, request| {
+                    (has_restarted && !request.0.iter().any(|digest| pruned_digests.contains(digest)))
+                        .then_some(request)
+                });
+                cluster.wait_for_balance(&[OPERATOR], SOURCE, 400).await;
+                assert!(has_restarted || get_history(&cluster).get_earliest_number() > 1);
+            }
+            cluster.simulation.wait_until(TIMEOUT, || get_history(&cluster).is_complete()).await;
+        },
+    );
+}
+
+#[test]
+fn a_node_without_retention_skips_no_block_on_a_pruned_network() {
+    run_configured_cluster(
+        |config| config.max_replay_duration = Duration::ZERO,
+        async |mut cluster| {
+            skip_blocks(&mut cluster).await;
+            cluster.start_host(OPERATOR).await;
+            cluster.networks[OPERATOR].intercept_responses::<GetBaseStatus>(Direction::Incoming, |_, mut status| {
+                status.earliest_height = 1;
+                Some(status)
+            });
+            cluster.assert_first_balance(OPERATOR, 400).await;
+            assert_eq!(cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_earliest_number(), 1);
+        },
+    );
 }

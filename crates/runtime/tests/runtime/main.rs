@@ -5,12 +5,15 @@ mod damage;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::ErrorKind,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
 use interlane_runtime::{
-    Aborted, Entries, Runtime, RuntimeConfig, SegmentLog, Store, WriteBatch, simulation::Simulation,
+    Aborted, Entries, Priority, Runtime, RuntimeConfig, SegmentLog, Store, WriteBatch, simulation::Simulation,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -254,8 +257,6 @@ fn f25_store_opens_after_a_kill_during_its_creation() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn only_background_jobs_and_their_parallel_tasks_have_the_idle_policy() {
-    use interlane_runtime::Priority;
-
     let read_policy = || {
         let status = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
         status.rsplit_once(") ").unwrap().1.split(' ').nth(38).unwrap().parse::<i32>().unwrap()
@@ -265,4 +266,21 @@ async fn only_background_jobs_and_their_parallel_tasks_have_the_idle_policy() {
         let policies = runtime.run_bulk_job(priority, move || (read_policy(), rayon::join(read_policy, read_policy)));
         assert_eq!(policies.await, (expected, (expected, expected)), "{priority:?}");
     }
+}
+
+#[tokio::test]
+async fn a_starved_background_job_starts_again_once_its_priority_rises() {
+    let (runtime, attempt_count) = (Runtime::without_storage(), Arc::new(AtomicUsize::new(0)));
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    let (receiver, counter) = (std::sync::Mutex::new(receiver), attempt_count.clone());
+    let job = move || {
+        let index = counter.fetch_add(1, Ordering::SeqCst);
+        if index == 0 {
+            receiver.lock().unwrap().recv_timeout(Duration::from_secs(60)).ok();
+        }
+        index
+    };
+    let get_priority =
+        || if attempt_count.load(Ordering::SeqCst) == 0 { Priority::Background } else { Priority::Normal };
+    assert_eq!(runtime.run_repeatable_job(get_priority, job).await, 1);
 }

@@ -243,3 +243,23 @@ fn a_member_without_retention_passes_a_silent_peer_and_returns_for_its_batches()
         });
     }
 }
+
+#[test]
+fn a_member_that_becomes_an_archive_fetches_the_batches_that_its_progress_has_passed() {
+    Simulation::run(9, |simulation| async move {
+        let mut group = Group::start(simulation.clone(), None).await;
+        group.config.retention_ms = Some(0);
+        group.restart_member(3).await;
+        group.order_batch(&create_batch(0)).await;
+        simulation.sleep(MAINTENANCE_DELAY).await;
+        let height = group.order_batch(&create_batch(1)).await;
+        for key in &group.keys.verifiers {
+            group.upload_snapshot(key, height, 2).await.unwrap();
+        }
+        simulation.sleep(MAINTENANCE_DELAY).await;
+        assert!(!group.has_batch(3, &create_batch(0)).await);
+        group.config.retention_ms = None;
+        group.restart_member(3).await;
+        assert!(group.has_batch(3, &create_batch(0)).await);
+    });
+}

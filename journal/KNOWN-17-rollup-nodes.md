@@ -1,0 +1,10 @@
+# KNOWN-17: hangs of rollup nodes and relayers
+
+Admitted in `scaling-out.md`, `catch-up-state-machine.md` and `state-on-disk.md`.
+
+| Item | Result |
+|---|---|
+| Resubmission without backoff once stopped the log | Not reproduced. A call's timeout now doubles up to 16 times its value, and a send window limits each resubmission. On a devnet, all sequencers were paused with 1,000 transactions of 1.1 kB in one pool. The node changed its batcher 4 to 6 times in each 10 s, the log kept 200 blocks in each, and all were final 5.5 s after the pause. The original 100 machines were not available |
+| A restart repeats all uncommitted work | Only speed, by argument. The cap on uncommitted input bounds that work, and a verifier attests to each block as it ends. A load that never ended on a busy host was HALT-15 |
+| The first chains to load starve the others of state memory | Only speed, by argument. A chain with too little reads its scratch file more often, or exceeds the limit (KNOWN-8); `state-on-disk.toml` runs the check of the promises with a limit of 0 |
+| Relayers saturate at 400 rollups | Only speed. That is ten times the brief's network, and in that run every operation still completed, with a p99 of 4.2 s |

@@ -1,0 +1,25 @@
+# Leads on storage and rollup nodes
+
+Model testers raised these from reading.
+
+| Lead | Result |
+|---|---|
+| A deleted `stored-snapshots/` goes unnoticed | Fixed with LOSS-1 |
+| Former verifiers' snapshots are not copied | Reproduced: STUCK-36 |
+| `skip_covered_blocks` may skip a stopped rollup's input | It skips past a snapshot only as far as f+1 validators have pruned, which they never do with uncommitted input (LOSS-11) |
+| One storage node lists snapshots under invented keys | Reproduced: SEC-31 |
+| `wait_for_header` retries a pruned header for ever | Reproduced: STUCK-43 |
+| A snapshot omits messages that are consumed but not returned | Fixed with LOSS-5 |
+| `is_pruned` believes a quorum that may include rebuilt members | Harmless, by reading. A false result only ends one replay. The snapshot that follows is checked as any other, and the replay is retried with a longer timeout |
+| The code assumes atomicity across keyspaces that fjall does not give | It does give it, by reading fjall 3.1.14. A batch is one journal record, and each flush first syncs or rotates the journal, so no table holds part of a batch that a power loss drops. An ingestion does not sync the journal, and `ingest_sorted` does that itself. Readers use a snapshot from between two commits |
+| An equivocating leader gets a correct batcher's previews ignored for 60 s | True by reading, and only speed: the node still submits to that batcher, and executes each input once the base layer has it. Lifting the ban at the end of an epoch would also free a lying batcher (SEC-26), so it stays |
+
+## A slow rebuild in a test
+
+`every_rollup_node_is_rebuilt_within_seconds_after_pruning` once took 8.005 s of simulated time against its limit of 8. That did not recur: with
+four hung hosts, 16 other seeds took 4.03 to 4.08 s. Of those, 1 s is the wait for a hung storage node's batch, 1 s that for its list of snapshots, and
+2 s are two requests for consumed counts.
+
+Those requests shared one lock, so each chain's waited for the timeouts of all others, and for those of pruning and of exports. That is the only delay
+that we found which adds up in steps of 1 s, and it grows with the number of chains. Each consumer now has its own lock. We could not confirm that it
+caused the failure.
