@@ -5,7 +5,7 @@ import {GATEWAY} from "../src/IGateway.sol";
 import {Emulator} from "./Emulator.sol";
 
 /// @notice A registered token. A balance is in the slot of its holder's address. From `REGISTRY_SLOT` follow the total
-/// supply, the decimals, a length in words, and that many words of `abi.encode(name, symbol)`.
+/// supply, the decimals, the gas of a new key, a length in words, and that many words of `abi.encode(name, symbol)`.
 contract TokenEmulator is Emulator {
     uint256 private constant WRITE_GAS = 12_000;
 
@@ -18,12 +18,16 @@ contract TokenEmulator is Emulator {
     error ERC20InvalidReceiver(address receiver);
     error ERC20InvalidSpender(address spender);
 
-    function transfer(address to, uint256 value) external usesGas(WRITE_GAS) returns (bool) {
+    function transfer(address to, uint256 value) external usesGas(computeWriteGas(balanceOf(to))) returns (bool) {
         moveBalance(msg.sender, to, value);
         return true;
     }
 
-    function transferFrom(address from, address to, uint256 value) external usesGas(2 * WRITE_GAS) returns (bool) {
+    function transferFrom(address from, address to, uint256 value)
+        external
+        usesGas(WRITE_GAS + computeWriteGas(balanceOf(to)))
+        returns (bool)
+    {
         uint256 allowed = allowance(from, msg.sender);
         if (allowed < value) revert ERC20InsufficientAllowance(msg.sender, allowed, value);
         if (allowed != type(uint256).max) writeSlot(deriveAllowanceSlot(from, msg.sender), allowed - value);
@@ -31,7 +35,11 @@ contract TokenEmulator is Emulator {
         return true;
     }
 
-    function approve(address spender, uint256 value) external usesGas(WRITE_GAS) returns (bool) {
+    function approve(address spender, uint256 value)
+        external
+        usesGas(computeWriteGas(allowance(msg.sender, spender)))
+        returns (bool)
+    {
         if (spender == address(0)) revert ERC20InvalidSpender(spender);
         writeSlot(deriveAllowanceSlot(msg.sender, spender), value);
         emit Approval(msg.sender, spender, value);
@@ -86,10 +94,16 @@ contract TokenEmulator is Emulator {
         writeSlot(uint160(from), balance - value);
     }
 
+    /// Returns the gas of replacing `previous`. A transaction's own call pays nothing more for a new key.
+    function computeWriteGas(uint256 previous) private view returns (uint256) {
+        // solhint-disable-next-line avoid-tx-origin
+        return previous == 0 && msg.sender != tx.origin ? readSlot(REGISTRY_SLOT + 2) : WRITE_GAS;
+    }
+
     function readNames() private view returns (string memory, string memory) {
-        uint256[] memory words = new uint256[](readSlot(REGISTRY_SLOT + 2));
+        uint256[] memory words = new uint256[](readSlot(REGISTRY_SLOT + 3));
         for (uint256 index = 0; index < words.length; ++index) {
-            words[index] = readSlot(REGISTRY_SLOT + 3 + index);
+            words[index] = readSlot(REGISTRY_SLOT + 4 + index);
         }
         return abi.decode(abi.encodePacked(words), (string, string));
     }

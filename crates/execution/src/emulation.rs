@@ -58,7 +58,8 @@ impl ChainState {
     fn read_token_metadata(&self, registry: &RegistryView, asset: AssetIndex, offset: u64) -> Hash {
         let (spec, issued) = (&registry.assets[usize::from(asset.0)], registry.issued_amounts[usize::from(asset.0)]);
         let names = (spec.name.clone(), spec.symbol.clone()).abi_encode_params();
-        let numbers = [self.get_totals(asset).compute_supply(issued), spec.decimals.into(), names.len() as u128 / 32];
+        let supply = self.get_totals(asset).compute_supply(issued);
+        let numbers = [supply, spec.decimals.into(), registry.fees.new_key_gas.into(), names.len() as u128 / 32];
         let words = numbers.into_iter().map(|number| U256::from(number).into());
         words.chain(names.chunks(32).map(Hash::from_slice)).nth(offset as usize).unwrap_or_default()
     }

@@ -3,13 +3,14 @@
 use alloy_primitives::{b256, hex, keccak256};
 
 use crate::harness::*;
+use crate::prices::set_parameters;
 
 #[test]
 fn contracts_and_tools_see_the_code_of_their_rules_version() {
     // Contracts can read these, so a change needs a new rules version.
     let emulators = [
         b256!("5a26588043de164da9ce1fc2183ace738ac5fe16bbaf0d52953969ced8e8adfa"),
-        b256!("124000dc07ce8438c52e471a3f43e6c5e25a9712c2be7b740a31713c1e2962fb"),
+        b256!("29b545d60b0061508828aa97ea12c4b18e6ef763fc5db897613ff71cce66c283"),
     ];
     for (version, expected) in [(RulesVersion::V2, [keccak256([0xfe]); 2]), (RulesVersion::V3, emulators)] {
         let mut network = Network::with_rules(version);
@@ -26,6 +27,7 @@ fn contracts_and_tools_see_the_code_of_their_rules_version() {
 #[test]
 fn a_copy_of_a_tokens_code_and_storage_answers_like_the_token() {
     let mut network = Network::new();
+    set_parameters(&mut network, FeeParameters { new_key_gas: 100_000, ..FeeParameters::default() });
     let (owner, spender) = (network.wallet.address(), RECIPIENT);
     network.execute_call(A, TOKEN_ADDRESS, 0, IERC20::approveCall { spender, value: U256::from(9) });
     network.send_message(A, create_payment(B, TOKEN, 5));
@@ -56,4 +58,15 @@ fn a_copy_of_a_tokens_code_and_storage_answers_like_the_token() {
             .map(|token| network.states[&A].call(&create_request(token, &input), &network.registry).unwrap());
         assert_eq!(actual, expected);
     }
+
+    // An allowance of 0 adds no slot to the copy, so only the emulation's own charge can cover a key.
+    let runner = network.deploy_runner(A);
+    // The runner adds a slot of its own in its first run.
+    network.run_script(A, runner, &[]);
+    let [actual, expected] =
+        [(receipt.get_contract_address().unwrap(), 0), (TOKEN_ADDRESS, 1)].map(|(token, value)| {
+            let step = create_call_step(token, IERC20::approveCall { spender, value: U256::from(value) });
+            network.run_script(A, runner, &[step]).gas_used
+        });
+    assert!(actual >= expected, "the emulation used {actual} gas, and the token {expected}");
 }
