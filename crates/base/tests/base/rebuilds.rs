@@ -13,6 +13,7 @@ use interlane_wire::storage::GetRebuildHeight;
 use interlane_wire::{Method, Refusal};
 
 use crate::cluster::{Cluster, HOSTS, TIMEOUT, follow_from_genesis};
+use crate::recovery::halt_after_notarization;
 
 /// With the headers that its proofs may cite, the rollup needs the blocks above height 1280.
 const REBUILD_HEIGHT: Height = 1500;
@@ -147,6 +148,15 @@ fn validator_resumes_a_halted_log_from_the_snapshot_that_only_one_peer_has() {
         let expected_height = cluster.call(1, &GetBaseStatus).await.unwrap().earliest_height;
         restart_validator(&mut cluster, 2, Some(1)).await;
         assert_holds_blocks_from(&cluster, 2, expected_height).await;
+    });
+}
+
+#[test]
+fn forced_rejoin_resumes_a_pruned_log_whose_highest_certificate_is_a_notarization() {
+    Simulation::run(14, |simulation| async move {
+        let mut cluster = start_pruned_cluster(simulation, [Some(1); 4]).await;
+        halt_after_notarization(&cluster, 110).await;
+        cluster.start_all_validators().await;
     });
 }
 

@@ -113,25 +113,30 @@ fn retention_respects_the_rebuild_height_and_an_empty_validator_joins_despite_a_
     });
 }
 
+/// Drops finalize votes for `delay_ms`, kills every validator, and prepares two for a forced rejoin with empty disks.
+pub async fn halt_after_notarization(cluster: &Cluster, delay_ms: u64) {
+    let is_finalize_vote =
+        |message: &ConsensusMessage| matches!(message, ConsensusMessage::Vote(bytes) if bytes[0] == 2);
+    for (_, network) in cluster.validators.values() {
+        network.intercept_requests(Direction::Outgoing, move |_, message| {
+            (!is_finalize_vote(&message)).then_some(message)
+        });
+    }
+    cluster.simulation.sleep(Duration::from_millis(delay_ms)).await;
+    HOSTS.iter().for_each(|host| cluster.simulation.kill_process(host));
+    for host in &HOSTS[2..] {
+        cluster.simulation.wipe_disk(host);
+        cluster.simulation.start_process(host).open_key_directory().unwrap().write_file("force-rejoin", b"").unwrap();
+    }
+}
+
 #[test]
 fn forced_rejoin_resumes_a_log_whose_highest_certificate_is_a_notarization() {
     Simulation::run(7, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone()).await;
         for delay_ms in [60, 110, 160, 400] {
             cluster.finalize_blocks(200).await;
-            let is_finalize_vote =
-                |message: &ConsensusMessage| matches!(message, ConsensusMessage::Vote(bytes) if bytes[0] == 2);
-            for (_, network) in cluster.validators.values() {
-                network.intercept_requests(Direction::Outgoing, move |_, message| {
-                    (!is_finalize_vote(&message)).then_some(message)
-                });
-            }
-            simulation.sleep(Duration::from_millis(delay_ms)).await;
-            HOSTS.iter().for_each(|host| simulation.kill_process(host));
-            for host in &HOSTS[2..] {
-                simulation.wipe_disk(host);
-                simulation.start_process(host).open_key_directory().unwrap().write_file("force-rejoin", b"").unwrap();
-            }
+            halt_after_notarization(&cluster, delay_ms).await;
             cluster.start_all_validators().await;
         }
     });
