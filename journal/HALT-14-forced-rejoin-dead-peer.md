@@ -12,5 +12,6 @@ forced, passed on the certificates that it had heard of. With one stale survivor
 A rejoin that [other evidence contradicts](KNOWN-15-votes.md) is refused.
 
 **Tests.** `forced_rejoin_needs_no_answer_of_a_dead_peer`, for four kinds of restored and lost disks, and `a_replica_with_an_empty_disk_does_not_count_as_a_survivor`.
+Each fails without its change. The case failed before the fix, and passes, also with `--variant lost-disk`.
 
 **Cost.** With a peer down, a forced rejoin takes 10 to 20 s. A survivor that starts later than that is not heard, so f+1 others must really be current.

@@ -21,7 +21,7 @@ and one of any f+1 correct survivors signed that and so holds one for v-4. It th
 If the marks are lost too and no running node has the finalization, the liar has its only record. The other nodes then have the same files and answers as in a run where it never formed, and in which they
 must resume. A surviving mark alone lets it hide 4 views.
 
-**Tests.** `a_vote_mark_or_a_follower_exposes_a_survivor_that_hides_finalizations`.
+**Tests.** `a_vote_mark_or_a_follower_exposes_a_survivor_that_hides_finalizations` fails without the fix. No liar was run on real processes.
 `a_survivor_with_the_only_record_of_a_finalization_cannot_hide_it` and `a_restored_proposer_whose_vote_reached_only_a_silent_peer_does_not_vote_again` are expected to fail.
 
 **Failed attempt.** The first test of the liar proved nothing. Its queued messages reached the stopped survivor, and the simulation's wipe keeps the vote mark.

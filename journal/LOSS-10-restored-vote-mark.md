@@ -18,7 +18,7 @@ a lost disk, or `force-rejoin`. That covers a restore into new files, as the cas
 
 **Other nodes can.** The argument above overlooked that the two runs differ for every node that follows the log. Each now tells anyone of its newest finalization. A validator with a silent peer asks up to
 64 of them for 500 ms, and takes its own signature in one as a vote that its journal must cover. Any quorum includes f+1 signers of that finalization, so no second history forms. A true power loss
-is not delayed further, because a validator journals each vote before it sends it. The case, changed to overwrite the key directory in place, lost 5 of 5 transfers before this.
+is not delayed further, because a validator journals each vote before it sends it. The case, changed to overwrite the key directory in place, lost 5 of 5 transfers before this, and now none.
 
 **Still open.** More than f validators are restored from images, every validator that knows better is unreachable, and so is every other node that has kept running. The restored ones then have the same files, and get the
 same answers, as after a power loss of the whole network at the instant of the copy, from which one host never returns. They must resume then, so no protocol can refuse here. Storing the followers' finalizations

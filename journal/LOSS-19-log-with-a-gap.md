@@ -7,6 +7,6 @@ may exist nowhere else. A peer also reported an intact log while it lacked entri
 
 **Fix.** Without retention only the store is set aside, still only once f+1 peers can supply a snapshot. A peer reports an intact log only if it has applied it and knows of no missing entry.
 
-**Tests.** `a_validator_without_retention_keeps_a_log_with_a_gap_when_its_store_is_damaged` and `a_pruned_log_is_not_set_aside_on_the_word_of_peers_that_lack_entries`.
+**Tests.** `a_validator_without_retention_keeps_a_log_with_a_gap_when_its_store_is_damaged` and `a_pruned_log_is_not_set_aside_on_the_word_of_peers_that_lack_entries`. Each fails without its change.
 
 **Cost.** Blocks between the gap and the peers' oldest snapshot stay in the log, but are not served until the gap is filled.

@@ -22,7 +22,7 @@ refuse the archive instead. That was [not enough](LOSS-17-rollback-discards-log.
 
 **A log that `8b6a3d3` had already cut** stayed halted, as a model tester of this fix showed with `1-truncated-log-stays-halted.mjs`. The repair now reads `truncated/` as it reads a peer's answer. It looks
 for a correct checksum at every offset of a damaged value, and stores an entry only if its certificate or its successor proves it, so an imitation is harmless. The directory goes at a start that finds no entry missing.
-The test is `logs_that_an_earlier_release_has_cut_at_a_damaged_value_are_restored`.
+The test is `logs_that_an_earlier_release_has_cut_at_a_damaged_value_are_restored`. It and the case failed before, and pass.
 
 **Also fixed.** A pruned validator that lost marshal's own files waited for entry 1 and filled no later gap. It now gives marshal a floor. An unreadable
 journal or cache file sets only that file aside.

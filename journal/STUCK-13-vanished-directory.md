@@ -11,6 +11,6 @@
 **Test.** `a_validator_whose_store_disappears_restarts_and_no_check_creates_a_log_directory`. The case passes.
 
 **A directory that `8b6a3d3` had left in that state** was still refused, as a run of both programs showed. An empty `log-v1/` now counts as no data
-(`a_log_directory_without_an_identity_is_accepted_only_if_it_is_empty`).
+(`a_log_directory_without_an_identity_is_accepted_only_if_it_is_empty`, which fails without that). The same run now ends with a ready validator.
 
 **Cost.** Four `stat` calls a second.

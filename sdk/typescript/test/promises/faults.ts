@@ -18,8 +18,6 @@ import type { Random } from "./random.js";
 import { getTimeMs, LASTING_STEP_SECONDS } from "./record.js";
 
 const ROLES = ["base", "sequencer", "operator", "verifier", "relayer"];
-/** The time from a node's start to the end of the first scan of its small files. */
-const FIRST_SCAN_MS = 7_000;
 
 function createScenarios(cluster: Cluster, load: Load, random: Random): Record<string, () => Promise<unknown>> {
   const pickNode = (role: string) => random.pickItem(cluster.getNodes(role));
@@ -100,8 +98,6 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
     damageFile(cluster, node, random, pattern);
     await cluster.startNode(node, "current");
   };
-  /** A node can report readiness until its first scan has found the damage. */
-  const waitForRepairs = () => sleep(FIRST_SCAN_MS).then(() => cluster.waitUntilReady());
   const stepClocks = async (nodes: Node[], offsetSeconds: number, runTask: () => Promise<unknown>) => {
     await runWithClockOffset(cluster, nodes, offsetSeconds, runTask);
     await waitForBlocks(30);
@@ -109,11 +105,11 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
   return {
     "damage-one-per-role": async () => {
       await Promise.all(["base", "operator", "verifier"].map((role) => restartWithDamage(pickNode(role))));
-      await waitForRepairs();
+      await cluster.waitUntilReady();
     },
     "damage-all-rollup-nodes": async () => {
       await Promise.all(cluster.getNodes("operator", "verifier").map((node) => restartWithDamage(node)));
-      await waitForRepairs();
+      await cluster.waitUntilReady();
     },
     // The rebuild succeeds only if each validator had its batches back before the next one lost them.
     "damage-batches-of-each-validator": async () => {
@@ -128,7 +124,7 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
       await Promise.all(nodes.map((node) => cluster.backUpFiles(node)));
       for (const { name } of nodes) cluster.recorder.addEvent("damage", name);
       await restartNodes(nodes, "old");
-      if (await waitForRepairs()) await Promise.all(nodes.map((node) => cluster.backUpDisk(node)));
+      if (await cluster.waitUntilReady()) await Promise.all(nodes.map((node) => cluster.backUpDisk(node)));
     },
     "refuse-descriptors": () => {
       const nodes = random.pickItem([pickOnePerRole(), cluster.network.nodes]);
