@@ -17,3 +17,9 @@ endpoints hang then too, and each group of messages waited 5 s for a second repo
 out before, which gave 16 s and 23 s, in one run each. Its test is `endpoints_that_have_timed_out_are_asked_but_not_awaited`, which was not run without that change.
 
 **Cost.** Two more fields in a node's status. One lying node can cause the notice about sequencers, because a transaction can be in one pool alone.
+
+## An unexplained failure
+
+The older test "a frozen explorer shows the age of its data" failed once after these changes, at a load average near 200: some notice stayed for 30 s after the explorer was resumed.
+The test did not print which, and now does. It passed in the 8 other runs. Two guesses were not confirmed. A finalized transaction that stays in a pool would cause the new notice, but no
+node reported one for over 2 s in 353 payments with paused verifiers, paused sequencers and resends. And 54 explorers that were frozen at random moments all recovered within 5.5 s.

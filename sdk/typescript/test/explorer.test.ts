@@ -36,6 +36,13 @@ function waitForText(selector: string, hasText: string | RegExp) {
   return page.locator(selector, { hasText }).first().waitFor();
 }
 
+async function waitForNoNotice() {
+  const notices = page.locator("#errors");
+  await notices
+    .waitFor({ state: "hidden" })
+    .catch(async () => assert.fail(`still shown: ${await notices.innerHTML()}`));
+}
+
 async function submitSearch(query: string) {
   await page.fill("#query", query);
   await page.press("#query", "Enter");
@@ -344,7 +351,7 @@ test("a payment that no sequencer orders causes a notice", async () => {
     return hash;
   });
   await wallet.waitForMessageOutcome({ hash });
-  await page.locator("#errors").waitFor({ state: "hidden" });
+  await waitForNoNotice();
 });
 
 test("a stuck refund has an age", async () => {
@@ -423,7 +430,7 @@ test("a frozen explorer shows the age of its data", async (context) => {
   await waitForText("#node-count", /ready [\d.]+ s ago/);
   await waitForText("#waits", /No message was waiting [\d.]+ s ago/);
   child.kill("SIGCONT");
-  await page.locator("#errors").waitFor({ state: "hidden" });
+  await waitForNoNotice();
 });
 
 test("a chain that cannot finalize and a halted base layer show as outages", async () => {
@@ -441,7 +448,7 @@ test("a chain that cannot finalize and a halted base layer show as outages", asy
     await waitForText("#errors", /The base layer has finalized nothing for [\d.]+ s/);
     await waitForText("#figures div", /Finality lag[\d.]+ s/);
   });
-  await page.locator("#errors").waitFor({ state: "hidden" });
+  await waitForNoNotice();
 });
 
 test("a change of the leading sequencer shows as a new epoch", async () => {
