@@ -7,6 +7,6 @@ already refused. Four were ready and failed: `rollup.pool_capacity_bytes`, `rpc.
 
 **Cause and fix.** Nothing checked them. `Settings::check_limits` now names each with its minimum.
 
-**Test.** `documented_node_configuration_parses_and_wrong_ones_are_refused` has a row for each. The old behaviour was seen in the search, and not with these rows.
+**Test.** `documented_node_configuration_parses_and_wrong_ones_are_refused` has a row for each. It was seen to fail without the check.
 
 **Cost.** A configuration below a minimum no longer starts.

@@ -7,7 +7,7 @@
 **Fix.** A forced delivery goes to the validators, so the upstream passes it on whatever its consumer. `interlane_submitDelivery`
 still needs the chain, whose batchers it calls.
 
-**Test.** `replicas_of_one_rollup_pass_on_deliveries_and_outcome_queries` now also forces a withdrawal. It was not run without the fix.
+**Test.** `replicas_of_one_rollup_pass_on_deliveries_and_outcome_queries` now also forces a withdrawal. It was seen to fail without the fix.
 
 **Case.** The tester's `10-follower-refuses-forced-withdrawal.mjs` exits 0.
 

@@ -16,7 +16,7 @@ in which its chain makes no block. viem then reads the transaction, and has no b
 | Hold only ordered transactions | Under overload, every waiting wallet would download blocks (`wallet-requests.md`) |
 | End the hold when another transaction uses the nonce speculatively | It helps only if two further requests precede finality, and not for a replacement in the pool |
 
-**Tests.** "A held receipt ends while its replaced transaction can still be read" in `rpc-sending.test.ts` now cancels once the hold has ended, or after 6 s.
+**Tests.** "A held receipt ends while its replaced transaction can still be read" in `rpc-sending.test.ts` now cancels once the hold has ended, or after 6 s, and was seen to fail without the fix.
 The test after it replaces at once, and is expected to fail.
 
 **Case.** The tester's `19-held-receipt-hides-replacement.mjs` exits 0.

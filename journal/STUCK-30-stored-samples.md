@@ -12,3 +12,5 @@ Found by a model tester of operations. A node whose uptime stayed below `retenti
 
 The tester's case failed its setup twice: the restarted node had pruned, but its reference peer still served the entry. By reading, an idle
 node keeps its last appends in memory. A port that adds one later transfer, and so another sync, passes.
+
+The port of the case, with its longer first uptime, exits 1 on `8b6a3d3`.

@@ -6,7 +6,7 @@ Found by a model tester of the fixes after `8b6a3d3`. All four nodes answered 44
 
 **Fix.** The subscription is accepted. Its first item has the status `unknown` and `earliestBlock`, so it is neither silent nor refused, and later steps follow.
 
-**Test.** `a_subscription_to_a_message_that_a_missing_block_may_hold_says_so_and_continues`, which replaces STUCK-6's test of the refusal.
+**Test.** `a_subscription_to_a_message_that_a_missing_block_may_hold_says_so_and_continues`, which replaces STUCK-6's test of the refusal, and was seen to fail without the fix.
 
 **Cases.** The tester's `8-message-subscription-refused-with-retention.mjs` exits 0, and so does STUCK-6's case.
 

@@ -28,12 +28,14 @@ pub enum ErrorCode {
     Overloaded = -32005,
     /// A finalized block has used the transaction's nonce.
     NonceTooLow = -32021,
+    /// `eth_sendRawTransactionSync` has just returned the receipt of these bytes to another call. `data` holds their hash.
+    RepeatedSend = -32022,
     InvalidParameters = -32602,
     Internal = -32603,
 }
 
 impl ErrorCode {
-    const ALL: [Self; 13] = [
+    const ALL: [Self; 14] = [
         Self::ExecutionReverted,
         Self::TransactionUnconfirmed,
         Self::TransactionNotAdmitted,
@@ -45,6 +47,7 @@ impl ErrorCode {
         Self::TransactionDropped,
         Self::Overloaded,
         Self::NonceTooLow,
+        Self::RepeatedSend,
         Self::InvalidParameters,
         Self::Internal,
     ];
@@ -59,6 +62,7 @@ impl ErrorCode {
         matches!(
             self,
             Self::TransactionUnconfirmed
+                | Self::RepeatedSend
                 | Self::TransactionNotAdmitted
                 | Self::NonceGap
                 | Self::NotReady

@@ -201,8 +201,13 @@ impl ChainHandle {
 
     /// Like [`Self::get_pending_nonce`], once the node has executed every ordered transaction. A wallet signs with it.
     pub async fn wait_for_pending_nonce(&self, sender: Address) -> Result<u64, NotReady> {
-        self.tracker().wait_for_ordered_inputs().await?;
+        self.wait_for_ordered_inputs().await?;
         self.get_pending_nonce(sender)
+    }
+
+    /// Waits briefly until the node has executed the inputs that are on the base layer now.
+    pub async fn wait_for_ordered_inputs(&self) -> Result<(), NotReady> {
+        self.tracker().wait_for_ordered_inputs().await
     }
 
     /// Returns the gas prices for a transaction that is sent now.

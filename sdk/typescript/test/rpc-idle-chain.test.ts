@@ -4,16 +4,17 @@ import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { JsonRpcProvider, WebSocketProvider } from "ethers";
-import { createPublicClient, encodeFunctionData, erc20Abi, type Hex, http } from "viem";
+import { createPublicClient, encodeFunctionData, erc20Abi, type Hex, http, zeroAddress } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
+import { gatewayAbi } from "../src/index.js";
 import { startDevnet, waitUntil } from "./support/devnet.js";
-import { getResult } from "./support/rpc.js";
+import { createRequest, getResult, postJson } from "./support/rpc.js";
 
 const TIMEOUT_MS = 120_000;
 /** Creation code of a contract that returns `block.timestamp`. */
 const CLOCK_CODE = "0x66425f5260205ff35f5260076019f3";
 
-const { network } = await startDevnet("--rollups", "6");
+const { network } = await startDevnet("--rollups", "7");
 const account = privateKeyToAccount(network.accounts[0].privateKey);
 type Chain = typeof network.base;
 
@@ -83,6 +84,20 @@ describe("on an idle chain", { concurrency: true }, () => {
       return result > BigInt(oldBlock.timestamp) && result;
     });
     assert.equal(time, BigInt((await call("eth_getBlockByNumber", "latest", false)).timestamp));
+  });
+
+  test("a call of the gateway notices that its deadline has passed", async () => {
+    const [url, destination] = [network.rollups[6].rpcUrls[0], BigInt(network.base.chainId)];
+    await sendTransaction(network.rollups[6]);
+    const { timestamp } = await getResult(url, "eth_getBlockByNumber", "latest", false);
+    const args = [destination, account.address, zeroAddress, 0n, (BigInt(timestamp) + 10n) * 1000n, 0n, "0x"] as const;
+    const data = encodeFunctionData({ abi: gatewayAbi, functionName: "send", args });
+    const parameters = [{ from: account.address, to: network.gateway, data }];
+    await getResult(url, "eth_call", ...parameters, "0x1");
+    await waitUntil(
+      "the revert",
+      async () => (await postJson(url, createRequest("eth_call", parameters))).error?.code === 3,
+    );
   });
 
   test("a client that only polls the block number causes no block", async () => {

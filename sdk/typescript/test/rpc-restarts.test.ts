@@ -2,13 +2,17 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
+import { join } from "node:path";
 import { test } from "node:test";
 import { encodeFunctionData, erc20Abi, keccak256 } from "viem";
-import { privateKeyToAccount } from "viem/accounts";
-import { startDevnet, waitUntil } from "./support/devnet.js";
+import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
 import { assertError, createRequest, getResult, postJson } from "./support/rpc.js";
 
-const { network, signalRole } = await startDevnet();
+const { network, signalRole } = await startDevnet(
+  "--settings",
+  join(repositoryRoot, "sdk/typescript/test/support/one-megabyte-pool.toml"),
+);
 const [{ chainId, rpcUrls }] = network.rollups;
 const call = getResult.bind(null, rpcUrls[0]);
 const operator = network.nodes.find(({ name }) => name === "operator-0")!;
@@ -65,4 +69,42 @@ test("a filter continues after the blocks that it has polled, with or without lo
   assert.deepEqual(await call("eth_getFilterChanges", unmatchedId), []);
   assert.equal(await call("eth_uninstallFilter", id), true);
   await assertError(rpcUrls[0], -32000, /filter not found/, "eth_getFilterChanges", id);
+});
+
+test("a nearly full pool is restored whole, also for a sender whose funding is not committed", async (context) => {
+  const senders = network.accounts.slice(2, 10).map(({ privateKey }) => privateKeyToAccount(privateKey));
+  const [payer, spender] = [network.accounts[10].privateKey, generatePrivateKey()].map((key) =>
+    privateKeyToAccount(key),
+  );
+  const sendTransaction = async (account: typeof payer, fields: object) => {
+    const raw = await account.signTransaction({
+      chainId,
+      nonce: 0,
+      to: spender.address,
+      gas: 400_000n,
+      maxFeePerGas: 1n,
+      ...fields,
+    });
+    return call("eth_sendRawTransaction", raw);
+  };
+  const getStatus = async (hash: string) => (await call("interlane_getTransactionStatus", hash))?.status;
+  for (const role of ["verifier", "sequencer"]) context.after(() => signalRole(role, "SIGCONT"));
+  signalRole("verifier", "SIGSTOP");
+  const funding = await sendTransaction(payer, { value: 10n ** 12n });
+  await waitUntil("the funding", async () => (await getStatus(funding)) === "pending");
+  // A preview precedes the base block.
+  const getHeight = async () => (await call("interlane_getNodeStatus")).base.finalizedHeight;
+  const height = await getHeight();
+  await waitUntil("later base blocks", async () => (await getHeight()) > height + 20);
+  signalRole("sequencer", "SIGSTOP");
+  const hashes = [await sendTransaction(spender, {})];
+  for (let nonce = 0; nonce < 4; nonce++) {
+    for (const sender of senders)
+      hashes.push(await sendTransaction(sender, { nonce, data: `0x${"00".repeat(30_000)}` }));
+  }
+  await restartOperator();
+  for (const role of ["verifier", "sequencer"]) signalRole(role, "SIGCONT");
+  const isResolved = async (hash: string) => ["executed", "dropped"].includes(await getStatus(hash).catch(() => null));
+  for (const hash of hashes) await waitUntil("a last status", () => isResolved(hash));
+  assert.deepEqual(new Set(await Promise.all(hashes.map(getStatus))), new Set(["executed"]));
 });

@@ -9,7 +9,7 @@ import { JsonRpcProvider, Wallet, WebSocketProvider } from "ethers";
 import { createWalletClient, custom, fallback, http, keccak256, numberToHex, zeroHash } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import WebSocket from "ws";
-import { getChain } from "../src/index.js";
+import { createTransport, getChain } from "../src/index.js";
 import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
 import { assertError, createRequest, getResult, openSubscription, postJson } from "./support/rpc.js";
 
@@ -92,7 +92,10 @@ test("simultaneous sends of the same bytes all succeed, unless their nonce was r
     const errors = replies.flatMap(({ error }: any) =>
       error ? [[error.code, error.data, error.message.split(":")[0]]] : [],
     );
-    assert.deepEqual(errors, readCount ? [[4, keccak256(transaction), "repeated send"]] : []);
+    assert.deepEqual(
+      errors,
+      readCount ? [[method.endsWith("Sync") ? -32022 : 4, keccak256(transaction), "repeated send"]] : [],
+    );
     await waitUntil("the receipt", () => call("eth_getTransactionReceipt", keccak256(transaction)));
   }
 });
@@ -110,6 +113,22 @@ test("viem's fallback gets the hash from the same or another node after a lost a
     const wallet = createWalletClient({ account, chain: getChain(network, rollup.name), transport });
     const hash = await wallet.sendTransaction({ to: account.address, value: 1n });
     assert.equal((await call("eth_getTransactionReceipt", hash)).status, "0x1");
+  }
+});
+
+test("of viem's concurrent equal synchronous payments one succeeds, also after a long stall", async (context) => {
+  const [account, chain] = [privateKeyToAccount(network.accounts[2].privateKey), getChain(network, rollup.name)];
+  for (const transport of [http(url, { timeout: 120_000 }), createTransport(network, rollup.name)]) {
+    const wallet = createWalletClient({ account, chain, transport });
+    const prepareRequest = () => wallet.prepareTransactionRequest({ to: account.address, value: 1n });
+    const requests = await Promise.all([prepareRequest(), prepareRequest()]);
+    const stallMs = wallet.transport.type === "http" ? 11_000 : 0;
+    if (stallMs) signalRole("sequencer", "SIGSTOP");
+    context.after(() => signalRole("sequencer", "SIGCONT"));
+    const results = Promise.allSettled(requests.map((request) => wallet.sendTransactionSync(request)));
+    await sleep(stallMs);
+    signalRole("sequencer", "SIGCONT");
+    assert.equal((await results).filter(({ status }) => status === "fulfilled").length, 1);
   }
 });
 

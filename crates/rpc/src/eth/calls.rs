@@ -8,7 +8,7 @@ use alloy_primitives::{Address, Bytes, U64, address};
 use alloy_rpc_types_eth::TransactionRequest;
 use interlane_api::ErrorCode;
 use interlane_execution::{CallBlock, CallError, CallRequest, ChainState, TransactionError};
-use interlane_primitives::{ChainId, Registry};
+use interlane_primitives::{ChainId, GATEWAY_ADDRESS, Registry};
 
 use super::api::Overrides;
 use crate::chain::Chain;
@@ -33,13 +33,20 @@ impl Chain {
         let block = block.unwrap_or(BlockId::latest());
         let (state, mut call) = self.prepare_call(request.clone(), block, overrides).await?;
         let (number, base_time_ms) = (state.header().number, self.node().get_base_progress().head_timestamp_ms);
+        let is_gateway_call = call.to == Some(GATEWAY_ADDRESS);
         let is_outdated = is_newest_block(block)
             && base_time_ms.saturating_sub(call.timestamp_ms) > MAX_LATEST_BLOCK_AGE_MS
-            && !is_cheap_call(&state, &call);
+            && (is_gateway_call || !is_cheap_call(&state, &call));
         let mut result = self.run_simulation(state.clone(), call.clone(), ChainState::call).await;
         call.timestamp_ms = base_time_ms;
         // An idle chain makes no blocks, so a time lock would otherwise never open for a wallet's simulation.
-        if is_outdated && !is_same_result(&result, &self.run_simulation(state, call, ChainState::call).await) {
+        let is_changed = |later: Result<_>| match (&result, &later) {
+            // The id of a message depends on the time, through its default deadline.
+            (Ok(first), Ok(second)) => !is_gateway_call && first != second,
+            (Err(first), Err(second)) => first.0 != second.0,
+            _ => true,
+        };
+        if is_outdated && is_changed(self.run_simulation(state, call, ChainState::call).await) {
             self.get_handle()?.request_empty_block();
             let timeout = EMPTY_BLOCK_TIMEOUT + self.node().rollup.genesis().parameters.finality_wait();
             tokio::time::timeout(timeout, self.wait_for_block(number + 1)).await.ok();
@@ -116,10 +123,6 @@ fn is_cheap_call(state: &ChainState, call: &CallRequest) -> bool {
 
 fn is_newest_block(id: BlockId) -> bool {
     matches!(id, BlockId::Number(BlockNumberOrTag::Latest | BlockNumberOrTag::Safe | BlockNumberOrTag::Finalized))
-}
-
-fn is_same_result<T: PartialEq>(first: &Result<T>, second: &Result<T>) -> bool {
-    first.as_ref().map_err(|error| &error.0) == second.as_ref().map_err(|error| &error.0)
 }
 
 /// As in go-ethereum, `nonce` has no effect, and the fee fields that are present decide the transaction's type.

@@ -11,7 +11,7 @@ use quick_cache::unsync::Cache;
 use tokio::time::Instant;
 
 const MAX_RECORDS: usize = 1 << 18;
-/// An earlier read does not count.
+/// A read that precedes a send by more than this does not count.
 const READ_WINDOW: Duration = Duration::from_secs(10);
 
 /// A chain, a sender and its nonce.
@@ -33,9 +33,9 @@ impl NonceReads {
         reads.insert(key, [Some(Instant::now()), previous]);
     }
 
-    /// Returns the number of recent reads, up to 2.
-    pub fn count_reads(&self, key: Key) -> usize {
+    /// Returns the number of reads, up to 2, that can belong to a send that arrived at `received_at`.
+    pub fn count_reads(&self, key: Key, received_at: Instant) -> usize {
         let times = self.0.lock().peek(&key).copied().unwrap_or_default();
-        times.into_iter().flatten().filter(|time| time.elapsed() < READ_WINDOW).count()
+        times.into_iter().flatten().filter(|&time| received_at < time + READ_WINDOW).count()
     }
 }

@@ -119,29 +119,29 @@ impl Chain {
             Ok(handle) => handle,
             Err(error) => return vec![Err(error); transactions.len()],
         };
-        let first_block = *handle.subscribe_finalized().borrow() + 1;
         let mut results = handle.submit_transactions(transactions.clone()).await;
         let is_ordered = waits_for_ordering && handle.wait_for_execution(&mut results).await;
         let was_ordered = Vec::from_iter(results.iter().map(|result| is_ordered && result.is_ok()));
         let results = self.review_results(&handle, &transactions, results).await;
         let unordered = results.iter().zip(&was_ordered).filter(|&(_, was_ordered)| !was_ordered);
         let hashes = Vec::from_iter(unordered.filter_map(|(result, _)| Some(result.as_ref().ok()?.hash)));
-        let is_stored = self.store_transactions(&handle, &hashes, first_block).await;
+        let is_stored = self.store_transactions(&handle, &hashes).await;
         let acknowledge_send = |(result, was_ordered): (Result<Acceptance>, bool)| {
             let acceptance = result?;
             if !is_stored && !was_ordered && handle.get_pool_transaction(&acceptance.hash).is_some() {
                 return Err(RpcError::describe_unconfirmed(acceptance.hash, "is in the pool, but could not be stored"));
             }
-            self.check_repeat(&handle, self.acknowledgements(), acceptance)
+            self.check_repeat(&handle, self.acknowledgements(), ErrorCode::TransactionUnconfirmed, acceptance)
         };
         results.into_iter().zip(was_ordered).map(acknowledge_send).collect()
     }
 
-    /// Records a success in `acknowledgements`. It fails if the bytes have just had one, and may have been signed again.
+    /// Records a success in `acknowledgements`. It fails with `code` if the bytes have just had one, and may have been signed again.
     fn check_repeat(
         &self,
         handle: &ChainHandle,
         acknowledgements: &Acknowledgements,
+        code: ErrorCode,
         Acceptance { hash, sender_and_nonce }: Acceptance,
     ) -> Result<Hash> {
         if acknowledgements.record_success(hash) {
@@ -153,14 +153,14 @@ impl Chain {
         let caller = Caller::get_current();
         let is_retry = sender_and_nonce.or_else(find_pooled).or_else(find_finalized).is_some_and(|(sender, nonce)| {
             // ethers caches its reads, and reads the block number with each send.
-            match self.node().nonce_reads.count_reads((self.id(), sender, nonce)) {
+            match self.node().nonce_reads.count_reads((self.id(), sender, nonce), caller.received_at) {
                 _ if caller.has_head_query.load(Ordering::Relaxed) => false,
                 0 => true,
                 1 => !caller.get_head(self.id()).is_cached_since(caller.received_at - REPEAT_WINDOW),
                 _ => false,
             }
         });
-        if is_retry { Ok(hash) } else { Err(RpcError::describe_repeat(hash)) }
+        if is_retry { Ok(hash) } else { Err(RpcError::describe_repeat(code, hash)) }
     }
 
     /// Replaces each refusal of a transaction that this node has admitted or executed.
@@ -234,7 +234,8 @@ impl Chain {
         let describe_failure = |error| RpcError::describe_unconfirmed(hash, format_args!("is finalized ({error})"));
         let acceptance = Acceptance { hash, sender_and_nonce: receipt.find_sender_and_nonce() };
         let receipt = self.serialize_receipt(receipt).await.map_err(describe_failure)?;
-        self.check_repeat(&handle, self.sync_acknowledgements(), acceptance).map(|_| receipt)
+        // After error 4, viem would fetch the receipt and return it as a success.
+        self.check_repeat(&handle, self.sync_acknowledgements(), ErrorCode::RepeatedSend, acceptance).map(|_| receipt)
     }
 
     async fn admit_without_gap(&self, handle: &ChainHandle, transaction: Bytes, deadline: Instant) -> Result<()> {

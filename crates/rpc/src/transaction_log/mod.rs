@@ -5,7 +5,7 @@
 
 mod store;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,7 +42,8 @@ struct Write {
 pub(crate) struct TransactionLog {
     writes: mpsc::Sender<Write>,
     /// The chains whose pool still lacks the transactions of the previous process.
-    unrestored_chains: RwLock<BTreeSet<ChainId>>,
+    /// Each with whether requests wait for that, which they do until every transaction has been tried once.
+    unrestored_chains: RwLock<BTreeMap<ChainId, bool>>,
 }
 
 /// The half of the log that owns its files.
@@ -54,7 +55,7 @@ pub(crate) struct LogWriter {
 /// Opens the log in `directory`. It blocks on the disk.
 pub(crate) fn open_log(directory: Directory) -> io::Result<(TransactionLog, LogWriter)> {
     let (store, (sender, receiver)) = (Store::open(directory)?, mpsc::channel(MAX_QUEUED_WRITES));
-    let unrestored_chains = RwLock::new(store.iter_transactions().map(|stored| stored.chain).collect());
+    let unrestored_chains = RwLock::new(store.iter_transactions().map(|stored| (stored.chain, true)).collect());
     Ok((TransactionLog { writes: sender, unrestored_chains }, LogWriter { store, writes: receiver }))
 }
 
@@ -95,7 +96,7 @@ impl LogWriter {
 }
 
 fn get_pool_state(node: &Node, stored: &StoredTransaction) -> PoolState {
-    if node.transaction_log.unrestored_chains.read().contains(&stored.chain) {
+    if node.transaction_log.unrestored_chains.read().contains_key(&stored.chain) {
         return PoolState::Pooled;
     }
     match node.rollup.get_chain(stored.chain) {
@@ -108,6 +109,7 @@ fn get_pool_state(node: &Node, stored: &StoredTransaction) -> PoolState {
 /// Admits `transactions` once the chain with `id` is ready, or records why they are dropped.
 async fn restore_chain(node: Arc<Node>, id: ChainId, mut transactions: Vec<StoredTransaction>) {
     let started_at = Instant::now();
+    sort_by_admission(&mut transactions);
     while !transactions.is_empty() {
         match node.rollup.get_chain(id) {
             Some(handle) => transactions = restore_transactions(&node, &handle, transactions).await,
@@ -119,6 +121,18 @@ async fn restore_chain(node: Arc<Node>, id: ChainId, mut transactions: Vec<Store
         }
     }
     node.transaction_log.unrestored_chains.write().remove(&id);
+}
+
+/// Reorders one chain's `transactions`, which are sorted by sender and nonce. A filling pool refuses some senders, so
+/// only the original order admits all again. Each sender's nonces stay in order.
+fn sort_by_admission(transactions: &mut Vec<StoredTransaction>) {
+    let mut times = Vec::from_iter(transactions.iter().map(|stored| stored.admitted_at_ms));
+    for index in (1..times.len()).rev().filter(|&index| transactions[index - 1].sender == transactions[index].sender) {
+        times[index - 1] = times[index - 1].min(times[index]);
+    }
+    let mut entries = Vec::from_iter(times.into_iter().zip(transactions.drain(..)));
+    entries.sort_by_key(|&(time_ms, _)| time_ms);
+    transactions.extend(entries.into_iter().map(|(_, stored)| stored));
 }
 
 /// Returns those of `transactions` that must be tried again.
@@ -140,6 +154,8 @@ async fn restore_transactions(
         };
         cause.map(|cause| record_drop(stored, cause)).is_none()
     });
+    // Readiness covers only committed blocks, and a later one can have funded a sender.
+    let is_current = transactions.is_empty() || handle.wait_for_ordered_inputs().await.is_ok();
     let mut remaining = Vec::new();
     for batch in transactions.chunks(MAX_RESTORED_BATCH) {
         let results = handle.submit_transactions(batch.iter().map(|stored| stored.raw.clone()).collect()).await;
@@ -147,6 +163,9 @@ async fn restore_transactions(
             match result {
                 Ok(_) => {}
                 Err(AdmissionError::NotReady(_) | AdmissionError::Interrupted) => remaining.push(stored.clone()),
+                Err(AdmissionError::InsufficientFunds { .. } | AdmissionError::FeeCapTooLow { .. }) if !is_current => {
+                    remaining.push(stored.clone())
+                }
                 Err(AdmissionError::NonceUsedSpeculatively(_)) => {
                     if let Ok(transaction) = interlane_execution::Transaction::recover(stored.raw.clone(), stored.chain)
                     {
@@ -161,13 +180,16 @@ async fn restore_transactions(
             }
         }
     }
+    if handle.check_ready().is_ok() {
+        node.transaction_log.unrestored_chains.write().insert(handle.id(), false);
+    }
     remaining
 }
 
 impl Chain {
     /// Holds a request while the chain is ready and its pool is being restored.
     pub async fn wait_for_restored_pool(&self) {
-        while self.node().transaction_log.unrestored_chains.read().contains(&self.id())
+        while self.node().transaction_log.unrestored_chains.read().get(&self.id()) == Some(&true)
             && self.get_handle().is_ok_and(|handle| handle.check_ready().is_ok())
         {
             sleep(RESTORE_POLL_INTERVAL).await;
@@ -175,11 +197,11 @@ impl Chain {
     }
 
     /// Waits until the pooled transactions among `hashes` are on this node's disk or ordered, and returns whether they are.
-    /// None is in a block below `first_block`.
-    pub async fn store_transactions(&self, handle: &ChainHandle, hashes: &[Hash], first_block: u64) -> bool {
+    pub async fn store_transactions(&self, handle: &ChainHandle, hashes: &[Hash]) -> bool {
         let admitted_at_ms = self.node().runtime.get_unix_time_ms();
         let find_transaction = |hash| {
             let pooled = handle.get_pool_transaction(hash)?;
+            let first_block = handle.find_superseded_transaction(hash)?.first_block;
             let (chain, sender, nonce, raw) = (self.id(), pooled.sender, pooled.nonce, pooled.raw.clone());
             Some(StoredTransaction { chain, sender, nonce, hash: *hash, first_block, admitted_at_ms, raw })
         };

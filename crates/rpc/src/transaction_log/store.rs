@@ -5,9 +5,11 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{Address, Bytes, ChainId, Hash, codec};
-use interlane_runtime::{Directory, SegmentLog};
+use interlane_runtime::{Directory, RecordLocation, SegmentLog};
 
 const VERSION: u8 = 1;
+/// Holds a recent synced location. Damage before it is no torn write, so the records after the damage stay.
+const MANIFEST_NAME: &str = "synced.v1";
 const SEGMENT_SIZE_BYTES: u32 = 4 << 20;
 /// The retained transactions are written again once the files exceed twice their size by this much.
 const MAX_OBSOLETE_BYTES: u64 = 4 * SEGMENT_SIZE_BYTES as u64;
@@ -53,7 +55,10 @@ pub(super) enum PoolState {
 }
 
 pub(super) struct Store {
+    directory: Directory,
     log: SegmentLog,
+    /// The last synced record, if the manifest lacks it.
+    unrecorded_location: Option<RecordLocation>,
     /// Each with the segment of its newest record.
     transactions: BTreeMap<Key, (u32, StoredTransaction)>,
 }
@@ -61,7 +66,8 @@ pub(super) struct Store {
 impl Store {
     /// Reads the intact records. A lost one is a transaction that its sender must send again, so it is no damage.
     pub fn open(directory: Directory) -> io::Result<Self> {
-        let log = SegmentLog::open(directory.without_damage_reports(), SEGMENT_SIZE_BYTES, None)?;
+        let directory = directory.without_damage_reports();
+        let log = SegmentLog::open(directory.clone(), SEGMENT_SIZE_BYTES, directory.read_manifest(MANIFEST_NAME)?)?;
         if !log.damaged_segments().is_empty() {
             log.accept_damage()?;
         }
@@ -79,7 +85,7 @@ impl Store {
                 }
             }
         }
-        Ok(Self { log, transactions })
+        Ok(Self { directory, log, unrecorded_location: None, transactions })
     }
 
     /// Returns the transactions by chain, sender and nonce.
@@ -95,17 +101,28 @@ impl Store {
 
     fn write_transactions(&mut self, transactions: &[StoredTransaction]) -> io::Result<()> {
         for chunk in transactions.chunks(MAX_WRITTEN_RECORDS) {
-            let segment = self.write_records(chunk.iter().cloned().map(Record::Admitted))?;
+            let (mut records, mut new_hashes) = (Vec::new(), BTreeMap::new());
+            for stored in chunk {
+                let key = stored.get_key();
+                let old_hash =
+                    new_hashes.insert(key, stored.hash).or(self.transactions.get(&key).map(|(_, old)| old.hash));
+                // With two records, damage to one does not bring back a replaced transaction.
+                records.extend(old_hash.filter(|&hash| hash != stored.hash).map(|hash| Record::Dropped(key, hash)));
+                records.push(Record::Admitted(stored.clone()));
+            }
+            let segment = self.write_records(records.into_iter())?;
             self.transactions.extend(chunk.iter().map(|stored| (stored.get_key(), (segment, stored.clone()))));
         }
         Ok(())
     }
 
     /// Returns the segment of `records`, of which there must be at least one.
-    fn write_records(&self, records: impl Iterator<Item = Record>) -> io::Result<u32> {
+    fn write_records(&mut self, records: impl Iterator<Item = Record>) -> io::Result<u32> {
         let payloads = Vec::from_iter(records.map(|record| codec::encode_versioned(VERSION, &record)));
         let locations = self.log.append_all(&payloads)?;
-        self.log.sync().map(|()| locations[0].segment)
+        self.log.sync()?;
+        self.unrecorded_location = locations.last().copied();
+        Ok(locations[0].segment)
     }
 
     /// Forgets the transactions that have left their pool, and deletes the segments that only those need.
@@ -119,6 +136,9 @@ impl Store {
         if !dropped.is_empty() {
             self.write_records(dropped.iter().map(|&(key, hash)| Record::Dropped(key, hash)))?;
             dropped.iter().for_each(|(key, _)| drop(self.transactions.remove(key)));
+        }
+        if let Some(location) = self.unrecorded_location.take() {
+            self.directory.write_manifest(MANIFEST_NAME, &location)?;
         }
         self.remove_unused_segments()?;
         let retained_bytes: u64 =
@@ -178,12 +198,17 @@ mod tests {
 
     #[test]
     fn a_damaged_record_costs_only_its_own_transaction() {
-        let (directory, transactions) =
-            (tempfile::tempdir().unwrap(), [0, 1].map(|nonce| create_transaction(nonce, 1, 100)));
+        let directory = tempfile::tempdir().unwrap();
+        let transactions = [(0, 1), (0, 2), (1, 3)].map(|(nonce, byte)| create_transaction(nonce, byte, 100));
         let mut store = open_store(&directory);
         store.add_transactions(transactions.to_vec()).unwrap();
-        let files = Directory::open(directory.path()).unwrap();
-        files.open_file(&files.list_files().unwrap()[0]).unwrap().write_at(250, &[0xff]).unwrap();
-        assert!(open_store(&directory).iter_transactions().eq(&transactions[..1]));
+        store.remove_obsolete(|_| PoolState::Pooled).unwrap();
+        let name = &store.directory.list_files().unwrap()[0];
+        let contents = store.directory.read_file(name).unwrap().unwrap();
+        let offset = contents.windows(100).position(|bytes| bytes == transactions[1].raw).unwrap();
+        store.directory.open_file(name).unwrap().write_at(offset as u64, &[0xff]).unwrap();
+        for _ in 0..2 {
+            assert!(open_store(&directory).iter_transactions().eq(&transactions[2..]));
+        }
     }
 }

@@ -8,7 +8,8 @@ import { ERROR_CODES, isSend, type Exchange, type RunEvent } from "./record.js";
 /** A node logs a restart of its own at most this long before or after it loses its pool. */
 const RESTART_TOLERANCE_MS = 2_000;
 
-const isAdmission = ({ error }: Exchange) => !error || error.code === ERROR_CODES.unconfirmed;
+const isAdmission = ({ error }: Exchange) =>
+  !error || [ERROR_CODES.unconfirmed, ERROR_CODES.repeated].includes(error.code);
 export const isPossibleAdmission = (exchange: Exchange) =>
   isAdmission(exchange) || exchange.error!.code === ERROR_CODES.transport;
 

@@ -247,10 +247,10 @@ export class AnswerCheck {
   private checkError({ code, message, data }: NonNullable<Exchange["error"]>) {
     const { method, params, endMs } = this.exchange;
     const { transport, notReady, overloaded, pruned, invalid, unknown, nonceTooLow } = ERROR_CODES;
-    const { unconfirmed, notAdmitted, nonceGap } = ERROR_CODES;
+    const { unconfirmed, repeated, notAdmitted, nonceGap } = ERROR_CODES;
     if ([transport, notReady, overloaded, pruned].includes(code)) return;
     const isSynchronous = method === "eth_sendRawTransactionSync";
-    if (isSend(this.exchange) && code === unconfirmed && data === keccak256(params[0])) return;
+    if (isSend(this.exchange) && [unconfirmed, repeated].includes(code) && data === keccak256(params[0])) return;
     if (isSynchronous && code === notAdmitted && data === keccak256(params[0])) return;
     if (isSynchronous && code === nonceGap && Number(data) < (parseTransaction(params[0]).nonce ?? 0)) return;
     // A dropped transaction can still execute through another node, unless another one has finalized its nonce.

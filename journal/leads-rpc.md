@@ -1,0 +1,10 @@
+# Leads and missing tests of the RPC server
+
+Settled by a model developer.
+
+| Item | Result |
+|---|---|
+| A hash returned for a speculative receipt is not pooled | PAY-29 |
+| Unsynced history can take 3 GB | SEC-34 |
+| A chain that leaves a node keeps its last gauges, so `interlane_rollup_halted` would alert for good, and a stale 0 would hide uncommitted blocks | Reproduced and fixed. The exporter cannot remove a series, so that gauge and the pool's become 0, and the others NaN. `devnet_resumes_with_an_operator_that_has_no_rollup` checks it, and was seen to fail without the fix |
+| KNOWN-6: the -32002 status of a message had no test, because it is a race | `a_message_whose_hosted_destination_is_not_ready_has_no_status` withholds the destination's batch in simulation. It was seen to fail without that fix |
