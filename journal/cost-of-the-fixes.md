@@ -8,5 +8,15 @@ Every run passed every check.
 | `8b6a3d3` | 582, 577, 579 | 11.6, 10.7, 10.9 | 13.8, 13.7, 13.8 |
 | `f22d2c3` | 578, 580, 578 | 10.8, 11.0, 10.9 | 13.7, 13.7, 13.7 |
 
-The difference is within the spread of the runs. This workload has no faults and sends batches over WebSocket, so it shows
-none of the waits that the fixes add to recovery or to ethers. Each bug's file has those.
+`cb22fed` also writes acknowledged transactions to disk. These are single runs, alternating, of builds without link-time optimization.
+Every check passed.
+
+| Workload and figure | `8b6a3d3` | `cb22fed` |
+|---|---|---|
+| `lanvale.toml`: p99 (ms); cores | 585; 12.3 | 581; 12.2 |
+| `failover.toml`: longest stall; p99 over the failovers; p99 without a zone (ms) | 248; 684; 717 | 248; 664; 697 |
+| `failover.toml`: a wiped verifier, and a wiped validator, catch up (s) | 7.1; 10.5 | 7.2; 8.8 |
+| `reorg.toml`: p99 (s); CPU time of the whole run (s) | 31.9; 1,641 | 31.9; 1,886 |
+
+Only the CPU time of `reorg.toml` rose, in one run during which the host also withheld more CPU. These workloads send batches over WebSocket, so they show
+few of the waits that the fixes add to recovery or to ethers. Each bug's file has those.

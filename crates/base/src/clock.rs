@@ -60,9 +60,9 @@ impl BlockClock {
     }
 
     /// Returns whether a block with `timestamp_ms` must not follow `parent` yet. At a start, a clock that is far ahead
-    /// looks like a long outage, so it must last as a step must. A genesis can be of any age, and has no messages.
+    /// looks like a long outage, so it must last as a step must. A genesis with a `timestamp_ms` of 0 names no time.
     pub fn is_unconfirmed_jump(&self, parent: &Header, timestamp_ms: u64) -> bool {
-        parent.height > 0
+        parent.timestamp_ms > 0
             && timestamp_ms.saturating_sub(parent.timestamp_ms) > MAX_UNCONFIRMED_JUMP_MS
             && self.runtime.now() - self.started_at < STEP_CONFIRMATION_DELAY
     }

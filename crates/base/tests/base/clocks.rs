@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use interlane_runtime::simulation::Simulation;
+use interlane_network::Network;
+use interlane_runtime::simulation::{START_TIME_MS, Simulation};
+use interlane_settlement::testing::TestNetwork;
 
 use crate::cluster::{Cluster, HOSTS};
 
@@ -80,6 +82,27 @@ fn check_block_time_after_a_start_with_clocks_ahead(offset_ms: i64) {
 #[test]
 fn clocks_that_are_briefly_ahead_at_the_start_do_not_move_block_time() {
     check_block_time_after_a_start_with_clocks_ahead(HOUR_MS);
+}
+
+#[test]
+fn clocks_that_are_briefly_ahead_at_the_first_start_do_not_move_block_time() {
+    Simulation::run(6, |simulation| async move {
+        let mut keys = TestNetwork::new(2);
+        keys.genesis.timestamp_ms = START_TIME_MS;
+        let mut validators = Vec::new();
+        for (host, key) in HOSTS.iter().zip(&keys.validators) {
+            let network = Network::from_genesis(&simulation.start_process(host), &keys.genesis, Some(key.clone()));
+            network.listen(&keys.genesis.registry.addresses[&key.id()]).unwrap();
+            network.runtime().set_clock_offset_ms(HOUR_MS);
+            let handle = interlane_base::start(&network, keys.genesis.clone().into(), Default::default()).await;
+            validators.push((handle.unwrap(), network));
+        }
+        simulation.sleep(Duration::from_secs(15)).await;
+        validators.iter().for_each(|(_, network)| network.runtime().set_clock_offset_ms(0));
+        simulation.sleep(Duration::from_secs(10)).await;
+        let lead_ms = validators[0].0.get_head().timestamp_ms.abs_diff(simulation.runtime().get_unix_time_ms());
+        assert!(lead_ms < 200, "block time differs by {lead_ms} ms");
+    });
 }
 
 // Expected to fail: WRONG-10 in the README's known issues.
