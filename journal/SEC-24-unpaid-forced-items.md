@@ -22,7 +22,7 @@ one payment, so only the tests cover the second part. `forced_transactions_for_a
 that it had already used, and now gives it the next one.
 
 **What remains.** A call is unpaid if the ledger's uncommitted blocks raise its base fee past the cap, which takes a paid flood at that moment,
-or if the proposer never received the rival transaction. For a faulty validator, see `KNOWN-18-forced-items.md`.
+or if the proposer never received the rival transaction, which `call_forces_no_item_if_its_rival_reached_only_one_validator` shows as expected to fail. For a faulty validator, see `KNOWN-18-forced-items.md`.
 
 **Cost.** One account forces at most one item for each ledger block through one node. Each validator recovers each ledger transaction once more;
 that was not measured. After a skipped ledger transaction, a forcing call with its nonce waits 5 s by default. The holding caused STUCK-38.

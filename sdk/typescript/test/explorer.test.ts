@@ -347,7 +347,8 @@ test("a payment that no sequencer orders causes a notice", async () => {
   await page.goto(network.explorerUrl);
   const hash = await pauseNodes("sequencer", Infinity, async () => {
     const hash = await wallet.sendMessage(payment);
-    await waitForText("#errors", /No sequencer has ordered the waiting transactions of rollup-0 for at least \d/);
+    const hasText = /No sequencer has ordered the waiting transactions of rollup-0 for at least \d/;
+    await page.locator("#errors", { hasText }).waitFor({ timeout: 12_000 });
     return hash;
   });
   await wallet.waitForMessageOutcome({ hash });

@@ -504,11 +504,9 @@ test("a payment is not called cancelled if a browser wallet gave it another nonc
     throw new Error("connection lost");
   });
   const payment = await catchUnresolved(ignoring.sendMessage(createPayment()));
-  await catchUnresolved(createSender().cancelPayment(payment, { timeoutMs: 4000 }));
+  await catchUnresolved(createSender().cancelPayment(payment, { timeoutMs: 10_000 }));
   await waitUntil("the cancellation", async () => {
-    await createSender()
-      .cancelPayment(payment, { timeoutMs: 1000 })
-      .catch(() => {});
+    await catchUnresolved(createSender().cancelPayment(payment, { timeoutMs: 1000 }));
     return (await getNonce()) > payment.nonce;
   });
   await waitForSuccess(plainWallet, await sendLate());

@@ -435,6 +435,35 @@ fn call_whose_nonce_went_through_another_validator_forces_no_item() {
 }
 
 #[test]
+fn simultaneous_calls_with_one_nonce_force_one_item() {
+    Simulation::run(12, |simulation| async move {
+        let mut cluster = Cluster::start(simulation).await;
+        post_transactions(&cluster, vec![force_transaction(ROLLUP, 0, 1)]);
+        let request = PostLedgerTransactions(vec![force_transaction(ROLLUP, 0, 0)]);
+        cluster.validators[&1].1.broadcast(cluster.client.validators(), &request);
+        cluster.finalize_blocks(120).await;
+        assert_eq!(list_forced_items(&cluster, ROLLUP).await.len(), 1);
+    });
+}
+
+// Expected to fail: SEC-24 in the README's known issues.
+#[test]
+#[should_panic(expected = "SEC-24")]
+fn call_forces_no_item_if_its_rival_reached_only_one_validator() {
+    Simulation::run(12, |simulation| async move {
+        let mut cluster = Cluster::start(simulation).await;
+        let rival = PostLedgerTransactions(vec![sign_transaction(LEDGER, 0, Address::ZERO, Vec::new())]);
+        cluster.validators[&0].1.broadcast(&cluster.client.validators()[2..3], &rival);
+        cluster.finalize_blocks(10).await;
+        assert!(cluster.replay_blocks(0).await.iter().any(|block| !block.body.forced.is_empty()));
+        let request = PostLedgerTransactions(vec![force_transaction(ROLLUP, 0, 0)]);
+        cluster.validators[&1].1.broadcast(cluster.client.validators(), &request);
+        cluster.finalize_blocks(20).await;
+        assert!(list_forced_items(&cluster, ROLLUP).await.is_empty(), "SEC-24: an unpaid item was forced");
+    });
+}
+
+#[test]
 fn call_below_the_base_fee_of_the_ledger_forces_no_item() {
     Simulation::run(13, |simulation| async move {
         let mut keys = TestNetwork::new(2);
