@@ -36,6 +36,16 @@ which every upload would repeat.
 **Cost.** Up to 16 MiB more in each upload, and a later `/ready` after a snapshot; queries and attestations do not wait. A rebuilt node keeps
 the copied entries for a whole retention period.
 
-**Still open.** If all nodes of a rollup lose their disks together, the resolved entries beyond those 16 MiB are lost. No funds depend on
+**Gaps that a model tester found in this fix.** A node without retention never copied, although on a pruned network its backfill fails. It now
+does, and uploads resolved entries, if a storage node knows of any pruning node; a page that reaches its stored prefix joins it. And the 16 MiB were
+divided equally among all queues, then halved until they fitted. Busy queues now get what the others leave. The tests are
+`nodes_without_retention_keep_resolved_messages_on_a_pruned_network` and `a_busy_queue_gets_the_bytes_of_a_snapshot_that_a_quiet_one_does_not_need`;
+the bugs were shown by the tester's scripts, which now pass.
+
+**Still open.** The same tester showed that the blocks are not copied. Once all nodes have loaded snapshots, a resolved message has its proofs and is
+found by id, but a lookup by transaction hash, `interlane_getMessageByNonce` and `interlane_waitForOutcome` answer 4444. There was no time for an attempt.
+`a_rebuilt_node_with_retention_has_the_blocks_that_sent_recent_messages` is expected to fail.
+
+If all nodes of a rollup lose their disks together, the resolved entries beyond those 16 MiB are lost. No funds depend on
 them. A fix needs stored snapshots that share old entries between uploads, which is a new snapshot format.
 `a_large_history_of_resolved_messages_survives_the_loss_of_every_rollup_node` is expected to fail.

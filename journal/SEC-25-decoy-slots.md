@@ -32,5 +32,5 @@ batches was too, because a vote needs a majority, and the leaders of a large net
 
 **Test.** `a_leader_that_fills_a_cap_with_its_own_batches_is_replaced`, which was expected to fail, passes. It was not run on real processes.
 
-**Cost.** Such a leader delays one rollup by about 5 s each time that it leads. By reasoning, a lying batcher that fills a cap, and shows the leader
+**Cost.** Such a leader delays one rollup by about 6 s each time that it leads. By reasoning, a lying batcher that fills a cap, and shows the leader
 other certificates than the voters, can end a correct leader's epoch as often.

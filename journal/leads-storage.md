@@ -21,5 +21,11 @@ four hung hosts, 16 other seeds took 4.03 to 4.08 s. Of those, 1 s is the wait f
 2 s are two requests for consumed counts.
 
 Those requests shared one lock, so each chain's waited for the timeouts of all others, and for those of pruning and of exports. That is the only delay
-that we found which adds up in steps of 1 s, and it grows with the number of chains. Each consumer now has its own lock. We could not confirm that it
+that we found which adds up in steps of 1 s, and it grows with the number of chains. Each consumer now has its own lock, and the rebuild takes 3.3 s. We could not confirm that it
 caused the failure.
+
+## A refusal after an overload had ended
+
+`f27_only_the_excess_is_refused_and_refusals_end_with_the_overload` failed after an unrelated change of the schedule. A node published a finalized block,
+and removed its transactions from the pool in a later job. A client that had seen them finalized was refused in between, because the pool was still
+full. Admission now does that removal itself if the pool is half full. The test is unchanged.

@@ -1,5 +1,6 @@
 //! Shares one chain's [`Mempool`] between admission, submission and execution.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ pub(crate) struct ChainPool {
     id: ChainId,
     mempool: Mutex<Mempool>,
     submissions: Arc<SubmissionQueue>,
+    /// By number: the finalized blocks that [`Self::apply_finalized`] has not finished.
+    finalized_blocks: Mutex<BTreeMap<u64, Arc<ChainBlock>>>,
 }
 
 impl ChainPool {
@@ -40,7 +43,7 @@ impl ChainPool {
             gap_timeout: node.config.gap_timeout,
         };
         let mempool = Mutex::new(Mempool::new(limits, shared));
-        Self { id, mempool, submissions }
+        Self { id, mempool, submissions, finalized_blocks: Mutex::default() }
     }
 
     /// Locks the pool for reading. Changes go through [`Self::update`].
@@ -66,6 +69,20 @@ impl ChainPool {
     pub fn apply_finalized(&self, block: &ChainBlock) {
         for receipts in block.receipts.chunks(MAX_REMOVALS_PER_LOCK) {
             self.mempool.lock().apply_finalized(iter_transactions(receipts));
+        }
+        self.finalized_blocks.lock().remove(&block.header.number);
+    }
+
+    /// Records that a call of [`Self::apply_finalized`] with `block` will follow.
+    pub fn queue_finalized(&self, block: Arc<ChainBlock>) {
+        self.finalized_blocks.lock().insert(block.header.number, block);
+    }
+
+    /// Applies the queued blocks now if space is short, so that their transactions cause no refusal.
+    pub fn reclaim_finalized(&self) {
+        let blocks = Vec::from_iter(self.finalized_blocks.lock().values().cloned());
+        if !blocks.is_empty() && self.lock().is_half_full() {
+            blocks.iter().for_each(|block| self.apply_finalized(block));
         }
     }
 

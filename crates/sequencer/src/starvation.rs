@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use interlane_primitives::limits::MAX_BATCH_USAGE;
 use interlane_primitives::{ChainId, Height};
@@ -17,7 +18,7 @@ use crate::order_book::OrderBook;
 /// The largest batches by which each other flow can be ahead under fair queuing.
 const MAX_LEAD_BATCHES: u128 = 2;
 
-/// A flow that has had an orderable batch at each check since `start_slot_number`.
+/// A flow that has had an old, orderable batch at each check since `start_slot_number`.
 struct Backlog {
     start_slot_number: u64,
     /// The result of [`OrderBook::get_service`], and the chain's block number, at the last check.
@@ -35,15 +36,20 @@ pub(crate) struct StarvationCheck(BTreeMap<(ChainId, Flow), Backlog>);
 impl StarvationCheck {
     /// Counts one base block. Returns whether a flow has been starved for `limit` blocks, and the batches that the leader
     /// may never have received. Certificates that expire up to `min_expiry_height` do not count.
+    /// Nor does a flow whose oldest batch has waited less than `min_wait`: a light one always has a batch in transit.
     pub fn check_flows(
         &mut self,
         order_book: &OrderBook,
         limit: u64,
+        min_wait: Duration,
         min_expiry_height: Height,
     ) -> (bool, Vec<(BatchKey, Arc<PooledCertificate>)>) {
         let (mut previous, cap) = (std::mem::take(&mut self.0), order_book.get_cap());
         let (mut is_starved, mut overdue) = (false, Vec::new());
         for ((chain, flow), (key, pooled)) in order_book.list_first_batches(min_expiry_height) {
+            if pooled.arrived_at + min_wait > order_book.view_received_at() {
+                continue;
+            }
             let (service, input_number) = (order_book.get_service(chain, flow), order_book.get_input_number(chain));
             let start_slot_number = order_book.head().slot_tip.number;
             let new = Backlog { start_slot_number, service, input_number, deficit: 0, check_count: 0 };

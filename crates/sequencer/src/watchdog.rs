@@ -30,6 +30,8 @@ const MAX_INCLUSION_TIMEOUTS: u64 = 8;
 /// How long an uploader may get less than its share of a cap, in censorship timeouts. A lying batcher can make a correct
 /// leader look unfair, so this also limits how often it can end an epoch.
 const STARVATION_TIMEOUTS: u64 = 16;
+/// That time starts once the uploader's oldest batch has waited for finality and this many censorship timeouts.
+const BACKLOG_TIMEOUTS: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct Watchdog {
@@ -138,8 +140,14 @@ impl Watchdog {
         let previous = std::mem::take(&mut self.waiting_blocks);
         // This sequencer's previous process may have ordered an older batch, in a slot that nobody sends again.
         let min_expiry_height = start_height.saturating_add(lifetime);
-        let (is_starved, mut late_batches) =
-            self.starvation.check_flows(order_book, limit.saturating_mul(STARVATION_TIMEOUTS), min_expiry_height);
+        let wait_blocks = u32::try_from(limit.saturating_mul(BACKLOG_TIMEOUTS)).unwrap_or(u32::MAX);
+        let min_wait = sequencer.parameters().block_time() * wait_blocks + sequencer.parameters().finality_wait();
+        let (is_starved, mut late_batches) = self.starvation.check_flows(
+            order_book,
+            limit.saturating_mul(STARVATION_TIMEOUTS),
+            min_wait,
+            min_expiry_height,
+        );
         for (key, pooled) in order_book.select_batches() {
             if pooled.certificate.manifest.expiry_height <= min_expiry_height {
                 continue;

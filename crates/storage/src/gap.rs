@@ -106,15 +106,17 @@ pub(crate) async fn track_pruning_nodes(node: Arc<StorageNode>) {
         let (lists, statuses) =
             join(node.query_peers(&members, &ListPruningNodes), node.query_peers(&validators, &GetBaseStatus)).await;
         let known = node.pruning_nodes.lock().clone();
-        let is_confirmed = |peer: &NodeId, group: &[NodeId]| {
-            let listing_members =
-                group.iter().filter(|member| lists.get(member).is_some_and(|list| list.contains(peer)));
-            listing_members.count() > get_fault_tolerance(group.len())
+        let is_confirmed = |peer: &NodeId, is_listed: bool| {
+            node.iter_groups().any(|group| {
+                let member_lists = group.iter().filter_map(|member| lists.get(member));
+                member_lists.filter(|list| list.contains(peer) == is_listed).count() > get_fault_tolerance(group.len())
+            })
         };
         let is_pruning = |peer: &NodeId| match (lists.get(peer), statuses.get(peer)) {
             (Some(list), _) => list.contains(peer),
             (_, Some(status)) => status.earliest_height > 0,
-            _ => known.contains(peer) || node.iter_groups().any(|group| is_confirmed(peer, group)),
+            // The peer's settings may have changed while this node was stopped.
+            _ => !is_confirmed(peer, false) && (known.contains(peer) || is_confirmed(peer, true)),
         };
         let pruning_nodes = BTreeSet::from_iter(members.union(&validators).copied().filter(is_pruning));
         if pruning_nodes != known {

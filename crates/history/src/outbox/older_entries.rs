@@ -1,4 +1,4 @@
-//! Copies, from a peer, the resolved entries that a snapshot skipped. A node with retention cannot replay their blocks.
+//! Copies, from a peer, the resolved entries that a snapshot skipped. On a pruned network, no replay restores them.
 //!
 //! A page ends where the retained entries start, so the node's own peaks at that index authenticate it.
 
@@ -12,14 +12,14 @@ use interlane_primitives::{ChainId, QueueId, codec};
 use interlane_runtime::WriteBatch;
 
 use super::releases::write_nodes;
-use super::rows::QueueRecord;
+use super::rows::{QueueRecord, slice_append};
 use super::{QueueSnapshot, ReleaseNodes, UnsyncedQueue};
 use crate::ChainHistory;
 use crate::error::{HistoryError, Result};
 use crate::tables::{Metadata, build_queue_key, encode_value};
 
-/// No entry has a shorter encoding.
-const MIN_ENTRY_BYTES: usize = 32;
+/// Entries that are read at one time to find their size.
+const MAX_STEP_ENTRIES: u64 = 1024;
 /// The timestamp of copied rows, so that only the time of their resolution decides when they are pruned.
 const COPY_TIMESTAMP_MS: u64 = 0;
 
@@ -63,14 +63,38 @@ impl ChainHistory {
         Ok(record.map_or(0, |record| record.indexes.end))
     }
 
-    /// Returns an index from which the retained entries of `queue` below `end` take about `max_bytes` at most.
-    pub fn find_page_start(&self, queue: QueueId, end: u64, max_bytes: usize) -> Result<u64> {
-        let retained_count = end.saturating_sub(self.get_queue_indexes(queue).start);
-        let mut count = retained_count.min((max_bytes / MIN_ENTRY_BYTES) as u64);
-        while count > 1 && (self.read_entries(queue, end - count..end, max_bytes)?.len() as u64) < count {
-            count /= 2;
+    /// Returns the lowest index from which the retained entries of `queue` below `end` fit `max_bytes`, and their size.
+    fn find_page_start(&self, queue: QueueId, end: u64, max_bytes: usize) -> Result<(u64, usize)> {
+        let (first_index, mut start, mut byte_count) = (self.get_queue_indexes(queue).start, end, 0);
+        let mut step_count = MAX_STEP_ENTRIES;
+        while let count @ 1.. = step_count.min(start.saturating_sub(first_index)) {
+            let entries = self.read_entries(queue, start - count..start, max_bytes - byte_count)?;
+            let total_bytes = byte_count + codec::get_encoded_length(&entries);
+            if entries.len() as u64 == count && total_bytes <= max_bytes {
+                (start, byte_count) = (start - count, total_bytes);
+            } else {
+                step_count = count / 2;
+            }
         }
-        Ok(end - count)
+        Ok((start, byte_count))
+    }
+
+    /// Lowers the index of each queue in `starts` over retained entries that together take at most `max_bytes`. The queues
+    /// get equal shares, and what one does not need goes to the others.
+    pub fn lower_starts(&self, starts: &mut [(QueueId, u64)], mut max_bytes: usize) -> Result<()> {
+        loop {
+            let has_older = |(queue, start): &&mut (QueueId, u64)| *start > self.get_queue_indexes(*queue).start;
+            let (queues, previous_bytes) = (Vec::from_iter(starts.iter_mut().filter(has_older)), max_bytes);
+            let share_bytes = max_bytes / queues.len().max(1);
+            for (queue, start) in queues {
+                let byte_count;
+                (*start, byte_count) = self.find_page_start(*queue, *start, share_bytes)?;
+                max_bytes -= byte_count;
+            }
+            if max_bytes == previous_bytes {
+                return Ok(());
+            }
+        }
     }
 
     /// Returns whether the entry of `queue` at `index` is stored, and was queued before `timestamp_ms`.
@@ -88,7 +112,7 @@ impl ChainHistory {
         release_count: u64,
         max_bytes: usize,
     ) -> Result<Option<EntryPage>> {
-        let start = self.find_page_start(queue, end, max_bytes)?;
+        let (start, _) = self.find_page_start(queue, end, max_bytes)?;
         if start == end {
             return Ok(None);
         }
@@ -130,7 +154,6 @@ impl ChainHistory {
         if indexes.start != end {
             return Err(HistoryError::EntryGap { queue, expected: indexes.start, actual: end });
         }
-        outbox.delete_prefix(queue, end)?;
 
         let (log, mut missing_nodes) = (QueueId::for_release_log(self.chain_id()), Vec::new());
         for (&position, &node) in release_nodes.range(..count_nodes(self.read_stored_release_count()?)) {
@@ -141,7 +164,14 @@ impl ChainHistory {
             batch.insert(&tables.nodes, build_queue_key(queue, position), encode_value(peak));
         }
         let nodes = snapshot.compute_nodes(outbox.network_id)?.1;
-        let appends = vec![Arc::new(QueueAppend { queue, start, entries: snapshot.entries, nodes })];
+        // A page that reaches the stored prefix completes the queue.
+        let prefix_length = outbox.read_prefix_length(queue)?;
+        let append = QueueAppend { queue, start, entries: snapshot.entries, nodes };
+        let appends = Vec::from_iter(slice_append(&append, prefix_length..end).map(Arc::new));
+        let start = if start <= prefix_length { 0 } else { start };
+        if start == 0 {
+            outbox.write_prefix_length(queue, 0, &mut batch);
+        }
         let record = QueueRecord { queue, indexes: start..end };
         UnsyncedQueue { record, appends }.write_appends(tables, COPY_TIMESTAMP_MS, &mut batch);
         QueueRecord { queue, indexes: start..indexes.end }.write(tables, &mut batch);

@@ -176,8 +176,22 @@ fn pages_from_a_peer_restore_the_proofs_that_a_snapshot_skipped() {
             for position in 0..count_nodes(5_000) {
                 assert_eq!(chain.read_node(QUEUE, position).unwrap(), full_chain.read_node(QUEUE, position).unwrap());
             }
-            chain.prune_queue(QUEUE, 5_000, 1).unwrap();
+            chain.prune_queue(QUEUE, 5_000, 1_000 * known_block_count as u64 + 1).unwrap();
             assert_eq!(chain.get_queue_indexes(QUEUE).start, 4_960);
         });
     }
+}
+
+#[test]
+fn a_busy_queue_gets_the_bytes_of_a_snapshot_that_a_quiet_one_does_not_need() {
+    Simulation::run(1, |simulation| async move {
+        let ((_history, chain), mut producer) = (open_history(&simulation.start_process("node")), Producer::new());
+        (0..5).for_each(|_| producer.add_block());
+        producer.source.append_all(&chain);
+        let mut starts = [(QUEUE, 5_000), (STALLED_QUEUE, 5)];
+        chain.lower_starts(&mut starts, 100_000).unwrap();
+        let entries = chain.read_entries(QUEUE, starts[0].1..5_000, usize::MAX).unwrap();
+        let byte_count = interlane_primitives::codec::get_encoded_length(&entries);
+        assert!(starts[1].1 == 0 && (98_000..100_000).contains(&byte_count), "{starts:?} with {byte_count} bytes");
+    });
 }

@@ -141,6 +141,7 @@ impl Admission {
         let (mut candidates, now) = (candidates.into_iter(), self.node.runtime.now());
         record_stage("admission", now - requests[0].received_at);
         let price = self.chain.get_price();
+        self.pool.reclaim_finalized();
         for Request { transactions, readiness, reply, .. } in requests {
             let results = self.pool.update(|mempool| {
                 mempool.set_price(price);

@@ -55,6 +55,7 @@ impl ChainDriver {
         }
         let previous = self.chain.update_progress(|progress| progress.finalize_blocks(last, commit_height));
 
+        blocks.iter().for_each(|block| self.pool.queue_finalized(block.executed.block.clone()));
         // Freeing trie nodes and pool entries takes about as long as creating them, so it runs in the background.
         let (batches, pool) = (self.batches.clone(), self.pool.clone());
         drop(self.node.runtime.compute(move || {

@@ -112,8 +112,7 @@ impl ChainDriver {
 
     pub async fn run_chain(self: Arc<Self>) {
         let _admission = self.node.runtime.spawn(self.admission.clone().run_jobs()).abort_on_drop();
-        let copy =
-            self.chain.find_copy_retention().map(|retention| self.snapshots.clone().restore_older_entries(retention));
+        let copy = (!self.node.is_replica()).then(|| self.snapshots.clone().restore_older_entries());
         let _copy = copy.map(|copy| self.node.runtime.spawn(copy).abort_on_drop());
         // With retention the old batches are pruned, and a gap in the blocks expires by itself.
         let backfill = self.node.config.retention.is_none().then(|| self.clone().backfill_history());

@@ -1,7 +1,6 @@
 //! Shares one chain's [`Progress`] between its services, and signals every change to those that wait for one.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use interlane_execution::{ChainState, GenesisError};
 use interlane_follower::BaseEvent;
@@ -174,17 +173,11 @@ impl ChainTracker {
     /// Like [`Self::check_ready`], and checks that the node could take over the work of a failed peer.
     pub fn check_operational(&self) -> Result<(), NotReady> {
         self.check_ready()?;
-        let skip_timestamp_ms =
-            self.get_history()?.get_skip_timestamp_ms().filter(|_| self.find_copy_retention().is_some());
+        let skip_timestamp_ms = self.get_history()?.get_skip_timestamp_ms().filter(|_| !self.node.is_replica());
         if skip_timestamp_ms.is_some() && skip_timestamp_ms != *self.copied_timestamp_ms.lock() {
             return Err(NotReady::CopyingEntries { chain: self.id });
         }
         self.progress.read().check_execution_lag(self.id, self.node.runtime.now())
-    }
-
-    /// Returns the retention, if the node copies from its peers the outbox entries that a snapshot skips.
-    pub(super) fn find_copy_retention(&self) -> Option<Duration> {
-        self.node.config.retention.filter(|_| !self.node.is_replica())
     }
 
     /// Records that each peer has been asked for the entries that the snapshot with `timestamp_ms` skipped.

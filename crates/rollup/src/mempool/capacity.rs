@@ -16,6 +16,11 @@ pub(super) const FORCED_CHAIN_DIVISOR: usize = 16;
 const MIN_SENDER_SHARE_BYTES: usize = 1 << 20;
 
 impl Mempool {
+    /// Returns whether the pool is full enough for its size to refuse a transaction.
+    pub fn is_half_full(&self) -> bool {
+        self.used_bytes > self.limits.capacity_bytes / 2
+    }
+
     /// As the pool fills, it refuses a sender that holds much of it, then new senders, and only then all others.
     /// A transaction that pays more than the cheapest ones takes their place.
     pub(super) fn check_capacity(

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use interlane_execution::read_release_count;
 use interlane_network::{NetworkError, Publisher};
-use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Height, Inclusion, NodeId, QueueHead, QueueId};
+use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Height, Inclusion, NodeId, QueueId};
 use interlane_runtime::Entries;
 use interlane_wire::Refusal;
 use interlane_wire::rollup::SubscribeSnapshot;
@@ -23,7 +23,7 @@ use crate::persistence::{ALL_KEYS, KeyRange, StoredHead};
 const MAX_COUNT_AGE: Duration = Duration::from_secs(5);
 /// Time for a peer to accept a chunk. An open scan keeps the store from deleting old versions.
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
-/// With retention, a snapshot also holds this much of the newest resolved entries, for the loss of all of its chain's nodes.
+/// On a pruned network, a snapshot also holds this much of the newest resolved entries, for the loss of all of its chain's nodes.
 /// Every upload repeats them. A node copies the others from its peers.
 const MAX_RESOLVED_BYTES: usize = 16 << 20;
 /// For one chain. The second allows a retry before the first has been closed.
@@ -68,8 +68,9 @@ pub(crate) async fn publish_snapshot(
 impl SnapshotService {
     /// Sends the entries as they are read. Every chunk but the last has [`CHUNK_BYTES`].
     async fn send_snapshot(&self, mut publisher: Publisher<Bytes>) -> Result<(), SnapshotError> {
-        let Export { prefix: mut buffer, scans, block_number, .. } =
-            self.start_export(self.store.write_lock.lock().await, vec![ALL_KEYS]).await?;
+        let Export { prefix: mut buffer, scans, block_number, .. } = self
+            .start_export(self.store.write_lock.lock().await, vec![ALL_KEYS], self.node.config.retention.is_some())
+            .await?;
         let entries: Entries = Box::new(scans.into_iter().flat_map(|(_, entries)| entries));
         let (mut entries, mut entry_count) = (entries.peekable(), 0_u64);
         for chunk_index in 0.. {
@@ -95,11 +96,13 @@ impl SnapshotService {
         Ok(())
     }
 
-    /// Opens scans of `ranges` at the stored block, releases the state's write lock `guard`, and proves that block.
+    /// Opens scans of `ranges` at the stored block, releases the state's write lock `guard`, and proves that block. With
+    /// `keeps_resolved`, the snapshot also holds the newest resolved entries.
     pub(super) async fn start_export(
         &self,
         guard: MutexGuard<'_, ()>,
         ranges: Vec<KeyRange>,
+        keeps_resolved: bool,
     ) -> Result<Export, SnapshotError> {
         let history = self.chain.get_history().map_err(Refusal::from)?.clone();
         // Channels are never removed, so the finalized state has every channel of the stored one.
@@ -119,24 +122,26 @@ impl SnapshotService {
         let consumers = queues.iter().map(|(queue, _)| queue.consumer).collect();
         self.consumed.refresh_counts(consumers, MAX_COUNT_AGE).await;
 
-        let (consumed, has_retention) = (self.consumed.clone(), self.node.config.retention.is_some());
+        let consumed = self.consumed.clone();
         // With retention, no backfill restores a consumed message whose return is still on its way.
         let get_start = move |queue: QueueId| match channel_records.iter().find(|record| record.peer == queue.consumer)
         {
-            Some(record) if has_retention => consumed.get_resolved_count(queue, record.consumed_returns),
+            Some(record) if keeps_resolved => consumed.get_resolved_count(queue, record.consumed_returns),
             _ => consumed.get_count(queue),
         };
         let encode_prefix = move || {
-            let resolved_bytes = if has_retention { MAX_RESOLVED_BYTES / queues.len().max(1) } else { 0 };
-            let export_queue = |&(queue, QueueHead { leaf_count, .. }): &(QueueId, QueueHead)| {
-                let start = history.find_page_start(queue, get_start(queue).min(leaf_count), resolved_bytes)?;
-                history.export_queue(queue, start..leaf_count)
+            let export_queues = || {
+                let mut starts =
+                    Vec::from_iter(queues.iter().map(|&(queue, head)| (queue, get_start(queue).min(head.leaf_count))));
+                history.lower_starts(&mut starts, if keeps_resolved { MAX_RESOLVED_BYTES } else { 0 })?;
+                let ranges =
+                    starts.into_iter().zip(&queues).map(|((queue, start), (_, head))| (queue, start..head.leaf_count));
+                ranges.map(|(queue, range)| history.export_queue(queue, range)).collect::<Result<Vec<_>, _>>()
             };
             // Pruning can overtake the first attempt.
-            let queues = queues.iter().map(|queue| export_queue(queue).or_else(|_| export_queue(queue)));
+            let queues = export_queues().or_else(|_| export_queues())?;
             let StoredHead { block_number, resume_height, .. } = head;
-            let (receipts, queues) =
-                (history.get_hashed_receipts(block_number)?, queues.collect::<Result<Vec<_>, _>>()?);
+            let receipts = history.get_hashed_receipts(block_number)?;
             let release_nodes = history.export_release_nodes(read_release_count(&head.checkpoint)?, &queues)?;
             let snapshot =
                 Snapshot { finality, record, head, inline_entries: Vec::new(), receipts, queues, release_nodes };

@@ -1,4 +1,4 @@
-//! With retention, copies from the chain's other nodes the resolved outbox entries that a snapshot has left out.
+//! Unless a backfill can replay them, copies from the chain's other nodes the resolved outbox entries that a snapshot has left out.
 //!
 //! They prove the outcomes of their messages until the retention ends. The node is not ready before it has asked each peer
 //! once, so that nodes which are rebuilt in turn keep them.
@@ -7,10 +7,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use interlane_history::{ChainHistory, EntryPage, HistoryError};
 use interlane_primitives::{Bytes, NodeId, QueueId, codec};
 use interlane_wire::Refusal;
 use interlane_wire::rollup::GetOlderEntries;
+use interlane_wire::storage::ListPruningNodes;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tracing::warn;
@@ -24,6 +26,7 @@ const MAX_PAGE_JOBS: usize = 4;
 /// Time for a peer to start or continue a page, and to finish it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause before silent peers are asked again doubles from the first value to the second.
 const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(10));
 
@@ -61,25 +64,40 @@ async fn read_page(
 }
 
 impl SnapshotService {
-    /// Runs after each snapshot that skips entries, until every peer has answered or `retention` has passed.
-    pub(crate) async fn restore_older_entries(self: Arc<Self>, retention: Duration) {
-        let runtime = &self.node.runtime;
+    /// Returns whether this node, a validator or a member of the storage group prunes, or no member answers.
+    pub(super) async fn may_lack_old_inputs(&self) -> bool {
+        if self.node.config.retention.is_some() {
+            return true;
+        }
+        let group = self.chain.get_storage_group();
+        let calls = group.iter().map(|&member| self.node.network.call(member, &ListPruningNodes, QUERY_TIMEOUT));
+        let lists = Vec::from_iter(join_all(calls).await.into_iter().flatten());
+        lists.is_empty() || lists.iter().any(|nodes| !nodes.is_empty())
+    }
+
+    /// Runs after each snapshot that skips entries, until every peer has answered or the retention has passed.
+    pub(crate) async fn restore_older_entries(self: Arc<Self>) {
+        let (runtime, retention) = (&self.node.runtime, self.node.config.retention.unwrap_or(Duration::MAX));
         loop {
             let find_skip = || {
                 let history = self.chain.get_history().ok()?;
                 Some((history.clone(), history.get_skip_timestamp_ms()?))
             };
             let (history, timestamp_ms) = self.chain.wait_until(|_| find_skip()).await;
-            let (deadline, mut retry_delay) = (runtime.now() + retention, RETRY_DELAYS.0);
+            let (started_at, mut retry_delay) = (runtime.now(), RETRY_DELAYS.0);
+            let is_needed = self.may_lack_old_inputs().await;
+            let min_timestamp_ms = timestamp_ms.saturating_sub(retention.as_millis().try_into().unwrap_or(u64::MAX));
             loop {
-                let result = self.copy_pages(&history, timestamp_ms.saturating_sub(retention.as_millis() as u64)).await;
+                let result = if is_needed { self.copy_pages(&history, min_timestamp_ms).await } else { Ok(true) };
                 let result =
                     result.inspect_err(|error| warn!(chain = %self.chain.id(), %error, "failed to copy entries"));
                 if result.is_ok() {
                     self.chain.record_entry_copy(timestamp_ms);
                 }
                 let is_replaced = history.get_skip_timestamp_ms() != Some(timestamp_ms);
-                if is_replaced || result.is_ok_and(|has_all_answers| has_all_answers || runtime.now() > deadline) {
+                if is_replaced
+                    || result.is_ok_and(|has_all_answers| has_all_answers || runtime.now() - started_at > retention)
+                {
                     break;
                 }
                 runtime.sleep(retry_delay).await;

@@ -79,10 +79,11 @@ impl SnapshotService {
 
     /// Stores the successor of the snapshot with `layout`, and returns its layout.
     async fn upload_snapshot(&self, mut layout: Layout) -> Result<Layout, SnapshotError> {
+        let keeps_resolved = self.may_lack_old_inputs().await;
         let permit = self.export_permits.acquire().await;
         let guard = self.store.write_lock.lock().await;
         let changes = self.store.change_log.restart_recording(self.chain.index());
-        let export = self.start_export(guard, layout.remove_oldest_ranges(changes.as_deref())).await?;
+        let export = self.start_export(guard, layout.remove_oldest_ranges(changes.as_deref()), keeps_resolved).await?;
         let (chain, base_height, block_number) = (self.chain.id(), export.base_height, export.block_number);
         let encode_chunks = move || -> Result<_, SnapshotError> {
             let mut chunks =

@@ -116,3 +116,35 @@ fn a_large_history_of_resolved_messages_survives_the_loss_of_every_rollup_node()
         assert_eq!(get_first_index(&cluster, OPERATOR), 0, "LOSS-4");
     });
 }
+
+#[test]
+fn nodes_without_retention_keep_resolved_messages_on_a_pruned_network() {
+    for hosts in [&[OPERATOR][..], &ROLLUP_HOSTS] {
+        run_configured_cluster(
+            |config| config.retention = Some(Duration::from_secs(2)),
+            async |mut cluster| {
+                // Only the validators and storage nodes keep their retention.
+                (cluster.config.retention, cluster.config.snapshot_interval) = (None, Duration::from_secs(2));
+                for host in ROLLUP_HOSTS {
+                    cluster.start_host(host).await;
+                }
+                cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 0).await;
+                resolve_messages(&mut cluster).await;
+                rebuild_hosts(&mut cluster, hosts).await;
+                assert_eq!(get_first_index(&cluster, OPERATOR), 0, "after the rebuild of {hosts:?}");
+            },
+        );
+    }
+}
+
+// Expected to fail: LOSS-4 in the README's known issues.
+#[test]
+#[should_panic(expected = "LOSS-4")]
+fn a_rebuilt_node_with_retention_has_the_blocks_that_sent_recent_messages() {
+    run_configured_cluster(upload_often_with_retention, async |mut cluster| {
+        resolve_messages(&mut cluster).await;
+        rebuild_hosts(&mut cluster, &[OPERATOR]).await;
+        cluster.sleep_ms(10_000).await;
+        assert_eq!(cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_earliest_number(), 1, "LOSS-4");
+    });
+}

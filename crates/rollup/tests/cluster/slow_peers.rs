@@ -133,3 +133,29 @@ fn distant_relayer_accepts_a_proof_under_a_later_header_than_it_asked_for() {
         assert!(report.max_stall < Duration::from_millis(200), "{report:?}");
     });
 }
+
+#[test]
+fn a_light_flow_that_is_always_in_transit_ends_no_epoch() {
+    run_configured_cluster(configure_production_timing, async |mut cluster| {
+        cluster.start_default_relayer();
+        cluster.sleep_ms(1_000).await;
+        delay_links(&cluster, SEQUENCERS[0], &SEQUENCERS[1..], 50);
+        let expected = cluster.get_base_head().epoch.number;
+        for step in 0..400 {
+            let transactions = (4 * step..4 * step + 4).map(|nonce| {
+                cluster.wallet.sign_transaction(interlane_execution::UnsignedTransaction {
+                    chain: DESTINATION,
+                    nonce,
+                    gas_limit: 16_000_000,
+                    fee_cap: 1_000_000,
+                    to: Some(RECIPIENT),
+                    ..Default::default()
+                })
+            });
+            let results = cluster.get_chain(OPERATOR, DESTINATION).submit_transactions(transactions.collect()).await;
+            assert!(results.iter().all(Result::is_ok));
+            cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
+        }
+        assert_eq!(cluster.get_base_head().epoch.number, expected);
+    });
+}

@@ -263,3 +263,20 @@ fn a_member_that_becomes_an_archive_fetches_the_batches_that_its_progress_has_pa
         assert!(group.has_batch(3, &create_batch(0)).await);
     });
 }
+
+#[test]
+fn a_member_learns_from_its_group_that_a_silent_peer_no_longer_prunes() {
+    Simulation::run(10, |simulation| async move {
+        let mut group = Group::start(simulation.clone(), Some(0)).await;
+        simulation.sleep(TIMEOUT).await;
+        simulation.kill_process("base-3");
+        group.config.retention_ms = None;
+        group.restart_member(0).await;
+        simulation.sleep(TIMEOUT).await;
+        simulation.kill_process("base-0");
+        group.start_member(3).await;
+        simulation.sleep(MAINTENANCE_DELAY).await;
+        let nodes = group.sequencer.call(group.members[3], &ListPruningNodes, TIMEOUT).await.unwrap();
+        assert!(nodes.contains(&group.members[1]) && !nodes.contains(&group.members[0]));
+    });
+}
