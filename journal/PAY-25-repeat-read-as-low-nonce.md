@@ -20,8 +20,8 @@ A node that only sees the bytes in a block returns the hash, so a failover to an
 
 **Why no rule is exact.** Take two clients that each read the nonce twice, and then send the same bytes twice to one node. The first means two payments. The
 second has polled its nonce, and a proxy has lost the first answer after the node had written it. The node receives the same requests at the same times, so it
-gives both the same second answer. A hash makes the first one's payment vanish, and anything else fails the second one's retry. There we choose error 4, which
-has the hash and says what to do in either case, and which ends after a second. The synchronous method has its own code (PAY-30).
+gives both the same second answer. A hash makes the first one's payment vanish, and anything else fails the second one's retry. There we choose the error, which
+has the hash and says what to do in either case, and which ends after a second. Its code is now -32003 (PAY-32).
 
 Likewise, a client that reads its nonce twice from two different nodes looks to each like a retry. Its equal payments both get the hash, as they do
 on Ethereum if they reach two nodes. The earlier rule caught some of these.

@@ -17,7 +17,7 @@ in which its chain makes no block. viem then reads the transaction, and has no b
 | End the hold when another transaction uses the nonce speculatively | It helps only if two further requests precede finality, and not for a replacement in the pool |
 
 **Tests.** "A held receipt ends while its replaced transaction can still be read" in `rpc-sending.test.ts` now cancels once the hold has ended, or after 6 s, and was seen to fail without the fix.
-The test after it replaces at once, and is expected to fail.
+The two tests after it cancel and replace at once, and are expected to fail.
 
 **Case.** The tester's `19-held-receipt-hides-replacement.mjs` exits 0.
 

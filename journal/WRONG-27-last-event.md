@@ -13,10 +13,12 @@ node was right. The same cause kept a wait for two confirmations from ending (KN
 
 **Fix.** A node submits a *filler*: one fixed transaction whose nonce no account can reach, so that the block skips it. Batchers and validators take it like any
 other, so no rule or message changes, and it works on the ledger and through replicas. `docs/rpc.md` lists the three signs of a waiting client. A filter asks
-once for each missed block, and a receipt for at most 64 confirmations, so an empty block never causes the next one without end. A client that only polls the
+only for a missed block that has receipts, and a receipt for at most 64 confirmations, so an empty block never causes the next one without end. At first a missed empty
+block counted too; a model tester found that a client which polls every 12 s then kept the chain busy for good. A client that only polls the
 block number causes none.
 
 **Tests.** `rpc-idle-chain.test.ts` runs viem and ethers; the six tests that need a block were seen to fail without the fix.
+"A filter that leaves an empty block unpolled causes no further one" covers that find, whose case exits 0.
 `each_request_gives_an_idle_chain_one_empty_block_even_with_a_batcher_down` covers a rollup and the ledger.
 
 **Case.** The tester's `20-ethers-misses-last-event.mjs` exits 0.

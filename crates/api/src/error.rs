@@ -23,19 +23,19 @@ pub enum ErrorCode {
     /// The node has not caught up with the finalized head. Ask another node, or retry.
     NotReady = -32002,
     /// The node has dropped the transaction. `data` holds its [`crate::TransactionStatus`].
+    ///
+    /// From a sending method: the node has just accepted these bytes from another call. `data` holds their hash.
     TransactionDropped = -32003,
     /// The node or chain is overloaded, or a block that is not final has used the nonce. Retry.
     Overloaded = -32005,
     /// A finalized block has used the transaction's nonce.
     NonceTooLow = -32021,
-    /// `eth_sendRawTransactionSync` has just returned the receipt of these bytes to another call. `data` holds their hash.
-    RepeatedSend = -32022,
     InvalidParameters = -32602,
     Internal = -32603,
 }
 
 impl ErrorCode {
-    const ALL: [Self; 14] = [
+    const ALL: [Self; 13] = [
         Self::ExecutionReverted,
         Self::TransactionUnconfirmed,
         Self::TransactionNotAdmitted,
@@ -47,7 +47,6 @@ impl ErrorCode {
         Self::TransactionDropped,
         Self::Overloaded,
         Self::NonceTooLow,
-        Self::RepeatedSend,
         Self::InvalidParameters,
         Self::Internal,
     ];
@@ -62,7 +61,6 @@ impl ErrorCode {
         matches!(
             self,
             Self::TransactionUnconfirmed
-                | Self::RepeatedSend
                 | Self::TransactionNotAdmitted
                 | Self::NonceGap
                 | Self::NotReady

@@ -248,8 +248,7 @@ impl Chain {
 
     /// Drops idle filters and old index entries, which can take milliseconds.
     pub fn remove_expired_entries(&self) {
-        let newest_number = self.get_handle().map_or(u64::MAX, |handle| *handle.subscribe_finalized().borrow());
-        self.0.filters.remove_expired(newest_number, Instant::now());
+        self.review_filters();
         let expired = self.0.indexes.recent.write().take_expired(Instant::now());
         drop(expired);
     }

@@ -30,12 +30,13 @@ impl RpcError {
     }
 
     /// Like [`Self::describe_unconfirmed`], for bytes that another call has just sent.
-    pub fn describe_repeat(code: ErrorCode, hash: Hash) -> Self {
+    pub fn describe_repeat(hash: Hash) -> Self {
         let message = format!(
             "repeated send: transaction {hash} has just been sent, and executes only once; after a retry, ask for its \
              receipt, and for a further payment, sign the next nonce"
         );
-        Self::new(code, message).with_data(&hash)
+        // viem takes error 4 for a timeout and fetches the receipt, and its fallback passes most others to the next node.
+        Self::new(ErrorCode::TransactionDropped, message).with_data(&hash)
     }
 
     /// Returns the error by which a query asks for a thread that may block. No client sees it.

@@ -8,6 +8,8 @@ import { escapeText } from "./text.js";
 
 export const PRUNED_HISTORY_CODE = 4444;
 export const UNCONFIRMED_CODE = 4;
+/** viem neither takes this for a timeout, nor passes the request to a fallback transport. */
+export const REPEATED_SEND_CODE = -32003;
 /** These describe the node and not the request: also not ready, overloaded and internal error. */
 const NODE_FAILURE_CODES = [UNCONFIRMED_CODE, PRUNED_HISTORY_CODE, -32002, -32005, -32603];
 /** Honest nodes can differ in these numbers. Without agreement, this median is the harmless one. */
@@ -48,7 +50,7 @@ export async function fetchAnswer(connection: Connection, method: string, params
   } catch (error) {
     if (!(error instanceof RpcRequestError)) throw error;
     // The node has admitted these bytes a moment ago.
-    const isRepeat = error.code === UNCONFIRMED_CODE && error.details.startsWith("repeated send");
+    const isRepeat = error.code === REPEATED_SEND_CODE && error.details.startsWith("repeated send");
     if (method === "eth_sendRawTransaction" && isRepeat) return { result: error.data };
     if (isRefusal(error)) return { error };
     throw error;

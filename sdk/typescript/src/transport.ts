@@ -11,7 +11,7 @@ import {
   type RpcTransactionReceipt,
   type Transport,
 } from "viem";
-import { fetchAgreedResult, fetchAnswer, UNCONFIRMED_CODE } from "./agreement.js";
+import { fetchAgreedResult, fetchAnswer, REPEATED_SEND_CODE, UNCONFIRMED_CODE } from "./agreement.js";
 import { Endpoints } from "./endpoints.js";
 import { checkEqual, TimeoutError } from "./errors.js";
 import { LightClient } from "./light-client.js";
@@ -22,9 +22,6 @@ import { getTimeoutMs, pollUntilFound } from "./polling.js";
 
 const METHOD_NOT_SUPPORTED_CODE = -32004;
 
-/** After error 4, viem's `sendTransactionSync` would fetch the receipt and return it as a success. */
-const REPEATED_SEND_CODE = -32022;
-
 function createRpcError(endpoints: Endpoints, method: string, code: number, message: string, data?: unknown) {
   return new RpcRequestError({
     body: { method },
@@ -34,12 +31,12 @@ function createRpcError(endpoints: Endpoints, method: string, code: number, mess
 }
 
 /** Returns the hash of `raw`, which is computed here. Every error names it too, because a node may have kept the bytes. */
-async function sendRawTransaction(endpoints: Endpoints, raw: Hex, repeatCode = UNCONFIRMED_CODE): Promise<Hash> {
+async function sendRawTransaction(endpoints: Endpoints, raw: Hex): Promise<Hash> {
   const [outbox, transaction] = [new TransactionOutbox(endpoints), await decodeTransaction(raw)];
   const submission = await outbox.submitOnce(transaction);
   if (!submission) {
     const message = `repeated send: transaction ${transaction.hash} has just been sent, and executes only once; concurrent sends need viem's nonceManager`;
-    throw createRpcError(endpoints, "eth_sendRawTransaction", repeatCode, message, transaction.hash);
+    throw createRpcError(endpoints, "eth_sendRawTransaction", REPEATED_SEND_CODE, message, transaction.hash);
   }
   if (submission.isAdmitted) {
     outbox.addAcknowledged(transaction);
@@ -78,7 +75,7 @@ function fetchReceipt(endpoints: Endpoints, hash: Hash): Promise<RpcTransactionR
 
 async function sendAndWait(endpoints: Endpoints, raw: Hex, timeout?: Hex | number): Promise<RpcTransactionReceipt> {
   const [hash, finalityWaitMs] = [
-    await sendRawTransaction(endpoints, raw, REPEATED_SEND_CODE),
+    await sendRawTransaction(endpoints, raw),
     getFinalityWaitMs(endpoints.network.genesis),
   ];
   const timeoutMs = getTimeoutMs(Number(timeout) > 0 ? { timeoutMs: Number(timeout) } : {}, finalityWaitMs);

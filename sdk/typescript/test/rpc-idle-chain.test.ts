@@ -4,17 +4,18 @@ import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { JsonRpcProvider, WebSocketProvider } from "ethers";
-import { createPublicClient, encodeFunctionData, erc20Abi, type Hex, http, zeroAddress } from "viem";
+import { createPublicClient, encodeFunctionData, erc20Abi, type Hex, http, toHex, zeroAddress } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import { gatewayAbi } from "../src/index.js";
 import { startDevnet, waitUntil } from "./support/devnet.js";
 import { createRequest, getResult, postJson } from "./support/rpc.js";
 
-const TIMEOUT_MS = 120_000;
+/** The longest documented delay here is 6 s for a missed block and 3 s of polls. The rest is for a loaded machine. */
+const TIMEOUT_MS = 30_000;
 /** Creation code of a contract that returns `block.timestamp`. */
 const CLOCK_CODE = "0x66425f5260205ff35f5260076019f3";
 
-const { network } = await startDevnet("--rollups", "7");
+const { network } = await startDevnet("--rollups", "8");
 const account = privateKeyToAccount(network.accounts[0].privateKey);
 type Chain = typeof network.base;
 
@@ -69,7 +70,10 @@ describe("on an idle chain", { concurrency: true }, () => {
       return result;
     };
     await provider.on({ address: token }, (log) => logs.push(log));
-    assert.equal((await waitUntil("the log", () => logs[0])).transactionHash, receipt.transactionHash);
+    await waitUntil("the transfer", () => receipt);
+    const deadline = Date.now() + TIMEOUT_MS;
+    await waitUntil("the log", () => logs[0] ?? Date.now() > deadline);
+    assert.equal(logs[0]?.transactionHash, receipt.transactionHash);
   });
 
   test("a call sees its block's time, and gets a new block only if it reads that", async () => {
@@ -83,7 +87,11 @@ describe("on an idle chain", { concurrency: true }, () => {
       const result = BigInt(await call("eth_call", { to: contractAddress }, "latest"));
       return result > BigInt(oldBlock.timestamp) && result;
     });
-    assert.equal(time, BigInt((await call("eth_getBlockByNumber", "latest", false)).timestamp));
+    const readTime = async (number: number) =>
+      BigInt((await call("eth_getBlockByNumber", toHex(number), false)).timestamp);
+    const length = Number(await call("eth_blockNumber"));
+    const times = await Promise.all(Array.from({ length }, (_, index) => readTime(index + 1)));
+    assert.ok(times.includes(time as bigint), `no block has the time ${time}`);
   });
 
   test("a call of the gateway notices that its deadline has passed", async () => {
@@ -98,6 +106,19 @@ describe("on an idle chain", { concurrency: true }, () => {
       "the revert",
       async () => (await postJson(url, createRequest("eth_call", parameters))).error?.code === 3,
     );
+  });
+
+  test("a filter that leaves an empty block unpolled causes no further one", async () => {
+    const call = getResult.bind(null, network.rollups[7].rpcUrls[0]);
+    const id = await call("eth_newBlockFilter");
+    await sendTransaction(network.rollups[7]);
+    await waitUntil("an empty block", async () => Number(await call("eth_blockNumber")) > 1);
+    await call("eth_uninstallFilter", id);
+    // A slow network can answer one request with several blocks.
+    await sleep(8_000);
+    const fromBlock = await call("eth_blockNumber");
+    await call("eth_newFilter", { fromBlock });
+    for (let index = 0; index < 20; index++, await sleep(500)) assert.equal(await call("eth_blockNumber"), fromBlock);
   });
 
   test("a client that only polls the block number causes no block", async () => {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { join } from "node:path";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { JsonRpcProvider, Wallet, WebSocketProvider } from "ethers";
 import { createWalletClient, custom, fallback, http, keccak256, numberToHex, zeroHash } from "viem";
@@ -92,10 +92,7 @@ test("simultaneous sends of the same bytes all succeed, unless their nonce was r
     const errors = replies.flatMap(({ error }: any) =>
       error ? [[error.code, error.data, error.message.split(":")[0]]] : [],
     );
-    assert.deepEqual(
-      errors,
-      readCount ? [[method.endsWith("Sync") ? -32022 : 4, keccak256(transaction), "repeated send"]] : [],
-    );
+    assert.deepEqual(errors, readCount ? [[-32003, keccak256(transaction), "repeated send"]] : []);
     await waitUntil("the receipt", () => call("eth_getTransactionReceipt", keccak256(transaction)));
   }
 });
@@ -130,6 +127,15 @@ test("of viem's concurrent equal synchronous payments one succeeds, also after a
     signalRole("sequencer", "SIGCONT");
     assert.equal((await results).filter(({ status }) => status === "fulfilled").length, 1);
   }
+});
+
+test("viem's fallback does not take a repeated send to the next node", async () => {
+  const [account, chain] = [privateKeyToAccount(network.accounts[1].privateKey), getChain(network, rollup.name)];
+  const wallet = createWalletClient({ account, chain, transport: fallback(rollup.rpcUrls.map((url) => http(url))) });
+  const prepareRequest = () => wallet.prepareTransactionRequest({ to: account.address, value: 1n });
+  const requests = await Promise.all([prepareRequest(), prepareRequest()]);
+  const results = await Promise.allSettled(requests.map((request) => wallet.sendTransaction(request)));
+  assert.equal(results.filter(({ status }) => status === "fulfilled").length, 1);
 });
 
 test("of ethers' concurrent equal payments, only one succeeds", async (context) => {
@@ -167,16 +173,23 @@ test("a receipt is held although its address has just read the block number", as
 });
 
 test("newHeads repeats only the newest header after a receipt from above the block number", async (context) => {
-  const { items, sendRequest } = await openSubscription(context, url, "eth_chainId");
-  const sendTransfer = async (nonce: number) => call("eth_sendRawTransactionSync", await signPayment(7, nonce));
-  await sendRequest("eth_blockNumber", []);
-  const [first, second] = [await sendTransfer(4), await sendTransfer(5)];
-  await sendRequest("eth_getTransactionReceipt", [first.transactionHash]);
-  await sendRequest("eth_subscribe", ["newHeads"]);
-  assert.ok(
-    BigInt((await waitUntil("a header", () => items[0])).number) >= BigInt(second.blockNumber),
-    "an old header",
-  );
+  let nonce = 4;
+  const sendTransfer = async () => call("eth_sendRawTransactionSync", await signPayment(7, nonce++));
+  // The rule covers 2 s, which a loaded machine can miss.
+  const { items, newest } = await waitUntil("an attempt within the rule's time", async () => {
+    const { items: headers, sendRequest } = await openSubscription(context, url, "eth_chainId");
+    const readMs = performance.now();
+    await sendRequest("eth_blockNumber", []);
+    const [first, second] = [await sendTransfer(), await sendTransfer()];
+    const requestMs = performance.now();
+    await sendRequest("eth_getTransactionReceipt", [first.transactionHash]);
+    const isRequestTimely = performance.now() - readMs < 2_000;
+    await sendRequest("eth_subscribe", ["newHeads"]);
+    return isRequestTimely && performance.now() - requestMs < 2_000
+      ? { items: headers, newest: second.blockNumber }
+      : null;
+  });
+  assert.equal((await waitUntil("a header", () => items[0])).number, newest);
 });
 
 for (const { name, chainId, rpcUrls } of [rollup, network.base]) {
@@ -226,14 +239,13 @@ test("a synchronous send outlasts a halt of the base layer, which refuses only n
 });
 
 // viem detects a replacement only if it can read the transaction after its first request for the receipt.
-test("a held receipt ends while its replaced transaction can still be read", async (context) => {
+async function checkCancellation(context: TestContext, accountIndex: number, maxDelayMs: number) {
   signalRole("sequencer", "SIGSTOP");
   context.after(() => signalRole("sequencer", "SIGCONT"));
-  const hash = await call("eth_sendRawTransaction", await signPayment(9, 0));
+  const hash = await call("eth_sendRawTransaction", await signPayment(accountIndex, 0));
   const transaction = call("eth_getTransactionReceipt", hash).then(() => call("eth_getTransactionByHash", hash));
-  // The sender cancels well within `submitted_receipt_wait_ms`.
-  await Promise.race([transaction, sleep(6_000)]);
-  const data = await call("interlane_encodeForcedTransaction", await signPayment(9, 0, 0n));
+  await Promise.race([transaction, sleep(maxDelayMs)]);
+  const data = await call("interlane_encodeForcedTransaction", await signPayment(accountIndex, 0, 0n));
   const fields = {
     chainId: network.base.chainId,
     nonce: 0,
@@ -242,13 +254,21 @@ test("a held receipt ends while its replaced transaction can still be read", asy
     gas: 2_000_000n,
     maxFeePerGas: 1n,
   };
-  const forcing = await privateKeyToAccount(network.accounts[9].privateKey).signTransaction(fields);
+  const forcing = await privateKeyToAccount(network.accounts[accountIndex].privateKey).signTransaction(fields);
   const [actual] = await Promise.all([
     transaction,
     getResult(network.base.rpcUrls[0], "eth_sendRawTransactionSync", forcing),
   ]);
   assert.equal(actual?.hash, hash);
-});
+}
+
+// The sender cancels well within `submitted_receipt_wait_ms`.
+test("a held receipt ends while its replaced transaction can still be read", (context) =>
+  checkCancellation(context, 9, 6_000));
+
+test("a transaction that is cancelled at once can be read after its held receipt", { todo: "STUCK-29" }, (context) =>
+  checkCancellation(context, 10, 0),
+);
 
 test("a transaction that is replaced at once can be read after its held receipt", { todo: "STUCK-29" }, async () => {
   const hash = await call("eth_sendRawTransaction", await signPayment(9, 5));

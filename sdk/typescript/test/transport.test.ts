@@ -60,7 +60,7 @@ test("one fast refusal does not outweigh slow admissions", async (context) => {
 test("a node that has just admitted a transaction counts as admitting it", async (context) => {
   const answer: Answer = (method, params) =>
     method === "eth_sendRawTransaction"
-      ? Promise.reject({ code: 4, message: "repeated send: a repeat", data: keccak256(params[0]) })
+      ? Promise.reject({ code: -32003, message: "repeated send: a repeat", data: keccak256(params[0]) })
       : laggingAnswer(method, params);
   const sendTransfer = await createTransfer(context, [answer, answer]);
   assert.match(await sendTransfer(), /^0x/);

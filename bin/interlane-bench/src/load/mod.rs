@@ -162,7 +162,7 @@ struct ConnectionCounts {
 
 /// Returns whether `error` says that the node already has, or has executed, a transaction with this nonce.
 fn is_repeat_refusal(error: &ErrorObjectOwned) -> bool {
-    error.message().starts_with("nonce too low")
+    ["nonce too low", "repeated send"].iter().any(|prefix| error.message().starts_with(prefix))
 }
 
 fn handle_event(dispatcher: &mut Dispatcher, connections: &mut ConnectionCounts, event: Event) -> Result<()> {

@@ -34,8 +34,7 @@ impl Chain {
         let (state, mut call) = self.prepare_call(request.clone(), block, overrides).await?;
         let (number, base_time_ms) = (state.header().number, self.node().get_base_progress().head_timestamp_ms);
         let is_gateway_call = call.to == Some(GATEWAY_ADDRESS);
-        let is_outdated = is_newest_block(block)
-            && base_time_ms.saturating_sub(call.timestamp_ms) > MAX_LATEST_BLOCK_AGE_MS
+        let is_outdated = is_outdated_block(block, call.timestamp_ms, base_time_ms)
             && (is_gateway_call || !is_cheap_call(&state, &call));
         let mut result = self.run_simulation(state.clone(), call.clone(), ChainState::call).await;
         call.timestamp_ms = base_time_ms;
@@ -105,10 +104,7 @@ impl Chain {
         let mut call = convert_request(request, self.id())?;
         let state = self.find_state(Some(block)).await?;
         let base_time_ms = self.node().get_base_progress().head_timestamp_ms;
-        (call.block, call.timestamp_ms) = match block.is_pending() {
-            true => (CallBlock::Next, base_time_ms),
-            false => (CallBlock::Own, state.header().timestamp_ms),
-        };
+        (call.block, call.timestamp_ms) = select_environment(block, state.header().timestamp_ms, base_time_ms);
         call.drain_times_ms = self.node().rollup.get_base_finalized().header.rules.drain_times_ms[..].into();
         Ok((state, call))
     }
@@ -123,6 +119,15 @@ fn is_cheap_call(state: &ChainState, call: &CallRequest) -> bool {
 
 fn is_newest_block(id: BlockId) -> bool {
     matches!(id, BlockId::Number(BlockNumberOrTag::Latest | BlockNumberOrTag::Safe | BlockNumberOrTag::Finalized))
+}
+
+/// Returns the block and the time that a call sees, given the time of the block that `id` names.
+fn select_environment(id: BlockId, block_time_ms: u64, base_time_ms: u64) -> (CallBlock, u64) {
+    if id.is_pending() { (CallBlock::Next, base_time_ms) } else { (CallBlock::Own, block_time_ms) }
+}
+
+fn is_outdated_block(id: BlockId, block_time_ms: u64, base_time_ms: u64) -> bool {
+    is_newest_block(id) && base_time_ms.saturating_sub(block_time_ms) > MAX_LATEST_BLOCK_AGE_MS
 }
 
 /// As in go-ethereum, `nonce` has no effect, and the fee fields that are present decide the transaction's type.
@@ -198,6 +203,22 @@ mod tests {
         ] {
             let error = convert_json(request).unwrap_err().to_string();
             assert!(error.contains(expected), "expected {expected}, actual {error}");
+        }
+    }
+
+    #[test]
+    fn only_pending_runs_at_the_current_time_and_only_an_old_latest_block_is_outdated() {
+        for (id, base_time_ms, expected, is_outdated) in [
+            (BlockId::pending(), 99_000, (CallBlock::Next, 99_000), false),
+            (BlockId::latest(), 13_000, (CallBlock::Own, 1_000), false),
+            (BlockId::latest(), 13_001, (CallBlock::Own, 1_000), true),
+            (BlockId::finalized(), 13_001, (CallBlock::Own, 1_000), true),
+            (BlockId::earliest(), 99_000, (CallBlock::Own, 1_000), false),
+            (BlockId::number(5), 99_000, (CallBlock::Own, 1_000), false),
+            (BlockId::hash(Default::default()), 99_000, (CallBlock::Own, 1_000), false),
+        ] {
+            assert_eq!(select_environment(id, 1_000, base_time_ms), expected, "{id}");
+            assert_eq!(is_outdated_block(id, 1_000, base_time_ms), is_outdated, "{id}");
         }
     }
 }

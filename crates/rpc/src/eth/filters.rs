@@ -1,8 +1,8 @@
 //! Polled filters. Each is a cursor into history, so an unpolled filter accumulates nothing.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::U128;
@@ -77,7 +77,7 @@ struct Entry {
     first_change: Option<Instant>,
     /// When its cursor was first seen behind the newest block, since `last_use`.
     behind_since: Option<Instant>,
-    /// Whether it has set [`Filters::has_missed_block`] since `last_use`.
+    /// Whether [`Filters::remove_expired`] has returned its block since `last_use`.
     has_missed_block: bool,
     /// Whether it only waits for the removal of its file.
     is_discarded: bool,
@@ -87,8 +87,8 @@ struct Entry {
 pub(crate) struct Filters {
     quota: Arc<Quota>,
     installed: Mutex<HashMap<U128, Entry>>,
-    /// Whether a filter has missed a block since [`Self::take_missed_block`].
-    has_missed_block: AtomicBool,
+    /// The block whose absence keeps a filter from polling one that it has missed.
+    awaited_number: AtomicU64,
 }
 
 impl Filters {
@@ -96,7 +96,7 @@ impl Filters {
         Self {
             quota: Quota::new(Resource::Filters, max_filters),
             installed: Mutex::default(),
-            has_missed_block: false.into(),
+            awaited_number: 0.into(),
         }
     }
 
@@ -150,29 +150,44 @@ impl Filters {
         Ok(entry.filter.clone())
     }
 
-    /// Removes the filters that have left a new block unpolled for [`IDLE_TIMEOUT`], and notes those that have missed one.
-    pub fn remove_expired(&self, newest_number: u64, now: Instant) {
+    /// Removes the filters that have left a new block unpolled for [`IDLE_TIMEOUT`], and returns the first blocks
+    /// that others have newly missed.
+    pub fn remove_expired(&self, newest_number: u64, now: Instant) -> BTreeSet<u64> {
+        let mut missed_numbers = BTreeSet::new();
         self.installed.lock().retain(|_, entry| {
             // A poll that holds the cursor is reading the new blocks.
-            let is_behind = entry.filter.cursor.try_lock().is_some_and(|cursor| cursor.block_number <= newest_number);
-            if is_behind
+            let next_number = entry.filter.cursor.try_lock().map(|cursor| cursor.block_number);
+            if let Some(number) = next_number.filter(|&number| number <= newest_number)
                 && now.duration_since(*entry.behind_since.get_or_insert(now)) > MAX_POLL_DELAY
                 && !std::mem::replace(&mut entry.has_missed_block, true)
             {
-                self.has_missed_block.store(true, Ordering::Relaxed);
+                missed_numbers.insert(number);
             }
             *entry.used_number.get_or_insert(newest_number) >= newest_number
                 || now.duration_since(*entry.first_change.get_or_insert(now)) < IDLE_TIMEOUT
         });
+        missed_numbers
     }
 
-    /// Returns, once, whether a filter's client may take an unpolled block as seen. ethers then polls after the next one.
-    pub fn take_missed_block(&self) -> bool {
-        self.has_missed_block.swap(false, Ordering::Relaxed)
+    /// Returns whether a filter's client may take an unpolled block as seen. ethers then polls only after block `number`.
+    pub fn awaits_block(&self, number: u64) -> bool {
+        self.awaited_number.load(Ordering::Relaxed) == number
     }
 }
 
 impl Chain {
+    /// Removes the idle filters, and notes whether one has missed a block. It can block on the disk.
+    pub fn review_filters(&self) {
+        let newest_number = self.get_handle().map_or(u64::MAX, |handle| *handle.subscribe_finalized().borrow());
+        let missed_numbers = self.filters().remove_expired(newest_number, Instant::now());
+        let (Some(&first_number), Ok(view)) = (missed_numbers.first(), self.get_view()) else { return };
+        // Otherwise each empty block would cause the next one for a client that polls slowly.
+        let is_empty = |number| matches!(view.history.get_block(number), Ok(Some(block)) if block.receipts.is_empty());
+        if !(first_number..=view.number()).rev().all(is_empty) {
+            self.filters().awaited_number.store(view.number() + 1, Ordering::Relaxed);
+        }
+    }
+
     /// Returns the filter with `id`, from its file if the node has restarted or the filter has expired.
     pub(super) async fn access_filter(&self, id: U128) -> Result<Arc<InstalledFilter>> {
         if self.filters().installed.lock().contains_key(&id) {

@@ -53,7 +53,7 @@ impl Chain {
         let (caller, number) = (Caller::get_current(), self.get_view()?.number());
         let head = caller.get_head(self.id());
         if head.record_read(number, Instant::now())
-            && (head.awaits_confirmation(number) || self.filters().take_missed_block())
+            && (head.awaits_confirmation(number) || self.filters().awaits_block(number + 1))
         {
             self.get_handle()?.request_empty_block();
         }

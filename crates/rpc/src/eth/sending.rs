@@ -131,17 +131,16 @@ impl Chain {
             if !is_stored && !was_ordered && handle.get_pool_transaction(&acceptance.hash).is_some() {
                 return Err(RpcError::describe_unconfirmed(acceptance.hash, "is in the pool, but could not be stored"));
             }
-            self.check_repeat(&handle, self.acknowledgements(), ErrorCode::TransactionUnconfirmed, acceptance)
+            self.check_repeat(&handle, self.acknowledgements(), acceptance)
         };
         results.into_iter().zip(was_ordered).map(acknowledge_send).collect()
     }
 
-    /// Records a success in `acknowledgements`. It fails with `code` if the bytes have just had one, and may have been signed again.
+    /// Records a success in `acknowledgements`. It fails if the bytes have just had one, and may have been signed again.
     fn check_repeat(
         &self,
         handle: &ChainHandle,
         acknowledgements: &Acknowledgements,
-        code: ErrorCode,
         Acceptance { hash, sender_and_nonce }: Acceptance,
     ) -> Result<Hash> {
         if acknowledgements.record_success(hash) {
@@ -160,7 +159,7 @@ impl Chain {
                 _ => false,
             }
         });
-        if is_retry { Ok(hash) } else { Err(RpcError::describe_repeat(code, hash)) }
+        if is_retry { Ok(hash) } else { Err(RpcError::describe_repeat(hash)) }
     }
 
     /// Replaces each refusal of a transaction that this node has admitted or executed.
@@ -234,8 +233,7 @@ impl Chain {
         let describe_failure = |error| RpcError::describe_unconfirmed(hash, format_args!("is finalized ({error})"));
         let acceptance = Acceptance { hash, sender_and_nonce: receipt.find_sender_and_nonce() };
         let receipt = self.serialize_receipt(receipt).await.map_err(describe_failure)?;
-        // After error 4, viem would fetch the receipt and return it as a success.
-        self.check_repeat(&handle, self.sync_acknowledgements(), ErrorCode::RepeatedSend, acceptance).map(|_| receipt)
+        self.check_repeat(&handle, self.sync_acknowledgements(), acceptance).map(|_| receipt)
     }
 
     async fn admit_without_gap(&self, handle: &ChainHandle, transaction: Bytes, deadline: Instant) -> Result<()> {

@@ -28,7 +28,8 @@ const SLOW_WRITE_DURATION: Duration = Duration::from_millis(100);
 /// The wait for ordering after a failed write.
 const ORDERING_TIMEOUT: Duration = Duration::from_secs(2);
 /// An older transaction is reported as dropped and not restored, because its sender has probably given it up.
-const MAX_RESTORED_AGE: Duration = Duration::from_secs(600);
+/// It covers 10 minutes from a repeat that did not renew its record.
+const MAX_RESTORED_AGE: Duration = Duration::from_secs(630);
 const MAX_RESTORED_BATCH: usize = 1_024;
 const RESTORE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 

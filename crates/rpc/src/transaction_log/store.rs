@@ -15,6 +15,8 @@ const SEGMENT_SIZE_BYTES: u32 = 4 << 20;
 const MAX_OBSOLETE_BYTES: u64 = 4 * SEGMENT_SIZE_BYTES as u64;
 /// What a record takes beside its transaction's bytes, at most.
 const RECORD_OVERHEAD_BYTES: u64 = 128;
+/// A repeat renews the time of a record that is this old.
+const RENEWAL_INTERVAL_MS: u64 = 30_000;
 const MAX_WRITTEN_RECORDS: usize = 4_096;
 
 /// A chain, a sender and a nonce. A later transaction with the same key has replaced the earlier one.
@@ -93,9 +95,13 @@ impl Store {
         self.transactions.values().map(|(_, stored)| stored)
     }
 
-    /// Makes `transactions` durable. Those that are stored already cost no write.
+    /// Makes `transactions` durable. Those that were stored within [`RENEWAL_INTERVAL_MS`] cost no write.
     pub fn add_transactions(&mut self, mut transactions: Vec<StoredTransaction>) -> io::Result<()> {
-        transactions.retain(|new| self.transactions.get(&new.get_key()).is_none_or(|(_, old)| old.hash != new.hash));
+        transactions.retain(|new| {
+            self.transactions.get(&new.get_key()).is_none_or(|(_, old)| {
+                old.hash != new.hash || new.admitted_at_ms >= old.admitted_at_ms + RENEWAL_INTERVAL_MS
+            })
+        });
         self.write_transactions(&transactions)
     }
 
@@ -179,6 +185,16 @@ mod tests {
         store.add_transactions(transactions.to_vec()).unwrap();
         store.remove_obsolete(|stored| if stored.nonce == 1 { PoolState::Dropped } else { PoolState::Pooled }).unwrap();
         assert!(open_store(&directory).iter_transactions().eq([&transactions[1], &transactions[3]]));
+    }
+
+    #[test]
+    fn a_late_repeat_renews_its_record() {
+        let directory = tempfile::tempdir().unwrap();
+        for (admitted_at_ms, expected) in [(0, 0), (1_000, 0), (602_000, 602_000)] {
+            let transaction = StoredTransaction { admitted_at_ms, ..create_transaction(0, 1, 100) };
+            open_store(&directory).add_transactions(vec![transaction]).unwrap();
+            assert_eq!(open_store(&directory).iter_transactions().next().unwrap().admitted_at_ms, expected);
+        }
     }
 
     #[test]

@@ -250,7 +250,8 @@ export class AnswerCheck {
     const { unconfirmed, repeated, notAdmitted, nonceGap } = ERROR_CODES;
     if ([transport, notReady, overloaded, pruned].includes(code)) return;
     const isSynchronous = method === "eth_sendRawTransactionSync";
-    if (isSend(this.exchange) && [unconfirmed, repeated].includes(code) && data === keccak256(params[0])) return;
+    const isRepeat = code === repeated && message.startsWith("repeated send");
+    if (isSend(this.exchange) && (code === unconfirmed || isRepeat) && data === keccak256(params[0])) return;
     if (isSynchronous && code === notAdmitted && data === keccak256(params[0])) return;
     if (isSynchronous && code === nonceGap && Number(data) < (parseTransaction(params[0]).nonce ?? 0)) return;
     // A dropped transaction can still execute through another node, unless another one has finalized its nonce.

@@ -16,7 +16,7 @@ export const GATEWAY_ABI = parseAbi([
 export const ERROR_CODES = {
   transport: 0,
   unconfirmed: 4,
-  repeated: -32022,
+  repeated: -32003,
   notAdmitted: 5,
   nonceGap: 6,
   pruned: 4444,

@@ -95,8 +95,8 @@ impl Session<'_> {
                 true
             }
             Err(CallError::Refused(Refusal { code, message })) => {
-                let is_possible =
-                    code == ErrorCode::TransactionUnconfirmed as i32 || message.starts_with("nonce too low");
+                let is_possible = code == ErrorCode::TransactionUnconfirmed as i32
+                    || ["nonce too low", "repeated send"].iter().any(|prefix| message.starts_with(prefix));
                 report.borrow_mut().refusals.push((request, code, message));
                 is_possible
             }
