@@ -16,7 +16,11 @@ The validator also copies the entries from the peer's log floor before it commit
 validator only a notarization, from which marshal learns of no committed entry. So while its tip stands still, a validator now asks each peer for its newest finalization once a second. The
 case then passed twice, but the test below for that guess also passes without this change, so the cause is not confirmed.
 
+**A search for that halt found none.** On a heavily loaded machine, the case passed 31 of 31 runs with the forced rejoin and 14 of 14 with `--variant one-stopped`, each at the first start.
+In simulation, 109 seeds varied the links' jitter, the phases of pruning, the instants of the kills and the order of the starts; all resumed, 59 of them without the request for the newest finalization.
+So did 12 schedules of a pruned log that ends in a notarization, also without that request. The guess is therefore probably wrong. The cause of the one halt stays unknown, and today's program does not show it.
+
 **Tests.** `validator_resumes_a_halted_log_from_the_snapshot_that_only_one_peer_has`, `altered_snapshot_that_only_one_peer_lists_is_refused` and
-`forced_rejoin_resumes_a_log_whose_highest_certificate_is_a_notarization`. Both variants of the case failed on `8b6a3d3` and pass. No test has a peer that lies about the floor.
+`forced_rejoin_resumes_a_log_whose_highest_certificate_is_a_notarization`, also with a pruned log. Both variants of the case failed on `8b6a3d3` and pass. No test has a peer that lies about the floor.
 
 **Cost.** The entries between the two snapshots are downloaded and applied twice. The peer must run this release.
