@@ -40,7 +40,9 @@ export class Freshness {
       for (const points of [this.getPoints(`${chainId}`), this.getPoints(`${chainId}/${node}`)]) {
         if (number > (points.at(-1)?.number ?? 0)) points.push({ timeMs: endMs, number });
       }
-      if (method === "eth_blockNumber") this.getPoints(`polls/${chainId}/${node}`).push({ timeMs: startMs, number });
+      const isLatestBlock = method === "eth_getBlockByNumber" && exchange.params[0] === "latest";
+      if (method === "eth_blockNumber" || isLatestBlock)
+        this.getPoints(`polls/${chainId}/${node}`).push({ timeMs: startMs, number });
     }
   }
 
@@ -56,7 +58,7 @@ export class Freshness {
     );
   }
 
-  /** Returns the endpoint's next `eth_blockNumber`. An answer from a later block was speculative. */
+  /** Returns the endpoint's next poll of its latest block. An answer from a later block was speculative. */
   getMaximumNumber({ chainId, node, endMs }: Exchange): number {
     const points = this.getPoints(`polls/${chainId}/${node}`);
     return points[countPointsBefore(points, endMs)]?.number ?? Infinity;

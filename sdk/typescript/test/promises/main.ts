@@ -116,6 +116,7 @@ async function recordRun(seed: number, schedule: Schedule, outputDirectory: stri
   await injectFaults(cluster, load, new Random(`${seed}/faults`), schedule);
   load.isStopping = true;
   await recorder.waitForTask("a receipt for every signed nonce", clients);
+  readers.forEach((reader) => (reader.isDraining = true));
   await waitForOutcomes(recorder, readers);
 
   readers.forEach((reader) => (reader.isStopping = true));

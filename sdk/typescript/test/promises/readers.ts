@@ -43,6 +43,8 @@ function createBalanceRequest(holder: Hex, asset: Hex, block: string): Request {
 /** The readers of one chain. */
 export class ChainReader {
   isStopping = false;
+  /** Set once the load has ended, and the run waits for idle chains. */
+  isDraining = false;
   /** The record has every block up to this number, with its receipts. */
   recordedNumber = 0;
   /** The messages with an event on this chain. */
@@ -101,10 +103,18 @@ export class ChainReader {
     for (let number = firstNumber; number <= Math.max(this.announcedNumber, this.recordedNumber); number++) {
       await this.recorder.waitUntil(
         `block ${number} of chain ${this.chainId} on ${endpoint.node}`,
-        async () => Number((await this.recorder.sendRequest(endpoint, "eth_blockNumber")).result) >= number,
+        async () => (await this.fetchLatestNumber(endpoint)) >= number,
       );
       await this.readWithRetries(endpoint, createBlockRequests(number));
     }
+  }
+
+  /** Polling `eth_blockNumber` after a receipt asks for empty blocks, so the chain would never become idle. */
+  private async fetchLatestNumber(endpoint: Endpoint): Promise<number> {
+    if (!this.isDraining) return Number((await this.recorder.sendRequest(endpoint, "eth_blockNumber")).result ?? 0);
+    return Number(
+      (await this.recorder.sendRequest(endpoint, "eth_getBlockByNumber", "latest", false)).result?.number ?? 0,
+    );
   }
 
   private createStateRequests(block: string): Request[] {
@@ -139,7 +149,7 @@ export class ChainReader {
   /** Polls often, to get the first answers of a restarted node. */
   private async followBlocks(endpoint: Endpoint) {
     for (; !this.isStopping && this.endpoints.includes(endpoint); await sleep(80)) {
-      const latestNumber = Number((await this.recorder.sendRequest(endpoint, "eth_blockNumber")).result ?? 0);
+      const latestNumber = await this.fetchLatestNumber(endpoint);
       const length = Math.min(latestNumber - this.recordedNumber, BATCH_SIZE / 2);
       if (length <= 0) continue;
       const numbers = Array.from({ length }, (_, index) => this.recordedNumber + 1 + index);

@@ -1,0 +1,57 @@
+# Independent check of changed tests, 8fcece0 to 445a405
+
+A model that wrote none of the changes read each changed test and each port of a tester's case, and ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| base `forced.rs`, the test of SEC-24 | The second call follows after 10, 150 or 1,000 ms, not at once. Exact counts, and a transfer as the rival | **Weaker in timing**, otherwise stricter. The simultaneous case, which failed, is gone. Add a delay of 0, expected to fail if it does |
+| SDK `rpc-sending.test.ts`, held receipt (STUCK-29) | Cancels after the hold or 6 s, not at once. A new expected failure replaces at once, but in the pool and behind a nonce gap | **Weaker**: the timing changed, and no test forces a cancellation at once. Keep the old test too, expected to fail |
+| SDK `rpc-sending.test.ts`, `newHeads` | The header's number must be at least the newest receipt's, not equal | **Weaker**: an empty block, requested after 3 s, passes it without any repeat. Assert equality with the head before the subscription |
+| SDK `payments.test.ts`, another nonce (KNOWN-2) | The first cancellation has 4 s, not 10 s. A loop then discards the results of further ones. The last must be `tooLate` | **Weaker**: a false `cancelled` in the loop passes. Use `catchUnresolved` there |
+| SDK `explorer.test.ts`, no sequencer (WRONG-17) | Waits 30 s for the notice, not 12 s. Exact text, and it must disappear | **Weaker limit.** Restore 12 s |
+| SDK, ethers' last log (WRONG-27) | Moved to `rpc-idle-chain.test.ts`; 120 s, not 8 s | **Weaker limit.** Restore 8 s |
+| SDK, two confirmations (KNOWN-17) | Replaced by real waits of viem and ethers; 120 s, not 5 s | **Weaker limit.** A block now needs a waiting client, so the replacement is justified. Bound it by the idle duration for each confirmation |
+| rpc `calls.rs`, `only_pending_and_an_old_latest_block_run_at_the_current_time` | Removed with its function. A devnet test covers an old `latest` block | **Weaker**: the time of `pending`, of an old block by number, hash or `earliest`, and the 12 s boundary lost their checks. Add them |
+| Promise check, `answers.ts` | Accepts the new error -32022 from either send method | **Weaker**: only `eth_sendRawTransactionSync` may return it. Require `isSynchronous` |
+| SDK `rpc-sending.test.ts`, executed bytes | No sleep and no retry | Restored, as on 8b6a3d3 |
+| node `damage.rs`, `validators_with_a_pruned_log_are_rebuilt_in_turn` | Three rebuilds that set the log aside, then a repair | Restored. The second rebuild comes from a deleted store file, not from deleted log keys |
+| base `commitments.rs`, f05 | Asserts "invalid signature" in the block builder, and posts the forgery from the named signer | Restored. The pool is judged by its result |
+| Port of STUCK-16; SDK `tools.ts`, `Pay.s.sol` | Unmodified scripts without stubs or `--skip-simulation`, and more calls. forge's disk cache is off. The read-only script need not broadcast | Restored. The original's demand for that broadcast was wrong |
+| Promise check, `durability`, `fees.ts`, `readers.ts` | No exemption for late blocks. Error 4444 needs the retention's end, or a later event of that node. One more mutation | Stricter, as KNOWN-5 describes. Any event of a node excuses all its earlier blocks |
+| Promise check, `faults.ts`; simulation `disks.rs` | No sleep before `/ready` is believed | Stricter, as KNOWN-5 describes |
+| Promise check, `model.ts`, two lasting clock steps | Block time may lead by 5 s more, for 21 s, in one new scenario | As strict for all earlier scenarios. The allowance followed a failure, but P4 already stated it. Without `--scenario`, a seed now gives another order |
+| Promise check, `admissions.ts` | -32022 counts as an admission, as error 4 does | As strict |
+| operations `freezing.rs` | Sends from the frozen rollup again | Restored |
+| rollup `window.rs` and `overload.rs`, two `f27_` tests | New, for the removed overload tests | They check the two properties that KNOWN-5 names. The backlog is judged only after 40 s, a time chosen after a failure at 20 s, so the first 40 s have no bound |
+| base `forced.rs`, `forced_transactions_for_a_stopped_rollup_delay_no_other_chain` | The last call has nonce 250, not the used nonce 1 | As strict: the old input was an unpaid item, which SEC-24 forbids |
+| SDK `rpc-sending.test.ts`, simultaneous sends | A repeat fails only after two reads of the nonce; without them both succeed | As strict for the rule of PAY-25, with both outcomes and methods asserted |
+| SDK `rpc-sending.test.ts`, a receipt after the block number | Must be held, not answered at once | As strict for the rule of STUCK-41. ethers' wait has its own test |
+| SDK `payments.test.ts`, a lost payment | The wallet shows its transaction | As strict: the old expectation was KNOWN-2, and the old input has a new test |
+| SDK `payments.test.ts`, a description | The liar serves both chains and lies in two more fields; then beside correct endpoints | Stricter |
+| SDK, a restarted node's transaction (KNOWN-3) | Moved to `rpc-restarts.test.ts`. Exact statuses, nonce and execution. The stopped sequencers are not restarted | As strict: the statuses are read before they resume |
+| rpc `missing_blocks.rs`, a message's subscription | Expects `unknown` and then `executed`, not a refusal | As strict for the rule of STUCK-45 |
+| storage `corruption.rs` | A ready member must already have the data; no sleeps | Stricter |
+| rollup SEC-15 and SEC-25; storage KNOWN-1 | No longer expected to fail. SEC-15 allows 0 requests, not 999 | Stricter |
+| history `large_logs_count_towards_the_backlog` | 1,100 MiB, not 3,000 | Stricter |
+| storage `harness.rs` | The start waits until members have the registry. Changes take the next sequence, and validators' signatures during a freeze | As strict: the wait removes a race in the setup. It has no timeout |
+| log `cluster.rs` and `main.rs`, LOSS-10 | A header names its proposer; an optional follower | As strict: the expected failure still has no follower |
+| client `endpoints/tests.rs` | `fetch_answers(1)`; credentials over `https` | As strict |
+| Proof vectors and their readers | Recorded again. A decoding error counts as a refusal | Stricter: the old file stays unchanged as version 2, and the new one has its 31 cases and 13 more |
+| Planted bugs | None changed | All nine patches apply |
+| `scripts/test.sh`, `lint.sh` | The upgrade tests run beside the others | As strict: their exit code is checked |
+| Other hunks in base, execution, follower, history, primitives, rollup, rpc, runtime, sequencer, simulation, the command's tests and the SDK | New fields, signatures, imports, extracted functions and added assertions | As strict |
+| Port of SEC-9 | Four payers; no check that the deliveries share a base block | **Weaker guard**, as before. The journal reports that it fails on 8b6a3d3, but it no longer reaches the cap, so only the Rust test covers that correction |
+| Ports of SEC-11 and SEC-12 | One payer for each item | As strict |
+| Port of SEC-16 | The mock starts with a valid snapshot, and its subscription must last 3 s | Stricter: the original no longer reached the slow download |
+| Port of STUCK-30 | A 4 s wait and one more transaction before the restarts | Same verdict and guard. The journal reports that it fails on 8b6a3d3 |
+| Port of LOSS-16 | Also restarts a node that decides to replay; a skipped block's receipt is required | Stricter verdict, but a pass need not include a backfill. A cluster test covers that restart |
+| The overload script of KNOWN-7 | New | It has no original |
+
+## What followed
+
+The developers restored the tests of SEC-24, KNOWN-2 and WRONG-17 in `83beb81`, and changed those of the RPC server in `f980fdb`.
+
+The promise check then failed once with "timed out waiting for the outcome of every message", although every message had one. Its readers
+polled `eth_blockNumber` after receipts, which asks for empty blocks (WRONG-27), so no chain was idle for 3 s. After the load they now
+poll the latest block instead. The wait and its timeout are unchanged. Counting only blocks with receipts also passed, and was dropped
+because it no longer required that chains become idle.
