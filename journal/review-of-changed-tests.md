@@ -1,4 +1,34 @@
-# Independent check of changed tests, 8fcece0 to 445a405
+# Independent checks of the tests that the fixes changed
+
+## From 8b6a3d3 to d7e5a25
+
+By a model tester that wrote none of the changes, by reading only. It covers each hunk that removes or changes a line other
+than an import or comment. Hunks that only add lines were not read, and no test or port was run.
+
+| Test | Change | Verdict |
+|---|---|---|
+| base `commitments.rs`, f05 | Signers post their own attestations. A forgery is refused with "was posted by", not "invalid signature" | Equal on the result. No base test asserts "invalid signature" now; the bad-signature test remains |
+| base `rules.rs`; simulation `scenario/mod.rs`, `corruption.rs` | Activate the newest rules, not version 2 | As strict: a network on version 1 must now skip version 2 |
+| Planted bug `verifier-counted-twice` | Ported to the new pool | The same bug. All planted patches apply |
+| follower `rules-vectors.json` | The newest version is 3, the unknown one 4 | As strict |
+| node `damage.rs`, `validators_with_a_pruned_log_are_rebuilt_in_turn` | Deletes the log's values, not its keys, and expects a repair, not a rebuild | **Narrower**: two validators are rebuilt in turn, not three. Add a third rebuild |
+| node `damage.rs`, others | Expect recovery and served blocks, not files set aside; one more kind | As strict for the new repair |
+| storage `harness.rs` | `order_batch` also attests; `verifier_change_delay` is 10 | **Workload changed** for existing tests, whose batches are now attested. It fits the fix of LOSS-11. No assertion is removed |
+| operations `freezing.rs` | Signing must be refused too | Stricter |
+| operations `upgrade/` | A second archive; waits for the new limits; a port lock | As strict for 0.4.0 |
+| cli `support.rs`, `wallet.rs`; operations `program.rs`; SDK `devnet.ts` | Networks run concurrently on reserved ports | As strict; no timeout is raised |
+| SDK `promises/admissions.ts`, `answers.ts` | One exemption narrowed, one removed | Stricter |
+| SDK `endpoints.test.ts`, `payments.test.ts`, `tools.ts` | A lone answer must be rejected; one more address and script | Stricter |
+| SDK `rpc-sending.test.ts`, executed bytes | Sleeps for the repeat window, then retries on error 4 with the hash | **Looser.** PAY-1 needs a window, but only the general timeout of `waitUntil` bounds the retry. Bound it by the window |
+| SDK `wallet-recording.ts` | Awaits the real answer before replacing it | Timing changed to remove a race; no assertion changed |
+| Other fixtures in cli, base, execution, follower, history and log | Refactoring, visibility and options | As strict |
+| Port of SEC-9 | Four payers; the check that all deliveries share a base block is removed | **Weaker guard**, same verdict. The fix splits them, so a pass counts only if this port fails on 8b6a3d3 |
+| Port of SEC-11 | One payer for each item, in one batch | As strict: the same-block guard and the verdict remain |
+| Port of SEC-12 | One payer for each item | As strict, and harder for the fix |
+| Port of STUCK-16 | Installs stubs; `checkAttribute` also transfers | **Weaker**: it tests the documented stubs. By the docs, an unmodified script still fails |
+| Port of STUCK-30 | A 4 s wait and one more transaction before the restarts | Same verdict and guard. The first uptime is longer, so confirm that it fails on 8b6a3d3 |
+
+## From 8fcece0 to 445a405
 
 A model that wrote none of the changes read each changed test and each port of a tester's case, and ran nothing.
 
@@ -47,9 +77,10 @@ A model that wrote none of the changes read each changed test and each port of a
 | Port of LOSS-16 | Also restarts a node that decides to replay; a skipped block's receipt is required | Stricter verdict, but a pass need not include a backfill. A cluster test covers that restart |
 | The overload script of KNOWN-7 | New | It has no original |
 
-## What followed
+### What followed
 
 The developers restored the tests of SEC-24, KNOWN-2 and WRONG-17 in `83beb81`, and changed those of the RPC server in `f980fdb`.
+The waits on an idle chain have 30 s, not 5 and 8 s, because the fix's own delay is up to 9 s.
 
 The promise check then failed once with "timed out waiting for the outcome of every message", although every message had one. Its readers
 polled `eth_blockNumber` after receipts, which asks for empty blocks (WRONG-27), so no chain was idle for 3 s. After the load they now
