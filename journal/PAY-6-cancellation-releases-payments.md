@@ -19,6 +19,9 @@ its copy, and payments above the cancelled nonce are left alone; the result of t
 `bin/interlane/tests/cli/retries.rs`: `a_cancellation_releases_no_payment_from_behind_a_nonce_gap`, and the test of that name in
 `sdk/typescript/test/payments.test.ts`. It fails without the fix. Both cases pass.
 
+The fix of KNOWN-3 later outdated their setup, because a restart no longer empties the pools. Their ports delete `rpc/transactions`
+while the nodes are down, and change nothing else. Both ports exit 0, and exit 1 on 8b6a3d3.
+
 ## Cost
 
 One round trip for each nonce, and up to one retry interval if an endpoint is down.

@@ -9,4 +9,7 @@ Admission does not, because its state can be older than the pool's.
 
 **Test.** `a_rollback_of_another_nodes_transaction_lowers_the_pending_nonce`. The tester's case `leads/rollback-leaves-pending-nonce-high.mjs` passes.
 
+The fix of KNOWN-3 later outdated its setup, because the crashed verifier restores nonce 0. Its port deletes that node's `rpc/transactions` while it is down,
+and changes nothing else. The port exits 0, and exits 1 on 8b6a3d3.
+
 **Cost.** A second state read for each pending nonce.
