@@ -30,6 +30,8 @@ const UNCOMMITTED_KEY: &[u8] = b"u";
 const GAP_KEY: &[u8] = b"g";
 /// Whether the progress is that of a node without retention. Earlier releases, whose repair could skip batches, lack it.
 const IS_ARCHIVE_KEY: &[u8] = b"a";
+/// Holds [`Progress::pre_upgrade_height`]. Earlier releases lack it.
+const PRE_UPGRADE_HEIGHT_KEY: &[u8] = b"h";
 const PRUNING_NODES_KEY: &[u8] = b"n";
 /// The location of the newest record when the progress was written.
 const TAIL_KEY: &[u8] = b"t";
@@ -326,7 +328,10 @@ impl BatchStore {
 
     pub fn read_progress(&self) -> io::Result<Progress> {
         let (uncommitted, gap) = (self.read_value(UNCOMMITTED_KEY)?, self.read_value(GAP_KEY)?);
-        Ok(Progress { uncommitted, gap, ..self.read_value(PROGRESS_KEY)? })
+        let progress: Progress = self.read_value(PROGRESS_KEY)?;
+        let stored_height = self.keyspace.get(PRE_UPGRADE_HEIGHT_KEY)?;
+        let pre_upgrade_height = stored_height.map_or(Ok(progress.height), |height| decode_stored(&height))?;
+        Ok(Progress { uncommitted, gap, pre_upgrade_height, ..progress })
     }
 
     /// Resets the progress if the node now `is_archive`, and may have passed or pruned batches that it must keep.
@@ -335,7 +340,9 @@ impl BatchStore {
             return Ok(());
         }
         if is_archive {
-            self.write_progress(&Progress::default())?;
+            let has_pruned = self.log.list_segments().into_iter().zip(0..).any(|(segment, index)| segment != index);
+            let pre_upgrade_height = if has_pruned { 0 } else { self.read_progress()?.pre_upgrade_height };
+            self.write_progress(&Progress { pre_upgrade_height, ..Progress::default() })?;
         }
         self.write_value(IS_ARCHIVE_KEY, &is_archive)
     }
@@ -358,6 +365,7 @@ impl BatchStore {
         writes.insert(&self.keyspace, PROGRESS_KEY, encode_stored(progress));
         writes.insert(&self.keyspace, UNCOMMITTED_KEY, encode_stored(&progress.uncommitted));
         writes.insert(&self.keyspace, GAP_KEY, encode_stored(&progress.gap));
+        writes.insert(&self.keyspace, PRE_UPGRADE_HEIGHT_KEY, encode_stored(&progress.pre_upgrade_height));
         match *self.tail.lock() {
             Some(tail) => writes.insert(&self.keyspace, TAIL_KEY, encode_stored(&tail)),
             None => writes.remove(&self.keyspace, TAIL_KEY),

@@ -47,7 +47,7 @@ impl Progress {
 
     fn rewind_to_gap(&mut self) {
         if let Some(Gap { height, block_numbers, uncommitted, .. }) = self.gap.take() {
-            *self = Self { height, block_numbers, uncommitted, gap: None };
+            *self = Self { height, block_numbers, uncommitted, gap: None, pre_upgrade_height: self.pre_upgrade_height };
         }
     }
 }
@@ -55,7 +55,13 @@ impl Progress {
 impl StorageNode {
     /// Fails if a silent peer that may keep all history can hold batches that this node lacks.
     pub fn check_gap(&self) -> Result<(), String> {
-        let Some(gap) = self.progress.lock().gap.clone() else { return Ok(()) };
+        let Progress { gap: Some(mut gap), pre_upgrade_height, .. } = self.progress.lock().clone() else {
+            return Ok(());
+        };
+        if pre_upgrade_height > 0 {
+            // The node compared all the skipped blocks before its upgrade, and earlier releases do not record who prunes.
+            gap.silent_validators.clear();
+        }
         match gap.silent_members.union(&gap.silent_validators).find(|peer| !self.pruning_nodes.lock().contains(peer)) {
             Some(peer) => Err(format!("storage lacks batches after height {} that node {peer} may hold", gap.height)),
             None => Ok(()),

@@ -119,7 +119,9 @@ async fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState) {
         if !silent_validators.is_empty() {
             progress.open_gap().silent_validators.extend(silent_validators);
         }
-        *progress = Progress { gap: progress.gap.take(), ..skipped };
+        let pre_upgrade_height =
+            if skipped.height <= progress.pre_upgrade_height { progress.pre_upgrade_height } else { 0 };
+        *progress = Progress { gap: progress.gap.take(), pre_upgrade_height, ..skipped };
     }
 }
 

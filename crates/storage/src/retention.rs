@@ -28,6 +28,9 @@ pub(crate) struct Progress {
     /// Set while batches up to `height` are left out that a silent peer may hold.
     #[borsh(skip)]
     pub gap: Option<Gap>,
+    /// The `height` that an earlier release had reached, or 0 if this node may since have lost or skipped batches.
+    #[borsh(skip)]
+    pub pre_upgrade_height: Height,
 }
 
 /// Consecutive inputs of one chain.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use interlane_network::{Direction, Network};
 use interlane_primitives::RegistryOperation;
+use interlane_runtime::WriteBatch;
 use interlane_runtime::simulation::Simulation;
 use interlane_storage::{certify_batches, list_snapshots};
 use interlane_wire::base::{GetBaseStatus, SubscribeBase};
@@ -279,4 +280,63 @@ fn a_member_learns_from_its_group_that_a_silent_peer_no_longer_prunes() {
         let nodes = group.sequencer.call(group.members[3], &ListPruningNodes, TIMEOUT).await.unwrap();
         assert!(nodes.contains(&group.members[1]) && !nodes.contains(&group.members[0]));
     });
+}
+
+#[test]
+fn an_upgraded_member_waits_for_a_silent_validator_only_if_it_has_missed_or_pruned_batches() {
+    for (was_stopped, has_pruned) in [(false, false), (true, false), (false, true)] {
+        Simulation::run(11, |simulation| async move {
+            let mut group = Group::start(simulation.clone(), None).await;
+            group.config.retention_ms = has_pruned.then_some(0);
+            group.restart_member(3).await;
+            simulation.sleep(MAINTENANCE_DELAY).await;
+            if was_stopped {
+                simulation.kill_process("base-3");
+            }
+            group.order_batch(&create_batch(0)).await;
+            simulation.sleep(MAINTENANCE_DELAY).await;
+            let height = group.order_batch(&create_batch(1)).await;
+            for key in &group.keys.verifiers {
+                group.upload_snapshot(key, height, 2).await.unwrap();
+            }
+            simulation.sleep(TIMEOUT).await;
+            {
+                // These keys are absent from a store of 8b6a3d3.
+                let store = simulation.start_process("base-3").open_store().unwrap();
+                let (keyspace, mut writes) = (store.open_keyspace("batches").unwrap(), WriteBatch::new());
+                [b"a", b"g", b"h", b"n", b"u"].iter().for_each(|key| writes.remove(&keyspace, key.as_slice()));
+                store.commit(writes).unwrap();
+                store.sync().unwrap();
+            }
+
+            let (peer, is_silent) = (group.members[0], Arc::new(AtomicBool::new(true)));
+            let prepare = |network: &Network| {
+                let flag = is_silent.clone();
+                network.intercept_responses::<GetBaseStatus>(Direction::Incoming, move |member, mut status| {
+                    status.earliest_height = if member == peer { 0 } else { height };
+                    (member != peer || !flag.load(Relaxed)).then_some(status)
+                });
+                let flag = is_silent.clone();
+                network.intercept_requests::<SubscribeBase>(Direction::Outgoing, move |_, mut request| {
+                    request.start_height = request.start_height.max(if flag.load(Relaxed) { height } else { 0 });
+                    Some(request)
+                });
+            };
+            group.config.retention_ms = None;
+            let (is_complete, mut member) = (!was_stopped && !has_pruned, None);
+            // The second start reads the gap from the disk.
+            for _ in 0..2 {
+                let started = group.start_prepared_member(3, prepare).await;
+                simulation.sleep(2 * TIMEOUT).await;
+                assert_eq!(group.has_batch(3, &create_batch(0)).await, is_complete);
+                let readiness = started.get_readiness();
+                assert_eq!(readiness.is_ok(), is_complete, "{readiness:?}");
+                member = Some(started);
+            }
+            is_silent.store(false, Relaxed);
+            simulation.sleep(TIMEOUT).await;
+            member.unwrap().get_readiness().unwrap();
+            assert!(group.has_batch(3, &create_batch(0)).await);
+        });
+    }
 }
