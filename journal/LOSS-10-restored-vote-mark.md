@@ -16,7 +16,7 @@ case and get the same messages, and they must resume. Clocks do not help, becaus
 The file system sometimes can: a copied file has a new creation time. A manifest beside the mark records that time. If it differs, the validator needs the answers of 2f+1 peers, as with
 a lost disk, or `force-rejoin`. That covers a restore into new files, as the case's is. It does not cover a block-level image, a restore that overwrites the mark in place, or a file system without creation times.
 
-**Other nodes can.** The argument above overlooked that the two runs differ for every node that follows the log. Each now tells anyone of its newest finalization. A validator with a silent peer asks up to
+**Other nodes can.** The argument above overlooked that the two runs differ for every node that follows the log. Each now tells anyone of its newest finalization. A starting validator ([LOSS-22](LOSS-22-restored-validators-ignore-followers.md)) asks up to
 64 of them for 500 ms, and takes its own signature in one as a vote that its journal must cover. Any quorum includes f+1 signers of that finalization, so no second history forms. A true power loss
 is not delayed further, because a validator journals each vote before it sends it. The case, changed to overwrite the key directory in place, lost 5 of 5 transfers before this, and now none.
 

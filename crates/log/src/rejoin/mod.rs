@@ -158,7 +158,11 @@ impl RejoinGuard {
                 _ = self.receive_finalization(certificates, marshal) => {}
             }
         };
-        let last_unsafe_view = certified_view.map_or(0, |view| view + VIEW_MARGIN).max(last_voted_view);
+        let mut last_unsafe_view = certified_view.map_or(0, |view| view + VIEW_MARGIN).max(last_voted_view);
+        if last_unsafe_view == 0 {
+            // Peers that have all lost their data answer as those of a new network do.
+            last_unsafe_view = self.fetch_followed_votes().await.map(|vote| vote.view + VIEW_MARGIN).max().unwrap_or(0);
+        }
         while let Err(error) = self.vote_mark.record_vote(VoteId { view: last_unsafe_view, kind: VoteKind::Unknown }) {
             tracing::error!(%error, "cannot write the vote mark");
             self.context.runtime().sleep(REQUEST_TIMEOUT).await;

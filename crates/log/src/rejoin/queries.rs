@@ -48,7 +48,7 @@ impl RejoinGuard {
 
     /// Returns the votes of this key that peers remember. It waits for as many peers as the log needs to advance, and
     /// for one more if its files are a copy: all of the former may have been restored too, or stopped at that time.
-    /// In place of a silent peer, it looks for its signature in the newest finalizations of the log's followers.
+    /// It also asks the log's followers, because every peer may be silent or restored.
     pub(super) async fn fetch_sent_votes(&self, is_forced: bool) -> Vec<VoteId> {
         let check_answer = |answer: Result<_, NetworkError>| answer.map_err(|error| error.to_string());
         let mut queries = FuturesUnordered::from_iter(
@@ -59,12 +59,15 @@ impl RejoinGuard {
         let timeout = if is_forced { FORCED_LATE_ANSWER_TIMEOUT } else { LATE_ANSWER_TIMEOUT };
         votes.extend(queries.by_ref().take_until(self.context.runtime().sleep(timeout)).concat().await);
         let mut votes = Vec::from_iter(votes.into_iter().filter_map(|bytes| self.verify_own_vote(bytes)));
-        if !queries.is_empty() {
-            let finalizations = self.fetch_followed_finalizations().await.into_iter();
-            let signed = finalizations.filter(|value| value.certificate.signers.iter().any(|key| self.is_own_key(key)));
-            votes.extend(signed.map(|value| VoteId { view: value.view().get(), kind: VoteKind::Finalize }));
-        }
+        votes.extend(self.fetch_followed_votes().await);
         votes
+    }
+
+    /// Returns the votes of this key in the newest finalizations of the log's followers.
+    pub(super) async fn fetch_followed_votes(&self) -> impl Iterator<Item = VoteId> {
+        let finalizations = self.fetch_followed_finalizations().await.into_iter();
+        let signed = finalizations.filter(|value| value.certificate.signers.iter().any(|key| self.is_own_key(key)));
+        signed.map(|value| VoteId { view: value.view().get(), kind: VoteKind::Finalize })
     }
 
     /// Returns the valid finalizations that registered nodes of other roles have received last.

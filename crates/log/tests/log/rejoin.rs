@@ -1,4 +1,4 @@
-//! Rejoins while a peer is dead or silent, or lies.
+//! Rejoins while a peer is dead or silent, lies, or has lost its data too.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use interlane_runtime::simulation::{DiskImage, Simulation};
 use interlane_wire::log::{ConsensusMessage, GetHighestCertificate};
 
 use crate::cluster::{BLOCK_TIME, Cluster, HOSTS, TIMEOUT};
-use crate::{read_tip_within_view, request_forced_rejoin};
+use crate::{assert_survives_restart, read_tip_within_view, request_forced_rejoin};
 
 #[test]
 fn forced_rejoin_needs_no_answer_of_a_dead_peer() {
@@ -57,6 +57,56 @@ fn a_replica_with_an_empty_disk_does_not_count_as_a_survivor() {
         }
         simulation.sleep(TIMEOUT).await;
         assert!(!cluster.logs[&0].is_voting());
+    });
+}
+
+/// Empties the first `empty_count` replicas, restores the others from disk images, and starts all beside a follower.
+fn restore_all_replicas(empty_count: usize) {
+    Simulation::run(16, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        let mut old_images = HOSTS.map(|host| simulation.copy_disk(host));
+        old_images[..empty_count].fill_with(DiskImage::default);
+        let committed = cluster.read_header(2, cluster.logs[&2].get_tip_index() + 20).await;
+        cluster.start_follower(2).await;
+        HOSTS.iter().for_each(|host| simulation.kill_process(host));
+        let current_images = HOSTS.map(|host| simulation.copy_disk(host));
+        HOSTS.iter().zip(&old_images).for_each(|(host, image)| simulation.restore_machine(host, image));
+        cluster.forget_votes();
+        for index in 0..HOSTS.len() {
+            cluster.start_replica(index).await;
+        }
+        simulation.sleep(Duration::from_secs(10)).await;
+        for log in cluster.logs.values() {
+            assert!(log.get_tip_index() < committed.log_index, "the replicas have committed a second history");
+        }
+
+        HOSTS.iter().zip(&current_images).for_each(|(host, image)| simulation.restore_machine(host, image));
+        cluster.forget_votes();
+        assert_survives_restart(&mut cluster, &committed).await;
+    });
+}
+
+#[test]
+fn restored_replicas_that_all_answer_learn_of_their_votes_from_a_follower() {
+    restore_all_replicas(0);
+    restore_all_replicas(1);
+}
+
+#[test]
+fn empty_replicas_learn_from_a_follower_that_the_network_is_not_new() {
+    restore_all_replicas(HOSTS.len());
+}
+
+#[test]
+fn a_follower_does_not_halt_replicas_that_have_all_lost_power() {
+    Simulation::run(17, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        for step in 0..15 {
+            let committed = read_tip_within_view(&simulation, &cluster, 2 * step).await;
+            cluster.start_follower(step as usize % HOSTS.len()).await;
+            HOSTS.iter().for_each(|host| simulation.cut_power(host));
+            assert_survives_restart(&mut cluster, &committed).await;
+        }
     });
 }
 
