@@ -24,7 +24,7 @@ pub enum TransactionStage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
 #[serde(rename_all = "camelCase")]
 pub enum DropReason {
-    #[display("a lower nonce of its sender did not arrive in time")]
+    #[display("a lower nonce of its sender did not arrive in time, or its forced item was not ordered in time")]
     Expired,
     #[display("the pool was full, and it paid the least or its sender had the most transactions behind a nonce gap")]
     Evicted,
