@@ -31,7 +31,7 @@ pub use config::Config;
 use interlane_follower::BaseClient;
 use interlane_log::{Log, LogError};
 use interlane_network::Network;
-use interlane_primitives::{Block, Body, CertificateError, Genesis, Header, NetworkId};
+use interlane_primitives::{Block, Body, CertificateError, Genesis, Header, NetworkId, NodeId};
 use interlane_settlement::{ConfigurationError, Settlement};
 use tokio::sync::mpsc;
 
@@ -72,6 +72,11 @@ impl Handle {
     /// Returns whether the validator has applied the log up to its known tip, and knows of no missing entry.
     pub fn has_intact_log(&self) -> bool {
         self.get_head().height > 0 && !self.0.is_catching_up() && self.0.log.check_entries().is_ok()
+    }
+
+    /// Returns whether the validator votes, and has copied what it needs of the log of `peer`.
+    pub fn has_copied_log_of(&self, peer: NodeId) -> bool {
+        self.0.log.is_voting() && self.0.log.has_copied_from(peer) && !self.0.can_recompute_skipped_blocks()
     }
 
     /// Returns the header of the newest block that the validator has applied.

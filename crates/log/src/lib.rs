@@ -177,6 +177,11 @@ impl Log {
         self.repair.check_copies()
     }
 
+    /// Returns whether the replica has copied the skipped entries and the certificates that `peer` holds.
+    pub fn has_copied_from(&self, peer: NodeId) -> bool {
+        self.repair.has_copied_from(peer)
+    }
+
     /// Returns whether the replica holds every entry since the genesis.
     pub fn is_complete(&self) -> bool {
         self.transfer.store.is_complete()

@@ -61,20 +61,15 @@ impl Repair {
 
     /// Succeeds unless a peer may hold the only copy of skipped entries or of certificates.
     pub fn check_copies(&self) -> Result<(), String> {
-        let EntryTransfer { store, peers, progress, .. } = &*self.transfer;
-        let (pruned_index, tip_index) = (store.get_pruned_index(), *progress.tip_index.borrow());
+        let EntryTransfer { store, peers, .. } = &*self.transfer;
+        let pruned_index = store.get_pruned_index();
         if let Some(peer) = self.possible_sources.lock().first() {
             return Err(format!(
                 "the validator has no retention_ms and lacks log entries up to {pruned_index}, which validator {peer} \
                  may hold; start that validator, or set retention_ms to do without them"
             ));
         }
-        let is_current = |requested_index: u64| {
-            let gaps = store.certificates.iter_gaps(requested_index.max(pruned_index) + 1..=tip_index);
-            gaps.flatten().nth(MAX_UNREQUESTED_CERTIFICATES).is_none()
-        };
-        let requested_indexes = self.requested_indexes.lock().clone();
-        let actual = peers.iter().filter(|peer| is_current(requested_indexes.get(peer).copied().unwrap_or(0))).count();
+        let actual = peers.iter().filter(|&&peer| self.has_certificates_of(peer)).count();
         let expected = get_quorum(peers.len() + 1) - 1;
         if actual < expected {
             return Err(format!(
@@ -82,6 +77,20 @@ impl Repair {
             ));
         }
         Ok(())
+    }
+
+    /// Returns whether this replica has copied the skipped entries and the certificates that `peer` holds.
+    pub fn has_copied_from(&self, peer: NodeId) -> bool {
+        let is_possible_source = self.possible_sources.lock().contains(&peer);
+        !is_possible_source && self.has_certificates_of(peer)
+    }
+
+    fn has_certificates_of(&self, peer: NodeId) -> bool {
+        let EntryTransfer { store, progress, .. } = &*self.transfer;
+        let (pruned_index, tip_index) = (store.get_pruned_index(), *progress.tip_index.borrow());
+        let requested_index = self.requested_indexes.lock().get(&peer).copied().unwrap_or(0);
+        let gaps = store.certificates.iter_gaps(requested_index.max(pruned_index) + 1..=tip_index);
+        gaps.flatten().nth(MAX_UNREQUESTED_CERTIFICATES).is_none()
     }
 
     async fn restore_damaged_entries(self: Arc<Self>) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use interlane_api::Role;
 use interlane_log::{LOG_DIRECTORY, has_unpruned_log};
-use interlane_primitives::get_fault_tolerance;
+use interlane_primitives::{NodeId, get_fault_tolerance};
 use interlane_runtime::{
     Damage, Directory, ExitRequest, ResourceError, Runtime, SCAN_INTERVAL, STORE_DIRECTORY, ScanPace, ScanSchedule,
     scan_store,
@@ -58,7 +58,7 @@ pub(crate) fn start_monitor(
     });
     if setup.role == Role::Base {
         let monitor = monitor.clone();
-        setup.network.serve_calls(move |_, HasIntactLog| std::future::ready(Ok(monitor.has_intact_log())));
+        setup.network.serve_calls(move |peer, HasIntactLog| std::future::ready(Ok(monitor.has_intact_log(peer))));
     }
     runtime.spawn(monitor.run_checks());
     services
@@ -79,11 +79,16 @@ impl Monitor {
         self.setup.settings.base.retention_ms.or(self.setup.settings.retention_ms).is_some()
     }
 
-    fn has_intact_log(&self) -> bool {
-        let validator = self.services.get().and_then(|services| services.validator.as_ref());
-        validator.is_some_and(interlane_base::Handle::has_intact_log)
-            && self.runtime.disk_health().get_damage().is_none()
-            && !self.is_rebuilding.load(Ordering::Relaxed)
+    /// Returns whether `peer` may give up its log for this node's. A rebuild can last for as long as a third node is down.
+    fn has_intact_log(&self, peer: NodeId) -> bool {
+        let Some(validator) = self.services.get().and_then(|services| services.validator.as_ref()) else {
+            return false;
+        };
+        let health = self.runtime.disk_health();
+        validator.has_intact_log()
+            && health.get_damage().is_none()
+            && (!self.is_rebuilding.load(Ordering::Relaxed)
+                || (health.check_start_scans().is_ok() && validator.has_copied_log_of(peer)))
     }
 
     /// Open files outlive their directory, so the node would go on confirming writes that no restart finds.

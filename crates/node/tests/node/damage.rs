@@ -285,6 +285,23 @@ fn a_validator_without_retention_keeps_a_log_with_a_gap_when_its_store_is_damage
 }
 
 #[test]
+fn a_rebuilt_validator_that_waits_for_a_dead_peer_supplies_its_log_to_the_next_rebuild() {
+    Simulation::run(1, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone(), Some(1000)).await;
+        cluster.wait_until_pruned(&HOSTS).await;
+        simulation.kill_process(HOSTS[3]);
+        for (index, retention_ms) in [(0, None), (1, Some(1000))] {
+            cluster.retention_ms = retention_ms;
+            cluster.restart_with_damage(index, "data/store", &FLIP);
+            let height = cluster.get_height(2) + 200;
+            cluster.wait_until(|cluster| (0..3).all(|index| cluster.get_height(index) > height)).await;
+            assert!(cluster.has_set_data_aside(index));
+            assert!(cluster.get_readiness(0).unwrap_err().contains("may hold"));
+        }
+    });
+}
+
+#[test]
 fn a_pruned_log_is_not_set_aside_on_the_word_of_peers_that_lack_entries() {
     Simulation::run(1, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone(), Some(1000)).await;
