@@ -13,7 +13,8 @@ No follower must answer. The two other paths were read: a forced rejoin already 
 
 **Still open.** The limit of LOSS-10 remains: a follower keeps its newest finalization only in memory, so it must have kept running. A validator without data knows only the addresses in the genesis.
 
-**Tests.** `restored_replicas_that_all_answer_learn_of_their_votes_from_a_follower` and `empty_replicas_learn_from_a_follower_that_the_network_is_not_new`, which also resume with the current disks.
+**Tests.** `restored_replicas_that_all_answer_learn_of_their_votes_from_a_follower` and `empty_replicas_learn_from_a_follower_that_the_network_is_not_new`, which also resume with the current disks, fail without the fix.
+The case passes as it is, and with `--new-files`, `--variant lost-disk` and `--variant all-empty`.
 `a_follower_does_not_halt_replicas_that_have_all_lost_power` checks that the fix causes no halt. The crate's other tests start and restart with a registered follower that never runs.
 
 **Cost.** Every start of a validator makes one call to each of up to 64 followers. It votes up to 500 ms later if one of them neither answers nor refuses the connection.

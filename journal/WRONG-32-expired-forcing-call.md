@@ -6,6 +6,6 @@
 
 **Cause.** The pool frees the nonce of a call whose forced item is not ordered within the gap timeout. It gives the reason `expired`, whose text named only a nonce gap.
 
-**Fix.** The text names both causes, as `docs/rpc.md` does. The drop itself stays, also during a halt: the manual says that the same bytes can still execute after it.
+**Fix.** The text names both causes, as `docs/rpc.md` does. That a halt counts toward the timeout is WRONG-33.
 
 **Test.** None was added for the wording, and the case, which is a race, was not rerun. `forced_call_that_validators_do_not_order_frees_its_nonce` covers the drop and its reason.
