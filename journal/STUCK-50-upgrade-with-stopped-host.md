@@ -12,7 +12,7 @@ validator. Only a peer that is known to prune is excused (STUCK-35), and `8b6a3d
 unready. The gap stays, so the node still compares those blocks if that validator returns with them. The height is discarded if the node has pruned a
 segment, loses a batch or skips a later block. A batch that is missing from a readable block is treated as before (LOSS-7, LOSS-21).
 
-**Test.** `an_upgraded_member_waits_for_a_silent_validator_only_if_it_has_missed_or_pruned_batches`. It covers a complete, a stopped and a pruning node,
+**Test.** `an_upgraded_member_waits_for_a_silent_validator_only_if_it_has_missed_or_pruned_batches`. It fails without the fix, and covers a complete, a stopped and a pruning node,
 and a restart. The tester's script passes, for a rolling upgrade and for one of all nodes at once.
 
 **Cost.** One more stored value. A node that an earlier release let skip batches is ready without them, as it was on that release, while the only

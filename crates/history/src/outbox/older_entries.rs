@@ -97,10 +97,11 @@ impl ChainHistory {
         }
     }
 
-    /// Returns whether the entry of `queue` at `index` is stored, and was queued before `timestamp_ms`.
+    /// Returns whether the entry of `queue` at `index` is stored, and was queued before `timestamp_ms`. The age of a copied
+    /// entry is unknown, so it does not count as older.
     pub fn is_entry_older(&self, queue: QueueId, index: u64, timestamp_ms: u64) -> Result<bool> {
         let row = self.0.outbox.scan_rows(queue, index..index + 1).next().transpose()?;
-        Ok(row.is_some_and(|row| row.timestamp_ms < timestamp_ms))
+        Ok(row.is_some_and(|row| row.timestamp_ms != COPY_TIMESTAMP_MS && row.timestamp_ms < timestamp_ms))
     }
 
     /// Returns about `max_bytes` of the entries of `queue` that precede `end`, with their paths to the peaks of the first

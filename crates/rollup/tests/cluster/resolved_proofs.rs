@@ -148,3 +148,48 @@ fn a_rebuilt_node_with_retention_has_the_blocks_that_sent_recent_messages() {
         assert_eq!(cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_earliest_number(), 1, "LOSS-4");
     });
 }
+
+// Expected to fail: LOSS-24 in the README's known issues.
+#[test]
+#[should_panic(expected = "LOSS-24")]
+fn the_only_node_without_retention_keeps_its_earlier_proofs_after_an_outage() {
+    run_configured_cluster(
+        |config| (config.retention, config.snapshot_interval) = (Some(Duration::from_secs(2)), Duration::from_secs(2)),
+        async |mut cluster| {
+            cluster.config.retention = None;
+            cluster.start_host(OPERATOR).await;
+            cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 0).await;
+            resolve_messages(&mut cluster).await;
+            assert_eq!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap().entries.len(), 40);
+
+            cluster.simulation.kill_process(OPERATOR);
+            cluster.send_payments(VERIFIERS[0], SOURCE, DESTINATION, 100).await;
+            cluster.wait_for_balance(&VERIFIERS, DESTINATION, 140).await;
+            cluster.sleep_ms(20_000).await;
+            cluster.start_host(OPERATOR).await;
+            cluster.wait_for_balance(&[OPERATOR], DESTINATION, 140).await;
+            cluster.sleep_ms(10_000).await;
+            assert_eq!(get_first_index(&cluster, OPERATOR), 0, "LOSS-24");
+        },
+    );
+}
+
+// Expected to fail: LOSS-25 in the README's known issues.
+#[test]
+#[should_panic(expected = "LOSS-25")]
+fn a_rebuilt_node_copies_messages_that_waited_longer_than_its_retention() {
+    run_configured_cluster(
+        |config| config.max_replay_duration = Duration::ZERO,
+        async |mut cluster| {
+            cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 40).await;
+            cluster.sleep_ms(40_000).await;
+            cluster.start_default_relayer();
+            cluster.wait_for_balance(&ROLLUP_HOSTS, DESTINATION, 40).await;
+            cluster.send_payments(OPERATOR, SOURCE, SOURCE, 10).await;
+            cluster.sleep_ms(10_000).await;
+            cluster.config.retention = Some(Duration::from_secs(30));
+            rebuild_hosts(&mut cluster, &[OPERATOR]).await;
+            assert_eq!(get_first_index(&cluster, OPERATOR), 0, "LOSS-25");
+        },
+    );
+}
