@@ -193,3 +193,31 @@ fn a_rebuilt_node_copies_messages_that_waited_longer_than_its_retention() {
         },
     );
 }
+
+// Expected to fail: LOSS-26 in the README's known issues.
+#[test]
+#[should_panic(expected = "LOSS-26")]
+fn a_node_copies_the_resolved_messages_that_a_snapshot_skipped_before_its_upgrade() {
+    run_configured_cluster(
+        |config| config.max_replay_duration = Duration::ZERO,
+        async |mut cluster| {
+            resolve_messages(&mut cluster).await;
+            // Empty answers leave what 8b6a3d3 stored: a truncated queue without the mark of skipped entries.
+            let upgrade_time = cluster.simulation.runtime().now() + TIMEOUT;
+            for host in VERIFIERS {
+                let runtime = cluster.simulation.runtime().clone();
+                cluster.networks[host].intercept_responses::<GetOlderEntries>(Direction::Outgoing, move |_, page| {
+                    Some(page.filter(|_| runtime.now() >= upgrade_time))
+                });
+            }
+            cluster.config.retention = Some(Duration::from_secs(3_600));
+            rebuild_hosts(&mut cluster, &[OPERATOR]).await;
+            cluster.simulation.sleep(TIMEOUT).await;
+            assert_eq!(get_first_index(&cluster, OPERATOR), 40);
+
+            cluster.start_host(OPERATOR).await;
+            cluster.simulation.wait_until(TIMEOUT, || cluster.nodes[OPERATOR].check_ready().is_ok()).await;
+            assert_eq!(get_first_index(&cluster, OPERATOR), 0, "LOSS-26");
+        },
+    );
+}
