@@ -12,6 +12,6 @@ The dead peer and the node's other services no longer matter. Readiness could no
 **Limits.** If the rebuilt validator restarts while the dead peer is away, it asks every peer for the skipped entries again, and denies its log to one that has not answered since.
 The count of rebuilds still resets only at readiness, as the manual says. A `retention_ms` makes the validator ready, which ends both.
 
-**Test.** `a_rebuilt_validator_that_waits_for_a_dead_peer_supplies_its_log_to_the_next_rebuild` fails without the fix: the log commits no block for 150 s.
+**Test.** `a_rebuilt_validator_that_waits_for_a_dead_peer_supplies_its_log_to_the_next_rebuild` fails without the fix: the log commits no block for 150 s. The case passes.
 
 **Cost.** None known.
