@@ -25,6 +25,7 @@ settlement checks no signature in them. A registry change takes time in proporti
 **Tests.** `a_backlog_of_all_chains_is_spread_over_blocks`, `timeouts_grow_until_slow_proposals_fit_and_shrink_afterwards`.
 
 **Result.** Each test fails without the fix. The case passes: all 720,000 payments executed.
+A later run on `ffc472e` failed while the whole machine, out of memory, stalled for a minute; the case's own timer printed nothing for those 65 s. It passed once that memory was freed.
 
 **Cost.** When all chains have a backlog, each waits for its turn, one block for each chain before it. For a few rounds after
 a backoff, a hung leader takes longer to skip. A proposal that needs more than 32 timeouts still never fits.

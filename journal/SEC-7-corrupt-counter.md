@@ -6,6 +6,7 @@ Found by a model tester of 8b6a3d3 (Byzantine faults). A rollup committed a cons
 
 **Fix.** A step of over 4,096 wakes all waiters instead.
 
-**Test.** `a_corrupt_counter_is_published_in_bounded_time`. The tester's case `byzantine/corrupt-counter-hangs-nodes.mjs` passes.
+**Test.** `a_corrupt_counter_is_published_in_bounded_time`. The tester's case `byzantine/corrupt-counter-hangs-nodes.mjs` passed. The fix of SEC-5
+then outdated it, because one mock posted both attestations. In its port each mock posts its own. That fails on 8b6a3d3, and passes.
 
 **Cost.** None known.
