@@ -33,3 +33,6 @@ were seen to fail without the fix. "Of ethers' concurrent equal payments, only o
 **Cases.** The tester's `1-failover-reports-nonce-too-low.mjs` exits 0, and so do the cases of PAY-1 and PAY-26.
 
 **Cost.** Up to 262,144 records of reads for each node.
+
+**Still open.** A later tester's sequential equal payments over viem's `fallback`, across failovers, gave 911 successes for 821 payments. A node that has not seen the first
+payment gives out its nonce again, and cannot tell the second from a retry. "An equal payment after a failover is refused or takes the next nonce" is expected to fail.

@@ -145,6 +145,7 @@ struct ChainData {
     nonce_waiters: Waiters<(Address, u64), ()>,
     acknowledgements: Acknowledgements,
     sync_acknowledgements: Acknowledgements,
+    sync_admissions: Acknowledgements,
 }
 
 /// One chain's endpoint. It implements both RPC namespaces.
@@ -170,6 +171,7 @@ impl Chain {
             nonce_waiters: Waiters::default(),
             acknowledgements: Acknowledgements::default(),
             sync_acknowledgements: Acknowledgements::default(),
+            sync_admissions: Acknowledgements::default(),
             node,
         }))
     }
@@ -218,6 +220,11 @@ impl Chain {
     /// Those of `eth_sendRawTransactionSync`, with which clients also wait for a transaction that they have sent.
     pub fn sync_acknowledgements(&self) -> &Acknowledgements {
         &self.0.sync_acknowledgements
+    }
+
+    /// The admissions of `eth_sendRawTransactionSync`, whose calls can time out before their receipts.
+    pub fn sync_admissions(&self) -> &Acknowledgements {
+        &self.0.sync_admissions
     }
 
     pub fn get_handle(&self) -> Result<ChainHandle> {

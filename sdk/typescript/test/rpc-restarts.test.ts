@@ -64,8 +64,10 @@ test("a filter continues after the blocks that it has polled, with or without lo
   const id = await call("eth_newFilter", { address: to, fromBlock: firstLogs[0].blockNumber });
   assert.deepEqual(await call("eth_getFilterChanges", id), firstLogs);
   const secondLogs = await sendTransfer(1);
+  const unpolledId = await call("eth_newFilter", { address: account.address });
   await restartOperator();
   assert.deepEqual(await call("eth_getFilterChanges", id), secondLogs);
+  assert.deepEqual(await call("eth_getFilterChanges", unpolledId), []);
   assert.deepEqual(await call("eth_getFilterChanges", unmatchedId), []);
   assert.equal(await call("eth_uninstallFilter", id), true);
   await assertError(rpcUrls[0], -32000, /filter not found/, "eth_getFilterChanges", id);

@@ -129,6 +129,34 @@ test("of viem's concurrent equal synchronous payments one succeeds, also after a
   }
 });
 
+test("a repeated synchronous send is refused before its timeout", async (context) => {
+  const { address } = network.accounts[19];
+  const readNonce = async () => Number(await call("eth_getTransactionCount", address, "pending"));
+  const transaction = await signPayment(19, Math.max(await readNonce(), await readNonce()));
+  context.after(() => signalRole("sequencer", "SIGCONT"));
+  signalRole("sequencer", "SIGSTOP");
+  const requests = [0, 1].map((id) => createRequest("eth_sendRawTransactionSync", [transaction, 1000], id));
+  const replies = await postJson(url, requests);
+  signalRole("sequencer", "SIGCONT");
+  await waitUntil("the receipt", () => call("eth_getTransactionReceipt", keccak256(transaction)));
+  assert.deepEqual(new Set(replies.map(({ error }: any) => error?.code)), new Set([4, -32003]));
+});
+
+test("an equal payment after a failover is refused or takes the next nonce", { todo: "PAY-25" }, async (context) => {
+  const [account, chain] = [privateKeyToAccount(network.accounts[18].privateKey), getChain(network, rollup.name)];
+  const sendPayment = (nodeUrl: string) =>
+    createWalletClient({ account, chain, transport: http(nodeUrl) }).sendTransaction({
+      to: account.address,
+      value: 1n,
+    });
+  context.after(() => signalRole("sequencer", "SIGCONT"));
+  signalRole("sequencer", "SIGSTOP");
+  const [firstHash, secondHash] = [await sendPayment(url), await sendPayment(rollup.rpcUrls[1]).catch(() => null)];
+  signalRole("sequencer", "SIGCONT");
+  await waitUntil("the receipt", () => call("eth_getTransactionReceipt", firstHash));
+  assert.notEqual(secondHash, firstHash);
+});
+
 test("viem's fallback does not take a repeated send to the next node", async () => {
   const [account, chain] = [privateKeyToAccount(network.accounts[1].privateKey), getChain(network, rollup.name)];
   const wallet = createWalletClient({ account, chain, transport: fallback(rollup.rpcUrls.map((url) => http(url))) });

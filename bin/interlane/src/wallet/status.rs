@@ -1,7 +1,7 @@
 //! `status`.
 
 use anyhow::{Context, Result, anyhow, bail};
-use interlane_api::{DropReason, MessageStep, TransactionStatus};
+use interlane_api::{DropReason, ErrorCode, MessageStep, TransactionStatus};
 use interlane_client::{Client, ClientError, MessageStatus, NetworkFile, Partial, SignedTransaction, Status, parse};
 use interlane_primitives::{AssetSpec, ChainId, Hash};
 use serde_json::json;
@@ -98,8 +98,13 @@ async fn find_messages(
     let wallet = resolve_address(&args.query, client.network())
         .context("the query is neither a hash of 64 hexadecimal digits nor a wallet")?;
     let Partial { value: messages, failures } = client.list_wallet_messages(wallet, args.limit.into()).await;
-    // With a retention every chain lacks old blocks, which fails the command only if nothing is left to show.
-    let chain_count = if messages.is_empty() { client.network().iter_chains().count() } else { usize::MAX };
+    // With a retention chains lack old blocks. One of them fails the command, but only if nothing is left to show.
+    let is_gap = |error: &ClientError| matches!(error, ClientError::Refused { code, .. } if *code == ErrorCode::PrunedHistory as i32);
+    let chain_count = match (messages.is_empty(), failures.values().any(is_gap)) {
+        (true, true) => 1,
+        (true, false) => client.network().iter_chains().count(),
+        (false, _) => usize::MAX,
+    };
     report_omissions(client.network(), failures, chain_count)?;
     Ok(messages)
 }

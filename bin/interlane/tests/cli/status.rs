@@ -139,6 +139,8 @@ async fn missing_blocks_are_named_in_place_of_an_empty_list_or_a_drop() {
         warnings.contains("lacks the blocks before 9") && error.contains("which may have executed"),
         "{warnings}{error}"
     );
+    let query = format!("status 0x{}", "12".repeat(20));
+    expect_failure(&devnet.run_on_new_machine(&network, &query).await, "lacks the blocks before 9");
 }
 
 /// Returns `network` with `liar` as the fastest endpoint of its rollup, and the slower endpoints, which are correct.

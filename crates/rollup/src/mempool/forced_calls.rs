@@ -31,8 +31,11 @@ impl SenderQueue {
 
 impl Mempool {
     /// Drops the next call of `sender` if its rollup has had no capacity for `gap_timeout`, which frees its nonce.
-    pub(super) fn drop_unordered_call(&mut self, sender: Address, now: Instant) {
-        let Some(queue) = self.senders.get(&sender) else { return };
+    ///
+    /// Timers do not fire while the node is unready, as in a halt of the log, so the time since `deadline` does not count.
+    pub(super) fn drop_unordered_call(&mut self, sender: Address, deadline: Instant, now: Instant) {
+        let Some(queue) = self.senders.get_mut(&sender) else { return };
+        queue.checked_at = now.min(queue.checked_at + (now - deadline));
         let nonce = queue.state_nonce;
         let is_released_call = queue.forced_chains.contains_key(&nonce) && queue.checked_nonce == Some(nonce);
         if is_released_call && now - queue.checked_at > self.limits.gap_timeout {

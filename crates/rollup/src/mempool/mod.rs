@@ -551,7 +551,7 @@ impl Mempool {
                 queue.set_state_nonce(state.nonce);
                 if state.nonce < queue.timer_nonce {
                     queue.timeout_count += 1;
-                    self.drop_unordered_call(sender, now);
+                    self.drop_unordered_call(sender, deadline, now);
                     resubmitted_count += usize::from(self.resubmit_sender(sender, state, now));
                 } else if queue.needs_release() {
                     queue.timeout_count = 0;

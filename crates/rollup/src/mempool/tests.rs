@@ -81,6 +81,15 @@ fn fire_timers(pool: &mut Mempool, seconds: u32, state: Account) -> usize {
     pool.fire_timers(now, now, |_| state, |_| 0)
 }
 
+/// Fires the timers in each second of `range`, while nothing executes. Returns the nonces that are sent.
+fn run_timers(pool: &mut Mempool, range: std::ops::RangeInclusive<u32>) -> Vec<u8> {
+    let run_second = |seconds| {
+        fire_timers(pool, seconds, create_state(0));
+        take_nonces_at(pool, Instant::default() + TIMEOUT * seconds, UNLIMITED)
+    };
+    range.flat_map(run_second).collect()
+}
+
 #[test]
 fn releases_each_transaction_once_in_nonce_order() {
     let mut pool = create_pool();
@@ -540,12 +549,25 @@ fn forced_call_that_validators_do_not_order_frees_its_nonce() {
         let mut pool = create_pool();
         pool.limits.capacity_bytes *= FORCED_CHAIN_DIVISOR;
         pool.insert(Candidate { forced_chain, ..create_candidate(0, 10, 0) }, Instant::default()).unwrap();
-        for (timeout_count, expected) in [(2, None), (9, None), (40, expected)] {
-            assert_eq!(take_nonces(&mut pool), [0]);
-            fire_timers(&mut pool, timeout_count, create_state(0));
-            assert_eq!(find_cause(&pool, 0, 10), expected, "timeout_count {timeout_count}");
-        }
+        assert_eq!(run_timers(&mut pool, 0..=2), [0, 0]);
+        assert_eq!(find_cause(&pool, 0, 10), None);
+        assert_eq!(run_timers(&mut pool, 3..=9), [0, 0]);
+        assert_eq!(find_cause(&pool, 0, 10), None);
+        run_timers(&mut pool, 10..=20);
+        assert_eq!(find_cause(&pool, 0, 10), expected);
     }
+}
+
+#[test]
+fn a_halt_does_not_count_toward_the_timeout_of_a_forced_call() {
+    let mut pool = create_pool();
+    pool.limits.capacity_bytes *= FORCED_CHAIN_DIVISOR;
+    pool.insert(Candidate { forced_chain: Some(2.into()), ..create_candidate(0, 10, 0) }, Instant::default()).unwrap();
+    run_timers(&mut pool, 0..=2);
+    run_timers(&mut pool, 100..=105);
+    assert_eq!(find_cause(&pool, 0, 10), None);
+    run_timers(&mut pool, 106..=120);
+    assert_eq!(find_cause(&pool, 0, 10), Some(DropCause::Expired));
 }
 
 #[test]

@@ -132,7 +132,7 @@ pub trait EthApi {
     #[method(name = "interlane_getLogPage")]
     async fn get_log_page(&self, filter: Filter, cursor: Option<LogCursor>) -> RpcResult<LogPage>;
     #[method(name = "eth_newFilter")]
-    fn install_log_filter(&self, filter: Filter) -> RpcResult<U128>;
+    async fn install_log_filter(&self, filter: Filter) -> RpcResult<U128>;
     #[method(name = "eth_newBlockFilter")]
     fn install_block_filter(&self) -> RpcResult<U128>;
     #[method(name = "eth_getFilterChanges")]

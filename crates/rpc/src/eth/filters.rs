@@ -41,6 +41,14 @@ impl InstalledFilter {
         *cursor = LogCursor::at_block(self.first_new_number).max(*cursor);
     }
 
+    fn write_cursor(&self, view: &View, id: U128, cursor: LogCursor, has_logs: bool) {
+        if let Some(filter) = &self.log_filter
+            && let Err(error) = view.node.filter_files.write_filter(view.chain_id(), id, cursor, filter, has_logs)
+        {
+            tracing::warn!(%error, "cannot store a filter's cursor");
+        }
+    }
+
     /// Returns what was finalized since the previous poll, and its estimated size.
     pub fn poll_changes(&self, view: &View, id: U128) -> Result<(FilterChanges, usize)> {
         let mut cursor = self.cursor.lock();
@@ -51,11 +59,7 @@ impl InstalledFilter {
         } else if let Some(filter) = &self.log_filter {
             let page = scan_logs(view, filter, *cursor, last_number, get_page_bytes(view.config()))?;
             *cursor = page.next_cursor.unwrap_or(LogCursor::at_block(last_number + 1));
-            if let Err(error) =
-                view.node.filter_files.write_filter(view.chain_id(), id, *cursor, filter, !page.logs.is_empty())
-            {
-                tracing::warn!(%error, "cannot store a filter's cursor");
-            }
+            self.write_cursor(view, id, *cursor, !page.logs.is_empty());
             return Ok((FilterChanges::Logs(page.logs), page.byte_count));
         }
         let (mut hashes, last_number) = (Vec::new(), last_number.min(cursor.block_number + MAX_HASHES - 1));
@@ -157,7 +161,8 @@ impl Filters {
         self.installed.lock().retain(|_, entry| {
             // A poll that holds the cursor is reading the new blocks.
             let next_number = entry.filter.cursor.try_lock().map(|cursor| cursor.block_number);
-            if let Some(number) = next_number.filter(|&number| number <= newest_number)
+            let to_block = entry.filter.log_filter.as_ref().and_then(Filter::get_to_block).unwrap_or(u64::MAX);
+            if let Some(number) = next_number.filter(|&number| number <= newest_number.min(to_block))
                 && now.duration_since(*entry.behind_since.get_or_insert(now)) > MAX_POLL_DELAY
                 && !std::mem::replace(&mut entry.has_missed_block, true)
             {
@@ -186,6 +191,16 @@ impl Chain {
         if !(first_number..=view.number()).rev().all(is_empty) {
             self.filters().awaited_number.store(view.number() + 1, Ordering::Relaxed);
         }
+    }
+
+    /// Writes the file of the new filter with `id`.
+    pub(super) async fn store_filter(&self, id: U128) -> Result<()> {
+        let filter = self.filters().access(id)?;
+        self.query(move |view| {
+            filter.write_cursor(view, id, *filter.cursor.lock(), false);
+            Ok(())
+        })
+        .await
     }
 
     /// Returns the filter with `id`, from its file if the node has restarted or the filter has expired.
@@ -226,6 +241,18 @@ impl Chain {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_filter_misses_no_block_after_its_to_block() {
+        for (to_block, expected) in [(7_u64, BTreeSet::new()), (8, BTreeSet::from([8]))] {
+            let (filters, start) = (Filters::new(1), Instant::now());
+            let (log_filter, cursor) = (Some(Filter::new().to_block(to_block)), LogCursor::at_block(8).into());
+            let _permit = filters.quota.acquire_permit(&Arc::default()).unwrap();
+            filters.insert_filter(U128::ONE, InstalledFilter { log_filter, cursor, first_new_number: 8, _permit });
+            filters.remove_expired(9, start);
+            assert_eq!(filters.remove_expired(9, start + 2 * MAX_POLL_DELAY), expected);
+        }
+    }
 
     #[test]
     fn a_filter_expires_only_after_a_block_that_nobody_polls() {

@@ -273,8 +273,11 @@ impl EthApiServer for Chain {
         self.query_logs(move |view| logs::find_log_page(view, &filter, cursor)).await
     }
 
-    fn install_log_filter(&self, filter: Filter) -> RpcResult<U128> {
-        Ok(self.filters().install(&self.get_view()?, Some(filter))?)
+    async fn install_log_filter(&self, filter: Filter) -> RpcResult<U128> {
+        let id = self.filters().install(&self.get_view()?, Some(filter))?;
+        // On an idle chain no poll stores it. If the node is overloaded, the first poll after a block does.
+        self.store_filter(id).await.ok();
+        Ok(id)
     }
 
     fn install_block_filter(&self) -> RpcResult<U128> {

@@ -226,7 +226,9 @@ impl Chain {
         })?;
         caller.release_call_permit();
         let deadline = caller.received_at + timeout;
-        self.admit_without_gap(&handle, transaction, deadline).await.map_err(describe_refusal)?;
+        let admitted = self.admit_without_gap(&handle, transaction, deadline).await.map_err(describe_refusal)?;
+        // After a timeout, viem fetches the receipt or asks another node, so the check below would not be reached.
+        self.check_repeat(&handle, self.sync_admissions(), admitted)?;
         let receipt = self.wait_for_receipt(hash, deadline).await.ok().flatten().ok_or_else(|| {
             RpcError::describe_unconfirmed(hash, format_args!("was admitted, but was not finalized within {timeout:?}"))
         })?;
@@ -236,7 +238,12 @@ impl Chain {
         self.check_repeat(&handle, self.sync_acknowledgements(), acceptance).map(|_| receipt)
     }
 
-    async fn admit_without_gap(&self, handle: &ChainHandle, transaction: Bytes, deadline: Instant) -> Result<()> {
+    async fn admit_without_gap(
+        &self,
+        handle: &ChainHandle,
+        transaction: Bytes,
+        deadline: Instant,
+    ) -> Result<Acceptance> {
         let mut result = handle.submit_next_transaction(transaction.clone()).await;
         let mut known_nonce = None;
         // A lower nonce may have been waiting for admission all along. The repeated submission queues behind it.
@@ -247,11 +254,11 @@ impl Chain {
             known_nonce = Some(expected.max(self.wait_for_nonce(handle, sender, actual, deadline).await));
             result = handle.submit_next_transaction(transaction.clone()).await;
         }
-        let Acceptance { hash, .. } = self.review_results(handle, &[transaction], vec![result]).await.remove(0)?;
-        if let Some(pooled) = handle.get_pool_transaction(&hash) {
+        let acceptance = self.review_results(handle, &[transaction], vec![result]).await.remove(0)?;
+        if let Some(pooled) = handle.get_pool_transaction(&acceptance.hash) {
             self.nonce_waiters().wake((pooled.sender, pooled.nonce.saturating_add(1)), || ());
         }
-        Ok(())
+        Ok(acceptance)
     }
 
     /// Waits until `nonce` is the next one of `sender`, for as long as that advances. Returns the last one seen before.

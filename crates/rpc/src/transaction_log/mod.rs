@@ -151,7 +151,7 @@ async fn restore_transactions(
     transactions.retain(|stored| {
         let cause = match stored.nonce < state.get_account(stored.sender).nonce {
             true => Some(DropCause::NonceUsed),
-            false => (stored.admitted_at_ms < oldest_ms).then_some(DropCause::ChainStopped),
+            false => (stored.renewed_at_ms < oldest_ms).then_some(DropCause::ChainStopped),
         };
         cause.map(|cause| record_drop(stored, cause)).is_none()
     });
@@ -199,12 +199,21 @@ impl Chain {
 
     /// Waits until the pooled transactions among `hashes` are on this node's disk or ordered, and returns whether they are.
     pub async fn store_transactions(&self, handle: &ChainHandle, hashes: &[Hash]) -> bool {
-        let admitted_at_ms = self.node().runtime.get_unix_time_ms();
+        let [admitted_at_ms, renewed_at_ms] = [self.node().runtime.get_unix_time_ms(); 2];
         let find_transaction = |hash| {
             let pooled = handle.get_pool_transaction(hash)?;
             let first_block = handle.find_superseded_transaction(hash)?.first_block;
             let (chain, sender, nonce, raw) = (self.id(), pooled.sender, pooled.nonce, pooled.raw.clone());
-            Some(StoredTransaction { chain, sender, nonce, hash: *hash, first_block, admitted_at_ms, raw })
+            Some(StoredTransaction {
+                chain,
+                sender,
+                nonce,
+                hash: *hash,
+                first_block,
+                admitted_at_ms,
+                renewed_at_ms,
+                raw,
+            })
         };
         let (transactions, (reply, written)) =
             (Vec::from_iter(hashes.iter().filter_map(find_transaction)), oneshot::channel());

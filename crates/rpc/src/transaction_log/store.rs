@@ -30,8 +30,10 @@ pub(super) struct StoredTransaction {
     pub hash: Hash,
     /// The transaction is in no block below this one.
     pub first_block: u64,
-    /// Unix time.
+    /// The Unix time at which its nonce entered the pool, which orders a restore.
     pub admitted_at_ms: u64,
+    /// The Unix time of its last stored send, which limits its age.
+    pub renewed_at_ms: u64,
     pub raw: Bytes,
 }
 
@@ -97,9 +99,10 @@ impl Store {
 
     /// Makes `transactions` durable. Those that were stored within [`RENEWAL_INTERVAL_MS`] cost no write.
     pub fn add_transactions(&mut self, mut transactions: Vec<StoredTransaction>) -> io::Result<()> {
-        transactions.retain(|new| {
+        transactions.retain_mut(|new| {
             self.transactions.get(&new.get_key()).is_none_or(|(_, old)| {
-                old.hash != new.hash || new.admitted_at_ms >= old.admitted_at_ms + RENEWAL_INTERVAL_MS
+                new.admitted_at_ms = old.admitted_at_ms;
+                old.hash != new.hash || new.renewed_at_ms >= old.renewed_at_ms + RENEWAL_INTERVAL_MS
             })
         });
         self.write_transactions(&transactions)
@@ -170,11 +173,19 @@ mod tests {
     fn create_transaction(nonce: u64, byte: u8, length: usize) -> StoredTransaction {
         let (chain, sender, hash, raw) =
             (ChainId(1), Address::ZERO, Hash::repeat_byte(byte), vec![byte; length].into());
-        StoredTransaction { chain, sender, nonce, hash, first_block: 1, admitted_at_ms: 0, raw }
+        StoredTransaction { chain, sender, nonce, hash, first_block: 1, admitted_at_ms: 0, renewed_at_ms: 0, raw }
     }
 
     fn open_store(directory: &tempfile::TempDir) -> Store {
         Store::open(Directory::open(directory.path()).unwrap()).unwrap()
+    }
+
+    /// Stores a send of nonce 0 at `time_ms`, and returns what a restart finds.
+    fn store_send(directory: &tempfile::TempDir, byte: u8, time_ms: u64) -> StoredTransaction {
+        let transaction =
+            StoredTransaction { admitted_at_ms: time_ms, renewed_at_ms: time_ms, ..create_transaction(0, byte, 100) };
+        open_store(directory).add_transactions(vec![transaction]).unwrap();
+        open_store(directory).iter_transactions().next().unwrap().clone()
     }
 
     #[test]
@@ -190,10 +201,17 @@ mod tests {
     #[test]
     fn a_late_repeat_renews_its_record() {
         let directory = tempfile::tempdir().unwrap();
-        for (admitted_at_ms, expected) in [(0, 0), (1_000, 0), (602_000, 602_000)] {
-            let transaction = StoredTransaction { admitted_at_ms, ..create_transaction(0, 1, 100) };
-            open_store(&directory).add_transactions(vec![transaction]).unwrap();
-            assert_eq!(open_store(&directory).iter_transactions().next().unwrap().admitted_at_ms, expected);
+        for (time_ms, expected) in [(0, 0), (1_000, 0), (602_000, 602_000)] {
+            assert_eq!(store_send(&directory, 1, time_ms).renewed_at_ms, expected);
+        }
+    }
+
+    #[test]
+    fn a_repeat_or_replacement_keeps_the_time_of_the_first_admission() {
+        let directory = tempfile::tempdir().unwrap();
+        for (byte, time_ms) in [(1, 5), (1, 40_000), (2, 41_000)] {
+            let stored = store_send(&directory, byte, time_ms);
+            assert_eq!((stored.admitted_at_ms, stored.renewed_at_ms), (5, time_ms));
         }
     }
 

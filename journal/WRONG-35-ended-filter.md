@@ -1,0 +1,11 @@
+# WRONG-35: a filter past its `toBlock` made empty blocks without end
+
+Found by a model tester of the fix of WRONG-27. With viem polling such a filter, an idle rollup made a block every 8 s.
+
+**Cause.** Its cursor stays after its `toBlock`, and was compared only with the newest block, so it missed the same block after each poll.
+
+**Fix.** A filter misses no block after its `toBlock`. By the tester's reading, one whose next block is pruned behaves alike; that was not tried or changed.
+
+**Test.** `a_filter_misses_no_block_after_its_to_block`. It was not run without the fix, and the tester's `4-ended-filter-makes-endless-empty-blocks.mjs` was not rerun.
+
+**Cost.** None known.
