@@ -6,6 +6,6 @@ Found by a model tester of the fix of WRONG-27. With viem polling such a filter,
 
 **Fix.** A filter misses no block after its `toBlock`. By the tester's reading, one whose next block is pruned behaves alike; that was not tried or changed.
 
-**Test.** `a_filter_misses_no_block_after_its_to_block`. It was not run without the fix, and the tester's `4-ended-filter-makes-endless-empty-blocks.mjs` was not rerun.
+**Test.** `a_filter_misses_no_block_after_its_to_block`. It was not run without the fix. The tester's `4-ended-filter-makes-endless-empty-blocks.mjs` exits 0.
 
 **Cost.** None known.
