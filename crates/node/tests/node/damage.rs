@@ -301,6 +301,29 @@ fn a_rebuilt_validator_that_waits_for_a_dead_peer_supplies_its_log_to_the_next_r
     });
 }
 
+// Expected to fail: HALT-16 in the README's known issues.
+#[test]
+#[should_panic(expected = "HALT-16")]
+fn a_rebuilt_validator_that_waits_for_a_dead_peer_supplies_its_log_after_a_restart() {
+    Simulation::run(1, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone(), Some(1000)).await;
+        cluster.wait_until_pruned(&HOSTS).await;
+        simulation.kill_process(HOSTS[3]);
+        cluster.retention_ms = None;
+        cluster.restart_with_damage(0, "data/store", &FLIP);
+        let height = cluster.get_height(2) + 200;
+        cluster.wait_until(|cluster| (0..3).all(|index| cluster.get_height(index) > height)).await;
+
+        simulation.kill_process(HOSTS[0]);
+        cluster.processes[0] = cluster.start_process(0);
+        cluster.retention_ms = Some(1000);
+        cluster.restart_with_damage(1, "data/store", &FLIP);
+        let height = cluster.get_height(2) + 200;
+        cluster.run_for(Duration::from_secs(100)).await;
+        assert!(cluster.get_height(2) > height, "HALT-16: the log has halted");
+    });
+}
+
 #[test]
 fn a_pruned_log_is_not_set_aside_on_the_word_of_peers_that_lack_entries() {
     Simulation::run(1, |simulation| async move {
