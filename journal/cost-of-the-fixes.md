@@ -18,5 +18,8 @@ Every check passed.
 | `failover.toml`: a wiped verifier, and a wiped validator, catch up (s) | 7.1; 10.5 | 7.2; 8.8 |
 | `reorg.toml`: p99 (s); CPU time of the whole run (s) | 31.9; 1,641 | 31.9; 1,886 |
 
-Only the CPU time of `reorg.toml` rose, in one run during which the host also withheld more CPU. These workloads send batches over WebSocket, so they show
+`98967c8`, built the same way, ran `lanvale.toml` three times in turn with `8b6a3d3`. Its p99 was 582, 582 and 582 ms against 591, 578 and 578, on
+12.0, 12.3 and 12.2 cores against 13.0, 11.4 and 11.6. Every check passed.
+
+In the table, only the CPU time of `reorg.toml` rose, in one run during which the host also withheld more CPU. These workloads send batches over WebSocket, so they show
 few of the waits that the fixes add to recovery or to ethers. Each bug's file has those.

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { encodeFunctionData, erc20Abi, keccak256 } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
@@ -65,7 +66,10 @@ test("a filter continues after the blocks that it has polled, with or without lo
   assert.deepEqual(await call("eth_getFilterChanges", id), firstLogs);
   const secondLogs = await sendTransfer(1);
   const unpolledId = await call("eth_newFilter", { address: account.address });
+  const readId = await call("eth_newFilter", { address: to, fromBlock: firstLogs[0].blockNumber });
+  assert.deepEqual(await call("eth_getFilterLogs", readId), [...firstLogs, ...secondLogs]);
   await restartOperator();
+  assert.deepEqual(await call("eth_getFilterChanges", readId), []);
   assert.deepEqual(await call("eth_getFilterChanges", id), secondLogs);
   assert.deepEqual(await call("eth_getFilterChanges", unpolledId), []);
   assert.deepEqual(await call("eth_getFilterChanges", unmatchedId), []);
@@ -109,4 +113,35 @@ test("a nearly full pool is restored whole, also for a sender whose funding is n
   const isResolved = async (hash: string) => ["executed", "dropped"].includes(await getStatus(hash).catch(() => null));
   for (const hash of hashes) await waitUntil("a last status", () => isResolved(hash));
   assert.deepEqual(new Set(await Promise.all(hashes.map(getStatus))), new Set(["executed"]));
+});
+
+test("a filter that is first read after a restart does not repeat those logs", { todo: "WRONG-36" }, async () => {
+  const id = await call("eth_newFilter", { address: network.assets[1].address, fromBlock: "0x1" });
+  await restartOperator();
+  await call("eth_getFilterLogs", id);
+  assert.deepEqual(await call("eth_getFilterChanges", id), []);
+});
+
+test("a polled filter outlives a restart although others were abandoned", { todo: "STUCK-52" }, async () => {
+  const id = await call("eth_newFilter", {});
+  await sleep(1_100);
+  // A client may hold fewer filters than a node stores, so each round ends with a restart.
+  for (let count = 0; count < 4_096;) {
+    await call("eth_getFilterChanges", id);
+    const installFilter = () => call("eth_newFilter", {}).catch(() => undefined);
+    const firstCount = count;
+    while (count < 4_096 && (await installFilter())) count++;
+    assert.ok(count > firstCount, "no filter was installed");
+    await restartOperator();
+  }
+  await call("eth_getFilterChanges", id);
+});
+
+test("a synchronous send can be repeated at once after its timeout", { todo: "PAY-35" }, async () => {
+  const account = privateKeyToAccount(network.accounts[9].privateKey);
+  const getNonce = () => call("eth_getTransactionCount", account.address, "pending");
+  const nonce = Number((await getNonce()) && (await getNonce()));
+  const raw = await account.signTransaction({ chainId, nonce, to: account.address, gas: 21_000n, maxFeePerGas: 1n });
+  await call("eth_sendRawTransactionSync", raw, 50).catch(() => {});
+  assert.equal((await call("eth_sendRawTransactionSync", raw)).status, "0x1");
 });

@@ -301,6 +301,8 @@ impl EthApiServer for Chain {
         let logs =
             self.get_logs(filter.ok_or_else(|| RpcError::new(ErrorCode::InvalidInput, "not a log filter"))?).await?;
         installed.skip_old_blocks();
+        // A restart would otherwise return these logs again as changes.
+        self.store_filter(id).await?;
         Ok(logs)
     }
 

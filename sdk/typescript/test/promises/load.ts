@@ -371,8 +371,12 @@ export class Load {
       const hashes = submission.variants.map((raw) => keccak256(raw));
       if (submission.acceptor && random.drawBoolean(30))
         void this.recorder.sendRequest(submission.acceptor.endpoint, "interlane_getTransactionStatus", hashes[0]);
+      // A node holds the request for an unknown hash, and a freeze leaves over a hundred refused variants.
+      const exchanges = await Promise.all(
+        hashes.map((hash) => this.recorder.sendRequest(endpoint, "eth_getTransactionReceipt", hash)),
+      );
       for (const [index, hash] of hashes.entries()) {
-        const { result, error } = await this.recorder.sendRequest(endpoint, "eth_getTransactionReceipt", hash);
+        const { result, error } = exchanges[index];
         if (!result && !(error?.code === ERROR_CODES.pruned && this.finalizedHashes.has(hash))) continue;
         this.displacedHashes.get(chainId)!.push(...hashes.filter((other) => other !== hash));
         return void this.confirmed.get(chainId)!.push({ raw: submission.variants[index], hash });

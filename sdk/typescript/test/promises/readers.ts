@@ -82,7 +82,7 @@ export class ChainReader {
 
   /** Reads every block, receipt, log and status again, from every endpoint. */
   async readHistory() {
-    const requests: Request[] = [["interlane_getSupply"]];
+    const requests: Request[] = [["interlane_getSupply"], ["eth_blockNumber"]];
     const lastNumber = this.recordedNumber;
     for (let number = 1; number <= lastNumber; number++) {
       requests.push(...createBlockRequests(number));
