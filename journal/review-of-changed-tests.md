@@ -121,4 +121,5 @@ The promise check reads `eth_blockNumber` again in its final read. The two other
 
 Its seed 711, shard 1 of 4, then failed with "timed out waiting for a receipt for every signed nonce". During a freeze, the sender that believes each refusal had signed
 about 120 variants of one nonce. It asked for their receipts one after another, and a node holds each request for an unknown hash for a second, so one round outlasted the
-timeout. It now asks for all at once, with the same timeout. That change has had no independent check.
+timeout. It now asks for all at once, with the same timeout. A model that did not write that change found its limits and assertions
+unchanged, and its timing more lenient: slow lookups of unknown hashes no longer add up to a timeout.

@@ -16,7 +16,7 @@ import {
   type NetworkFile,
 } from "./network.js";
 import { checkPayment, type Payment } from "./payment.js";
-import { getTimeoutMs, pollUntilFound, sleep, type WaitOptions } from "./polling.js";
+import { getTimeoutMs, pollUntilFound, runWithSignal, sleep, type WaitOptions } from "./polling.js";
 import { PaymentResolver, type Receipt } from "./resolver.js";
 import {
   fetchDescription,
@@ -168,10 +168,9 @@ export class InterlaneClient {
     hash: hashText,
     ...options
   }: { chain: ChainSelector; hash: Hash } & WaitOptions): Promise<MessageOutcome[]> {
-    const [resolver, hash, controller] = [this.#getResolver(chain), parseHash(hashText), new AbortController()];
-    const signal = AbortSignal.any([controller.signal, ...(options.signal ? [options.signal] : [])]);
+    const [resolver, hash] = [this.#getResolver(chain), parseHash(hashText)];
     const timeoutMs = getTimeoutMs(options, this.#finalityWaitMs);
-    const waitForEachStep = async () => {
+    const waitForEachStep = async (signal: AbortSignal) => {
       const delayMs = Math.min(getRetryIntervalMs(this.network.genesis), timeoutMs / 2);
       await sleep(delayMs, signal);
       signal.throwIfAborted();
@@ -183,19 +182,17 @@ export class InterlaneClient {
       return { receipt, outcomes: await Promise.all(listSentMessages(resolver.chainId, receipt).map(waitForMessage)) };
     };
     const params = [hash, { timeoutMs: OUTCOME_HOLD_MS, includeProofs: true }];
-    const heldCall = resolver.endpoints.waitForVerified(
-      { method: "interlane_waitForOutcome", params, holdMs: OUTCOME_HOLD_MS },
-      ({ proofs }) => proofs && this.#verifyOutcomes(resolver.chainId, hash, proofs),
-      signal,
-    );
-    const steps = waitForEachStep();
-    try {
+    return runWithSignal(options.signal, async (signal) => {
+      const heldCall = resolver.endpoints.waitForVerified(
+        { method: "interlane_waitForOutcome", params, holdMs: OUTCOME_HOLD_MS },
+        ({ proofs }) => proofs && this.#verifyOutcomes(resolver.chainId, hash, proofs),
+        signal,
+      );
+      const steps = waitForEachStep(signal);
       const { receipt, outcomes } = await Promise.race([heldCall.catch(() => steps), steps]);
       requireSentMessages(resolver.chainId, receipt);
       return outcomes;
-    } finally {
-      controller.abort();
-    }
+    });
   }
 
   /** Returns the payment with `hash`, if this process signed it or a node has its transaction. */

@@ -5,7 +5,7 @@ import { Endpoint } from "./endpoint.js";
 import { EndpointError } from "./errors.js";
 import { computeNetworkId } from "./genesis.js";
 import type { ChainEntry, NetworkFile } from "./network.js";
-import { sleep } from "./polling.js";
+import { runWithSignal, sleep } from "./polling.js";
 import { escapeText } from "./text.js";
 
 const DEFAULT_REQUEST_TIMEOUT_MS = 5000;
@@ -195,9 +195,8 @@ export class Endpoints {
     const repeatCall = async (endpoint: Endpoint) => {
       for (let delayMs = MIN_REPEAT_DELAY_MS; !signal.aborted; delayMs = Math.min(2 * delayMs, holdMs)) {
         const startMs = performance.now();
-        const callSignal = AbortSignal.any([signal, AbortSignal.timeout(holdMs + this.requestTimeoutMs)]);
-        const value = await endpoint
-          .request(method, params, callSignal)
+        const sendCall = (callSignal: AbortSignal) => endpoint.request(method, params, callSignal);
+        const value = await runWithSignal(signal, sendCall, holdMs + this.requestTimeoutMs)
           .then(verify)
           .catch(() => null);
         if (value) return value;

@@ -38,23 +38,37 @@ export function sleep(delayMs: number, signal?: AbortSignal): Promise<void> {
   });
 }
 
+/**
+ * Calls `run` with a signal that is aborted with `signal`, after `timeoutMs`, or once `run` has ended. In Node.js 20,
+ * `AbortSignal.any` lets the garbage collector remove a timeout signal, which then never fires.
+ */
+export async function runWithSignal<T>(
+  signal: AbortSignal | undefined,
+  run: (childSignal: AbortSignal) => Promise<T>,
+  timeoutMs?: number,
+): Promise<T> {
+  const controller = new AbortController();
+  const abortChild = () => controller.abort(signal?.reason);
+  const timer = timeoutMs === undefined ? undefined : setTimeout(abortChild, Math.min(timeoutMs, MAX_TIMER_MS));
+  signal?.addEventListener("abort", abortChild);
+  if (signal?.aborted) abortChild();
+  try {
+    return await run(controller.signal);
+  } finally {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", abortChild);
+    abortChild();
+  }
+}
+
 /** Returns the result of `promise`, or null after `timeoutMs` plus the grace period, or once `signal` is aborted. */
 export async function limitTime<T>(
   promise: Promise<T>,
   timeoutMs: number = 0,
   signal?: AbortSignal,
 ): Promise<T | null> {
-  const controller = new AbortController();
-  const abortSleep = () => controller.abort();
-  signal?.addEventListener("abort", abortSleep);
-  if (signal?.aborted) abortSleep();
-  try {
-    const delayMs = Math.min(Math.max(0, timeoutMs) + GRACE_PERIOD_MS, MAX_TIMER_MS);
-    return await Promise.race([promise, sleep(delayMs, controller.signal).then(() => null)]);
-  } finally {
-    abortSleep();
-    signal?.removeEventListener("abort", abortSleep);
-  }
+  const delayMs = Math.min(Math.max(0, timeoutMs) + GRACE_PERIOD_MS, MAX_TIMER_MS);
+  return runWithSignal(signal, (childSignal) => Promise.race([promise, sleep(delayMs, childSignal).then(() => null)]));
 }
 
 /** Returns the result of `promise`, or throws the signal's reason or a `TimeoutError` with `message` at `limit`. */

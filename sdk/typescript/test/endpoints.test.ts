@@ -5,6 +5,8 @@ import { EventEmitter, once } from "node:events";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { inspect } from "node:util";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { toFunctionSelector } from "viem";
 import { fetchAgreedResult } from "../src/agreement.js";
 import { Endpoints } from "../src/endpoints.js";
@@ -179,6 +181,25 @@ test("hung endpoints do not extend a wait to the request timeout", { timeout: 60
   await assert.rejects(client.waitForMessages({ chain: CHAIN_ID, hash: networkId, timeoutMs: 1 }), {
     name: "TimeoutError",
   });
+});
+
+test("timeouts survive a garbage collection", { timeout: 60_000 }, async (context) => {
+  setFlagsFromString("--expose-gc");
+  const timer = setInterval(runInNewContext("gc"), 100);
+  const controller = new AbortController();
+  context.after(() => (clearInterval(timer), controller.abort()));
+  let requestCount = 0;
+  const hangOnce: Answer = (method, params) => (requestCount++ === 0 ? neverAnswer(method, params) : { proofs: [1] });
+  const endpoints = await startEndpoints(context, [hangOnce], 1000);
+  const call = { method: "wait", params: [], holdMs: 1000 };
+  const heldCall = endpoints.waitForVerified(call, ({ proofs }) => proofs, controller.signal);
+  const { network } = await startEndpoints(context, [neverAnswer, neverAnswer]);
+  const client = new InterlaneClient(network, { requestTimeoutMs: ENDLESS_TIMEOUT_MS });
+  const outcomes = client.waitForOutcomes({ chain: CHAIN_ID, hash: networkId, signal: AbortSignal.timeout(1000) });
+  await Promise.all([
+    assert.rejects(outcomes, (error) => error instanceof DOMException && error.name === "TimeoutError"),
+    heldCall.then((proofs) => assert.deepEqual(proofs, [1])),
+  ]);
 });
 
 test("a receipt that a node holds for seconds does not time out", async (context) => {
