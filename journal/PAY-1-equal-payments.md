@@ -8,7 +8,6 @@ Found by a model tester of 8b6a3d3 (connectors). Of 40 equal payments with succe
 
 - A repeat of bytes that may have been signed twice gets an error with the hash, which is neither a success nor a refusal.
   `PAY-25-repeat-read-as-low-nonce.md` has the rule; the first one refused every repeat within a second.
-  The methods count separately, because clients use the synchronous one to wait for a transaction that they have sent.
 - ethers reads the block number with each send. A batch with both takes 250 ms, and otherwise the receipt comes no sooner than that. So its cache has
   expired before the next payment, which then succeeds. Delaying every receipt would have slowed clients that cache nothing.
 

@@ -4,11 +4,14 @@ Found by a model tester of the fixes of PAY-30 and PAY-32. After a stall of 12 s
 
 **Cause.** The node looked for a repeat only once it had the receipt. After a timeout, viem asks another node, which has given out no nonce, or fetches the receipt.
 
-**Fix.** The same check also runs at admission, with its own records. Equal calls that are admitted over a second apart are still told apart only at their receipts,
-so a timeout can hide those, as it can for `eth_sendRawTransaction`.
+**First fix.** The same check also ran at admission, with its own records for a second. A timeout still hid equal calls that were admitted further apart, and the record
+refused a retry (PAY-35).
 
-**Test.** "A repeated synchronous send is refused before its timeout" in `rpc-sending.test.ts`, seen to fail without the fix.
+**Fix.** The check runs only at admission, and an earlier call counts for as long as it waits.
+
+**Tests.** In `rpc-sending.test.ts`, "a repeated synchronous send is refused before its timeout" and "eth_sendRawTransactionSync is refused while an older synchronous send of
+its bytes waits". Each was seen to fail without its fix.
 
 **Case.** The tester's `1-timed-out-equal-sync-payments-vanish.mjs` exits 0.
 
-**Cost.** One more record for a second for each synchronous send.
+**Cost.** A retry whose nonce was read twice gets "repeated send", with the hash, for as long as the node has not noticed that the first call's client has gone.

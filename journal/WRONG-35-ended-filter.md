@@ -4,8 +4,8 @@ Found by a model tester of the fix of WRONG-27. With viem polling such a filter,
 
 **Cause.** Its cursor stays after its `toBlock`, and was compared only with the newest block, so it missed the same block after each poll.
 
-**Fix.** A filter misses no block after its `toBlock`. By the tester's reading, one whose next block is pruned behaves alike; that was not tried or changed.
+**Fix.** A filter misses no block after its `toBlock`. One whose next block is pruned behaved alike (WRONG-37).
 
-**Test.** `a_filter_misses_no_block_after_its_to_block`. It was not run without the fix. The tester's `4-ended-filter-makes-endless-empty-blocks.mjs` exits 0.
+**Test.** `a_filter_misses_no_block_that_is_pruned_or_after_its_to_block`. It was not run without the fix. The tester's `4-ended-filter-makes-endless-empty-blocks.mjs` exits 0.
 
 **Cost.** None known.

@@ -2,11 +2,14 @@
 
 **Found by** a model tester of the fix of STUCK-51, which caused it, with the case `1-restart-repeats-filter-logs.mjs`. After a restart, the first poll returned three old logs as new.
 
-**Cause.** `eth_newFilter` stores the cursor at `fromBlock`, and `eth_getFilterLogs` advanced it only in memory.
+**Cause.** `eth_newFilter` stores the cursor at `fromBlock`, and `eth_getFilterLogs` advanced it only in memory. The file also lacked the block of the installation, so a first
+`eth_getFilterLogs` after a restart skipped nothing.
 
-**Fix.** `eth_getFilterLogs` stores the cursor too. The test is "a filter continues after the blocks that it has polled" in `rpc-restarts.test.ts`.
+**Fix.** `eth_getFilterLogs` stores the cursor, and the file has that block. Taking the head at the restart instead would omit new logs from the changes.
 
-**Still open.** The file lacks the block of the installation, so a first `eth_getFilterLogs` after a restart skips nothing. Taking the head at the
-restart instead would omit new logs from the changes. The fix is one more field in the file; it was not built. Its test is expected to fail.
+**Tests.** In `rpc-restarts.test.ts`, "a filter continues after the blocks that it has polled" and "a filter that is first read after a restart does not repeat those logs". The
+second was seen to fail without the new field.
 
-**Cost.** One write without a sync for each `eth_getFilterLogs`.
+**Case.** The tester's case exits 0.
+
+**Cost.** One write for each `eth_getFilterLogs`, with a sync if it moves the cursor. No release has written the earlier layout.

@@ -144,8 +144,6 @@ struct ChainData {
     /// Transactions that wait, outside the pool, for their sender to reach their nonce.
     nonce_waiters: Waiters<(Address, u64), ()>,
     acknowledgements: Acknowledgements,
-    sync_acknowledgements: Acknowledgements,
-    sync_admissions: Acknowledgements,
 }
 
 /// One chain's endpoint. It implements both RPC namespaces.
@@ -170,8 +168,6 @@ impl Chain {
             message_waiters: Waiters::default(),
             nonce_waiters: Waiters::default(),
             acknowledgements: Acknowledgements::default(),
-            sync_acknowledgements: Acknowledgements::default(),
-            sync_admissions: Acknowledgements::default(),
             node,
         }))
     }
@@ -212,19 +208,8 @@ impl Chain {
         &self.0.nonce_waiters
     }
 
-    /// Those of `eth_sendRawTransaction`.
     pub fn acknowledgements(&self) -> &Acknowledgements {
         &self.0.acknowledgements
-    }
-
-    /// Those of `eth_sendRawTransactionSync`, with which clients also wait for a transaction that they have sent.
-    pub fn sync_acknowledgements(&self) -> &Acknowledgements {
-        &self.0.sync_acknowledgements
-    }
-
-    /// The admissions of `eth_sendRawTransactionSync`, whose calls can time out before their receipts.
-    pub fn sync_admissions(&self) -> &Acknowledgements {
-        &self.0.sync_admissions
     }
 
     pub fn get_handle(&self) -> Result<ChainHandle> {

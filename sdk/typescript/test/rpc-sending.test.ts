@@ -129,17 +129,46 @@ test("of viem's concurrent equal synchronous payments one succeeds, also after a
   }
 });
 
-test("a repeated synchronous send is refused before its timeout", async (context) => {
-  const { address } = network.accounts[19];
-  const readNonce = async () => Number(await call("eth_getTransactionCount", address, "pending"));
+/** Signs a payment whose nonce was read twice, and stops the sequencers. */
+async function prepareStalledPayment(context: TestContext) {
+  const readNonce = async () => Number(await call("eth_getTransactionCount", network.accounts[19].address, "pending"));
   const transaction = await signPayment(19, Math.max(await readNonce(), await readNonce()));
-  context.after(() => signalRole("sequencer", "SIGCONT"));
   signalRole("sequencer", "SIGSTOP");
+  context.after(async () => {
+    signalRole("sequencer", "SIGCONT");
+    await waitUntil("the receipt", () => call("eth_getTransactionReceipt", keccak256(transaction)));
+  });
+  return transaction;
+}
+
+test("a repeated synchronous send is refused before its timeout", async (context) => {
+  const transaction = await prepareStalledPayment(context);
   const requests = [0, 1].map((id) => createRequest("eth_sendRawTransactionSync", [transaction, 1000], id));
   const replies = await postJson(url, requests);
-  signalRole("sequencer", "SIGCONT");
-  await waitUntil("the receipt", () => call("eth_getTransactionReceipt", keccak256(transaction)));
   assert.deepEqual(new Set(replies.map(({ error }: any) => error?.code)), new Set([4, -32003]));
+});
+
+for (const method of ["eth_sendRawTransactionSync", "eth_sendRawTransaction"]) {
+  test(`${method} is refused while an older synchronous send of its bytes waits`, async (context) => {
+    const transaction = await prepareStalledPayment(context);
+    const firstReply = postJson(url, createRequest("eth_sendRawTransactionSync", [transaction]));
+    await waitUntil("the admission", () => call("interlane_getTransactionStatus", keccak256(transaction)));
+    await sleep(1_200);
+    // The earlier reads expire on a slow machine.
+    for (const _ of [0, 1]) await call("eth_getTransactionCount", network.accounts[19].address, "latest");
+    const parameters = method.endsWith("Sync") ? [transaction, 100] : [transaction];
+    await assertError(url, -32003, /repeated send/, method, ...parameters);
+    signalRole("sequencer", "SIGCONT");
+    assert.equal((await firstReply).result.status, "0x1");
+  });
+}
+
+test("a synchronous send can be repeated at once after its timeout", async (context) => {
+  const transaction = await prepareStalledPayment(context);
+  for (const _ of [0, 1]) await assertError(url, 4, /not finalized/, "eth_sendRawTransactionSync", transaction, 50);
+  const reply = call("eth_sendRawTransactionSync", transaction);
+  signalRole("sequencer", "SIGCONT");
+  assert.equal((await reply).status, "0x1");
 });
 
 test("an equal payment after a failover is refused or takes the next nonce", { todo: "PAY-25" }, async (context) => {

@@ -1,6 +1,7 @@
 //! Polled filters. Each is a cursor into history, so an unpolled filter accumulates nothing.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -11,6 +12,7 @@ use interlane_api::ErrorCode;
 use interlane_primitives::Hashable;
 use parking_lot::Mutex;
 
+use super::filter_files::{FilterUsage, StoredFilter};
 use super::logs::{LogCursor, get_page_bytes, get_resume_number, scan_logs, validate_filter};
 use crate::caller::Caller;
 use crate::chain::{Chain, JobClass};
@@ -25,6 +27,13 @@ const MAX_POLL_DELAY: Duration = Duration::from_secs(5);
 /// Block hashes in one answer. The next poll continues after them.
 const MAX_HASHES: u64 = 10_000;
 
+/// Why a filter's file is written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FilterEvent {
+    Installation,
+    Read { has_logs: bool },
+}
+
 pub(super) struct InstalledFilter {
     /// Absent for a block filter.
     pub log_filter: Option<Filter>,
@@ -36,15 +45,22 @@ pub(super) struct InstalledFilter {
 
 impl InstalledFilter {
     /// Leaves the blocks from before the installation out of later polls, because the client has their logs.
-    pub fn skip_old_blocks(&self) {
+    pub fn skip_old_blocks(&self, view: &View, id: U128) {
         let mut cursor = self.cursor.lock();
+        let has_logs = cursor.block_number < self.first_new_number;
         *cursor = LogCursor::at_block(self.first_new_number).max(*cursor);
+        self.write_cursor(view, id, *cursor, FilterEvent::Read { has_logs });
     }
 
-    fn write_cursor(&self, view: &View, id: U128, cursor: LogCursor, has_logs: bool) {
-        if let Some(filter) = &self.log_filter
-            && let Err(error) = view.node.filter_files.write_filter(view.chain_id(), id, cursor, filter, has_logs)
-        {
+    fn write_cursor(&self, view: &View, id: U128, cursor: LogCursor, event: FilterEvent) {
+        let Some(filter) = &self.log_filter else { return };
+        let (was_read, used_at_ms) = (event != FilterEvent::Installation, view.node.runtime.get_unix_time_ms());
+        let usage = FilterUsage { chain: view.chain_id(), was_read, used_at_ms };
+        let write_file = |json| {
+            let stored = StoredFilter { usage, cursor, first_new_number: self.first_new_number, json };
+            view.node.filter_files.write_filter(id, &stored, event == FilterEvent::Read { has_logs: true })
+        };
+        if let Err(error) = serde_json::to_vec(filter).map_err(Into::into).and_then(write_file) {
             tracing::warn!(%error, "cannot store a filter's cursor");
         }
     }
@@ -55,11 +71,12 @@ impl InstalledFilter {
         let to_block = self.log_filter.as_ref().and_then(Filter::get_to_block);
         let last_number = to_block.unwrap_or(u64::MAX).min(view.number());
         if cursor.block_number > last_number {
+            self.write_cursor(view, id, *cursor, FilterEvent::Read { has_logs: false });
             return Ok((FilterChanges::Empty, 0));
         } else if let Some(filter) = &self.log_filter {
             let page = scan_logs(view, filter, *cursor, last_number, get_page_bytes(view.config()))?;
             *cursor = page.next_cursor.unwrap_or(LogCursor::at_block(last_number + 1));
-            self.write_cursor(view, id, *cursor, !page.logs.is_empty());
+            self.write_cursor(view, id, *cursor, FilterEvent::Read { has_logs: !page.logs.is_empty() });
             return Ok((FilterChanges::Logs(page.logs), page.byte_count));
         }
         let (mut hashes, last_number) = (Vec::new(), last_number.min(cursor.block_number + MAX_HASHES - 1));
@@ -155,14 +172,14 @@ impl Filters {
     }
 
     /// Removes the filters that have left a new block unpolled for [`IDLE_TIMEOUT`], and returns the first blocks
-    /// that others have newly missed.
-    pub fn remove_expired(&self, newest_number: u64, now: Instant) -> BTreeSet<u64> {
-        let mut missed_numbers = BTreeSet::new();
+    /// that others have newly missed. A block outside `retained_numbers` does not count, because no poll can pass it.
+    pub fn remove_expired(&self, retained_numbers: RangeInclusive<u64>, now: Instant) -> BTreeSet<u64> {
+        let (mut missed_numbers, newest_number) = (BTreeSet::new(), *retained_numbers.end());
         self.installed.lock().retain(|_, entry| {
             // A poll that holds the cursor is reading the new blocks.
             let next_number = entry.filter.cursor.try_lock().map(|cursor| cursor.block_number);
             let to_block = entry.filter.log_filter.as_ref().and_then(Filter::get_to_block).unwrap_or(u64::MAX);
-            if let Some(number) = next_number.filter(|&number| number <= newest_number.min(to_block))
+            if let Some(number) = next_number.filter(|number| retained_numbers.contains(number) && *number <= to_block)
                 && now.duration_since(*entry.behind_since.get_or_insert(now)) > MAX_POLL_DELAY
                 && !std::mem::replace(&mut entry.has_missed_block, true)
             {
@@ -184,7 +201,9 @@ impl Chain {
     /// Removes the idle filters, and notes whether one has missed a block. It can block on the disk.
     pub fn review_filters(&self) {
         let newest_number = self.get_handle().map_or(u64::MAX, |handle| *handle.subscribe_finalized().borrow());
-        let missed_numbers = self.filters().remove_expired(newest_number, Instant::now());
+        let find_earliest_number = || Some(self.get_handle().ok()?.get_history().ok()?.get_earliest_number());
+        let numbers = find_earliest_number().unwrap_or(1)..=newest_number;
+        let missed_numbers = self.filters().remove_expired(numbers, Instant::now());
         let (Some(&first_number), Ok(view)) = (missed_numbers.first(), self.get_view()) else { return };
         // Otherwise each empty block would cause the next one for a client that polls slowly.
         let is_empty = |number| matches!(view.history.get_block(number), Ok(Some(block)) if block.receipts.is_empty());
@@ -197,7 +216,7 @@ impl Chain {
     pub(super) async fn store_filter(&self, id: U128) -> Result<()> {
         let filter = self.filters().access(id)?;
         self.query(move |view| {
-            filter.write_cursor(view, id, *filter.cursor.lock(), false);
+            filter.write_cursor(view, id, *filter.cursor.lock(), FilterEvent::Installation);
             Ok(())
         })
         .await
@@ -209,10 +228,10 @@ impl Chain {
             return self.filters().access(id);
         }
         let stored = self.query(move |view| Ok(view.node.filter_files.read_filter(view.chain_id(), id))).await?;
-        if let Some((cursor, filter)) = stored {
-            let (log_filter, _permit) = (Some(filter), self.filters().acquire_permit()?);
+        if let Some(StoredFilter { cursor, first_new_number, json, .. }) = stored {
+            let (log_filter, _permit) = (Some(serde_json::from_slice(&json)?), self.filters().acquire_permit()?);
             self.filters()
-                .insert_filter(id, InstalledFilter { log_filter, cursor: cursor.into(), first_new_number: 0, _permit });
+                .insert_filter(id, InstalledFilter { log_filter, cursor: cursor.into(), first_new_number, _permit });
         }
         self.filters().access(id)
     }
@@ -243,14 +262,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_filter_misses_no_block_after_its_to_block() {
-        for (to_block, expected) in [(7_u64, BTreeSet::new()), (8, BTreeSet::from([8]))] {
+    fn a_filter_misses_no_block_that_is_pruned_or_after_its_to_block() {
+        for (earliest, to_block, expected) in [(1, 7_u64, None), (8, 8, Some(8)), (9, 9, None)] {
             let (filters, start) = (Filters::new(1), Instant::now());
             let (log_filter, cursor) = (Some(Filter::new().to_block(to_block)), LogCursor::at_block(8).into());
             let _permit = filters.quota.acquire_permit(&Arc::default()).unwrap();
             filters.insert_filter(U128::ONE, InstalledFilter { log_filter, cursor, first_new_number: 8, _permit });
-            filters.remove_expired(9, start);
-            assert_eq!(filters.remove_expired(9, start + 2 * MAX_POLL_DELAY), expected);
+            filters.remove_expired(earliest..=9, start);
+            assert_eq!(filters.remove_expired(earliest..=9, start + 2 * MAX_POLL_DELAY), BTreeSet::from_iter(expected));
         }
     }
 
@@ -261,7 +280,8 @@ mod tests {
         let id = U128::ONE;
         filters.insert_filter(id, InstalledFilter { log_filter: None, cursor, first_new_number: 8, _permit });
         let remove_expired = |checks: [(u64, u32); 3]| {
-            checks.map(|(number, timeout_count)| filters.remove_expired(number, start + IDLE_TIMEOUT * timeout_count))
+            checks
+                .map(|(number, timeout_count)| filters.remove_expired(1..=number, start + IDLE_TIMEOUT * timeout_count))
         };
         remove_expired([(7, 0), (7, 2), (8, 4)]);
         assert!(filters.access(id).is_ok());

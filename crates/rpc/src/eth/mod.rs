@@ -300,10 +300,11 @@ impl EthApiServer for Chain {
         let filter = installed.log_filter.clone();
         let logs =
             self.get_logs(filter.ok_or_else(|| RpcError::new(ErrorCode::InvalidInput, "not a log filter"))?).await?;
-        installed.skip_old_blocks();
-        // A restart would otherwise return these logs again as changes.
-        self.store_filter(id).await?;
-        Ok(logs)
+        let skip_old_blocks = move |view: &View| {
+            installed.skip_old_blocks(view, id);
+            Ok(logs)
+        };
+        Ok(self.query(skip_old_blocks).await?)
     }
 
     async fn uninstall_filter(&self, id: U128) -> RpcResult<bool> {

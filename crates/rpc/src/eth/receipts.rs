@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use interlane_execution::{ChainBlock, Origin};
-use interlane_primitives::{Address, Hash};
+use interlane_execution::ChainBlock;
+use interlane_primitives::Hash;
 use serde_json::value::{RawValue, to_raw_value};
 use tokio::time::{Instant, sleep_until};
 
@@ -29,14 +29,6 @@ const MAX_INLINE_BYTES: usize = 32 << 10;
 pub(crate) struct ReceiptLocation {
     block: Arc<ChainBlock>,
     position: ReceiptPosition,
-}
-
-impl ReceiptLocation {
-    /// Returns `None` for the receipt of a message or return.
-    pub(super) fn find_sender_and_nonce(&self) -> Option<(Address, u64)> {
-        let Origin::Transaction(transaction) = &self.block.receipts[self.position.index].origin else { return None };
-        Some((transaction.sender, transaction.nonce))
-    }
 }
 
 impl Chain {

@@ -15,7 +15,7 @@ use interlane_rollup::{AdmissionError, ChainHandle};
 use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout};
 
-use super::acknowledgements::{Acknowledgements, REPEAT_WINDOW};
+use super::acknowledgements::{ActiveSend, REPEAT_WINDOW};
 use crate::caller::Caller;
 use crate::chain::Chain;
 use crate::error::{Result, RpcError};
@@ -131,20 +131,21 @@ impl Chain {
             if !is_stored && !was_ordered && handle.get_pool_transaction(&acceptance.hash).is_some() {
                 return Err(RpcError::describe_unconfirmed(acceptance.hash, "is in the pool, but could not be stored"));
             }
-            self.check_repeat(&handle, self.acknowledgements(), acceptance)
+            self.check_repeat(&handle, acceptance)?.record_success();
+            Ok(acceptance.hash)
         };
         results.into_iter().zip(was_ordered).map(acknowledge_send).collect()
     }
 
-    /// Records a success in `acknowledgements`. It fails if the bytes have just had one, and may have been signed again.
+    /// Fails if another call has sent the same bytes or still does, and they may have been signed again.
     fn check_repeat(
         &self,
         handle: &ChainHandle,
-        acknowledgements: &Acknowledgements,
         Acceptance { hash, sender_and_nonce }: Acceptance,
-    ) -> Result<Hash> {
-        if acknowledgements.record_success(hash) {
-            return Ok(hash);
+    ) -> Result<ActiveSend<'_>> {
+        let send = self.acknowledgements().start_send(hash);
+        if !send.is_repeat {
+            return Ok(send);
         }
         let find_pooled = || handle.get_pool_transaction(&hash).map(|pooled| (pooled.sender, pooled.nonce));
         // It can have been finalized since its admission.
@@ -159,7 +160,7 @@ impl Chain {
                 _ => false,
             }
         });
-        if is_retry { Ok(hash) } else { Err(RpcError::describe_repeat(hash)) }
+        if is_retry { Ok(send) } else { Err(RpcError::describe_repeat(hash)) }
     }
 
     /// Replaces each refusal of a transaction that this node has admitted or executed.
@@ -227,15 +228,15 @@ impl Chain {
         caller.release_call_permit();
         let deadline = caller.received_at + timeout;
         let admitted = self.admit_without_gap(&handle, transaction, deadline).await.map_err(describe_refusal)?;
-        // After a timeout, viem fetches the receipt or asks another node, so the check below would not be reached.
-        self.check_repeat(&handle, self.sync_admissions(), admitted)?;
+        // After a timeout, viem fetches the receipt or asks another node, so the check cannot wait for the receipt.
+        let send = self.check_repeat(&handle, admitted)?;
         let receipt = self.wait_for_receipt(hash, deadline).await.ok().flatten().ok_or_else(|| {
             RpcError::describe_unconfirmed(hash, format_args!("was admitted, but was not finalized within {timeout:?}"))
         })?;
         let describe_failure = |error| RpcError::describe_unconfirmed(hash, format_args!("is finalized ({error})"));
-        let acceptance = Acceptance { hash, sender_and_nonce: receipt.find_sender_and_nonce() };
         let receipt = self.serialize_receipt(receipt).await.map_err(describe_failure)?;
-        self.check_repeat(&handle, self.sync_acknowledgements(), acceptance).map(|_| receipt)
+        send.record_success();
+        Ok(receipt)
     }
 
     async fn admit_without_gap(
