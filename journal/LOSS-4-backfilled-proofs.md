@@ -14,7 +14,7 @@ The tester's cases `rpc/proofs-lost-after-rebuild.mjs`, `recovery/rebuilt-node-a
 
 **Cost.** One more metadata row for each queue; existing rows keep their format. A node that the bug has affected replays its chain once, in the background.
 
-Serving the prefix before the gap is filled was considered and is impossible: its proofs need nodes from the gap.
+Under a current header, the prefix's proofs need nodes from the gap. [LOSS-24](LOSS-24-outage-of-only-archive.md) serves it under an older one.
 
 ## With retention
 
@@ -22,7 +22,7 @@ A node with `retention_ms` cannot replay old blocks, so the first fix left it ou
 one retention period, the proofs of resolved messages ended early.
 
 **Fix.** After a snapshot that skips entries, the node copies them from the chain's other nodes (`GetOlderEntries`, a new method), newest
-first, in pages of 1 MiB. Its own peaks authenticate each page and its release paths. A stored mark makes it continue after a restart.
+first, in pages of 1 MiB. Its own peaks authenticate each page and its release paths. It continues after a restart.
 It is unready until it has asked each peer once, and asks silent ones again for one retention period. For the loss of all nodes at
 once, every snapshot also holds up to 16 MiB of the newest resolved entries.
 

@@ -26,6 +26,6 @@ pub use chain::{BlockCommitment, ChainHistory, FinalizedHeader};
 pub use error::HistoryError;
 pub use hashed_receipts::HashedReceipts;
 pub use index::Term;
-pub use outbox::{EntryPage, QueueSnapshot, ReleaseNodes};
+pub use outbox::{EarlierEntries, EntryPage, OutboxProof, QueueSnapshot, ReleaseNodes};
 pub use process::History;
 pub use steps::{Step, StepKind, iter_steps};

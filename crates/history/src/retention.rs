@@ -44,6 +44,17 @@ impl SegmentUse {
     }
 }
 
+fn build_sample_key(timestamp_ms: u64) -> Vec<u8> {
+    Metadata::ResolvedCounts.build_key(&timestamp_ms.to_be_bytes())
+}
+
+/// Returns the newest sample from before `timestamp_ms`.
+pub(crate) fn read_resolved_counts(tables: &Tables, timestamp_ms: u64) -> Result<BTreeMap<QueueId, u64>> {
+    let row =
+        tables.metadata.scan_range(build_sample_key(0)..build_sample_key(timestamp_ms)).next_back().transpose()?;
+    row.map_or(Ok(BTreeMap::new()), |(_, value)| decode_value(&value))
+}
+
 impl History {
     /// Stores that `counts` entries of each queue were resolved by `timestamp_ms`, unless the last sample is less than
     /// `interval_ms` older. Returns the newest sample from before `before_timestamp_ms`, and deletes the older ones.
@@ -55,13 +66,12 @@ impl History {
         before_timestamp_ms: u64,
     ) -> Result<BTreeMap<QueueId, u64>> {
         let (Tables { store, metadata, .. }, mut batch) = (&self.storage.tables, WriteBatch::new());
-        let build_key = |timestamp_ms: u64| Metadata::ResolvedCounts.build_key(&timestamp_ms.to_be_bytes());
-        let recent_keys = build_key(timestamp_ms.saturating_sub(interval_ms) + 1)..=build_key(u64::MAX);
+        let recent_keys = build_sample_key(timestamp_ms.saturating_sub(interval_ms) + 1)..=build_sample_key(u64::MAX);
         if metadata.scan_range(recent_keys).next().transpose()?.is_none() {
-            batch.insert(metadata, build_key(timestamp_ms), encode_value(counts));
+            batch.insert(metadata, build_sample_key(timestamp_ms), encode_value(counts));
         }
         let mut newest_row = None;
-        for row in metadata.scan_range(build_key(0)..build_key(before_timestamp_ms)) {
+        for row in metadata.scan_range(build_sample_key(0)..build_sample_key(before_timestamp_ms)) {
             if let Some((key, _)) = newest_row.replace(row?) {
                 batch.remove(metadata, key);
             }

@@ -20,12 +20,12 @@ pub(crate) enum Metadata {
     HashedReceipts,
     /// The location of the newest record that a row refers to.
     LastRecord,
-    /// How many entries of a queue are stored below its retained ones.
-    QueuePrefix,
     /// The resolved count of each queue, by the timestamp of the sample.
-    ResolvedCounts,
-    /// The timestamp of a chain's last snapshot that skipped outbox entries which a peer may still hold.
-    SkippedEntries,
+    ResolvedCounts = 8,
+    /// The entries of a queue that are stored below its retained ones.
+    EarlierRanges = 10,
+    /// The newest proof of a chain's queue heads.
+    OutboxProof,
 }
 
 impl Metadata {

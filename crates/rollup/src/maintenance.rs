@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_primitives::ChainId;
+use interlane_history::ChainHistory;
+use interlane_primitives::{ChainId, QueueId};
 use metrics::gauge;
 use tracing::warn;
 
@@ -16,6 +17,8 @@ use crate::{ChainHandle, StorageError};
 const GAUGE_INTERVAL: Duration = Duration::from_millis(500);
 /// Samples of the consumed counts in one retention period.
 const CONSUMPTION_SAMPLE_COUNT: u32 = 16;
+/// Without retention, the time between samples doubles from the first value to the second.
+const ARCHIVE_SAMPLE_INTERVALS: (Duration, Duration) = (Duration::from_secs(60), Duration::from_secs(3_600));
 
 pub(crate) async fn update_gauges(node: Arc<Node>) {
     let batch_lifetime = Duration::from_secs(5) + 2 * node.context.parameters.finality_wait();
@@ -71,28 +74,49 @@ fn record_gauges(handle: &ChainHandle) {
         .set(input_number.saturating_sub(progress.get_committed_number()) as f64);
 }
 
+/// Returns the history of each hosted queue, and a lower bound of its resolved entries.
+async fn fetch_resolved_counts(node: &Arc<Node>) -> (BTreeMap<QueueId, ChainHistory>, BTreeMap<QueueId, u64>) {
+    let (mut histories, mut consumed_returns) = (BTreeMap::new(), Vec::new());
+    for handle in node.list_chains() {
+        let (Ok(state), Ok(history)) = (handle.get_finalized_state(), handle.get_history()) else { continue };
+        for (_, record) in state.channels().iter_records() {
+            for (queue, _) in list_queues(handle.id(), std::iter::once(record)) {
+                histories.insert(queue, history.clone());
+                consumed_returns.push((queue, record.consumed_returns));
+            }
+        }
+    }
+    node.consumed.refresh_counts(histories.keys().map(|queue| queue.consumer).collect(), Duration::ZERO).await;
+    let counts =
+        consumed_returns.into_iter().map(|(queue, count)| (queue, node.consumed.get_resolved_count(queue, count)));
+    (histories, counts.collect())
+}
+
+/// Lets a node without retention tell which entries a peer with retention does not need.
+pub(crate) async fn sample_resolved_counts(node: Arc<Node>) {
+    let mut interval = ARCHIVE_SAMPLE_INTERVALS.0;
+    loop {
+        node.context.runtime.sleep(interval).await;
+        interval = ARCHIVE_SAMPLE_INTERVALS.1.min(2 * interval);
+        let ((_, counts), history) = (fetch_resolved_counts(&node).await, node.history.clone());
+        if node.context.base.check_feed().is_err() {
+            continue;
+        }
+        let timestamp_ms = node.context.base.get_finalized().header.timestamp_ms;
+        let store_sample = move || history.sample_resolved_counts(&counts, timestamp_ms, 0, 0);
+        if let Err(error) = node.context.runtime.run_blocking(store_sample).await {
+            warn!(%error, "failed to store the resolved counts");
+        }
+    }
+}
+
 /// Deletes the blocks that are older than `retention`, and the outbox entries that were resolved as long ago.
 /// An entry proves its message's outcome, so its retention starts at the resolution, however long it has waited.
 pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
     let mut clock = RetentionClock::new(retention);
     loop {
         node.context.runtime.sleep((retention / 8).clamp(Duration::from_secs(1), Duration::from_secs(60))).await;
-        let mut histories = BTreeMap::new();
-        for handle in node.list_chains() {
-            let (Ok(state), Ok(history)) = (handle.get_finalized_state(), handle.get_history()) else { continue };
-            for (_, record) in state.channels().iter_records() {
-                let queues = list_queues(handle.id(), std::iter::once(record));
-                histories
-                    .extend(queues.into_iter().map(|(queue, _)| (queue, (history.clone(), record.consumed_returns))));
-            }
-        }
-        let consumers = histories.keys().map(|queue| queue.consumer).collect();
-        node.consumed.refresh_counts(consumers, Duration::ZERO).await;
-        let counts = histories
-            .iter()
-            .map(|(&queue, &(_, consumed_returns))| (queue, node.consumed.get_resolved_count(queue, consumed_returns)))
-            .collect();
-
+        let (histories, counts) = fetch_resolved_counts(&node).await;
         // The genesis or an old head would hold the cutoff back for a whole retention period.
         if node.context.base.check_feed().is_err() {
             continue;
@@ -106,7 +130,7 @@ pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
             let interval_ms = (retention / CONSUMPTION_SAMPLE_COUNT).as_millis() as u64;
             let old_counts = pruner.history.sample_resolved_counts(&counts, timestamp_ms, interval_ms, before_ms)?;
             let mut producers = BTreeMap::new();
-            for (queue, (history, _)) in histories {
+            for (queue, history) in histories {
                 history.prune_queue(queue, old_counts.get(&queue).copied().unwrap_or(0), before_ms)?;
                 producers.insert(queue.producer, history);
             }

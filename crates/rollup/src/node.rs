@@ -97,6 +97,8 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
     runtime.spawn(crate::snapshot::upload_snapshots(node.clone()));
     if let Some(retention) = node.context.config.retention {
         runtime.spawn(crate::maintenance::prune_history(node.clone(), retention));
+    } else {
+        runtime.spawn(crate::maintenance::sample_resolved_counts(node.clone()));
     }
     Ok(RollupHandle(node))
 }

@@ -283,8 +283,10 @@ pub(crate) async fn write_checkpoints(node: Arc<Node>) {
 
 async fn write_checkpoint(node: &Arc<Node>, includes_idle_chains: bool) -> Result<(), StorageError> {
     let _guard = node.store.write_lock.lock().await;
-    let (mut updates, mut written_counts) = (Vec::new(), Vec::new());
+    let (mut updates, mut written_counts, mut proofs) = (Vec::new(), Vec::new(), Vec::new());
     for handle in node.list_chains() {
+        let service = &handle.services().proofs;
+        proofs.extend(service.prove_changed_outbox().map(|proof| (service.clone(), proof)));
         let progress = handle.tracker().read_progress();
         let is_due = includes_idle_chains || !progress.unpersisted().is_empty();
         if let Some(block) = progress.get_resume_point().filter(|_| is_due) {
@@ -292,12 +294,13 @@ async fn write_checkpoint(node: &Arc<Node>, includes_idle_chains: bool) -> Resul
             written_counts.push((handle.clone(), progress.unpersisted().len()));
         }
     }
-    if updates.is_empty() {
+    if updates.is_empty() && proofs.is_empty() {
         return Ok(());
     }
     let writer = node.clone();
     let write_all = move || {
         writer.history.sync()?;
+        proofs.iter().try_for_each(|(service, proof)| service.store_outbox_proof(proof))?;
         writer.store.write_changes(&updates)?;
         for (handle, written_count) in written_counts {
             handle.tracker().update_progress(|progress| progress.mark_persisted(written_count));

@@ -6,15 +6,16 @@ use std::sync::Arc;
 use interlane_channel::{DeliveryError, OutboxStore, QueueAppend, build_delivery, prove_releases, slice_entries};
 use interlane_execution::ChainState;
 use interlane_follower::VerificationError;
-use interlane_history::{ChainHistory, HistoryError};
+use interlane_history::{ChainHistory, HistoryError, OutboxProof};
 use interlane_primitives::{
     BlockRef, ChainRecord, Delivery, FinalityProof, Hash, Height, Inclusion, QueueEntries, QueueId, Registry,
 };
 use interlane_wire::Refusal;
 use interlane_wire::base::{ChainFilter, Checkpoint, GetCheckpoint};
 use interlane_wire::rollup::QueueRange;
+use parking_lot::Mutex;
 
-use crate::chain::{ChainTracker, MAX_CHAIN_LAG, PendingBlock};
+use crate::chain::{BaseRecord, ChainTracker, MAX_CHAIN_LAG, PendingBlock};
 use crate::context::NodeContext;
 
 /// A finalized state, with everything that a light client needs to check it.
@@ -50,11 +51,13 @@ pub(crate) struct ProofService {
     node: Arc<NodeContext>,
     chain: Arc<ChainTracker>,
     proved_state: tokio::sync::Mutex<Option<ProvedState>>,
+    /// The outbox root of the last proof that a checkpoint has stored.
+    stored_outbox_root: Mutex<Option<Hash>>,
 }
 
 impl ProofService {
     pub fn new(node: Arc<NodeContext>, chain: Arc<ChainTracker>) -> Self {
-        Self { node, chain, proved_state: Default::default() }
+        Self { node, chain, proved_state: Default::default(), stored_outbox_root: Mutex::default() }
     }
 
     /// See [`crate::ChainHandle::get_proved_state`].
@@ -67,7 +70,10 @@ impl ProofService {
                 && proved.header.height >= min_height
                 && self.is_recent(proved.header)
         };
-        *cached = cached.take().filter(is_current).or_else(|| self.prove_from_feed().filter(is_current));
+        *cached = cached
+            .take()
+            .filter(is_current)
+            .or_else(|| self.prove_from_feed(|record| self.is_recent(record.header)).filter(is_current));
         if let Some(proved) = &*cached {
             return Ok(proved.clone());
         }
@@ -87,26 +93,43 @@ impl ProofService {
         Ok(cached.insert(proved).clone())
     }
 
-    /// Proves the finalized record under the header that last changed it, with what the base feed has delivered.
-    fn prove_from_feed(&self) -> Option<ProvedState> {
-        let (state, header, chain) = {
+    /// Proves the finalized record under the header that last changed it, with what the base feed has delivered, if
+    /// `is_usable` accepts that record.
+    fn prove_from_feed(&self, is_usable: impl FnOnce(&BaseRecord) -> bool) -> Option<ProvedState> {
+        let (state, record) = {
             let progress = self.chain.read_progress();
             let record = progress.get_finalized_record()?;
-            (
-                progress.find_committed_state(&record.chain.record.commitment)?.clone(),
-                record.header,
-                record.chain.clone(),
-            )
+            (progress.find_committed_state(&record.chain.record.commitment)?.clone(), record.clone())
         };
         let head = self.node.base.get_head();
-        if !self.is_recent(header) || header.height > head.header.finalized.height {
+        if !is_usable(&record) || record.header.height > head.header.finalized.height {
             return None;
         }
+        let BaseRecord { header, chain, .. } = record;
         let get_header = |height| self.node.headers.get_header(height).map(|(_, header)| (*header).clone());
         let headers = (header.height..=head.header.finalized.height).map(get_header).chain([Some(head.header.clone())]);
         let finality =
             FinalityProof { certificate: head.certificate.clone()?, headers: headers.collect::<Option<_>>()? };
         Some(ProvedState { state, chain, header, finality: finality.into() })
+    }
+
+    /// Returns a proof of the finalized outbox, unless that has not changed since [`Self::store_outbox_proof`]. The history
+    /// has its block.
+    pub fn prove_changed_outbox(&self) -> Option<OutboxProof> {
+        let latest_number = self.chain.get_history().ok()?.get_latest_number();
+        let ProvedState { state, chain, finality, .. } = self.prove_from_feed(|record| {
+            let commitment = &record.chain.record.commitment;
+            commitment.block_number <= latest_number && *self.stored_outbox_root.lock() != Some(commitment.outbox_root)
+        })?;
+        let channels = state.channels().iter_records().filter_map(|(peer, _)| state.channels().prove_record(peer));
+        Some(OutboxProof { finality: Arc::unwrap_or_clone(finality), chain, channels: channels.collect() })
+    }
+
+    /// Stores a result of [`Self::prove_changed_outbox`] from before the last sync. It blocks on the disk.
+    pub fn store_outbox_proof(&self, proof: &OutboxProof) -> Result<(), HistoryError> {
+        self.chain.get_history().map_or(Ok(()), |history| history.store_outbox_proof(proof))?;
+        *self.stored_outbox_root.lock() = Some(proof.chain.record.commitment.outbox_root);
+        Ok(())
     }
 
     /// Drops the cached proof once it is old. Its state keeps every trie node that later blocks have replaced.

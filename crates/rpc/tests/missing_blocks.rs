@@ -10,11 +10,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::hex;
-use interlane_api::ErrorCode;
-use interlane_channel::compute_message_ids;
+use alloy_sol_types::SolCall;
+use interlane_api::{DeliveryProof, Encoded, ErrorCode, OutcomeProof};
+use interlane_channel::{ProvenDelivery, compute_message_ids};
 use interlane_execution::UnsignedTransaction;
+use interlane_execution::abi::IGateway;
+use interlane_follower::LightClient;
 use interlane_network::Direction;
-use interlane_primitives::{ApprovedChange, Bytes, Fault, Hash, Hashable, RegistryChange, RegistryOperation};
+use interlane_primitives::{
+    ApprovedChange, Bytes, Delivery, Fault, GATEWAY_ADDRESS, Hash, Hashable, QueueEntries, QueueId, QueueKind,
+    RegistryChange, RegistryOperation,
+};
 use interlane_runtime::{Runtime, RuntimeConfig};
 use interlane_wire::base::PostChange;
 use interlane_wire::rollup::{GetDeliveries, QueueRange};
@@ -81,12 +87,19 @@ impl Endpoint {
         self.executor.block_on(async { tokio::time::timeout(TIMEOUT, self.websocket.on_disconnect()).await }).unwrap();
     }
 
-    /// Admission is a task of the node, so virtual time advances slowly during this request.
     async fn send_transaction(&self, cluster: &Cluster, raw: Bytes) -> Result<Value, ErrorCode> {
+        self.call_node(cluster, "eth_sendRawTransaction", vec![json!(hex::encode_prefixed(raw))]).await
+    }
+
+    /// For requests that need a task of the node. Virtual time advances slowly meanwhile.
+    async fn call_node(
+        &self,
+        cluster: &Cluster,
+        method: &'static str,
+        parameters: Vec<Value>,
+    ) -> Result<Value, ErrorCode> {
         let client = self.client.clone();
-        let call = self
-            .executor
-            .spawn(async move { client.request("eth_sendRawTransaction", [hex::encode_prefixed(raw)]).await });
+        let call = self.executor.spawn(async move { client.request(method, parameters).await });
         while !call.is_finished() {
             std::thread::sleep(Duration::from_millis(10));
             cluster.sleep_ms(1).await;
@@ -378,5 +391,93 @@ fn bytes_that_a_speculative_block_has_executed_are_pooled_when_their_hash_is_ret
         cluster.simulation.wait_until(TIMEOUT, || cluster.get_pending_balance(OPERATOR) == 1).await;
         assert_eq!(Endpoint::start(&cluster).send_transaction(&cluster, raw).await, Ok(json!(hash)));
         assert!(cluster.get_chain(OPERATOR, SOURCE).get_pool_transaction(&hash).is_some());
+    });
+}
+
+/// Sends 80 payments from [`SOURCE`] and 80 messages to it, which revert if `gas_limit` is not 0, and resolves them all.
+async fn resolve_messages(cluster: &mut Cluster, first_nonce: u64, gas_limit: u64) {
+    let (asset, amount, payload) = Default::default();
+    let input =
+        IGateway::sendCall::from((SOURCE.0, RECIPIENT, asset, amount, 0, gas_limit, payload)).abi_encode().into();
+    let (chain, to, gas_limit) = (DESTINATION, Some(GATEWAY_ADDRESS), 200_000);
+    let template = UnsignedTransaction { chain, gas_limit, fee_cap: 1_000_000, to, input, ..Default::default() };
+    let sign_call = |nonce| cluster.wallet.sign_transaction(UnsignedTransaction { nonce, ..template.clone() });
+    let calls = (first_nonce..first_nonce + 80).map(sign_call).collect();
+    assert!(cluster.get_chain(VERIFIERS[0], chain).submit_transactions(calls).await.iter().all(Result::is_ok));
+    cluster.send_payments(VERIFIERS[0], SOURCE, DESTINATION, 80).await;
+    for (producer, consumer, kind) in [
+        (SOURCE, DESTINATION, QueueKind::Messages),
+        (DESTINATION, SOURCE, QueueKind::Messages),
+        (SOURCE, DESTINATION, QueueKind::Returns),
+    ] {
+        cluster.sleep_ms(1_000).await;
+        let handle = cluster.get_chain(VERIFIERS[0], consumer);
+        let state = handle.get_finalized_state().unwrap();
+        let record = state.channels().iter_records().find(|(_, record)| record.peer == producer);
+        let start = record.map_or(0, |(_, record)| record.get_consumed_count(kind));
+        let ranges = vec![QueueRange { queue: QueueId { producer, consumer, kind }, start, end: u64::MAX }];
+        let request = GetDeliveries { header: None, ranges };
+        for delivery in cluster
+            .client
+            .call(cluster.get_node_id(VERIFIERS[0]), &request, TIMEOUT)
+            .await
+            .unwrap()
+            .into_iter()
+            .flatten()
+        {
+            handle.submit_delivery(delivery).await.unwrap();
+        }
+    }
+    cluster.sleep_ms(15_000).await;
+}
+
+fn verify_delivery(cluster: &Cluster, DeliveryProof { finality, delivery }: DeliveryProof) -> Delivery {
+    let header = LightClient::new(&cluster.keys.genesis).unwrap().verify_finality(&finality).unwrap();
+    let proven = ProvenDelivery::from_entry_proof(cluster.keys.id(), Arc::new(delivery.clone())).unwrap();
+    proven.check_header(header.block().hash, header.header().chains_root).unwrap();
+    delivery
+}
+
+#[test]
+fn the_only_node_without_retention_keeps_its_earlier_proofs_after_each_outage() {
+    let configure = |config: &mut interlane_rollup::Config| config.retention = Some(Duration::from_secs(2));
+    run_configured_cluster(configure, async |mut cluster| {
+        cluster.config.retention = None;
+        cluster.start_host(OPERATOR).await;
+        // The operator misses the second and the fourth round. The first has no returns.
+        for round in 0..4 {
+            if round % 2 == 1 {
+                cluster.simulation.cut_power(OPERATOR);
+            }
+            resolve_messages(&mut cluster, 80 * round, if round == 0 { 0 } else { 50_000 }).await;
+            cluster.start_host(OPERATOR).await;
+            cluster.simulation.wait_until(TIMEOUT, || cluster.nodes[OPERATOR].check_ready().is_ok()).await;
+        }
+        let endpoint = Endpoint::start(&cluster);
+        for nonce in [0, 79, 80, 160, 239, 240] {
+            let parameters = vec![json!(DESTINATION), json!("messages"), json!(nonce), json!(1)];
+            let sent = endpoint.call_node(&cluster, "interlane_getDeliveryProof", parameters).await;
+            let outcome =
+                endpoint.call_node(&cluster, "interlane_getOutcomeProof", vec![json!(DESTINATION), json!(nonce)]).await;
+            if nonce / 80 % 2 == 1 {
+                assert_eq!([sent, outcome], [(); 2].map(|()| Err(ErrorCode::PrunedHistory)), "nonce {nonce}");
+                continue;
+            }
+            let Encoded(proof) = serde_json::from_value(sent.unwrap()).unwrap();
+            assert_eq!(verify_delivery(&cluster, proof).start, nonce);
+            match serde_json::from_value::<Encoded<_>>(outcome.unwrap()).unwrap().0 {
+                OutcomeProof::NoReturns(proof) => {
+                    let record = proof.channel.record;
+                    assert_eq!((nonce / 80, record.consumed_messages, record.returns.leaf_count), (0, 80, 0));
+                }
+                OutcomeProof::Returns(proof) => {
+                    let entries = verify_delivery(&cluster, *proof).entries;
+                    assert!(
+                        matches!(entries, QueueEntries::Returns(returns) if returns[0].nonce == nonce),
+                        "nonce {nonce}"
+                    );
+                }
+            }
+        }
     });
 }

@@ -74,7 +74,7 @@ pub struct GetOlderEntries {
     pub queue: QueueId,
     pub end: u64,
     pub release_count: u64,
-    /// A node that keeps everything serves no page that ends with an entry from before this time.
+    /// No page is served whose entries are known to have been resolved before this time.
     pub min_timestamp_ms: u64,
 }
 

@@ -3,7 +3,7 @@
 //! Entries are stored in rows of at most one aligned group of 32. Nodes inside a group are recomputed from its
 //! entries, so nodes take about 4 bytes of disk for each leaf instead of 64. See `journal/outbox-storage.md`.
 
-mod backfill;
+mod earlier_ranges;
 mod older_entries;
 mod releases;
 mod rows;
@@ -12,6 +12,7 @@ mod snapshot;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use interlane_channel::{OutboxStore, QueueAppend};
 use interlane_merkle::{MountainRange, count_nodes, list_peak_positions, locate_node};
@@ -19,6 +20,7 @@ use interlane_primitives::{ChainId, Hash, NetworkId, QueueEntries, QueueId, Queu
 use interlane_runtime::WriteBatch;
 use parking_lot::RwLock;
 
+pub use self::earlier_ranges::{EarlierEntries, OutboxProof};
 pub use self::older_entries::EntryPage;
 pub use self::releases::ReleaseNodes;
 pub(crate) use self::rows::UnsyncedQueue;
@@ -61,8 +63,8 @@ pub(crate) struct Outbox {
     network_id: NetworkId,
     tables: Tables,
     queues: RwLock<BTreeMap<QueueId, Queue>>,
-    /// The value of [`Metadata::SkippedEntries`].
-    skip_timestamp_ms: RwLock<Option<u64>>,
+    /// The snapshots that were imported since the outbox was opened.
+    import_count: AtomicU64,
 }
 
 impl Outbox {
@@ -72,8 +74,7 @@ impl Outbox {
             let record: QueueRecord = decode_value(&row?.1)?;
             queues.insert(record.queue, Queue { indexes: record.indexes, ..Queue::default() });
         }
-        let skip_timestamp_ms = RwLock::new(read_value(&tables.metadata, older_entries::build_skip_key(chain))?);
-        Ok(Self { network_id, tables, queues: RwLock::new(queues), skip_timestamp_ms })
+        Ok(Self { network_id, tables, queues: RwLock::new(queues), import_count: AtomicU64::new(0) })
     }
 
     pub fn append(&self, appends: &[QueueAppend]) -> Result<()> {
@@ -125,6 +126,34 @@ impl Outbox {
         let rows = self.tables.entries.scan_range(build_queue_key(queue, indexes.start + 1)..=last_key);
         rows.map(|row| decompress_value(&row?.1))
     }
+
+    fn collect_rows(&self, queue: QueueId, indexes: Range<u64>, collector: &mut EntryCollector) -> Result<()> {
+        for row in self.scan_rows(queue, indexes) {
+            let row = row?;
+            collector.extend(row.start, &row.entries);
+            if collector.is_full() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the node at `position`, or recomputes it from the entries of `store`, which start at `first_index`.
+    fn read_stored_node(
+        &self,
+        store: &impl OutboxStore<Error = HistoryError>,
+        queue: QueueId,
+        position: u64,
+        first_index: u64,
+    ) -> Result<Option<Hash>> {
+        let (last_leaf, level) = locate_node(position);
+        if is_node_stored(last_leaf, level, first_index) {
+            return read_value(&self.tables.nodes, build_queue_key(queue, position));
+        }
+        let entries = store.read_entries(queue, last_leaf + 1 - (1 << level)..last_leaf + 1, usize::MAX)?;
+        let nodes = append_leaves(&mut MountainRange::default(), self.network_id, &entries);
+        Ok(nodes.last().copied().filter(|_| entries.len() == 1 << level))
+    }
 }
 
 impl OutboxStore for ChainHistory {
@@ -139,13 +168,7 @@ impl OutboxStore for ChainHistory {
         let mut collector = EntryCollector::new(queue.kind, range.clone(), max_bytes);
         if !stored_range.is_empty() {
             outbox.check_retained(queue, range.start)?;
-            for row in outbox.scan_rows(queue, stored_range) {
-                let row = row?;
-                collector.extend(row.start, &row.entries);
-                if collector.is_full() {
-                    break;
-                }
-            }
+            outbox.collect_rows(queue, stored_range, &mut collector)?;
             // Checked before the scan, which a backfill can overtake, and after it, because pruning can too.
             outbox.check_retained(queue, range.start)?;
         }
@@ -163,13 +186,7 @@ impl OutboxStore for ChainHistory {
         if queue.is_release_log() {
             return outbox.read_release_node(queue, position);
         }
-        let (last_leaf, level) = locate_node(position);
-        if is_node_stored(last_leaf, level, indexes.start) {
-            return read_value(&outbox.tables.nodes, build_queue_key(queue, position));
-        }
-        let entries = self.read_entries(queue, last_leaf + 1 - (1 << level)..last_leaf + 1, usize::MAX)?;
-        let nodes = append_leaves(&mut MountainRange::default(), outbox.network_id, &entries);
-        Ok(nodes.last().copied().filter(|_| entries.len() == 1 << level))
+        outbox.read_stored_node(self, queue, position, indexes.start)
     }
 }
 
@@ -190,8 +207,10 @@ impl ChainHistory {
             let outbox = &self.0.outbox;
             let Some(record) = QueueRecord::read(&outbox.tables, queue)? else { return Ok(()) };
             let Range { start, end } = record.indexes;
-            // A node that prunes does not backfill.
-            outbox.delete_prefix(queue, start)?;
+            // The earlier ranges need some of the nodes that are deleted below.
+            if !outbox.prune_earlier_ranges(queue, start, consumed_count, before_timestamp_ms)? {
+                return Ok(());
+            }
             let limit = consumed_count.min(end).min(start + MAX_STEP_ENTRIES) / GROUP_SIZE * GROUP_SIZE;
             if limit <= start {
                 return Ok(());

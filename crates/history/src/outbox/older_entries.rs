@@ -2,13 +2,15 @@
 //!
 //! A page ends where the retained entries start, so the node's own peaks at that index authenticate it.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_channel::{OutboxStore, QueueAppend};
 use interlane_merkle::{MountainRange, count_nodes, list_peak_positions, select_authentic_nodes};
-use interlane_primitives::{ChainId, QueueId, codec};
+use interlane_primitives::{QueueId, QueueKind, codec};
 use interlane_runtime::WriteBatch;
 
 use super::releases::write_nodes;
@@ -16,7 +18,8 @@ use super::rows::{QueueRecord, slice_append};
 use super::{QueueSnapshot, ReleaseNodes, UnsyncedQueue};
 use crate::ChainHistory;
 use crate::error::{HistoryError, Result};
-use crate::tables::{Metadata, build_queue_key, encode_value};
+use crate::retention::read_resolved_counts;
+use crate::tables::{build_queue_key, encode_value};
 
 /// Entries that are read at one time to find their size.
 const MAX_STEP_ENTRIES: u64 = 1024;
@@ -30,31 +33,27 @@ pub struct EntryPage {
     pub release_nodes: ReleaseNodes,
 }
 
-pub(super) fn build_skip_key(chain: ChainId) -> Vec<u8> {
-    Metadata::SkippedEntries.build_key(&codec::encode(&chain))
-}
-
 impl ChainHistory {
-    /// Returns the timestamp of the last snapshot that skipped entries, until [`Self::clear_skip_timestamp`].
-    pub fn get_skip_timestamp_ms(&self) -> Option<u64> {
-        *self.0.outbox.skip_timestamp_ms.read()
-    }
-
-    /// Records that no peer has more of the entries that the snapshot with `timestamp_ms` skipped.
-    pub fn clear_skip_timestamp(&self, timestamp_ms: u64) -> Result<()> {
-        let (_guard, outbox, mut batch) = (self.lock_writes(), &self.0.outbox, WriteBatch::new());
-        if self.get_skip_timestamp_ms() == Some(timestamp_ms) {
-            batch.remove(&outbox.tables.metadata, build_skip_key(self.chain_id()));
-            outbox.tables.store.commit(batch)?;
-            *outbox.skip_timestamp_ms.write() = None;
-        }
-        Ok(())
+    /// Returns how many snapshots were imported since the history was opened.
+    pub fn get_import_count(&self) -> u64 {
+        self.0.outbox.import_count.load(Ordering::SeqCst)
     }
 
     /// Returns the queues whose first entries are not retained.
     pub fn list_truncated_queues(&self) -> Vec<QueueId> {
         let queues = self.0.outbox.queues.read();
         queues.iter().filter(|(id, queue)| !id.is_release_log() && queue.indexes.start > 0).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns for each queue an index below which no entry is needed for a message that was resolved after `timestamp_ms`.
+    /// A queue without a sample from before that time is absent.
+    pub fn read_expired_counts(&self, timestamp_ms: u64) -> Result<BTreeMap<QueueId, u64>> {
+        let mut counts = read_resolved_counts(&self.0.outbox.tables, timestamp_ms)?;
+        // The proof that a later message executed starts at the last return before it.
+        for (_, count) in counts.iter_mut().filter(|(queue, _)| queue.kind == QueueKind::Returns) {
+            *count = count.saturating_sub(1);
+        }
+        Ok(counts)
     }
 
     /// Returns the number of releases whose nodes are in the store.
@@ -95,13 +94,6 @@ impl ChainHistory {
                 return Ok(());
             }
         }
-    }
-
-    /// Returns whether the entry of `queue` at `index` is stored, and was queued before `timestamp_ms`. The age of a copied
-    /// entry is unknown, so it does not count as older.
-    pub fn is_entry_older(&self, queue: QueueId, index: u64, timestamp_ms: u64) -> Result<bool> {
-        let row = self.0.outbox.scan_rows(queue, index..index + 1).next().transpose()?;
-        Ok(row.is_some_and(|row| row.timestamp_ms != COPY_TIMESTAMP_MS && row.timestamp_ms < timestamp_ms))
     }
 
     /// Returns about `max_bytes` of the entries of `queue` that precede `end`, with their paths to the peaks of the first
@@ -146,7 +138,8 @@ impl ChainHistory {
     }
 
     /// Durably stores a `page` that has passed [`Self::verify_page`] with a result of [`Self::read_stored_release_count`].
-    pub fn insert_page(&self, EntryPage { entries: snapshot, release_nodes }: EntryPage) -> Result<()> {
+    /// Returns the new first index of its queue.
+    pub fn insert_page(&self, EntryPage { entries: snapshot, release_nodes }: EntryPage) -> Result<u64> {
         let (_guard, outbox, mut batch) = (self.lock_writes(), &self.0.outbox, WriteBatch::new());
         let (queue, start, tables) = (snapshot.queue, snapshot.start, &outbox.tables);
         let end = start + snapshot.entries.len() as u64;
@@ -161,24 +154,27 @@ impl ChainHistory {
             missing_nodes.extend(outbox.read_release_node(log, position)?.is_none().then_some((position, node)));
         }
         write_nodes(tables, log, missing_nodes, COPY_TIMESTAMP_MS, &mut batch);
-        for (position, peak) in list_peak_positions(start).zip(&snapshot.peaks) {
-            batch.insert(&tables.nodes, build_queue_key(queue, position), encode_value(peak));
+        // A page that reaches an earlier range joins it.
+        let mut ranges = outbox.read_earlier_ranges(queue)?;
+        let joined = ranges.pop_if(|range| start <= range.indexes.end).map(|range| range.indexes);
+        if joined.is_some() {
+            outbox.write_earlier_ranges(queue, &ranges, &mut batch);
+        } else {
+            for (position, peak) in list_peak_positions(start).zip(&snapshot.peaks) {
+                batch.insert(&tables.nodes, build_queue_key(queue, position), encode_value(peak));
+            }
         }
         let nodes = snapshot.compute_nodes(outbox.network_id)?.1;
-        // A page that reaches the stored prefix completes the queue.
-        let prefix_length = outbox.read_prefix_length(queue)?;
         let append = QueueAppend { queue, start, entries: snapshot.entries, nodes };
-        let appends = Vec::from_iter(slice_append(&append, prefix_length..end).map(Arc::new));
-        let start = if start <= prefix_length { 0 } else { start };
-        if start == 0 {
-            outbox.write_prefix_length(queue, 0, &mut batch);
-        }
+        let Range { start, end: gap_start } = joined.unwrap_or(start..start);
+        let appends = Vec::from_iter(slice_append(&append, gap_start..end).map(Arc::new));
         let record = QueueRecord { queue, indexes: start..end };
         UnsyncedQueue { record, appends }.write_appends(tables, COPY_TIMESTAMP_MS, &mut batch);
         QueueRecord { queue, indexes: start..indexes.end }.write(tables, &mut batch);
         tables.store.commit(batch)?;
         outbox.queues.write().entry(queue).or_default().indexes.start = start;
         self.0.backfill_sequence.fetch_add(2, Ordering::SeqCst);
-        Ok(tables.store.sync()?)
+        tables.store.sync()?;
+        Ok(start)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_channel::{DeliveryError, OutboxStore, QueueAppend};
@@ -9,7 +10,6 @@ use interlane_merkle::{MountainRange, ProofError, count_nodes, list_peak_positio
 use interlane_primitives::{Hash, NetworkId, QueueEntries, QueueHead, QueueId, QueueKind};
 use interlane_runtime::WriteBatch;
 
-use super::older_entries::build_skip_key;
 use super::rows::{QueueRecord, append_leaves, slice_append};
 use super::{Outbox, Queue, ReleaseNodes, UnsyncedQueue};
 use crate::ChainHistory;
@@ -90,7 +90,6 @@ impl Outbox {
         let log = snapshots.first().map(|snapshot| QueueId::for_release_log(snapshot.queue.producer));
         let mut imported =
             Vec::from_iter(log.and_then(|log| self.import_release_nodes(log, release_nodes, timestamp_ms, &mut batch)));
-        let mut skip_timestamp_ms = *self.skip_timestamp_ms.read();
         for snapshot in snapshots {
             let (queue, known) = (snapshot.queue, self.get_indexes(snapshot.queue));
             let (start, end) = (snapshot.start.max(known.end), snapshot.start + snapshot.entries.len() as u64);
@@ -100,18 +99,7 @@ impl Outbox {
             let mut indexes = known.start..end;
             if known.end < snapshot.start {
                 indexes.start = snapshot.start;
-                skip_timestamp_ms = Some(timestamp_ms);
-                batch.insert(&self.tables.metadata, build_skip_key(queue.producer), encode_value(&timestamp_ms));
-                // The entries from index 0 stay, so that a backfill need not start at the genesis.
-                let prefix_length = if known.start == 0 { known.end } else { self.read_prefix_length(queue)? };
-                self.write_prefix_length(queue, prefix_length, &mut batch);
-                for (keyspace, offset) in
-                    [(&self.tables.entries, prefix_length + 1), (&self.tables.nodes, count_nodes(prefix_length))]
-                {
-                    for row in keyspace.scan_range(build_queue_key(queue, offset)..=build_queue_key(queue, u64::MAX)) {
-                        batch.remove(keyspace, row?.0);
-                    }
-                }
+                self.add_earlier_range(queue, known, timestamp_ms, &mut batch)?;
                 for (position, peak) in list_peak_positions(start).zip(&snapshot.peaks) {
                     batch.insert(&self.tables.nodes, build_queue_key(queue, position), encode_value(peak));
                 }
@@ -125,7 +113,7 @@ impl Outbox {
         }
         self.tables.store.commit(batch)?;
         self.queues.write().extend(imported);
-        *self.skip_timestamp_ms.write() = skip_timestamp_ms;
+        self.import_count.fetch_add(1, Ordering::SeqCst);
         Ok(())
     }
 }

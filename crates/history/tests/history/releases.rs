@@ -153,7 +153,6 @@ fn pages_from_a_peer_restore_the_proofs_that_a_snapshot_skipped() {
             let chain = loop {
                 simulation.cut_power("joining");
                 let (_history, chain) = open_history(&simulation.start_process("joining"));
-                assert_eq!(chain.get_skip_timestamp_ms(), Some(header.timestamp_ms));
                 let Some(&queue) = chain.list_truncated_queues().last() else { break chain };
                 let end = chain.get_queue_indexes(queue).start;
                 let mut page = full_chain.export_page(queue, end, release_count, 100_000).unwrap().unwrap();
@@ -176,8 +175,6 @@ fn pages_from_a_peer_restore_the_proofs_that_a_snapshot_skipped() {
             for position in 0..count_nodes(5_000) {
                 assert_eq!(chain.read_node(QUEUE, position).unwrap(), full_chain.read_node(QUEUE, position).unwrap());
             }
-            assert!(chain.is_entry_older(QUEUE, 4_990, u64::MAX).unwrap());
-            assert!(!chain.is_entry_older(QUEUE, 4_989, 1).unwrap(), "a copied entry counts as old");
             chain.prune_queue(QUEUE, 5_000, 1_000 * known_block_count as u64 + 1).unwrap();
             assert_eq!(chain.get_queue_indexes(QUEUE).start, 4_960);
         });

@@ -31,8 +31,8 @@ pub(crate) struct ChainTracker {
     progress_changed: Notify,
     commitment_changed: Notify,
     cpu_share: CpuShare,
-    /// The timestamp of the last snapshot for whose skipped entries each peer has been asked.
-    copied_timestamp_ms: Mutex<Option<u64>>,
+    /// The history's import count when each peer was last asked for the entries that this node lacks.
+    copied_import_count: Mutex<Option<u64>>,
 }
 
 impl ChainTracker {
@@ -50,7 +50,7 @@ impl ChainTracker {
             progress_changed: Notify::new(),
             commitment_changed: Notify::new(),
             cpu_share: CpuShare::default(),
-            copied_timestamp_ms: Mutex::default(),
+            copied_import_count: Mutex::default(),
         }
     }
 
@@ -173,16 +173,17 @@ impl ChainTracker {
     /// Like [`Self::check_ready`], and checks that the node could take over the work of a failed peer.
     pub fn check_operational(&self) -> Result<(), NotReady> {
         self.check_ready()?;
-        let skip_timestamp_ms = self.get_history()?.get_skip_timestamp_ms().filter(|_| !self.node.is_replica());
-        if skip_timestamp_ms.is_some() && skip_timestamp_ms != *self.copied_timestamp_ms.lock() {
+        let history = self.get_history()?;
+        let has_asked_peers = *self.copied_import_count.lock() == Some(history.get_import_count());
+        if !has_asked_peers && !self.node.is_replica() && !history.list_truncated_queues().is_empty() {
             return Err(NotReady::CopyingEntries { chain: self.id });
         }
         self.progress.read().check_execution_lag(self.id, self.node.runtime.now())
     }
 
-    /// Records that each peer has been asked for the entries that the snapshot with `timestamp_ms` skipped.
-    pub fn record_entry_copy(&self, timestamp_ms: u64) {
-        *self.copied_timestamp_ms.lock() = Some(timestamp_ms);
+    /// Records that each peer has been asked for the entries that the history lacked after `import_count` snapshots.
+    pub fn record_entry_copy(&self, import_count: u64) {
+        *self.copied_import_count.lock() = Some(import_count);
     }
 
     pub fn get_history(&self) -> Result<&ChainHistory, NotReady> {

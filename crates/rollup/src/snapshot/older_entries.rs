@@ -1,7 +1,8 @@
-//! Unless a backfill can replay them, copies from the chain's other nodes the resolved outbox entries that a snapshot has left out.
+//! Unless a backfill can replay them, copies from the chain's other nodes the resolved outbox entries that this node lacks
+//! and that its retention would keep.
 //!
-//! They prove the outcomes of their messages until the retention ends. The node is not ready before it has asked each peer
-//! once, so that nodes which are rebuilt in turn keep them.
+//! They prove the outcomes of their messages. After each start and each snapshot, the node is not ready before it has asked
+//! each peer once, so that nodes which are rebuilt in turn keep them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tokio::sync::Semaphore;
 use tracing::warn;
 
 use super::SnapshotService;
+use crate::chain::RETRY_DELAY;
 use crate::node::Node;
 
 const PAGE_BYTES: usize = 1 << 20;
@@ -51,10 +53,9 @@ async fn read_page(
     }
     // The job holds the permit, because it continues after its caller has disconnected.
     let permit = permits.acquire_owned().await;
-    let keeps_everything = node.context.config.retention.is_none();
     let export_page = move || {
         let _permit = permit;
-        if keeps_everything && history.is_entry_older(queue, end.saturating_sub(1), min_timestamp_ms)? {
+        if history.read_expired_counts(min_timestamp_ms)?.get(&queue).is_some_and(|&count| end <= count) {
             return Ok(None);
         }
         Ok(history.export_page(queue, end, release_count, PAGE_BYTES)?.map(|page| codec::encode(&page).into()))
@@ -75,44 +76,63 @@ impl SnapshotService {
         lists.is_empty() || lists.iter().any(|nodes| !nodes.is_empty())
     }
 
-    /// Runs after each snapshot that skips entries, until every peer has answered or the retention has passed.
+    /// Runs after the start and after each snapshot, until every peer has answered or the retention has passed.
     pub(crate) async fn restore_older_entries(self: Arc<Self>) {
         let (runtime, retention) = (&self.node.runtime, self.node.config.retention.unwrap_or(Duration::MAX));
+        let history = self.chain.wait_until(|_| self.chain.get_history().ok().cloned()).await;
         loop {
-            let find_skip = || {
-                let history = self.chain.get_history().ok()?;
-                Some((history.clone(), history.get_skip_timestamp_ms()?))
-            };
-            let (history, timestamp_ms) = self.chain.wait_until(|_| find_skip()).await;
-            let (started_at, mut retry_delay) = (runtime.now(), RETRY_DELAYS.0);
-            let is_needed = self.may_lack_old_inputs().await;
-            let min_timestamp_ms = timestamp_ms.saturating_sub(retention.as_millis().try_into().unwrap_or(u64::MAX));
+            let (import_count, started_at, mut retry_delay) =
+                (history.get_import_count(), runtime.now(), RETRY_DELAYS.0);
+            let wait_for_import =
+                || self.chain.wait_until(|_| (history.get_import_count() != import_count).then_some(()));
             loop {
-                let result = if is_needed { self.copy_pages(&history, min_timestamp_ms).await } else { Ok(true) };
-                let result =
-                    result.inspect_err(|error| warn!(chain = %self.chain.id(), %error, "failed to copy entries"));
-                if result.is_ok() {
-                    self.chain.record_entry_copy(timestamp_ms);
+                match self.copy_missing_entries(&history, retention).await {
+                    Ok(is_finished) => {
+                        self.chain.record_entry_copy(import_count);
+                        if is_finished || runtime.now() - started_at > retention {
+                            break;
+                        }
+                    }
+                    Err(error) => warn!(chain = %self.chain.id(), %error, "failed to copy entries"),
                 }
-                let is_replaced = history.get_skip_timestamp_ms() != Some(timestamp_ms);
-                if is_replaced
-                    || result.is_ok_and(|has_all_answers| has_all_answers || runtime.now() - started_at > retention)
-                {
+                if runtime.timeout(retry_delay, wait_for_import()).await.is_ok() {
                     break;
                 }
-                runtime.sleep(retry_delay).await;
                 retry_delay = RETRY_DELAYS.1.min(2 * retry_delay);
             }
-            if runtime.run_blocking(move || history.clear_skip_timestamp(timestamp_ms)).await.is_err() {
-                runtime.sleep(RETRY_DELAYS.1).await;
-            }
+            wait_for_import().await;
         }
     }
 
-    /// Extends each queue downwards as far as the peers that answer can. Returns whether all have answered.
-    async fn copy_pages(&self, history: &ChainHistory, min_timestamp_ms: u64) -> Result<bool, HistoryError> {
+    /// Returns whether no peer can have more of the entries that `retention` keeps.
+    async fn copy_missing_entries(&self, history: &ChainHistory, retention: Duration) -> Result<bool, HistoryError> {
+        let mut queues = history.list_truncated_queues();
+        if queues.is_empty() {
+            return Ok(true);
+        }
+        while self.node.base.check_feed().is_err() {
+            self.node.runtime.sleep(RETRY_DELAY).await;
+        }
+        let (timestamp_ms, reader) = (self.node.base.get_finalized().header.timestamp_ms, history.clone());
+        let min_timestamp_ms = timestamp_ms.saturating_sub(retention.as_millis().try_into().unwrap_or(u64::MAX));
+        let expired_counts =
+            self.node.runtime.run_blocking(move || reader.read_expired_counts(min_timestamp_ms)).await?;
+        queues
+            .retain(|queue| history.get_queue_indexes(*queue).start > expired_counts.get(queue).copied().unwrap_or(0));
+        // Otherwise a backfill restores them, unless pruning starts before it ends.
+        Ok(queues.is_empty()
+            || self.may_lack_old_inputs().await && self.copy_pages(history, queues, min_timestamp_ms).await?)
+    }
+
+    /// Extends `queues` downwards as far as the peers that answer can. Returns whether all have answered.
+    async fn copy_pages(
+        &self,
+        history: &ChainHistory,
+        queues: Vec<QueueId>,
+        min_timestamp_ms: u64,
+    ) -> Result<bool, HistoryError> {
         let (network, runtime, silent_peers) = (&self.node.network, &self.node.runtime, Mutex::new(BTreeSet::new()));
-        for queue in history.list_truncated_queues() {
+        for queue in queues {
             let mut end = history.get_queue_indexes(queue).start;
             // What this node's own pruning deletes meanwhile is not copied again.
             while end > 0 && end == history.get_queue_indexes(queue).start {
@@ -129,8 +149,7 @@ impl SnapshotService {
                 peers.retain(|peer| *peer != network.node_id() && !silent_peers.lock().contains(peer));
                 let answer = network.hedge_requests::<GetOlderEntries, _, _, _>(peers, fetch_page, |_, _| false);
                 let (Ok(page), writer) = (answer.await, history.clone()) else { break };
-                end = page.entries.start;
-                runtime.run_blocking(move || writer.insert_page(page)).await?;
+                end = runtime.run_blocking(move || writer.insert_page(page)).await?;
             }
         }
         Ok(silent_peers.into_inner().is_empty())

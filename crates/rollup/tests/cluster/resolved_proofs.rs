@@ -10,7 +10,7 @@ use interlane_network::Direction;
 use interlane_primitives::limits::MAX_PAYLOAD_BYTES;
 use interlane_primitives::{Address, GATEWAY_ADDRESS, QueueId, QueueKind};
 use interlane_wire::rollup::GetOlderEntries;
-use interlane_wire::storage::GetBatches;
+use interlane_wire::storage::{GetBatches, ListPruningNodes};
 
 use crate::harness::*;
 
@@ -149,34 +149,7 @@ fn a_rebuilt_node_with_retention_has_the_blocks_that_sent_recent_messages() {
     });
 }
 
-// Expected to fail: LOSS-24 in the README's known issues.
 #[test]
-#[should_panic(expected = "LOSS-24")]
-fn the_only_node_without_retention_keeps_its_earlier_proofs_after_an_outage() {
-    run_configured_cluster(
-        |config| (config.retention, config.snapshot_interval) = (Some(Duration::from_secs(2)), Duration::from_secs(2)),
-        async |mut cluster| {
-            cluster.config.retention = None;
-            cluster.start_host(OPERATOR).await;
-            cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 0).await;
-            resolve_messages(&mut cluster).await;
-            assert_eq!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap().entries.len(), 40);
-
-            cluster.simulation.kill_process(OPERATOR);
-            cluster.send_payments(VERIFIERS[0], SOURCE, DESTINATION, 100).await;
-            cluster.wait_for_balance(&VERIFIERS, DESTINATION, 140).await;
-            cluster.sleep_ms(20_000).await;
-            cluster.start_host(OPERATOR).await;
-            cluster.wait_for_balance(&[OPERATOR], DESTINATION, 140).await;
-            cluster.sleep_ms(10_000).await;
-            assert_eq!(get_first_index(&cluster, OPERATOR), 0, "LOSS-24");
-        },
-    );
-}
-
-// Expected to fail: LOSS-25 in the README's known issues.
-#[test]
-#[should_panic(expected = "LOSS-25")]
 fn a_rebuilt_node_copies_messages_that_waited_longer_than_its_retention() {
     run_configured_cluster(
         |config| config.max_replay_duration = Duration::ZERO,
@@ -189,20 +162,56 @@ fn a_rebuilt_node_copies_messages_that_waited_longer_than_its_retention() {
             cluster.sleep_ms(10_000).await;
             cluster.config.retention = Some(Duration::from_secs(30));
             rebuild_hosts(&mut cluster, &[OPERATOR]).await;
-            assert_eq!(get_first_index(&cluster, OPERATOR), 0, "LOSS-25");
+            assert_eq!(get_first_index(&cluster, OPERATOR), 0);
         },
     );
 }
 
-// Expected to fail: LOSS-26 in the README's known issues.
 #[test]
-#[should_panic(expected = "LOSS-26")]
+fn a_rebuilt_node_copies_no_messages_that_were_resolved_before_its_retention() {
+    run_configured_cluster(
+        |config| config.max_replay_duration = Duration::ZERO,
+        async |mut cluster| {
+            resolve_messages(&mut cluster).await;
+            cluster.sleep_ms(60_000).await;
+            cluster.config.retention = Some(Duration::from_secs(10));
+            rebuild_hosts(&mut cluster, &[OPERATOR]).await;
+            assert_eq!(get_first_index(&cluster, OPERATOR), 40);
+        },
+    );
+}
+
+#[test]
+fn a_node_copies_resolved_messages_once_pruning_starts_during_its_backfill() {
+    run_configured_cluster(
+        |config| config.max_replay_duration = Duration::ZERO,
+        async |mut cluster| {
+            resolve_messages(&mut cluster).await;
+            let (runtime, node_id) = (cluster.simulation.runtime().clone(), cluster.get_node_id(VALIDATORS[0]));
+            let pruning_time = runtime.now() + Duration::from_secs(15);
+            for host in VALIDATORS {
+                let (network, runtime) = (&cluster.networks[host], runtime.clone());
+                network.intercept_responses::<GetBatches>(Direction::Outgoing, |_, batches| {
+                    Some(vec![None; batches.len()])
+                });
+                network.intercept_responses::<ListPruningNodes>(Direction::Outgoing, move |_, _| {
+                    Some((runtime.now() >= pruning_time).then_some(node_id).into_iter().collect())
+                });
+            }
+            rebuild_hosts(&mut cluster, &[OPERATOR]).await;
+            assert_eq!(get_first_index(&cluster, OPERATOR), 40);
+            cluster.simulation.wait_until(TIMEOUT, || get_first_index(&cluster, OPERATOR) == 0).await;
+        },
+    );
+}
+
+#[test]
 fn a_node_copies_the_resolved_messages_that_a_snapshot_skipped_before_its_upgrade() {
     run_configured_cluster(
         |config| config.max_replay_duration = Duration::ZERO,
         async |mut cluster| {
             resolve_messages(&mut cluster).await;
-            // Empty answers leave what 8b6a3d3 stored: a truncated queue without the mark of skipped entries.
+            // Empty answers leave what 8b6a3d3 stored: a truncated queue, for which no peer is asked again.
             let upgrade_time = cluster.simulation.runtime().now() + TIMEOUT;
             for host in VERIFIERS {
                 let runtime = cluster.simulation.runtime().clone();
@@ -217,7 +226,7 @@ fn a_node_copies_the_resolved_messages_that_a_snapshot_skipped_before_its_upgrad
 
             cluster.start_host(OPERATOR).await;
             cluster.simulation.wait_until(TIMEOUT, || cluster.nodes[OPERATOR].check_ready().is_ok()).await;
-            assert_eq!(get_first_index(&cluster, OPERATOR), 0, "LOSS-26");
+            assert_eq!(get_first_index(&cluster, OPERATOR), 0);
         },
     );
 }

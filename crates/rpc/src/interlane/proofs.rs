@@ -8,9 +8,10 @@ use interlane_api::{
 };
 use interlane_channel::{DeliveryError, OutboxStore, build_delivery, prove_releases};
 use interlane_execution::{BlockHeader, ChainState, ReceiptProof, derive_balance_key};
-use interlane_history::{ChainHistory, HistoryError};
+use interlane_history::{ChainHistory, EarlierEntries, HistoryError, OutboxProof};
 use interlane_primitives::{
-    Address, AssetIndex, ChainId, ChainIndex, Hash, Hashable, Height, QueueEntries, QueueId, QueueKind, codec,
+    Address, AssetIndex, ChainId, ChainIndex, ChannelRecord, Hash, Hashable, Height, QueueEntries, QueueId, QueueKind,
+    codec,
 };
 use interlane_rollup::{HeaderAge, ProvedState};
 use jsonrpsee::core::RpcResult;
@@ -86,18 +87,23 @@ impl Prover<'_> {
 
     pub(super) fn prove_range(self, consumer: ChainId, kind: QueueKind, range: Range<u64>) -> Result<DeliveryProof> {
         let (history, opening) = (&self.view.history, self.state.open_flow_hash());
-        let Some(ChannelProof { chain: ChainProof { finality, chain }, channel }) = self.prove_channel(consumer)?
-        else {
+        let queue = QueueId { producer: history.chain_id(), consumer, kind };
+        if range.start < history.get_queue_indexes(queue).start
+            && let Some((entries, proof)) =
+                find_earlier_entries(history, queue, |record| range.start < record.get_head(kind).leaf_count)?
+        {
+            return prove_entries(&entries, proof, kind, range);
+        }
+        let Some(channel) = self.prove_channel(consumer)? else {
             let message = format!("chain {} has no finalized {kind} for chain {consumer}", history.chain_id());
             return Err(RpcError::new(ErrorCode::NotFound, message));
         };
-        let mut delivery = build_delivery(&**history, finality.headers[0].compute_ref(), chain, channel, kind, range)?;
-        match prove_releases(&**history, &mut delivery, opening) {
+        let mut proof = prove_entries(&**history, channel, kind, range)?;
+        match prove_releases(&**history, &mut proof.delivery, opening) {
             // A snapshot omits the nodes of consumed entries, and a client needs no release to see that they were queued.
-            Ok(()) | Err(interlane_history::HistoryError::Delivery(DeliveryError::ReleaseProof(_))) => {}
-            Err(error) => return Err(error.into()),
+            Ok(()) | Err(HistoryError::Delivery(DeliveryError::ReleaseProof(_))) => Ok(proof),
+            Err(error) => Err(error.into()),
         }
-        Ok(DeliveryProof { finality, delivery })
     }
 
     pub(super) fn prove_outcome(self, source: ChainId, nonce: u64) -> Result<Option<OutcomeProof>> {
@@ -107,9 +113,23 @@ impl Prover<'_> {
         } else if record.returns.leaf_count == 0 {
             return Ok(self.prove_channel(source)?.map(|proof| OutcomeProof::NoReturns(Box::new(proof))));
         }
-        let queue = QueueId { producer: self.view.chain_id(), consumer: source, kind: QueueKind::Returns };
-        let range = find_enclosing_returns(&self.view.history, queue, record.returns.leaf_count, nonce)?;
-        Ok(Some(OutcomeProof::Returns(Box::new(self.prove_range(source, QueueKind::Returns, range)?))))
+        let (history, kind) = (&self.view.history, QueueKind::Returns);
+        let queue = QueueId { producer: history.chain_id(), consumer: source, kind };
+        let first_index = history.get_queue_indexes(queue).start;
+        let range = find_enclosing_returns(&**history, queue, first_index..record.returns.leaf_count, nonce)?;
+        if range.start < first_index
+            && let Some((entries, proof)) =
+                find_earlier_entries(history, queue, |record| nonce < record.consumed_messages)?
+        {
+            return Ok(Some(match proof.channel.record.returns.leaf_count {
+                0 => OutcomeProof::NoReturns(Box::new(proof)),
+                leaf_count => {
+                    let range = find_enclosing_returns(&entries, queue, entries.indexes.start..leaf_count, nonce)?;
+                    OutcomeProof::Returns(Box::new(prove_entries(&entries, proof, kind, range)?))
+                }
+            }));
+        }
+        Ok(Some(OutcomeProof::Returns(Box::new(self.prove_range(source, kind, range)?))))
     }
 
     pub(super) fn prove_balances(self, wallet: Address, assets: &[Address]) -> Result<BalancesProof> {
@@ -128,12 +148,42 @@ impl Prover<'_> {
     }
 }
 
-/// Returns the index of the return of `nonce`, or else those of the returns on either side of it.
-fn find_enclosing_returns(history: &ChainHistory, queue: QueueId, leaf_count: u64, nonce: u64) -> Result<Range<u64>> {
-    let (mut low, mut high) = (history.get_queue_indexes(queue).start.min(leaf_count), leaf_count);
+/// Returns the oldest range of `queue` below a gap whose channel record `is_covering` accepts, with that record's proof.
+fn find_earlier_entries(
+    history: &ChainHistory,
+    queue: QueueId,
+    is_covering: impl Fn(&ChannelRecord) -> bool,
+) -> Result<Option<(EarlierEntries<'_>, ChannelProof)>> {
+    let mut ranges = history.list_earlier_entries(queue)?.into_iter();
+    Ok(ranges.find_map(|(entries, OutboxProof { finality, chain, mut channels })| {
+        let channel = channels.pop().filter(|channel| is_covering(&channel.record))?;
+        Some((entries, ChannelProof { chain: ChainProof { finality, chain }, channel }))
+    }))
+}
+
+/// Proves the first entries of `range` without their releases.
+fn prove_entries(
+    store: &impl OutboxStore<Error = HistoryError>,
+    ChannelProof { chain: ChainProof { finality, chain }, channel }: ChannelProof,
+    kind: QueueKind,
+    range: Range<u64>,
+) -> Result<DeliveryProof> {
+    let delivery = build_delivery(store, finality.headers[0].compute_ref(), chain, channel, kind, range)?;
+    Ok(DeliveryProof { finality, delivery })
+}
+
+/// Returns the index of the return of `nonce`, or else those of the returns on either side of it. `indexes` are those of
+/// `store`, up to the queue's head.
+fn find_enclosing_returns(
+    store: &impl OutboxStore<Error = HistoryError>,
+    queue: QueueId,
+    indexes: Range<u64>,
+    nonce: u64,
+) -> Result<Range<u64>> {
+    let (mut low, mut high) = (indexes.start.min(indexes.end), indexes.end);
     while low < high {
         let index = low.midpoint(high);
-        let entry = match history.read_entries(queue, index..index + 1, usize::MAX)? {
+        let entry = match store.read_entries(queue, index..index + 1, usize::MAX)? {
             QueueEntries::Returns(mut returns) => returns.pop(),
             QueueEntries::Messages(_) => None,
         };
@@ -144,7 +194,7 @@ fn find_enclosing_returns(history: &ChainHistory, queue: QueueId, leaf_count: u6
             std::cmp::Ordering::Greater => high = index,
         }
     }
-    Ok(low.saturating_sub(1)..leaf_count.min(low + 1))
+    Ok(low.saturating_sub(1)..indexes.end.min(low + 1))
 }
 
 /// Returns the height of the base block that first committed to block `number` or a descendant.
