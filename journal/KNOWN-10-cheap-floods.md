@@ -10,11 +10,24 @@ A script flooded one rollup of a devnet for 10 s at a time, and timed transfers 
 | Up to 6,000 transfers a second with unused gas limits of 16,000,000 | 391, 517 | The minimum |
 | Up to 1.6 billion gas a second of `GAS` and `POP` | 1,058, 2,106 | The minimum |
 
+A second script ran each flood for 20 s at a tenth of the default target and a minimum of 1,000, and timed transfers and payments **without** a priority fee. It ran once, on a loaded machine.
+
+| Load | Transfer p50, maximum (ms) | Payment to the other rollup | Base fees afterwards | Gas paid, at the minimum |
+|---|---|---|---|---|
+| None | 283, 291 | 524, 568 | 1,000; 1,000 | |
+| Unused gas limits | 281, 318 | 571, 594 | 1,000; 1,000 | 0.6 billion |
+| Callbacks that send, 62,000 messages | 280, 310 | 568, 597 | 1,405; 1,000 | 3.1 billion |
+| Chains of hops, 2,000 messages | 282, 295 | 566, 573 | 1,179; 1,202 | 0.6 billion |
+| `GAS` and `POP` | 462, 762 | 677, 920 | 3,462; 1,000 | 12.4 billion |
+
+Every transfer and payment executed. The brief allows a delay or a refusal and promises no price, so these facts are in `docs/fees.md`, and no longer a known issue.
+
 | Item | Verdict |
 |---|---|
-| Simple instructions; unused gas limits | Reproduced: the price does not rise. A matter of speed: every transfer executed, and the flood pays for what it uses. Pricing declared gas would let anyone raise the price for free |
-| A callback's sends; chains of hops | A matter of price, by reading. Each unit of gas is paid to some chain, and the channel's bucket and the destination's window bound the delay as for any message |
-| A window for each batcher | A matter of speed, by reading. The wait grows by one window for each of the rollup's batchers, and the cap on uncommitted input bounds it |
+| Simple instructions; unused gas limits | Reproduced: at the default target the price does not rise. A matter of speed: the flood pays for what it uses, and a lower target prices the first. Pricing declared gas would let anyone raise the price for free |
+| A callback's sends | Reproduced: they raise the source's price and not the destination's. A matter of price: that rise ends the flood, and the channel's bucket and the destination's window bound it meanwhile |
+| Chains of hops | Reproduced: they raised two chains' prices for a fraction of the gas. A matter of price. The alternative, counting only what a hop keeps, lets a flood close a channel at a constant price |
+| A window for each batcher | A matter of speed, and not measured. A window only delays, the wait grows by at most one for each of the rollup's batchers, and the cap on uncommitted input bounds it |
 | A corrupt destination's price can take a sender's whole gas limit | Follows from the design, see below |
 
 **The destination's price.** A sender loses at most the gas limit and price that it signed, as to any contract that it calls. An estimate signs

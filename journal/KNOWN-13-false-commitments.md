@@ -20,3 +20,8 @@ take value in flight. It takes both faults, and is no worse than version 1. Gove
 | Counts for each pair of chains | Sound. They need new formats of reports and headers, and a header has no room for a bit for each pair |
 
 These were analysed, not built. `a_stopped_chain_does_not_let_another_take_the_old_escrow` is expected to fail.
+
+**No rule over the existing reports can fix it.** Take two histories in which rollup A sends 300 under version 1, in one to the stopped chain and in the other to rollup B. A's totals and
+entry counts are equal in both, and its outbox roots are opaque hashes. B then reports that it has consumed one entry of 300, falsely in the first history and truly in the second. The base layer
+sees the same figures, and must accept the true report, or a sent message never arrives. Only a proof of each old entry in B's report could tell them apart, and B's verifiers could take the value under
+version 1 before any such rule applied. A lying quorum stands in for a broken validity proof, so no promise of the brief covers it.

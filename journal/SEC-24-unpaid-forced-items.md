@@ -21,10 +21,20 @@ a ledger commitment and a finality wait, and every rollup would stop with the le
 one payment, so only the tests cover the second part. `forced_transactions_for_a_stopped_rollup_delay_no_other_chain` gave its last call a nonce
 that it had already used, and now gives it the next one.
 
-**What remains.** A call is unpaid if the ledger's uncommitted blocks raise its base fee past the cap, which takes a paid flood at that moment,
-or if the proposer never received the rival transaction, which `call_forces_no_item_if_its_rival_reached_only_one_validator` shows as expected to fail. For a faulty validator, see `KNOWN-18-forced-items.md`.
+**A rival that the proposer never received.** A validator now recovers the senders of up to 64 transactions of each recent block that its pool lacks.
+`call_forces_no_item_if_its_rival_reached_only_one_validator` failed before that.
+
+**What remains.** Validators have no ledger state, so they can only predict that a call will pay. Each of these closes one gap, and costs more than the fee that it saves:
+
+| Gap | Remedy | Why not |
+|---|---|---|
+| The rival is past the 64th missed transaction of a block. Its test is expected to fail | Recover them all | A faulty proposer's 1 MiB of new transactions would delay every vote by about 9,000 recoveries |
+| | Hold forcing calls until a thread has recovered them | That proposer could close the forced route |
+| The ledger's uncommitted blocks raise its base fee past the call's cap | Require the highest fee that their declared gas allows | Declared gas is free, so anyone could close the forced route. Raising the fee at all takes over a block interval of the target, 50,000,000 paid gas by default, and the largest batch costs 15,000,000 |
+
+These three were analysed, not built. An unpaid item moves no value, and still pays for its gas on the rollup. For a faulty validator, see `KNOWN-18-forced-items.md`.
 
 **Cost.** One account forces at most one item for each ledger block through one node. Each validator recovers each ledger transaction once more;
-that was not measured. After a skipped ledger transaction, a forcing call with its nonce waits 5 s by default. The holding caused STUCK-38.
+that was not measured. A vote can wait for 64 more recoveries. After a skipped ledger transaction, a forcing call with its nonce waits 5 s by default. The holding caused STUCK-38.
 
 **Seen failing.** A build with this fix disabled fails all three tests.

@@ -13,6 +13,7 @@ operations, which is read before decoding. A submission has at most 2,048 chains
 Afterwards the same requests took the validator to 164 MiB and the sequencer to 152 MiB.
 
 **Tests.** `a_change_with_too_many_operations_is_refused_before_it_is_decoded`, and the end of `a_rollup_at_its_cap_refuses_transactions_and_delays_no_other`.
-Both fail with the limits disabled. The deferred decoding and the limit of an answer have no test.
+Both fail with the limits disabled. Two were added later, and not run without the fix:
+`a_request_is_checked_before_its_malformed_bytes_are_decoded` and `an_answer_with_more_channel_proofs_than_chains_is_refused`. No test measures the memory of waiting requests.
 
 **Cost.** One copy of each request to a validator.

@@ -12,8 +12,10 @@ request a proof for the queues with a committed range, and the proof replaces th
 because one mark for a queue would never be confirmed under steady traffic. The batcher's pool already forgets a range after a timeout.
 
 **Test.** `delivery_that_its_consumer_skipped_is_posted_again`. The tester's case `execution/release-cap-blocks-forced-route.mjs` now
-fails its setup, which needs all four deliveries in one base block (see SEC-11). Its port has four payers and allows several blocks.
-The port shows the bug on 8b6a3d3 (confirmed by a second run: nonce 124 undelivered after 50 s), and passes. It no longer reaches the cap, so only the test covers the correction.
+fails its setup, which needs all four deliveries in one base block (see SEC-11). Its port has four payers.
+A transfer follows their calls in one batch and must be in the first of their blocks, so a split by timing still fails the setup. If the validators split them, all 124 calls and
+their 42,160 sends must have run before anyone relays. The port shows the bug on 8b6a3d3 (nonce 124 undelivered after 50 s), and passes, with the deliveries in four blocks.
+No forced block can reach the cap now, so only the test covers the correction of a count.
 
 **Cost.** Up to four requests a second from each validator to each chain with forced deliveries. A skipped delivery must be submitted again.
 

@@ -5,18 +5,25 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use interlane_channel::{ProvenDelivery, check_proof_window};
+use interlane_execution::UnrecoveredTransaction;
 use interlane_primitives::{Block, Bytes, ChainId, ForcedBatch, Height, Item, QueueId};
 use interlane_runtime::Instant;
 use interlane_settlement::{Settlement, Transition};
 use interlane_wire::base::ChainUpdate;
 
 use crate::paid_items::list_paid_items;
+use crate::pools::{SenderNonce, compute_nonce_retention};
 use crate::validator::Validator;
+
+/// Each recovery delays a vote, and a faulty proposer can fill a block with transactions that no pool has.
+const MAX_RECOVERED_TRANSACTIONS: usize = 64;
 
 /// The forced items of one block, which the settlement state does not remember.
 pub(crate) struct PostedItems {
     pub height: Height,
     pub ledger_transactions: HashSet<Bytes>,
+    /// The nonces of those that the pool did not have.
+    pub unpooled_nonces: Vec<SenderNonce>,
     /// The ranges that are consumed if they continue their queues, in execution order.
     pub ranges: Vec<(QueueId, Range<u64>)>,
     /// The block that each forced batch makes. It has every consumer in `ranges`.
@@ -95,15 +102,35 @@ impl Validator {
         let ledger_batch = block.body.forced.iter().find(|batch| batch.chain == self.ledger_id());
         let ledger_transactions =
             ledger_batch.into_iter().flat_map(|batch| &batch.items).filter_map(|item| match item {
-                Item::Transaction(bytes) => Some(bytes.clone()),
+                Item::Transaction(bytes) => Some(bytes),
                 Item::Delivery(_) => None,
             });
         PostedItems {
             height: block.header.height,
-            ledger_transactions: ledger_transactions.collect(),
+            unpooled_nonces: self.recover_unpooled_nonces(parent, ledger_transactions.clone()),
+            ledger_transactions: ledger_transactions.cloned().collect(),
             ranges: block.body.forced.iter().flat_map(|batch| self.list_valid_ranges(parent, batch)).collect(),
             blocks: block.body.forced.iter().filter_map(describe_block).collect(),
         }
+    }
+
+    /// Returns the nonces of the `transactions` of a child of `parent` whose broadcast has not reached the pool.
+    fn recover_unpooled_nonces<'a>(
+        &self,
+        parent: &Settlement,
+        transactions: impl Iterator<Item = &'a Bytes>,
+    ) -> Vec<SenderNonce> {
+        let age = self.log.get_tip_index().saturating_sub(parent.header().log_index);
+        if age > compute_nonce_retention(parent) {
+            return Vec::new();
+        }
+        let pool = self.pools.forced.lock();
+        let unpooled = transactions.filter(|raw| !pool.contains_transaction(raw)).take(MAX_RECOVERED_TRANSACTIONS);
+        let unpooled = Vec::from_iter(unpooled.cloned());
+        drop(pool);
+        let decoded = unpooled.into_iter().filter_map(|raw| UnrecoveredTransaction::decode(raw, self.ledger_id()).ok());
+        let recovered = UnrecoveredTransaction::recover_all(decoded.collect()).flatten();
+        recovered.map(|transaction| (transaction.sender, transaction.nonce)).collect()
     }
 
     /// Returns the ranges of the deliveries at the front of `batch` that have valid proofs and enough gas.

@@ -11,7 +11,7 @@ use crate::activation::schedule_activation;
 use crate::builder::Phase;
 use crate::defects::list_defects;
 use crate::emergency::{freeze_chain, resume_chain, revoke_verifier};
-use crate::fees::{append_fee_change, cancel_fee_changes, raises_prices};
+use crate::fees::{append_fee_change, cancel_fee_changes, raises_prices, reset_inherited_fees};
 use crate::safety::{find_fee_risk, is_test_network, list_risks};
 use crate::validation::validate_registry;
 use crate::{BlockBuilder, ConfigurationError, SettlementError};
@@ -146,7 +146,8 @@ fn apply_change(
             }
             RegistryOperation::SetVerifiers { .. } => registry.scheduled.push((effective_height, operation)),
             // An added rollup brings verifiers, who can forge messages to every other chain.
-            RegistryOperation::AddChain(_) if current.rules.get_current_version() >= RulesVersion::V2 => {
+            RegistryOperation::AddChain(ref spec) if current.rules.get_current_version() >= RulesVersion::V2 => {
+                reset_inherited_fees(&mut registry, height, spec.id);
                 registry.scheduled.push((effective_height, operation));
             }
             RegistryOperation::SetFees { chain, parameters } => {

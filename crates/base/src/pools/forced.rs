@@ -17,7 +17,7 @@ use interlane_wire::Refusal;
 
 use super::issuance::IssuanceTracker;
 use super::posted_ranges::{PostedRanges, advance_count, is_committed};
-use super::used_nonces::{SenderNonce, UsedNonces};
+use super::used_nonces::{SenderNonce, UsedNonces, compute_nonce_retention};
 use crate::branch::{Branch, ForcedBlock, PostedItems};
 use crate::chain::CommittedBlock;
 
@@ -126,6 +126,10 @@ impl Default for ForcedPool {
 }
 
 impl ForcedPool {
+    pub fn contains_transaction(&self, raw: &Bytes) -> bool {
+        self.known_transactions.contains_key(raw)
+    }
+
     /// Returns whether `raw` is pooled. If it came from `origin`, its timeout starts again at `height`.
     pub fn renew_transaction(&mut self, origin: NodeId, raw: &Bytes, height: Height) -> bool {
         let Some((first_origin, submitted_height, _)) = self.known_transactions.get_mut(raw) else { return false };
@@ -221,6 +225,7 @@ impl ForcedPool {
         let transactions = self.transactions.iter().map(|(transaction, _)| transaction);
         let mut used_nonces: HashSet<_> =
             posted.iter().filter_map(|&raw| Some(self.known_transactions.get(raw)?.2)).collect();
+        used_nonces.extend(parent.posted.iter().flat_map(|items| &items.unpooled_nonces));
         // Comparing the nonce first saves hashing every waiting transaction for each block.
         let is_posted = |transaction: &LedgerTransaction| {
             used_nonces.contains(&transaction.nonce) && posted.contains(&transaction.raw)
@@ -296,7 +301,8 @@ impl ForcedPool {
                 self.posted_ranges.insert_range(*queue, items.blocks[&queue.consumer].number, range.clone());
             }
             self.paid_blocks.extend(items.blocks.iter().map(|(&chain, &block)| (chain, block)));
-            for (.., nonce) in items.ledger_transactions.iter().filter_map(|raw| self.known_transactions.get(raw)) {
+            let pooled = items.ledger_transactions.iter().filter_map(|raw| self.known_transactions.get(raw));
+            for nonce in pooled.map(|(.., nonce)| nonce).chain(&items.unpooled_nonces) {
                 self.used_nonces.insert(*nonce, items.height);
             }
             self.remove_transactions(|transaction, used_nonces| {
@@ -317,7 +323,7 @@ impl ForcedPool {
             let is_unpaid = || *max_fee_per_gas < base_fee.into() || used_nonces.contains(nonce);
             expired.contains(raw) || (forced.is_some() && is_unpaid() && !is_posted(raw.clone()))
         });
-        let retained_count = 2 * head.settlement.parameters().max_anchor_lag;
+        let retained_count = compute_nonce_retention(&head.settlement);
         self.used_nonces.remove_before(last.header.height.saturating_sub(retained_count));
     }
 

@@ -23,6 +23,7 @@ use interlane_runtime::Instant;
 use interlane_settlement::{SettlementError, Transition};
 use parking_lot::Mutex;
 pub(crate) use slots::SlotPool;
+pub(crate) use used_nonces::{SenderNonce, compute_nonce_retention};
 
 use crate::branch::Branch;
 use crate::chain::{CommittedBlock, FinalizedState};

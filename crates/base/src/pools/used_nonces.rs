@@ -3,9 +3,15 @@
 use std::collections::{HashMap, VecDeque};
 
 use interlane_primitives::{Address, Height};
+use interlane_settlement::Settlement;
 
 /// A ledger transaction's sender and nonce.
-pub(super) type SenderNonce = (Address, u64);
+pub(crate) type SenderNonce = (Address, u64);
+
+/// Returns for how many blocks after its finalization a nonce is remembered.
+pub(crate) fn compute_nonce_retention(settlement: &Settlement) -> u64 {
+    2 * settlement.parameters().max_anchor_lag
+}
 
 /// A nonce is forgotten once every ready ledger node has executed it, because its transaction may have been skipped.
 #[derive(Default)]

@@ -1,9 +1,10 @@
 //! Registry changes in the validators' pools.
 
-use interlane_primitives::{ApprovedChange, Hash, Hashable, RegistryChange, RegistryOperation};
+use interlane_primitives::{ApprovedChange, Hash, Hashable, RegistryChange, RegistryOperation, codec};
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
-use interlane_wire::base::{MAX_CHANGE_OPERATIONS, PostChange};
+use interlane_wire::Undecoded;
+use interlane_wire::base::{MAX_CHANGE_OPERATIONS, PostChange, PostLedgerTransactions};
 
 use crate::cluster::{Cluster, ROLLUP, TIMEOUT, assert_refused};
 
@@ -70,5 +71,17 @@ fn a_change_with_too_many_operations_is_refused_before_it_is_decoded() {
         let change = RegistryChange { sequence: 0, operations };
         let request = PostChange(ApprovedChange { change, signatures: Vec::new() });
         assert_refused(cluster.call(0, &request).await, "operation count is 131073");
+    });
+}
+
+#[test]
+fn a_request_is_checked_before_its_malformed_bytes_are_decoded() {
+    Simulation::run(3, |simulation| async move {
+        let cluster = Cluster::start(simulation).await;
+        let transactions: Undecoded<PostLedgerTransactions> = codec::decode(&[0xff; 3]).unwrap();
+        assert_refused(cluster.call(0, &transactions).await, "is not a validator");
+        // The sequence and the operation count, without any operation.
+        let change: Undecoded<PostChange> = codec::decode(&codec::encode(&(0u64, MAX_CHANGE_OPERATIONS + 1))).unwrap();
+        assert_refused(cluster.call(0, &change).await, "operation count is 131073");
     });
 }

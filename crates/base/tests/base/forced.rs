@@ -9,8 +9,8 @@ use interlane_channel::{Channels, ChannelsUpdater, MemoryOutboxStore, build_deli
 use interlane_execution::abi::{GATEWAY_ADDRESS, IGateway};
 use interlane_execution::gas::{PRECOMPILE_CALL_GAS, QUEUE_GAS};
 use interlane_execution::{UnsignedTransaction, Wallet};
-use interlane_follower::{BaseBlock, BaseView};
-use interlane_primitives::limits::{MAX_BLOCK_RELEASES, MAX_TRANSACTION_GAS};
+use interlane_follower::{BaseBlock, BaseView, verify_channel_proofs};
+use interlane_primitives::limits::{MAX_BLOCK_RELEASES, MAX_CHAINS, MAX_TRANSACTION_GAS};
 use interlane_primitives::{
     Address, ApprovedChange, AssetIndex, AssetSpec, Bytes, ChainId, ChainIndex, FeeChange, FeeParameters, Hash,
     Hashable, Item, Message, MessageTerms, QueueEntries, QueueKind, RegistryChange, RegistryOperation, RulesSchedule,
@@ -446,20 +446,38 @@ fn simultaneous_calls_with_one_nonce_force_one_item() {
     });
 }
 
+/// Posts `earlier_count` transfers and then a rival to validator 2 alone, and a forcing call with the rival's nonce to all.
+async fn count_items_after_unseen_rival(simulation: Simulation, earlier_count: u64, delay_blocks: u64) -> usize {
+    let mut cluster = Cluster::start(simulation).await;
+    let transfers = (1..=earlier_count).chain([0]).map(|nonce| sign_transaction(LEDGER, nonce, Address::ZERO, vec![]));
+    let rival = PostLedgerTransactions(transfers.collect());
+    cluster.validators[&0].1.broadcast(&cluster.client.validators()[2..3], &rival);
+    while list_forced_items(&cluster, LEDGER).await.is_empty() {
+        cluster.finalize_blocks(1).await;
+    }
+    cluster.finalize_blocks(delay_blocks).await;
+    let request = PostLedgerTransactions(vec![force_transaction(ROLLUP, 0, 0)]);
+    cluster.validators[&1].1.broadcast(cluster.client.validators(), &request);
+    cluster.finalize_blocks(20).await;
+    list_forced_items(&cluster, ROLLUP).await.len()
+}
+
+#[test]
+fn call_forces_no_item_if_its_rival_reached_only_one_validator() {
+    for (earlier_count, delay_blocks) in [(0, 0), (0, 10), (63, 0)] {
+        Simulation::run(12, |simulation| async move {
+            let actual = count_items_after_unseen_rival(simulation, earlier_count, delay_blocks).await;
+            assert_eq!(actual, 0, "earlier_count {earlier_count}, delay_blocks {delay_blocks}");
+        });
+    }
+}
+
 // Expected to fail: SEC-24 in the README's known issues.
 #[test]
 #[should_panic(expected = "SEC-24")]
-fn call_forces_no_item_if_its_rival_reached_only_one_validator() {
+fn call_forces_no_item_if_its_rival_is_one_of_many_that_reached_only_one_validator() {
     Simulation::run(12, |simulation| async move {
-        let mut cluster = Cluster::start(simulation).await;
-        let rival = PostLedgerTransactions(vec![sign_transaction(LEDGER, 0, Address::ZERO, Vec::new())]);
-        cluster.validators[&0].1.broadcast(&cluster.client.validators()[2..3], &rival);
-        cluster.finalize_blocks(10).await;
-        assert!(cluster.replay_blocks(0).await.iter().any(|block| !block.body.forced.is_empty()));
-        let request = PostLedgerTransactions(vec![force_transaction(ROLLUP, 0, 0)]);
-        cluster.validators[&1].1.broadcast(cluster.client.validators(), &request);
-        cluster.finalize_blocks(20).await;
-        assert!(list_forced_items(&cluster, ROLLUP).await.is_empty(), "SEC-24: an unpaid item was forced");
+        assert_eq!(count_items_after_unseen_rival(simulation, 64, 0).await, 0, "SEC-24: an item was forced unpaid");
     });
 }
 
@@ -473,5 +491,20 @@ fn call_below_the_base_fee_of_the_ledger_forces_no_item() {
         post_transactions(&cluster, vec![force_transaction(ROLLUP, 0, 0)]);
         cluster.finalize_blocks(5).await;
         assert_eq!(list_forced_items(&cluster, ROLLUP).await, []);
+    });
+}
+
+#[test]
+fn an_answer_with_more_channel_proofs_than_chains_is_refused() {
+    Simulation::run(15, |simulation| async move {
+        let mut cluster = Cluster::start(simulation).await;
+        let withdrawals = Withdrawals::commit(&mut cluster).await;
+        let block = cluster.feed.view().head().clone();
+        let (header, chain) = (block.to_ref(), &block.find_chain(ROLLUP_INDEX).unwrap().chain);
+        let channel = withdrawals.channels.prove_record(ChainIndex::LEDGER).unwrap();
+        for (count, expected) in [(MAX_CHAINS, true), (MAX_CHAINS + 1, false)] {
+            let proofs = ChannelProofs { header, chain: chain.clone(), channels: vec![channel.clone(); count] };
+            assert_eq!(verify_channel_proofs(&proofs, ROLLUP, block.header.chains_root), expected, "count {count}");
+        }
     });
 }

@@ -128,6 +128,44 @@ fn freezing_a_scheduled_rollup_cancels_it_from_version_3() {
 }
 
 #[test]
+fn a_rollup_with_the_id_of_a_cancelled_one_gets_the_default_fees() {
+    let defaults = FeeParameters::default();
+    for default_min_base_fee in [defaults.min_base_fee, 7] {
+        let mut harness = create_harness(RulesVersion::V3);
+        let (chain, addition) = (ChainId(9), RegistryOperation::AddChain(harness.create_rollup(9)));
+        let parameters = FeeParameters { target_gas_per_second: 2 * defaults.target_gas_per_second, ..defaults };
+        let own_fees = RegistryOperation::SetFees { chain: Some(chain), parameters };
+        harness.apply_change(vec![addition.clone(), own_fees]).unwrap();
+        harness.apply_change(vec![FreezeChain(chain)]).unwrap();
+        // A raise is still scheduled when the rollup is added again.
+        let parameters = FeeParameters { min_base_fee: default_min_base_fee, ..defaults };
+        harness.apply_change(vec![RegistryOperation::SetFees { chain: None, parameters }, addition]).unwrap();
+        harness.append_empty(10);
+        assert!(harness.settlement.find_chain(chain).is_some());
+        assert_eq!(harness.settlement.registry().rules.get_fee_parameters(chain), parameters);
+    }
+}
+
+#[test]
+fn a_freeze_installs_the_successor_whose_notice_a_lost_verifier_has_paused() {
+    let mut harness = create_harness(RulesVersion::V3);
+    let (chain, node) = (ROLLUP_A, harness.network.verifiers[0].id());
+    let verifiers = vec![harness.network.verifiers[1].id(), harness.network.operator.id()];
+    let replacement = SetVerifiers { chain, verifiers: verifiers.clone(), threshold: 2 };
+    harness.apply_change(vec![RevokeVerifier { chain, node }, replacement.clone()]).unwrap();
+    harness.append(|_, builder| builder.add_forced(create_forced(chain)));
+    harness.append_empty(30);
+    assert_ne!(get_verifiers(&harness), verifiers);
+
+    let signers = [&harness.network.governors[..], &harness.network.validators[..2]].concat();
+    let approved = harness.sign_change(vec![FreezeChain(chain), replacement, ResumeChain(chain)], &signers);
+    harness.append(|_, builder| builder.add_change(approved));
+    let (report, attesters) =
+        (create_empty_report(&harness), [harness.network.verifiers[1].clone(), harness.network.operator.clone()]);
+    harness.append(|harness, builder| harness.add_attested(builder, report, &attesters));
+}
+
+#[test]
 fn new_verifiers_wait_while_a_revocation_keeps_users_from_withdrawing() {
     for (version, is_revoked, is_flooded, is_extended) in [
         (RulesVersion::V3, true, false, true),
