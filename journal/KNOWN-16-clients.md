@@ -16,4 +16,4 @@ counted a node twice that hosts both chains. The explorer uses the Rust client. 
 The first version also waited for an endpoint that never reported the step, and so lost it when one of two URLs served another chain. The existing test
 `one_false_endpoint_changes_no_result` caught that. Such an endpoint now counts as failed after 1.5 s.
 
-**Cost.** Four to six more small requests for each status, in one round trip. If two endpoints disagree and no third answers, a step is omitted after 3 s.
+**Cost.** Four to six more small requests for each status, in one round trip. If two endpoints disagree and no third answers, a step is proved after 3 s (WRONG-39).

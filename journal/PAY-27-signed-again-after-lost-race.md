@@ -18,7 +18,7 @@ The command line must sign again (CLI-3), and had the same gap for a `cancel` on
 ## Test
 
 `payments.test.ts`: "a payment that was reported as cancelled is not signed again after a lost race", which fails without the fix. The exit code
-of `cancel` on another machine has no test. Both variants of the case pass.
+of `cancel` on another machine has `a_cancellation_on_another_machine_is_unresolved_if_a_payment_takes_the_nonce`, which was added later and not run without the fix. Both variants of the case pass.
 
 ## Cost
 

@@ -7,6 +7,7 @@ use alloy_primitives::{Log, U64};
 use alloy_sol_types::SolEvent;
 use interlane_api::{ErrorCode, InterlaneApiClient, PageRequest};
 use interlane_execution::abi::IGateway;
+use interlane_execution::compute_return_hash;
 use interlane_primitives::{Address, ChainId, GATEWAY_ADDRESS, Hash, MessageId};
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
@@ -45,6 +46,12 @@ impl TransactionReceipt {
     /// Returns whether this is the receipt of a consumed message, whose id is then `hash`.
     pub(crate) fn is_delivery(&self) -> bool {
         self.logs.iter().any(|log| log.address == GATEWAY_ADDRESS && log.topics().get(1) == Some(&self.hash))
+    }
+
+    /// Returns the id of the message whose delivery or return has this receipt.
+    pub(crate) fn find_consumed_message(&self) -> Option<MessageId> {
+        let id = *self.logs.last().filter(|log| log.address == GATEWAY_ADDRESS)?.topics().get(1)?;
+        [id, compute_return_hash(id)].contains(&self.hash).then_some(id)
     }
 
     /// Returns the id of the message that a call of the gateway's `send` queued.

@@ -142,12 +142,22 @@ impl Verifier {
         hash: Hash,
         proof: &TransactionProof,
     ) -> Result<TransactionReceipt, InvalidAnswer> {
+        self.verify_timed_receipt(chain, hash, proof).map(|(receipt, _)| receipt)
+    }
+
+    /// Like [`Self::verify_receipt`], and also returns the timestamp of the receipt's block, in milliseconds.
+    pub(crate) fn verify_timed_receipt(
+        &self,
+        chain: ChainId,
+        hash: Hash,
+        proof: &TransactionProof,
+    ) -> Result<(TransactionReceipt, u64), InvalidAnswer> {
         let block_hash = self.verify_commitment(chain, &proof.chain)?.block_hash;
         let receipt: ReceiptProof = codec::decode(&proof.receipt_proof)?;
         check_field("transaction", hash, receipt.hash)?;
         let logs = receipt.verify(block_hash)?;
         let ReceiptProof { is_success, gas_used, header, .. } = receipt;
-        Ok(TransactionReceipt { hash, block_number: header.number, is_success, gas_used, logs })
+        Ok((TransactionReceipt { hash, block_number: header.number, is_success, gas_used, logs }, header.timestamp_ms))
     }
 
     /// Returns finalized counters of `chain` towards `peer`.

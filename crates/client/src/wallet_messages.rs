@@ -22,7 +22,9 @@ impl Client {
             Ok(page)
         };
         let (Partial { value: pages, mut failures }, registry) = tokio::join!(
-            self.query_chains(|chain| async move { self.get_endpoints(chain)?.fetch_answers(2, fetch_page).await }),
+            self.query_chains(|chain| async move {
+                self.get_endpoints(chain)?.fetch_complete_answers(2, |page| is_complete(page, limit), fetch_page).await
+            }),
             self.fetch_available_registry()
         );
         // A correct endpoint lists each of the newest messages, so the latest reported time is an upper bound.
@@ -61,10 +63,15 @@ impl Client {
     }
 }
 
-/// Returns an error if one of `pages` ends at missing blocks. The other one may be the false one.
+/// Returns whether `page` is full or reaches the first block.
+fn is_complete(page: &MessagePage, limit: usize) -> bool {
+    page.messages.len() >= limit || page.earliest_block <= 1
+}
+
+/// Returns an error if one of `pages` ends at missing blocks, unless two are complete. One complete page may be false.
 fn describe_gap(pages: &[MessagePage], limit: usize) -> Option<ClientError> {
-    let short_pages = pages.iter().filter(|page| page.messages.len() < limit);
-    let earliest_block = short_pages.map(|page| page.earliest_block).max().filter(|&number| number > 1)?;
+    let (complete, incomplete): (Vec<_>, Vec<_>) = pages.iter().partition(|page| is_complete(page, limit));
+    let earliest_block = incomplete.iter().map(|page| page.earliest_block).max().filter(|_| complete.len() < 2)?;
     let message = format!("an endpoint lacks the blocks before {earliest_block}, and any messages in them");
     Some(ClientError::Refused { code: ErrorCode::PrunedHistory as i32, message, revert_data: None })
 }

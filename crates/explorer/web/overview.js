@@ -60,7 +60,8 @@ function describeEmptyBacklog(overview) {
   const age = describeAge(overview, "channels");
   if (age) return `No message was waiting${age}.`;
   if (overview.omittedChains.length > 0) return "No message is waiting between the chains that answer.";
-  if (overview.stalls.length + overview.unfinalizedChainCount === 0 && !describeAge(overview, "nodes"))
+  const areNodesCurrent = overview.sampledMs.nodes && !describeAge(overview, "nodes");
+  if (areNodesCurrent && overview.stalls.length + overview.unfinalizedChainCount === 0)
     return "Every sent message has its final outcome.";
   return "No finalized message is waiting. Messages that are not final yet are not counted.";
 }

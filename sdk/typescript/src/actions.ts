@@ -10,11 +10,12 @@ import {
   type Hex,
   type Transport,
 } from "viem";
-import { InterlaneClient, listSentMessages, type ClientOptions } from "./client.js";
+import { InterlaneClient, type ClientOptions } from "./client.js";
 import type { SentMessage } from "./light-client.js";
 import { findChainEntry, getFinalityWaitMs, type ChainSelector, type NetworkFile } from "./network.js";
 import { checkPayment, type Payment } from "./payment.js";
 import type { WaitOptions } from "./polling.js";
+import { listSentMessages } from "./resolver.js";
 import { PaymentSender, type GatewayCall, type SendOptions } from "./sender.js";
 import { isReservedAddress, parseAddress, parseBytes } from "./text.js";
 

@@ -34,6 +34,8 @@ const OFFCHAIN_LOOKUP_SELECTOR = toFunctionSelector("OffchainLookup(address,stri
 export interface Answer {
   result?: any;
   error?: RpcRequestError;
+  /** Whether the node had just admitted the submitted bytes, and they may have been signed twice. */
+  isRepeat?: boolean;
 }
 
 /** A nonce that another pooled transaction has taken is a refusal, although its code is that of an overload. */
@@ -51,7 +53,7 @@ export async function fetchAnswer(connection: Connection, method: string, params
     if (!(error instanceof RpcRequestError)) throw error;
     // The node has admitted these bytes a moment ago.
     const isRepeat = error.code === REPEATED_SEND_CODE && error.details.startsWith("repeated send");
-    if (method === "eth_sendRawTransaction" && isRepeat) return { result: error.data };
+    if (method === "eth_sendRawTransaction" && isRepeat) return { result: error.data, isRepeat };
     if (isRefusal(error)) return { error };
     throw error;
   }
@@ -85,7 +87,7 @@ function listSimilarRefusals(answers: Answer[]): Answer[] {
 }
 
 /** Returns `params` with `blockNumber` in place of the latest block, on which nodes differ for a moment. */
-function pinLatestBlock(method: string, params: any[], blockNumber: string): unknown[] {
+export function pinLatestBlock(method: string, params: any[], blockNumber: string): unknown[] {
   const isOpenRange =
     method === "eth_getLogs" && !params[0]?.blockHash && (params[0]?.toBlock ?? "latest") === "latest";
   if (!isOpenRange) return params.map((parameter) => (parameter === "latest" ? blockNumber : parameter));
@@ -163,6 +165,7 @@ export async function fetchAgreedResult(
       subject: method,
       fetchReply: (connection) => fetchAnswer(connection, method, pinnedParams).catch(recordPruning),
       countMissing,
+      isOrdered: method === "eth_getTransactionCount",
       ...(method === "eth_getTransactionReceipt" && RECEIPT_HOLD),
     });
     const isCheckable = ESTIMATE_METHODS.includes(method) || (checkLoneResult && !answers[0].error);

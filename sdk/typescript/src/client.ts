@@ -1,7 +1,6 @@
 /** Verified reads, waits and relaying. None of them needs a key. */
 
-import { bytesToHex, parseEventLogs, zeroAddress, type Address, type Hash, type Hex, type Log } from "viem";
-import { gatewayAbi, gatewayAddress } from "./abi.js";
+import { bytesToHex, zeroAddress, type Address, type Hash, type Hex } from "viem";
 import { BoundedMap } from "./bounded-map.js";
 import { deliveryCoder } from "./encoding.js";
 import { Endpoints } from "./endpoints.js";
@@ -17,7 +16,7 @@ import {
 } from "./network.js";
 import { checkPayment, type Payment } from "./payment.js";
 import { getTimeoutMs, pollUntilFound, runWithSignal, sleep, type WaitOptions } from "./polling.js";
-import { PaymentResolver, type Receipt } from "./resolver.js";
+import { listSentMessages, PaymentResolver, type Receipt } from "./resolver.js";
 import {
   fetchDescription,
   isFinal,
@@ -53,17 +52,6 @@ export interface RelayResult {
   kind: "messages" | "returns";
   start: number;
   end: number;
-}
-
-/** Returns the messages that the transaction with `receipt` sent from `source`. */
-export function listSentMessages(source: number, receipt: Receipt): SentMessage[] {
-  const logs = receipt.logs.filter(({ address }) => address === gatewayAddress) as Log[];
-  return parseEventLogs({ abi: gatewayAbi, eventName: "MessageQueued", logs }).map(({ args }) => ({
-    id: args.messageId,
-    source,
-    destination: Number(args.destination),
-    nonce: Number(args.nonce),
-  }));
 }
 
 function requireSentMessages(source: number, receipt: Receipt): SentMessage[] {

@@ -72,7 +72,9 @@ export class Endpoint {
         // Another node may be behind the URL by the next connection.
         this.#isIdentified &&= signal.aborted;
         // viem's error has the whole URL, whose path can hold an access token.
-        throw new Error(escapeText(String(cause instanceof BaseError ? cause.details : cause.message)));
+        throw new Error(
+          escapeText(String(cause instanceof BaseError ? (cause.details ?? cause.shortMessage) : cause.message)),
+        );
       });
     checkCondition(error || result !== undefined, "the answer has neither a result nor an error");
     checkCondition(

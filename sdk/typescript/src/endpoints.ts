@@ -40,6 +40,8 @@ export interface Query<T> {
   holdMs?: number;
   /** How long a node usually holds it, after which another endpoint is asked. */
   expectedHoldMs?: number;
+  /** Whether to keep the order of `network.json` among all but very slow endpoints, so that processes ask the same ones. */
+  isOrdered?: boolean;
 }
 
 /** All transports and clients of one `NetworkFile` share what they learn about its endpoints. */
@@ -85,9 +87,10 @@ export class Endpoints {
     countReplies,
     holdMs = 0,
     expectedHoldMs = 0,
+    isOrdered = false,
   }: Query<T>): Promise<T[]> {
-    const unasked = this.#rankEndpoints();
-    const fastestMs = unasked[0]?.latencyMs ?? 0;
+    const unasked = this.#rankEndpoints(isOrdered ? MAX_HEDGE_DELAY_MS : MIN_HEDGE_DELAY_MS);
+    const fastestMs = this.#rankEndpoints()[0]?.latencyMs ?? 0;
     const hedgeDelayMs = Math.min(Math.max(2 * fastestMs, MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS);
     const running = new Map<Endpoint, { startMs: number; controller: AbortController }>();
     const [replies, errors]: [T[], Error[]] = [[], []];
@@ -214,8 +217,8 @@ export class Endpoints {
       .map((endpoint) => endpoint.watchMessage(id, onUpdate));
   }
 
-  #rankEndpoints(): Endpoint[] {
-    const getRank = ({ latencyMs }: Endpoint) => Math.floor(latencyMs / MIN_HEDGE_DELAY_MS);
+  #rankEndpoints(stepMs: number = MIN_HEDGE_DELAY_MS): Endpoint[] {
+    const getRank = ({ latencyMs }: Endpoint) => Math.floor(latencyMs / stepMs);
     return [...this.#endpoints].sort((left, right) => getRank(left) - getRank(right));
   }
 

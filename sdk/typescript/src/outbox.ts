@@ -7,15 +7,18 @@ import type { Connection, Endpoints } from "./endpoints.js";
 import { EndpointError } from "./errors.js";
 import { getRetryIntervalMs, type ChainEntry } from "./network.js";
 import { verifyTransactionBody, type Payment, type SignedTransaction } from "./payment.js";
-import { enforceLimit, type TimeLimit } from "./polling.js";
+import { enforceLimit, sleep, type TimeLimit } from "./polling.js";
 
 const MAX_RESERVATIONS = 65_536;
 const MAX_PAYMENTS = 10_000;
 const REPEAT_WINDOW_MS = 1_000;
+/** The time that the process whose bytes one endpoint has admitted first gets to reach the next endpoint. */
+const RIVAL_DELAY_MS = 250;
 
 /** No refusal is final, because any endpoint that saw the bytes can still have them executed. */
 export type Submission =
-  { isAdmitted: true; answerCount: number } | { isAdmitted: false; cause: RpcRequestError | EndpointError };
+  | { isAdmitted: true; answerCount: number; isRepeat: boolean }
+  | { isAdmitted: false; cause: RpcRequestError | EndpointError };
 
 /** Shared by all transports and clients of a chain, so that they never pick the same nonce. */
 const statesByChain = new WeakMap<ChainEntry, ReturnType<typeof createState>>();
@@ -53,14 +56,15 @@ export class TransactionOutbox {
     if (payment.hash) this.#state.payments.set(payment.hash, payment);
   }
 
-  /** Submits `transaction`, or returns null if this process is sending the same bytes or has just sent them. */
+  /** Submits `transaction`, or returns null if this process or another is sending the same bytes or has just sent them. */
   async submitOnce(transaction: SignedTransaction): Promise<Submission | null> {
     const { repeatDeadlines } = this.#state;
     if (performance.now() < (repeatDeadlines.get(transaction.hash) ?? 0)) return null;
+    const isNew = repeatDeadlines.get(transaction.hash) === undefined && !this.getPayment(transaction.hash);
     repeatDeadlines.set(transaction.hash, Infinity);
-    const submission = await this.submitTransaction(transaction);
+    const submission = await this.submitTransaction(transaction, 2, isNew);
     repeatDeadlines.set(transaction.hash, submission.isAdmitted ? performance.now() + REPEAT_WINDOW_MS : 0);
-    return submission;
+    return isNew && submission.isAdmitted && submission.isRepeat ? null : submission;
   }
 
   /** Keeps `transaction` even if all nodes lose it, because an equal one with its nonce would get its receipt. */
@@ -130,10 +134,14 @@ export class TransactionOutbox {
     return result;
   }
 
-  /** Hands `transaction` to `count` endpoints. Two by default, because one can accept it and drop it. */
+  /**
+   * Hands `transaction` to `count` endpoints. Two by default, because one can accept it and drop it. With
+   * `isSequential`, of several processes that send the same bytes, all but one get a repeat from each endpoint.
+   */
   async submitTransaction(
     transaction: Pick<SignedTransaction, "sender" | "nonce"> & { raw: Hex },
     count: number = 2,
+    isSequential: boolean = false,
   ): Promise<Submission> {
     this.#reserveNonce({ ...transaction, hash: keccak256(transaction.raw) });
     const method = "eth_sendRawTransaction";
@@ -141,11 +149,18 @@ export class TransactionOutbox {
       const refusalCount = answers.filter(({ error }) => error).length;
       return Math.max(refusalCount, answers.length - refusalCount);
     };
+    let answerCount = 0;
+    const fetchReply = async (connection: Connection) => {
+      const answer = await fetchAnswer(connection, method, [transaction.raw]);
+      if (isSequential && answerCount++ === 0 && answer.isRepeat) await sleep(RIVAL_DELAY_MS);
+      return answer;
+    };
     try {
       const answers = await this.endpoints.query({
         subject: method,
-        fetchReply: (connection) => fetchAnswer(connection, method, [transaction.raw]),
-        countMissing: (answers) => count - countAgreeing(answers),
+        fetchReply,
+        countMissing: (answers) => (isSequential && answers.length === 0 ? 1 : count - countAgreeing(answers)),
+        ...(isSequential && { isOrdered: true, expectedHoldMs: RIVAL_DELAY_MS }),
         minReplies: 2,
         countReplies: countAgreeing,
       });
@@ -155,7 +170,8 @@ export class TransactionOutbox {
         // viem would turn the refusal's text into a definite error.
         throw new EndpointError(refusals, "one endpoint refused the transaction, and no second one agrees");
       }
-      return isAdmitted ? { isAdmitted, answerCount: answers.length } : { isAdmitted, cause: refusals[0] };
+      const isRepeat = answers.filter((answer) => answer.isRepeat).length >= Math.min(2, this.endpoints.count);
+      return isAdmitted ? { isAdmitted, answerCount: answers.length, isRepeat } : { isAdmitted, cause: refusals[0] };
     } catch (cause) {
       return { isAdmitted: false, cause: cause as EndpointError };
     }

@@ -1,10 +1,20 @@
 /** Follows a signed payment until it is proved final, or can never execute. It needs no key. */
 
-import { isAddressEqual, numberToHex, RpcRequestError, type Address, type Hash, type Hex } from "viem";
+import {
+  isAddressEqual,
+  numberToHex,
+  parseEventLogs,
+  RpcRequestError,
+  type Address,
+  type Hash,
+  type Hex,
+  type Log,
+} from "viem";
+import { gatewayAbi, gatewayAddress } from "./abi.js";
 import { PRUNED_HISTORY_CODE } from "./agreement.js";
 import type { Connection, Endpoints } from "./endpoints.js";
 import { PaymentReplacedError, PaymentUnresolvedError, TimeoutError } from "./errors.js";
-import type { LightClient } from "./light-client.js";
+import type { LightClient, SentMessage } from "./light-client.js";
 import { getFinalityWaitMs, getRetryIntervalMs } from "./network.js";
 import { TransactionOutbox, type Submission } from "./outbox.js";
 import { getDeadlineMs, isNonceUnknown, type Payment } from "./payment.js";
@@ -22,7 +32,7 @@ export type Receipt = ReturnType<LightClient["verifyTransaction"]>;
 
 /**
  * What one endpoint says of a payment. `absent` is only that node's word. With `replaced` it proves that another payment
- * or a cancellation of this call has used the nonce, and with `displaced` that some other transaction has.
+ * has used the nonce, and with `displaced` that some other transaction has.
  */
 type Verdict = Receipt | "replaced" | "displaced" | "absent" | "undecided";
 type Decision = Exclude<Verdict, "undecided">;
@@ -31,6 +41,17 @@ type Decision = Exclude<Verdict, "undecided">;
 interface BlockSearch {
   lastBlock?: number;
   searchedCount: number;
+}
+
+/** Returns the messages that the transaction with `receipt` sent from `source`. */
+export function listSentMessages(source: number, receipt: Receipt): SentMessage[] {
+  const logs = receipt.logs.filter(({ address }) => address === gatewayAddress) as Log[];
+  return parseEventLogs({ abi: gatewayAbi, eventName: "MessageQueued", logs }).map(({ args }) => ({
+    id: args.messageId,
+    source,
+    destination: Number(args.destination),
+    nonce: Number(args.nonce),
+  }));
 }
 
 function describeUnknownNonce(payment: Payment): Error {
@@ -241,9 +262,10 @@ export class PaymentResolver {
       if (isSameCall && payment.isWalletManaged && (hasSameNonce || !payment.raw))
         return this.#fetchReceipt(connection, hash);
       if (!hasSameNonce || hash === payment.hash) continue;
-      await this.#fetchReceipt(connection, hash);
+      // The list of messages is not proved, so only the receipt shows that the transaction is a payment.
+      const isPayment = listSentMessages(this.chainId, await this.#fetchReceipt(connection, hash)).length > 0;
       // Without the signed bytes, the wallet may have chosen another nonce, so the search goes on.
-      if (payment.raw) return "replaced";
+      if (payment.raw) return isPayment ? "replaced" : "displaced";
     }
     const isRuledOut = !payment.isWalletManaged || (search.isComplete && (payment.raw !== null || isExpired));
     return isRuledOut ? "absent" : "undecided";

@@ -422,6 +422,15 @@ export class PaymentSender {
     }
   }
 
+  /** Returns null if the wallet fails and `nonce` is taken, as by the payment itself while the prompt was open. */
+  #cancelThroughWallet(prepared: PreparedCall, nonce: number): Promise<Hash | null> {
+    return this.#sendThroughWallet(prepared, nonce).catch(async (error) => {
+      const account = isWalletRefusal(error) ? null : await this.#fetchAccount().catch(() => null);
+      if (account && account.pendingNonce > nonce) return null;
+      throw error;
+    });
+  }
+
   async #submitPayment(payment: Payment, options: SendOptions): Promise<Hash> {
     const [hash, raw] = [payment.hash!, payment.raw!];
     if (options.force) {
@@ -474,7 +483,9 @@ export class PaymentSender {
         hashes.push(transactions[0].hash);
       } else if (nonce >= firstUnusedNonce) {
         await this.#checkWalletChain(limit);
-        hashes.push(await enforceLimit(this.#sendThroughWallet(prepared, nonce), limit, WALLET_TIMEOUT_MESSAGE));
+        const hash = await enforceLimit(this.#cancelThroughWallet(prepared, nonce), limit, WALLET_TIMEOUT_MESSAGE);
+        if (!hash) break;
+        hashes.push(hash);
       }
     }
     // The bytes are the same each time, so this finds an earlier cancellation.

@@ -15,6 +15,7 @@ import { fetchAgreedResult, fetchAnswer, REPEATED_SEND_CODE, UNCONFIRMED_CODE } 
 import { Endpoints } from "./endpoints.js";
 import { checkEqual, TimeoutError } from "./errors.js";
 import { LightClient } from "./light-client.js";
+import { fetchLogs } from "./logs.js";
 import { findChainEntry, getFinalityWaitMs, type ChainSelector, type NetworkFile } from "./network.js";
 import { TransactionOutbox } from "./outbox.js";
 import { decodeTransaction } from "./payment.js";
@@ -89,7 +90,9 @@ async function sendAndWait(endpoints: Endpoints, raw: Hex, timeout?: Hex | numbe
 /** The endpoints that answer may lack the sender's last transaction. With its nonce, an equal one has equal bytes. */
 async function fetchPendingNonce(endpoints: Endpoints, sender: Address): Promise<Hex> {
   const readMs = performance.now();
-  const reported = Number(await fetchAgreedResult(endpoints, "eth_getTransactionCount", [sender, "pending"]));
+  const readNonce = () => fetchAgreedResult(endpoints, "eth_getTransactionCount", [sender, "pending"]);
+  // A node reports a repeated send only if it has given out the nonce twice, and a rival can have it from another node.
+  const reported = Math.max(...(await Promise.all([readNonce(), readNonce()])).map(Number));
   return numberToHex(await new TransactionOutbox(endpoints).findUnusedNonce(sender, reported, readMs));
 }
 
@@ -97,6 +100,7 @@ async function routeRequest(endpoints: Endpoints, method: string, params: any[])
   if (method === "eth_sendRawTransaction") return sendRawTransaction(endpoints, params[0]);
   if (method === "eth_sendRawTransactionSync") return sendAndWait(endpoints, params[0], params[1]);
   if (method === "eth_getTransactionReceipt") return fetchReceipt(endpoints, params[0]);
+  if (method === "eth_getLogs") return fetchLogs(endpoints, params);
   if (method === "eth_getTransactionCount" && params[1] === "pending") return fetchPendingNonce(endpoints, params[0]);
   if (method === "eth_fillTransaction" && params[0]?.from && (params[0].nonce ?? null) === null) {
     params = [{ ...params[0], nonce: await fetchPendingNonce(endpoints, params[0].from) }, ...params.slice(1)];

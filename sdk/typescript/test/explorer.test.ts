@@ -423,6 +423,17 @@ test("pruned history is named, and its payments are neither denied nor shown as 
   await waitForText("#result", /search for this address is incomplete.*have pruned old blocks/);
 });
 
+test("no final outcome is claimed before the nodes have been sampled", async (context) => {
+  await page.route("**/api/overview", async (route) => {
+    const overview = await (await route.fetch()).json();
+    delete overview.sampledMs.nodes;
+    await route.fulfill({ json: { ...overview, nodes: [], stalls: [], unfinalizedChainCount: 0 } });
+  });
+  context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await page.goto(network.explorerUrl);
+  await waitForText("#waits", "Messages that are not final yet are not counted");
+});
+
 test("a frozen explorer shows the age of its data", async (context) => {
   const child = await openExplorer(context, network);
   await waitForText("#waits", "Every sent message has its final outcome");

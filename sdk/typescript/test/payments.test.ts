@@ -456,6 +456,34 @@ test("a waiting call does not sign a cancelled payment again", async () => {
   await assert.rejects(outcome, { name: "PaymentReplacedError" });
 });
 
+test("an endpoint that lists a cancellation as a message does not make it a rival payment", async (context) => {
+  const payment = await losePayment(context, createPayment());
+  const cancellation = await waitForSuccess(
+    plainWallet,
+    await plainWallet.sendTransaction({ to: account.address, nonce: payment.nonce }),
+  );
+  const queued = { transactionHash: cancellation.transactionHash, blockNumber: Number(cancellation.blockNumber) };
+  const page = { messages: [{ source: source.chainId, queued }], nextCursor: null, earliestBlock: 1 };
+  const url = await startLyingEndpoint(context, createProxy(sourceUrl, { interlane_getMessagesByWallet: () => page }));
+  const client = new InterlaneClient(await replaceEndpoints(network, () => [url]));
+  await assert.rejects(client.resumePayment(payment), { name: "PaymentReplacedError", isRivalPayment: false });
+});
+
+test("logs that exceed one answer are read in pages through the transport", async () => {
+  const sender = createSender();
+  // The contract emits as many empty logs as the first word of its input says.
+  const data = "0x6e5f355b5f5fa06001900380600257005f52600f6011f3";
+  const { contractAddress } = await waitForSuccess(plainWallet, await plainWallet.sendTransaction({ data }));
+  const address = contractAddress!;
+  await plainWallet.sendTransaction({ to: address, data: numberToHex(38_000, { size: 32 }) });
+  const last = await plainWallet.sendTransaction({ to: address, data: numberToHex(1, { size: 32 }) });
+  await waitForSuccess(plainWallet, last);
+  await flushPayments();
+  const logs = await sender.getLogs({ address, fromBlock: 1n });
+  assert.equal(new Set(logs.map(({ blockNumber, logIndex }) => `${blockNumber} ${logIndex}`)).size, 38_001);
+  assert.deepEqual([logs.length, logs.at(-1)!.transactionHash], [38_001, last]);
+});
+
 test("a cancellation releases no payment from behind a nonce gap", async (context) => {
   await flushPayments();
   const [{ recipient }, firstNonce] = [createPayment(), await getNonce()];
@@ -511,6 +539,30 @@ test("a payment is not called cancelled if a browser wallet gave it another nonc
   });
   await waitForSuccess(plainWallet, await sendLate());
   assert.equal((await createSender().cancelPayment(payment)).status, "tooLate");
+});
+
+test("a cancellation whose nonce the payment takes during the wallet's prompt is too late", async (context) => {
+  const payment = await losePayment(context, createPayment());
+  const cancelling = createBrowserSender(async (send) => {
+    await reader.resumePayment(payment);
+    return send();
+  });
+  assert.equal((await cancelling.cancelPayment(payment)).status, "tooLate");
+});
+
+test("a cancellation that the wallet fails to send names the cause, and fills no lower nonce", async (context) => {
+  const [nonce, payment] = [await getNonce(), await losePayment(context, createPayment())];
+  let requestCount = 0;
+  const cancelling = createBrowserSender(() => {
+    requestCount++;
+    return Promise.reject({ code: -32000, message: "the signer is locked" });
+  });
+  const gapped = { ...payment, nonce: nonce + 1, hash: null, raw: null, isWalletManaged: true };
+  await assert.rejects(cancelling.cancelPayment(gapped), {
+    name: "PaymentUnresolvedError",
+    message: /the signer is locked/,
+  });
+  assert.deepEqual([requestCount, await getNonce()], [1, nonce]);
 });
 
 test("a payment of unknown nonce is cancelled after its deadline", async () => {

@@ -5,8 +5,10 @@ import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { createWalletClient, keccak256 } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
-import { createTransport, getChain } from "../src/index.js";
+import { Endpoint } from "../src/endpoint.js";
+import { createTransport, getChain, type NetworkFile } from "../src/index.js";
 import { getRetryIntervalMs } from "../src/network.js";
+import { waitUntil } from "./support/devnet.js";
 import type { Answer } from "./support/lying-endpoint.js";
 import { CHAIN_ID, genesis, startEndpoints } from "./support/mock-chain.js";
 
@@ -18,7 +20,10 @@ const laggingAnswer: Answer = (method, [parameter]) => {
 };
 
 async function createTransfer(context: TestContext, answers: Answer[]) {
-  const { network } = await startEndpoints(context, answers);
+  return createNetworkTransfer((await startEndpoints(context, answers)).network);
+}
+
+function createNetworkTransfer(network: NetworkFile) {
   const account = privateKeyToAccount(generatePrivateKey());
   const wallet = createWalletClient({
     account,
@@ -57,13 +62,64 @@ test("one fast refusal does not outweigh slow admissions", async (context) => {
   assert.match(await sendTransfer(), /^0x/);
 });
 
+const repeatingAnswer: Answer = (method, params) =>
+  method === "eth_sendRawTransaction"
+    ? Promise.reject({ code: -32003, message: "repeated send: a repeat", data: keccak256(params[0]) })
+    : laggingAnswer(method, params);
+
 test("a node that has just admitted a transaction counts as admitting it", async (context) => {
-  const answer: Answer = (method, params) =>
-    method === "eth_sendRawTransaction"
-      ? Promise.reject({ code: -32003, message: "repeated send: a repeat", data: keccak256(params[0]) })
-      : laggingAnswer(method, params);
-  const sendTransfer = await createTransfer(context, [answer, answer]);
+  for (const answers of [
+    [repeatingAnswer, laggingAnswer],
+    [laggingAnswer, repeatingAnswer],
+  ]) {
+    assert.match(await (await createTransfer(context, answers))(), /^0x/);
+  }
+  // The nodes admit the first submission, and their answers are lost.
+  const loseAnswer: Answer = () => Promise.reject({ code: -32603, message: "internal error" });
+  let answer = loseAnswer;
+  const sendingAnswer: Answer = (method, params) =>
+    (method === "eth_sendRawTransaction" ? answer : laggingAnswer)(method, params);
+  const sendTransfer = await createTransfer(context, [sendingAnswer, sendingAnswer]);
+  await assert.rejects(sendTransfer(), /can execute until nonce 0 is used/);
+  answer = repeatingAnswer;
   assert.match(await sendTransfer(), /^0x/);
+});
+
+test("a transfer that another process has just sent to two endpoints is a repeated send", async (context) => {
+  const sendTransfer = await createTransfer(context, [repeatingAnswer, repeatingAnswer, repeatingAnswer]);
+  await assert.rejects(sendTransfer(), /repeated send/);
+});
+
+test("a new transfer goes to the second endpoint only after the first has answered or is overdue", async (context) => {
+  // Otherwise two processes could each be the first sender on one of the endpoints.
+  const arrivalTimesMs: number[] = [];
+  const answer: Answer = (method, params) => {
+    if (method === "eth_sendRawTransaction") arrivalTimesMs.push(performance.now());
+    return repeatingAnswer(method, params);
+  };
+  const { network } = await startEndpoints(context, [answer, answer]);
+  const account = privateKeyToAccount(generatePrivateKey());
+  const serializedTransaction = await account.signTransaction({ chainId: CHAIN_ID, gasPrice: 1n });
+  const client = createWalletClient({ transport: createTransport(network, CHAIN_ID) });
+  const startMs = performance.now();
+  await assert.rejects(client.sendRawTransaction({ serializedTransaction }), /repeated send/);
+  assert.ok(
+    arrivalTimesMs[1] - startMs >= 240,
+    `the second endpoint was asked after ${arrivalTimesMs[1] - startMs} ms`,
+  );
+});
+
+test("a transfer reads its nonce twice from the first endpoint and goes there, although others are faster", async (context) => {
+  const [first, ...others] = [0, 1, 2].map(() => context.mock.fn(laggingAnswer));
+  const { network } = await startEndpoints(context, [first, ...others]);
+  context.mock.getter(Endpoint.prototype, "latencyMs", function (this: Endpoint) {
+    return this.name === new URL(network.base.rpcUrls[0]).origin ? 200 : 0;
+  });
+  await createNetworkTransfer(network)();
+  const countCalls = (method: string) => first.mock.calls.filter((call) => call.arguments[0] === method).length;
+  await waitUntil("both reads and the submission", () => {
+    return countCalls("eth_getTransactionCount") >= 2 && countCalls("eth_sendRawTransaction") === 1;
+  });
 });
 
 test("concurrent equal transfers never report one transaction twice", async (context) => {

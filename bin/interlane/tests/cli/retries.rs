@@ -217,3 +217,32 @@ async fn a_replaced_payment_is_unresolved_while_its_command_can_sign_again() {
     sending.kill().await.unwrap();
     expect_failure(&devnet.run_command(&format!("status {hash}")).await, "nothing was sent");
 }
+
+#[tokio::test]
+async fn a_cancellation_on_another_machine_is_unresolved_if_a_payment_takes_the_nonce() {
+    let mut devnet = TestDevnet::start().await;
+    devnet.kill_role(Role::Sequencer).await;
+    let hash = expect_unresolved(devnet.run_command(&format_send(1, "--timeout 1ms --json")).await);
+    let mut network = devnet.devnet.network_file.clone();
+    let transaction = serde_json::from_value(read_record(&devnet, hash)["transaction"].take()).unwrap();
+    Client::new(network.clone()).unwrap().submit_transaction(&transaction).await.unwrap();
+    // The other machine finds the transaction, but cannot reach the ledger to force its cancellation.
+    let node = LyingNode::start(&network, 0).await;
+    network.rollups[0].rpc_urls[0] = node.url.clone();
+    network.base.rpc_urls = vec![format!("http://127.0.0.1:{}", devnet.get_unused_port())];
+    let take_nonce = async {
+        while !node.called_methods.lock().unwrap().contains(&"eth_sendRawTransaction") {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+        expect_success(devnet.run_command(&format_send(10, "--force --relay")).await);
+        std::future::pending().await
+    };
+    let arguments = format!("cancel {hash} --timeout 2m --json");
+    let output = tokio::select! {
+        output = devnet.run_on_new_machine(&network, &arguments) => output,
+        output = take_nonce => output,
+    };
+    assert!(String::from_utf8_lossy(&output.stderr).contains("signs the payment again"), "{output:?}");
+    assert_eq!(expect_unresolved(output), hash);
+    expect_success(devnet.run_command(&format!("cancel {hash}")).await);
+}

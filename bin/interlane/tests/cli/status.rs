@@ -184,6 +184,38 @@ async fn a_false_time_hides_no_newer_message() {
 }
 
 #[tokio::test]
+async fn one_of_two_endpoints_hides_no_step() {
+    let devnet = TestDevnet::start().await;
+    expect_success(devnet.run_command(&format_send(1, "")).await);
+    let output = devnet.run_command(&format_send(2, "--payload 01 --json")).await;
+    let failed: MessageStatus = serde_json::from_slice(&output.stdout).unwrap();
+    let (mut network, mut liars) = (devnet.devnet.network_file.clone(), Vec::new());
+    for (index, steps) in [&["queued", "returned"][..], &["delivered"]].into_iter().enumerate() {
+        let liar = LyingNode::start(&network, index).await;
+        let mut report = liar.fetch_answer(STATUS, json!([failed.id])).await;
+        for &step in steps {
+            (report[step]["timestampMs"], report[step]["followOnMessages"]) = (json!(1), json!([failed.id]));
+        }
+        liar.set_answers(vec![(STATUS, report)]);
+        network.rollups[index].rpc_urls = vec![liar.url.clone(), network.rollups[index].rpc_urls[1].clone()];
+        liars.push(liar);
+    }
+    // A revert reason has no proof.
+    let expected = MessageStatus { revert_data: None, revert_reason: None, ..failed };
+    let output = devnet.run_on_new_machine(&network, "status 0 --limit 1 --json").await;
+    assert_eq!(parse_output::<[MessageStatus; 1]>(output), [expected]);
+}
+
+#[tokio::test]
+async fn one_claim_of_missing_blocks_is_outvoted() {
+    let devnet = TestDevnet::start().await;
+    let liar = LyingNode::start(&devnet.devnet.network_file, 0).await;
+    liar.set_answers(vec![("interlane_getMessagesByWallet", json!({ "messages": [], "earliestBlock": 9 }))]);
+    let (network, _nodes) = add_fastest_endpoint(&devnet.devnet.network_file, 0, &liar).await;
+    assert_eq!(expect_success(devnet.run_on_new_machine(&network, "status 0").await).trim(), "no messages");
+}
+
+#[tokio::test]
 async fn a_delivery_without_its_release_proof_is_not_submitted() {
     let mut devnet = TestDevnet::start().await;
     devnet.kill_role(Role::Relayer).await;

@@ -35,10 +35,24 @@ impl Endpoints {
     where
         F: Future<Output = Reply<T>>,
     {
-        let count_missing = |replies: &[Reply<T>]| match replies.iter().flatten().count() {
-            _ if self.is_refused_by_majority(replies) => 0,
-            answer_count => count.saturating_sub(answer_count),
-        };
+        self.fetch_complete_answers(count, |_| true, request).await
+    }
+
+    /// Like [`Self::fetch_answers`], but a result that `is_complete` rejects is returned without counting.
+    pub async fn fetch_complete_answers<T, F>(
+        &self,
+        count: usize,
+        is_complete: impl Fn(&T) -> bool,
+        request: impl Fn(HttpClient) -> F,
+    ) -> Reply<Vec<T>>
+    where
+        F: Future<Output = Reply<T>>,
+    {
+        let count_missing =
+            |replies: &[Reply<T>]| match replies.iter().flatten().filter(|answer| is_complete(answer)).count() {
+                _ if self.is_refused_by_majority(replies) => 0,
+                answer_count => count.saturating_sub(answer_count),
+            };
         let decide = |answers: Vec<T>, errors| {
             if answers.is_empty() { self.select_error(errors) } else { Attempt::Decided(Ok(answers)) }
         };
