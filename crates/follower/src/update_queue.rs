@@ -19,6 +19,7 @@ const MAX_HASH_COUNT: usize = 65_536;
 /// The hashes of committed entries, by log index.
 pub(crate) type ProvedHashes = BTreeMap<u64, Hash>;
 
+/// Every block in it is an ancestor of `last_block`, and they are ordered by both height and log index.
 #[derive(Default)]
 pub(crate) struct UpdateQueue {
     /// The log indexes and blocks at the start of the run.
@@ -45,7 +46,7 @@ impl UpdateQueue {
     /// Forgets the updates up to `log_index`.
     pub fn remove_updates_through(&mut self, log_index: u64) {
         if self.last_block.is_none_or(|(last_index, _)| last_index <= log_index) {
-            (self.last_block, self.has_overflowed) = (None, false);
+            *self = Self::default();
         }
         self.blocks.drain(..self.blocks.partition_point(|&(index, _)| index <= log_index));
         self.updates.retain(|(update, _)| update.header.log_index > log_index);
@@ -63,7 +64,7 @@ impl UpdateQueue {
             self.updates.truncate(self.blocks.len());
             self.last_block = self.blocks.back().copied();
         }
-        if self.last_block.is_some_and(|(_, last)| last.hash != update.header.parent_hash) {
+        if self.last_block.is_some_and(|(index, last)| last.hash != update.header.parent_hash || index >= log_index) {
             return Err(VerificationError::BrokenLink { height: block.height });
         }
         if let Some(certificate) = &update.certificate {
@@ -95,12 +96,66 @@ impl UpdateQueue {
 
 #[cfg(test)]
 mod tests {
-    use interlane_primitives::{Bytes, ChainId, ChainIndex, ForcedBatch, Hashable, InputContent, Item};
+    use interlane_primitives::{
+        Bytes, CertificateVerifier, ChainId, ChainIndex, ForcedBatch, Hashable, Header, InputContent, Item,
+    };
     use interlane_settlement::Settlement;
     use interlane_settlement::testing::TestNetwork;
     use interlane_wire::base::ChainUpdate;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
 
     use super::*;
+
+    fn create_child(parent: &Header, log_index: u64) -> Header {
+        Header { parent_hash: parent.compute_hash(), height: parent.height + 1, log_index, ..parent.clone() }
+    }
+
+    #[test]
+    fn no_sequence_of_updates_authenticates_an_invented_header() {
+        let network = TestNetwork::new(1);
+        let client = LightClient::new(&network.genesis).unwrap();
+        let certificates = CertificateVerifier::new(network.id(), &network.genesis.validators);
+        let create_update = |header, certificate| BaseUpdate {
+            header,
+            certificate,
+            chains: Vec::new(),
+            registry: None,
+            is_head: false,
+        };
+        let mut log = vec![create_update(client.genesis_header().clone(), None)];
+        for log_index in 1..32 {
+            let header = create_child(&log[log.len() - 1].header, log_index);
+            let certificate = certificates.sign_certificate(&network.validators[..3], 1, header.compute_hash());
+            log.push(create_update(header, (log_index % 3 > 0).then_some(certificate)));
+        }
+        let (mut rng, mut accepted_count) = (StdRng::seed_from_u64(1), 0);
+        for _ in 0..500 {
+            let (mut queue, mut head_index, mut last) = (UpdateQueue::default(), 0, log[0].header.clone());
+            while head_index < 24 {
+                let near_index = head_index + rng.random_range(1..4);
+                let mut update = match rng.random_range(0..4) {
+                    0 => log[near_index as usize].clone(),
+                    1 => create_update(create_child(&last, last.log_index.max(1 << 40) + 1), None),
+                    _ => create_update(create_child(&last, near_index), None),
+                };
+                if update.header != log[near_index as usize].header || rng.random_bool(0.1) {
+                    (update.header.timestamp_ms, update.certificate) = (rng.random(), None);
+                }
+                last = update.header.clone();
+                queue.remove_updates_through(head_index);
+                if queue.push_update(update, &client, &ProvedHashes::new()).is_err() {
+                    queue = UpdateQueue::default();
+                }
+                while let Some(BaseUpdate { header, .. }) = queue.pop_authentic_update() {
+                    assert!(log.iter().any(|update| update.header == header), "an invented header is authentic");
+                    (head_index, accepted_count) = (head_index.max(header.log_index), accepted_count + 1);
+                }
+                // Another source delivers a block.
+                head_index += u64::from(rng.random_bool(0.5));
+            }
+        }
+        assert!(accepted_count > 100);
+    }
 
     #[test]
     fn large_updates_without_a_certificate_are_not_kept() {
