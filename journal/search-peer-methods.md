@@ -63,8 +63,8 @@ times as much memory for a moment. A *turn* is a place in `PeerPermits`.
 | `GetDeliveries`, `GetOutcomes` | Anyone | | A turn (**SEC-36**); 8,192 ranges and 16 MiB; one delivery |
 | `GetOutcomeProof` | Anyone | | The RPC server's threads and limits |
 | `SubscribeSnapshot` | Registered nodes; on a replica anyone | Fixed size | A few exports for each peer and chain, read as they are sent |
-| A replica's `SubscribeBase`, `GetBatches`, `SubscribeRelayedSequencer` | Anyone | | 4 fetches of each kind; caches of 64 and 256 MiB. **No turn**, because its callers have no registered keys |
-| A replica's other calls | Anyone | | 256 upstream calls, a cache of 32 MiB, one delivery each |
+| A replica's `SubscribeBase`, `GetBatches`, `SubscribeRelayedSequencer` | Anyone | | 4 fetches of each kind; caches of 64 and 256 MiB. A turn (**SEC-38**) |
+| A replica's other calls | Anyone | | A turn; 256 upstream calls, a cache of 32 MiB, one delivery each |
 
 ## What a corrupt rollup can commit
 

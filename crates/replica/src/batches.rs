@@ -3,15 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use interlane_network::Publisher;
+use interlane_network::{PeerPermits, Publisher};
 use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_CHAINS};
-use interlane_primitives::{Batch, ChainId, Hash, Hashable};
+use interlane_primitives::{Batch, ChainId, Hash, Hashable, NodeId};
 use interlane_rollup::RollupHandle;
 use interlane_wire::replica::SubscribeRelayedSequencer;
 use interlane_wire::sequencer::SequencerUpdate;
 use interlane_wire::storage::GetBatches;
 use interlane_wire::{Method, Refusal};
-use tokio::sync::Semaphore;
 use tokio::sync::broadcast::error::RecvError;
 
 use crate::cache::{ByteCache, create_cache};
@@ -26,18 +25,18 @@ const MAX_FETCHES: usize = 4;
 struct BatchServer {
     rollup: RollupHandle,
     batches: ByteCache<Hash, Batch>,
-    fetch_permits: Semaphore,
+    fetch_permits: PeerPermits,
 }
 
 pub fn serve_batches(rollup: &RollupHandle) {
     let server = Arc::new(BatchServer {
         rollup: rollup.clone(),
         batches: create_cache(CACHE_BYTES),
-        fetch_permits: Semaphore::new(MAX_FETCHES),
+        fetch_permits: PeerPermits::new(MAX_FETCHES, MAX_FETCHES),
     });
     let (network, rollup) = (rollup.network(), rollup.clone());
     network.runtime().spawn(server.clone().cache_announced_batches());
-    network.serve_calls(move |_, GetBatches(digests)| server.clone().get_batches(digests));
+    network.serve_calls(move |peer, GetBatches(digests)| server.clone().get_batches(peer, digests));
     network.serve_subscriptions(move |_, request, publisher| relay_sequencer(rollup.clone(), request, publisher));
 }
 
@@ -63,14 +62,14 @@ impl BatchServer {
         self.batches.insert(digest, (Batch(batch.0.to_vec().into()), batch.0.len()));
     }
 
-    async fn get_batches(self: Arc<Self>, mut digests: Vec<Hash>) -> Result<Vec<Option<Batch>>, Refusal> {
+    async fn get_batches(self: Arc<Self>, peer: NodeId, mut digests: Vec<Hash>) -> Result<Vec<Option<Batch>>, Refusal> {
         digests.truncate(MAX_ANSWERED_BATCHES);
         let read_cache = || Vec::from_iter(digests.iter().map(|digest| Some(self.batches.get(digest)?.0)));
         let batches = read_cache();
         if batches.iter().all(Option::is_some) {
             return Ok(batches);
         }
-        let _permit = self.fetch_permits.acquire().await;
+        let _permit = self.fetch_permits.acquire_permit(self.rollup.network(), peer).await;
         // Another caller may have fetched them meanwhile.
         let mut batches = read_cache();
         let missing = Vec::from_iter(

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_follower::{BaseBlock, FeedError};
-use interlane_network::Publisher;
-use interlane_primitives::{ChainIndex, Height, codec};
+use interlane_network::{PeerPermits, Publisher};
+use interlane_primitives::{ChainIndex, Height, NodeId, codec};
 use interlane_rollup::RollupHandle;
 use interlane_wire::base::{BaseUpdate, ChainFilter, ChainUpdate, SubscribeBase};
 use interlane_wire::{Method, Refusal};
@@ -84,6 +84,8 @@ struct BlockServer {
     /// By the heights of a page's first and last block.
     pages: ByteCache<(Height, Height), Page>,
     page_permits: Arc<Semaphore>,
+    /// The subscribers' turns at `page_permits`, which a fetch keeps after its subscriber has left.
+    peer_permits: PeerPermits,
 }
 
 /// Follows the replicated rollups, and serves them.
@@ -97,6 +99,7 @@ pub fn serve_blocks(rollup: &RollupHandle) {
         head_changed: Notify::new(),
         pages: create_cache(MAX_RETAINED_BYTES as u64),
         page_permits: Arc::new(Semaphore::new(MAX_PAGE_FETCHES)),
+        peer_permits: PeerPermits::new(MAX_PAGE_FETCHES, MAX_PAGE_FETCHES),
     });
     let follower = server.clone();
     rollup.network().runtime().spawn(async move {
@@ -107,7 +110,7 @@ pub fn serve_blocks(rollup: &RollupHandle) {
     });
     rollup
         .network()
-        .serve_subscriptions(move |_, request, publisher| server.clone().publish_blocks(request, publisher));
+        .serve_subscriptions(move |peer, request, publisher| server.clone().publish_blocks(peer, request, publisher));
 }
 
 impl BlockServer {
@@ -126,6 +129,7 @@ impl BlockServer {
 
     async fn publish_blocks(
         self: Arc<Self>,
+        peer: NodeId,
         request: SubscribeBase,
         mut publisher: Publisher<BaseUpdate>,
     ) -> Result<(), Refusal> {
@@ -140,7 +144,7 @@ impl BlockServer {
             let first_height = self.recent.read().blocks.front().map(|(block, _)| block.header.height);
             let updates = match first_height {
                 Some(first_height) if cursor.height < first_height => {
-                    let page = self.get_page(cursor.height, first_height).await?;
+                    let page = self.get_page(peer, cursor.height, first_height).await?;
                     let pairs = page.windows(2).filter(|pair| pair[1].header.height > cursor.height);
                     pairs.map(|pair| create_update(&pair[1], &pair[0], &request, false)).collect()
                 }
@@ -157,20 +161,26 @@ impl BlockServer {
     }
 
     /// Returns a page with the blocks at `height` and after it. It ends at or below the finalized `max_height`.
-    async fn get_page(self: &Arc<Self>, height: Height, max_height: Height) -> Result<Page, Refusal> {
+    async fn get_page(self: &Arc<Self>, peer: NodeId, height: Height, max_height: Height) -> Result<Page, Refusal> {
         let first_height = height - height % PAGE_BLOCK_COUNT;
         let last_height = max_height.min(first_height + PAGE_BLOCK_COUNT);
-        match self.get_or_fetch_page(first_height, last_height).await {
-            Err(Refusal::Pruned(_)) if height > first_height => self.get_or_fetch_page(height, last_height).await,
+        match self.get_or_fetch_page(peer, first_height, last_height).await {
+            Err(Refusal::Pruned(_)) if height > first_height => self.get_or_fetch_page(peer, height, last_height).await,
             result => result,
         }
     }
 
-    async fn get_or_fetch_page(self: &Arc<Self>, first_height: Height, last_height: Height) -> Result<Page, Refusal> {
+    async fn get_or_fetch_page(
+        self: &Arc<Self>,
+        peer: NodeId,
+        first_height: Height,
+        last_height: Height,
+    ) -> Result<Page, Refusal> {
         let key = (first_height, last_height);
         if let Some((page, _)) = self.pages.get(&key) {
             return Ok(page);
         }
+        let _turn = self.peer_permits.acquire_permit(self.rollup.network(), peer).await;
         let (server, permit) = (self.clone(), self.page_permits.clone().acquire_owned().await);
         // The task finishes even if the subscriber gives up meanwhile, so that its next attempt finds the page.
         let task = self.rollup.network().runtime().spawn(async move {

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_follower::VerificationError;
-use interlane_primitives::{Bytes, ChainId, Delivery, Hash, Header, codec, hash_value};
+use interlane_network::PeerPermits;
+use interlane_primitives::{Bytes, ChainId, Delivery, Hash, Header, NodeId, codec, hash_value};
 use interlane_rollup::RollupHandle;
 use interlane_wire::base::{Checkpoint, GetBaseStatus, GetCheckpoint, GetHeaders, PostDeliveries};
 use interlane_wire::rollup::{GetChannels, GetOutcomeProof, GetOutcomes};
 use interlane_wire::sequencer::SubmitDeliveries;
 use interlane_wire::{Method, Refusal};
-use tokio::sync::Semaphore;
 
 use crate::cache::{ByteCache, create_cache};
 use crate::{convert_fetch_error, count_upstream_fetch, describe_unavailable};
@@ -30,14 +30,14 @@ type RequestKey = (u16, Hash, u64);
 struct CallServer {
     rollup: RollupHandle,
     responses: ByteCache<RequestKey, Bytes>,
-    permits: Semaphore,
+    permits: PeerPermits,
 }
 
 pub fn serve_calls(rollup: &RollupHandle) {
     let server = Arc::new(CallServer {
         rollup: rollup.clone(),
         responses: create_cache(CACHE_BYTES),
-        permits: Semaphore::new(MAX_CALLS),
+        permits: PeerPermits::new(MAX_CALLS, MAX_CALLS),
     });
     let block_time = rollup.genesis().parameters.block_time().min(RECENT_ANSWER_LIFETIME);
     let get_checkpoint_lifetime =
@@ -65,9 +65,9 @@ impl CallServer {
         fetch: impl Fn(RollupHandle, M) -> F + Send + Sync + 'static,
     ) {
         let server = self.clone();
-        self.rollup.network().serve_calls(move |_, request: M| {
+        self.rollup.network().serve_calls(move |peer, request: M| {
             let key = server.compute_key(&request, get_lifetime(&request));
-            server.clone().share_response::<M, _>(key, fetch(server.rollup.clone(), request))
+            server.clone().share_response::<M, _>(peer, key, fetch(server.rollup.clone(), request))
         });
     }
 
@@ -75,11 +75,11 @@ impl CallServer {
     /// answer, and asks again if it is wrong.
     fn divert_to_chain_node<M: Method>(self: &Arc<Self>, lifetime: Duration, get_chain: fn(&M) -> ChainId) {
         let server = self.clone();
-        self.rollup.network().divert_calls(move |request: M| {
+        self.rollup.network().divert_calls(move |peer, request: M| {
             let chain = get_chain(&request);
             server.rollup.get_chain(chain).is_none().then(|| {
                 let key = server.compute_key(&request, lifetime);
-                server.clone().share_response::<M, _>(key, call_chain_node(server.rollup.clone(), chain, request))
+                server.clone().share_response::<M, _>(peer, key, call_chain_node(server.rollup.clone(), chain, request))
             })
         });
     }
@@ -90,17 +90,19 @@ impl CallServer {
         (M::ID, hash_value("replica-request", request), elapsed.div_duration_f64(lifetime) as u64)
     }
 
-    /// Runs `fetch`, unless another request with `key` has succeeded or is running.
+    /// Runs `fetch` in the turn of `peer`, unless another request with `key` has succeeded or is running.
     async fn share_response<M: Method, F: Future<Output = Result<M::Response, Refusal>>>(
         self: Arc<Self>,
+        peer: NodeId,
         key: RequestKey,
         fetch: F,
     ) -> Result<M::Response, Refusal> {
+        // A request that waits for its turn must not hold up an equal one of another peer.
+        let _permit = match self.responses.contains_key(&key) {
+            true => None,
+            false => Some(self.permits.acquire_permit(self.rollup.network(), peer).await),
+        };
         let fetch_encoded = async {
-            let _permit = self
-                .permits
-                .try_acquire()
-                .map_err(|_| Refusal::Unavailable(format!("{MAX_CALLS} calls to other nodes are open")))?;
             count_upstream_fetch(M::NAME);
             let bytes = Bytes::from(codec::encode(&fetch.await?));
             Ok::<_, Refusal>((bytes.clone(), bytes.len()))

@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use interlane_api::{InterlaneApiClient, Role};
 use interlane_client::{Client, SendRequest, Status};
 use interlane_network::Network;
 use interlane_node::monitoring::fetch_readiness;
 use interlane_node::{NodeConfig, files, keys};
-use interlane_primitives::{Address, Batch, ChainId, NodeId, Parameters, QueueKind};
+use interlane_primitives::{Address, Batch, ChainId, Hash, NodeId, Parameters, QueueKind};
 use interlane_replica::Upstream;
 use interlane_runtime::Runtime;
 use interlane_wire::base::{GetBaseStatus, GetCheckpoint, GetHeaders, SubscribeBase};
@@ -170,6 +172,27 @@ async fn replicas_of_one_rollup_pass_on_deliveries_and_outcome_queries() {
     let command = "replica --network devnet --data-dir refused";
     workspace.assert_failure(&format!("{command} --rollup 42000"), "base ledger").await;
     workspace.assert_failure(&format!("{command} --allocations absent"), "no allocation file").await;
+}
+
+#[tokio::test]
+async fn one_peers_backlog_of_requests_for_batches_does_not_precede_anothers() {
+    const BACKLOG_COUNT: usize = 4000;
+    let workspace = Workspace::new().await;
+    let (_devnet, client, _) = start_devnet(&workspace, "--rollups 2").await;
+    let replica = Replica::start(&workspace, 0, "").await;
+    wait_until(async || replica.check_ready().await).await;
+    let [busy, other] = [(); 2].map(|()| {
+        let network = Network::from_genesis(&Runtime::without_storage(), &client.network().genesis, None);
+        network.set_address(replica.upstream.id, &replica.upstream.address);
+        network
+    });
+    let request = GetBatches(vec![Hash::repeat_byte(1)]);
+    let request_batch = |network: &Network| network.call(replica.upstream.id, &request, Duration::from_secs(600));
+    request_batch(&other).await.unwrap();
+    let mut backlog = FuturesUnordered::from_iter((0..BACKLOG_COUNT).map(|_| request_batch(&busy)));
+    backlog.next().await.unwrap().unwrap();
+    let answered_count = backlog.take_until(request_batch(&other)).count().await;
+    assert!(answered_count < BACKLOG_COUNT / 2, "{answered_count} requests were answered first");
 }
 
 #[tokio::test]

@@ -172,7 +172,7 @@ fn altered_snapshot_that_only_one_peer_lists_is_refused() {
         interlane_settlement::Settlement::decode_snapshot(&state).unwrap();
         let hash = SnapshotInfo::hash_state(&state);
         snapshot.state = state.into();
-        liar.divert_calls(move |request: GetSettlementSnapshot| {
+        liar.divert_calls(move |_, request: GetSettlementSnapshot| {
             (request.height == height).then(|| std::future::ready(Ok(snapshot.clone())))
         });
         liar.intercept_responses::<ListSettlementSnapshots>(Direction::Outgoing, move |_, mut snapshots| {

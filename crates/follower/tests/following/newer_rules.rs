@@ -40,7 +40,7 @@ fn start_validators(simulation: &Simulation, network: &TestNetwork) {
         let checkpoint = Checkpoint { finality: finality.clone(), chains: Vec::new(), registry: None };
         server.serve_calls(move |_, GetBaseStatus| ready(Ok(status.clone())));
         server.serve_calls(move |_, _: GetCheckpoint| ready(Ok(checkpoint.clone())));
-        server.divert_calls(move |NewerGetCheckpoint(request)| {
+        server.divert_calls(move |_, NewerGetCheckpoint(request)| {
             let has_newer_parts =
                 request.chains == ChainFilter::All || request.known_registry_hash != head.registry_hash;
             has_newer_parts.then_some(ready(Ok(0)))

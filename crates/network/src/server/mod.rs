@@ -175,12 +175,12 @@ impl Network {
     }
 
     /// Answers the calls of `M` for which `handler` returns a future, in place of the handler of [`Self::serve_calls`].
-    pub fn divert_calls<M: Method, F>(&self, handler: impl Fn(M) -> Option<F> + Send + Sync + 'static)
+    pub fn divert_calls<M: Method, F>(&self, handler: impl Fn(NodeId, M) -> Option<F> + Send + Sync + 'static)
     where
         F: Future<Output = Result<M::Response, Refusal>> + Send + 'static,
     {
         let diversion = create_handler(move |responder, request| {
-            Some(handler(request)?.map(move |result| responder.send_result(result)).boxed())
+            Some(handler(responder.peer, request)?.map(move |result| responder.send_result(result)).boxed())
         });
         self.0.handlers.diversions.write().insert((M::ID, false), diversion);
     }
