@@ -6,13 +6,14 @@
 
 **Cause.** A rebuild ends when the node is ready, and until then it denied having an intact log. A validator without retention is never ready while a silent peer may hold entries that it skipped.
 
-**Fix.** The answer now depends on who asks. During a rebuild, a validator reports an intact log once it has caught up, votes, has verified its files, and has copied the skipped entries and the certificates that the asking peer holds.
-The dead peer and the node's other services no longer matter. Readiness could not be the condition, because the log has halted by the time the question comes.
+**Fix.** A rebuild now has two stages. The log's ends once the validator has caught up, votes, has verified its files, and has copied the skipped entries and the certificates of 2f peers. A file records that, and from then on the validator
+reports an intact log, also after a restart. The dead peer and the node's other services no longer matter.
 
-**Limits.** If the rebuilt validator restarts while the dead peer is away, it asks every peer for the skipped entries again, and denies its log to one that has not answered since. The log
-can then still halt: `a_rebuilt_validator_that_waits_for_a_dead_peer_supplies_its_log_after_a_restart` is expected to fail.
-The count of rebuilds still resets only at readiness, as the manual says. A `retention_ms` makes the validator ready, which ends both.
+The whole rebuild ends at readiness, or once a node past that stage has run for an hour without new damage. Before, a node of any role that waited for a dead peer exited at its fourth damage, however far apart they were.
 
-**Test.** `a_rebuilt_validator_that_waits_for_a_dead_peer_supplies_its_log_to_the_next_rebuild` fails without the fix: the log commits no block for 150 s. The case passes.
+**Failed attempt.** The first fix judged the same conditions when a peer asked, for that peer. They did not survive a restart: with the asking peer stopped and another dead, the validator could not even vote. A second model tester found that.
 
-**Cost.** None known.
+**Tests.** `a_rebuilt_validator_that_waits_for_a_dead_peer_supplies_its_log_to_the_next_rebuild`, `a_rebuilt_validator_that_waits_for_a_dead_peer_supplies_its_log_after_a_restart` and
+`damage_once_an_hour_does_not_stop_a_node_that_is_never_ready` fail without the fix. The case passes. With a restart of the rebuilt validator added, it failed on the first fix, and passes.
+
+**Cost.** Damage that returns only after an hour is rebuilt each time, with its alert, and does not stop an unready node.

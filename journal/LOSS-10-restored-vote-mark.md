@@ -17,16 +17,26 @@ The file system sometimes can: a copied file has a new creation time. A manifest
 a lost disk, or `force-rejoin`. That covers a restore into new files, as the case's is. It does not cover a block-level image, a restore that overwrites the mark in place, or a file system without creation times.
 
 **Other nodes can.** The argument above overlooked that the two runs differ for every node that follows the log. Each now tells anyone of its newest finalization. A starting validator ([LOSS-22](LOSS-22-restored-validators-ignore-followers.md)) asks up to
-64 of them for 500 ms, and takes its own signature in one as a vote that its journal must cover. Any quorum includes f+1 signers of that finalization, so no second history forms. A true power loss
+64 of them, [for longer after a stop](LOSS-27-late-followers.md), and takes its own signature in one as a vote that its journal must cover. Any quorum includes f+1 signers of that finalization, so no second history forms. A true power loss
 is not delayed further, because a validator journals each vote before it sends it. The case, changed to overwrite the key directory in place, lost 5 of 5 transfers before this, and now none.
 
-**Still open.** More than f validators are restored from images, every validator that knows better is unreachable, and so is every other node that has kept running. The restored ones then have the same files, and get the
-same answers, as after a power loss of the whole network at the instant of the copy, from which one host never returns. They must resume then, so no protocol can refuse here. Storing the followers' finalizations
-on disk would also cover followers that have restarted; it was not built, since such a copy lags or costs a sync for each block on every node. [KNOWN-15](KNOWN-15-votes.md) has the related limits.
+**What remains cannot be fixed.** More than f validators are restored from images, and no node that received a later finalization answers within the delay. Compare two runs:
+
+| | Run A | Run B |
+|---|---|---|
+| Until the copy | The same | The same |
+| Then | The log finalizes more. A set R of validators is restored, and every other node that has seen those blocks is cut off | Every host loses power. Those that are cut off in run A, with at most f validators, never return |
+| Then R starts, with the validators that were down since the copy | It must not vote | It must vote: 2f+1 correct validators are connected (L1), and no other role has to run (L4 and below) |
+
+The running validators have the same bytes, clocks and messages in both, because an image restores every byte and an outage can have any length. So any protocol acts alike in both, and breaks safety in A or liveness in B.
+If R is all validators and the other nodes are lost, no record of the later blocks exists at all. Run A has more than f faulty validators, so S1 does not cover it; run B is within the fault model. A longer delay only moves the time
+by which one informed node must answer. A counter in hardware that no image restores would tell the runs apart, but the system assumes none.
+
+Four attempts each removed the runs in which some record does differ: peers' durable votes, the creation time of the mark, followers' finalizations, and their storage with the delay. [KNOWN-15](KNOWN-15-votes.md) has the related limits.
 
 **Tests.** `restored_replica_does_not_vote_twice_after_the_only_peers_that_answer_have_lost_power`, `two_replicas_restored_from_copied_files_commit_no_second_history`,
-`two_replicas_restored_from_disk_images_learn_of_their_votes_from_a_follower`, `a_follower_tells_anyone_of_its_newest_certificate`,
+`two_replicas_restored_from_disk_images_learn_of_their_votes_from_a_follower`, `a_follower_tells_anyone_of_its_newest_certificate_also_after_a_power_loss`,
 `replicas_with_copied_files_resume_once_all_answer_or_when_forced` and `a_mark_from_a_backup_is_a_copy_until_it_is_accepted`.
 `two_replicas_restored_from_disk_images_commit_no_second_history`, which has no follower, is expected to fail. Both cases failed on `8b6a3d3` and pass.
 
-**Cost.** With a peer down, a start votes 250 ms later, or 750 ms if a follower is silent too. A validator whose key directory was copied does not vote while a peer is down, unless it is forced.
+**Cost.** With a peer down, a start votes 250 ms later, or 500 ms if a follower is silent. A validator whose key directory was copied does not vote while a peer is down, unless it is forced.

@@ -11,7 +11,7 @@ but stayed credited on the rollup. With one of them left stopped, the log halted
 Only a finalization with its own signature counts, so a validator that is late for a new network's first block is not held back. The 2f+1 signers then do not vote, and the others are no quorum.
 No follower must answer. The two other paths were read: a forced rejoin already asked, and a validator that knows of a lost journal waits for a finalization by the others.
 
-**Still open.** The limit of LOSS-10 remains: a follower keeps its newest finalization only in memory, so it must have kept running. A validator without data knows only the addresses in the genesis.
+**Limits.** [LOSS-27](LOSS-27-late-followers.md) covers followers that have restarted or are late. A validator without data knows only the addresses in the genesis.
 
 **Tests.** `restored_replicas_that_all_answer_learn_of_their_votes_from_a_follower` and `empty_replicas_learn_from_a_follower_that_the_network_is_not_new`, which also resume with the current disks, fail without the fix.
 The case passes as it is, and with `--new-files`, `--variant lost-disk` and `--variant all-empty`.

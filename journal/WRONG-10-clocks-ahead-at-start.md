@@ -5,18 +5,24 @@ started an hour ahead, and were corrected seconds later. A message with 30 minut
 
 **Cause.** A running validator ignores a forward step for 20 s, but a starting one trusted its clock at once.
 
-**Fix.** For 20 s after its start, a validator neither proposes nor accepts a block more than 2 minutes after its parent. So a
-wrong clock at a start must last as long as a step must.
+**Fix.** To a starting validator, a clock that is ahead looks like a stop of the log. After an apparent stop of more than 5 s, it delays its first vote by the rest of that
+duration, at most 20 s, unless the others commit an entry. So a clock that is ahead by d must stay wrong for d - 5 s or for 20 s, whichever is less. A step of a running clock must last 20 s.
+
+The first fix refused only blocks more than 2 minutes after their parent, for 20 s, and so let any smaller offset through at once. The delay replaces it, and also serves [LOSS-27](LOSS-27-late-followers.md).
 
 **A wrong exemption.** The first block after a genesis was exempt at first, because a genesis has no messages. A model tester of
 the fix showed that the lead then lasts, and expires later ones. `clocks_that_are_briefly_ahead_at_the_first_start_do_not_move_block_time`
-fails with that exemption. A genesis that is over 2 minutes old now starts 20 s later.
+fails with that exemption. The age of a genesis now counts as a stop.
 
 **Rejected.** Continuing from the last block's time for those 20 s needs no wait. But after a real outage, messages whose
 deadlines passed hours ago would then execute.
 
-**Tests.** `clocks_that_are_briefly_ahead_at_the_start_do_not_move_block_time`. With an offset of one minute, which takes the old path, the same
-check fails: `clocks_that_are_one_minute_ahead_at_the_start_do_not_move_block_time` is marked as expected to fail.
+**What remains cannot be removed.** Take a quorum whose clocks are ahead by d from its start until time t. Until t it has the same files, clocks and messages as after a true outage that was d longer, after which it must resume
+at the true time. So whatever finite delay a protocol has, clocks that stay wrong for longer move block time. That takes more than f wrong clocks, which L1 excludes. A message is then refunded early, and never both executed and refunded.
 
-**Cost.** A log that has stopped for over 2 minutes resumes 20 s later, also on a devnet. A validator cannot tell that from a wrong
-clock. Clocks that are ahead by under 2 minutes at a start still move block time; that keeps short restarts quick.
+The only choice is the delay.
+
+**Tests.** `clocks_that_are_briefly_ahead_at_the_start_do_not_move_block_time`, and two that fail on the first fix: `clocks_that_are_one_minute_ahead_at_the_start_do_not_move_block_time` and
+`clocks_that_are_ahead_for_less_time_than_their_offset_do_not_move_block_time`. `clocks_that_are_ahead_for_longer_than_their_offset_do_not_move_block_time` is expected to fail.
+
+**Cost.** A stop of the log of 5 to 25 s lasts up to twice as long, and a longer one 20 s more, also on a devnet.

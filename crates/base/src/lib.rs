@@ -31,7 +31,7 @@ pub use config::Config;
 use interlane_follower::BaseClient;
 use interlane_log::{Log, LogError};
 use interlane_network::Network;
-use interlane_primitives::{Block, Body, CertificateError, Genesis, Header, NetworkId, NodeId};
+use interlane_primitives::{Block, Body, CertificateError, Genesis, Header, NetworkId};
 use interlane_settlement::{ConfigurationError, Settlement};
 use tokio::sync::mpsc;
 
@@ -74,9 +74,13 @@ impl Handle {
         self.get_head().height > 0 && !self.0.is_catching_up() && self.0.log.check_entries().is_ok()
     }
 
-    /// Returns whether the validator votes, and has copied what it needs of the log of `peer`.
-    pub fn has_copied_log_of(&self, peer: NodeId) -> bool {
-        self.0.log.is_voting() && self.0.log.has_copied_from(peer) && !self.0.can_recompute_skipped_blocks()
+    /// Returns whether the validator votes, and has an intact log with all that it needs of 2f peers' logs.
+    pub fn has_rebuilt_log(&self) -> bool {
+        let Validator { log, .. } = &*self.0;
+        self.has_intact_log()
+            && log.is_voting()
+            && log.has_copied_from_quorum()
+            && !self.0.can_recompute_skipped_blocks()
     }
 
     /// Returns the header of the newest block that the validator has applied.

@@ -8,18 +8,17 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use interlane_network::{Network, NetworkError};
 use interlane_primitives::{
-    BlockRef, ChainSet, Genesis, Header, Height, NodeId, Registry, UnsupportedRules, get_fault_tolerance,
+    BlockRef, ChainSet, Genesis, Header, Height, NodeId, Registry, UnsupportedRules, get_fault_tolerance, get_quorum,
 };
 use interlane_runtime::{ExitRequest, Runtime, Task};
 use interlane_settlement::ConfigurationError;
 use interlane_wire::base::{ChainFilter, GetBaseStatus, GetCheckpoint, GetHeaders};
-use interlane_wire::log::GetNewestFinalization;
 use interlane_wire::{Method, Refusal};
-use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tracing::debug;
 
 use crate::discovery::start_discovery;
+use crate::newest_finalization::NewestFinalization;
 use crate::{BaseBlock, BaseFeed, BaseView, FetchError, FinalizedState, LightClient, VerificationError};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -29,9 +28,9 @@ struct Inner {
     network: Network,
     light_client: LightClient,
     validators: Vec<NodeId>,
-    newest_certified_block: Arc<Mutex<Option<Arc<BaseBlock>>>>,
+    newest_finalization: NewestFinalization,
     /// Present in the first client of `network`, and aborted with it.
-    _discovery: Option<Task>,
+    _tasks: [Option<Task>; 2],
 }
 
 /// Fetches verified data from whichever validators answer. It also keeps its [`Network`]'s addresses up to date with
@@ -43,19 +42,14 @@ impl BaseClient {
     /// Creates a client of the network that starts from `genesis`.
     pub fn new(network: &Network, genesis: &Genesis) -> Result<Self, ConfigurationError> {
         let light_client = LightClient::new(genesis)?;
-        let newest_certified_block = Arc::new(Mutex::new(None::<Arc<BaseBlock>>));
-        if !network.has_handler::<GetNewestFinalization>() {
-            // A validator that was restored from a disk image learns of its later votes from this certificate.
-            let shared = newest_certified_block.clone();
-            network.serve_calls(move |_, GetNewestFinalization| {
-                let block = shared.lock().clone();
-                std::future::ready(Ok(block.and_then(|block| Some((block.hash, block.certificate.clone()?)))))
-            });
-        }
+        let newest_finalization = NewestFinalization::default();
         Ok(Self(Arc::new(Inner {
             network: network.clone(),
-            newest_certified_block,
-            _discovery: start_discovery(network, &light_client, &genesis.validators),
+            _tasks: [
+                newest_finalization.serve_validators(network, &light_client),
+                start_discovery(network, &light_client, &genesis.validators),
+            ],
+            newest_finalization,
             light_client,
             validators: genesis.validators.clone(),
         })))
@@ -210,6 +204,15 @@ impl BaseClient {
         Ok(headers)
     }
 
+    /// Returns whether the first 2f+1 validators to answer have all pruned nothing.
+    pub async fn is_unpruned(&self) -> bool {
+        let call_validator = |&validator| self.network().call(validator, &GetBaseStatus, CALL_TIMEOUT);
+        let answers = FuturesUnordered::from_iter(self.validators().iter().map(call_validator));
+        let quorum = get_quorum(self.validators().len());
+        let statuses = answers.filter_map(|answer| std::future::ready(answer.ok())).take(quorum);
+        statuses.filter(|status| std::future::ready(status.earliest_height == 0)).count().await == quorum
+    }
+
     /// Sends `request` to one validator after another, until `verify` accepts an answer.
     pub async fn fetch<M: Method, T>(
         &self,
@@ -236,12 +239,8 @@ impl BaseClient {
     }
 
     /// Keeps `block`, which is verified, if it is the newest one with a certificate.
-    pub(crate) fn record_block(&self, block: &Arc<BaseBlock>) {
-        let mut newest = self.0.newest_certified_block.lock();
-        let is_newer = newest.as_ref().is_none_or(|newest| newest.header.log_index < block.header.log_index);
-        if is_newer && block.certificate.is_some() {
-            *newest = Some(block.clone());
-        }
+    pub(crate) fn record_block(&self, block: &BaseBlock) {
+        self.0.newest_finalization.record_block(block);
     }
 
     pub(crate) fn shuffle_validators(&self) -> Vec<NodeId> {

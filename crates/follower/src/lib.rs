@@ -9,6 +9,7 @@ mod discovery;
 mod error;
 mod feed;
 mod light_client;
+mod newest_finalization;
 mod update_queue;
 mod view;
 mod watch;

@@ -29,7 +29,7 @@ use crate::entry::Entry;
 use crate::peer_exit::watch_peer_exits;
 use crate::progress::{ActivityReporter, EntryReporter, Progress};
 use crate::received_votes::ReceivedVotes;
-use crate::rejoin::{JournalSummary, RejoinGuard, VotingStart};
+use crate::rejoin::{JournalSummary, RejoinGuard, StopDelay, VotingStart};
 use crate::store::EntryStore;
 use crate::view_timeouts::ViewTimeouts;
 use crate::vote_mark::VoteMark;
@@ -97,7 +97,8 @@ pub(crate) async fn start_engine(
         progress: progress.clone(),
         config,
     };
-    let guard = RejoinGuard { context, network: network.clone(), scheme, vote_mark, progress };
+    let stop_delay = StopDelay::new(runtime, store.clone(), engine.config.genesis_block.header.timestamp_ms);
+    let guard = RejoinGuard { context, network: network.clone(), scheme, vote_mark, progress, stop_delay };
     let journal = guard.read_journal(engine.page_cache.clone()).await?;
     let marshal = engine.start_marshal(store).await;
     runtime.spawn(Box::pin(engine.run_simplex(guard, journal, marshal.clone(), application)));

@@ -177,9 +177,9 @@ impl Log {
         self.repair.check_copies()
     }
 
-    /// Returns whether the replica has copied the skipped entries and the certificates that `peer` holds.
-    pub fn has_copied_from(&self, peer: NodeId) -> bool {
-        self.repair.has_copied_from(peer)
+    /// Returns whether the replica has copied the skipped entries and the certificates of 2f peers.
+    pub fn has_copied_from_quorum(&self) -> bool {
+        self.repair.has_copied_from_quorum()
     }
 
     /// Returns whether the replica holds every entry since the genesis.

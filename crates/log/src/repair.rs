@@ -79,10 +79,11 @@ impl Repair {
         Ok(())
     }
 
-    /// Returns whether this replica has copied the skipped entries and the certificates that `peer` holds.
-    pub fn has_copied_from(&self, peer: NodeId) -> bool {
-        let is_possible_source = self.possible_sources.lock().contains(&peer);
-        !is_possible_source && self.has_certificates_of(peer)
+    /// Returns whether this replica has copied the skipped entries and the certificates of 2f peers.
+    pub fn has_copied_from_quorum(&self) -> bool {
+        let (peers, sources) = (&self.transfer.peers, self.possible_sources.lock().clone());
+        let copied = peers.iter().filter(|&&peer| !sources.contains(&peer) && self.has_certificates_of(peer));
+        copied.count() >= get_quorum(peers.len() + 1) - 1
     }
 
     fn has_certificates_of(&self, peer: NodeId) -> bool {

@@ -18,7 +18,7 @@ use crate::transfer::EntryTransfer;
 /// The log counts as halted once its tip has not moved for this long.
 const HALT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Answers [`GetNewestFinalization`], and sends it to each peer whenever the log is halted.
+/// Answers [`GetNewestFinalization`], and sends it to each peer at the start, and whenever the log is halted.
 pub(crate) fn start_tip_sync(transfer: &Arc<EntryTransfer>, marshal: &Marshal) {
     let shared = transfer.clone();
     transfer.network.serve_calls(move |peer, GetNewestFinalization| {
@@ -43,15 +43,16 @@ async fn poll_peer(transfer: Arc<EntryTransfer>, mut marshal: Marshal, peer: Nod
         let is_new = read_newest_finalization(&transfer).is_none_or(|newest| newest.round() < finalization.round());
         (is_new && verifier.verify(hash, &certificate).is_ok()).then_some(finalization)
     };
+    let mut is_halted = true;
     loop {
-        let tip_index = *progress.tip_index.borrow();
-        network.runtime().sleep(HALT_TIMEOUT).await;
-        let is_halted = *progress.tip_index.borrow() == tip_index;
         if is_halted
             && let Ok(Some(answer)) = network.call(peer, &GetNewestFinalization, HALT_TIMEOUT).await
             && let Some(finalization) = accept_answer(answer)
         {
             marshal.report(Activity::Finalization(finalization));
         }
+        let tip_index = *progress.tip_index.borrow();
+        network.runtime().sleep(HALT_TIMEOUT).await;
+        is_halted = *progress.tip_index.borrow() == tip_index;
     }
 }

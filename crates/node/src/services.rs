@@ -43,8 +43,8 @@ impl Services {
     pub async fn start(setup: &NodeSetup) -> Result<Self, NodeError> {
         let runtime = setup.network.runtime();
         let data_directory = runtime.open_data_directory().map_err(NodeError::for_component("the node"))?;
-        let is_rebuilding = disk::prepare_data_directory(&data_directory, setup.role)?;
-        let monitored_services = disk::start_monitor(setup, data_directory, is_rebuilding);
+        let rebuild_stage = disk::prepare_data_directory(&data_directory, setup.role)?;
+        let monitored_services = disk::start_monitor(setup, data_directory, rebuild_stage);
         let health = runtime.disk_health();
         if health.get_damage().is_some() {
             return std::future::pending().await;

@@ -58,7 +58,8 @@ fn lasting_step_moves_block_time_and_the_log_goes_on_until_corrected_clocks_catc
     });
 }
 
-fn check_block_time_after_a_start_with_clocks_ahead(offset_ms: i64) {
+/// The clocks are corrected `correction_delay_s` after the start.
+fn check_block_time_after_a_start_with_clocks_ahead(offset_ms: i64, correction_delay_s: u64) {
     Simulation::run(6, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone()).await;
         for validator_count in [3, 4] {
@@ -70,7 +71,7 @@ fn check_block_time_after_a_start_with_clocks_ahead(offset_ms: i64) {
                     interlane_base::start(&network, cluster.keys.genesis.clone().into(), Default::default()).await;
                 cluster.validators.insert(index, (handle.unwrap(), network));
             }
-            simulation.sleep(Duration::from_secs(15)).await;
+            simulation.sleep(Duration::from_secs(correction_delay_s)).await;
             set_clock_offsets(&cluster, 0..4, 0);
             let entry_count = count_entries(&cluster, 10).await;
             assert!(get_lead_ms(&cluster).abs() < 200, "WRONG-10: block time leads with {validator_count} clocks");
@@ -81,7 +82,7 @@ fn check_block_time_after_a_start_with_clocks_ahead(offset_ms: i64) {
 
 #[test]
 fn clocks_that_are_briefly_ahead_at_the_start_do_not_move_block_time() {
-    check_block_time_after_a_start_with_clocks_ahead(HOUR_MS);
+    check_block_time_after_a_start_with_clocks_ahead(HOUR_MS, 15);
 }
 
 #[test]
@@ -105,11 +106,21 @@ fn clocks_that_are_briefly_ahead_at_the_first_start_do_not_move_block_time() {
     });
 }
 
+#[test]
+fn clocks_that_are_one_minute_ahead_at_the_start_do_not_move_block_time() {
+    check_block_time_after_a_start_with_clocks_ahead(60_000, 15);
+}
+
+#[test]
+fn clocks_that_are_ahead_for_less_time_than_their_offset_do_not_move_block_time() {
+    check_block_time_after_a_start_with_clocks_ahead(15_000, 8);
+}
+
 // Expected to fail: WRONG-10 in the README's known issues.
 #[test]
 #[should_panic(expected = "WRONG-10")]
-fn clocks_that_are_one_minute_ahead_at_the_start_do_not_move_block_time() {
-    check_block_time_after_a_start_with_clocks_ahead(60_000);
+fn clocks_that_are_ahead_for_longer_than_their_offset_do_not_move_block_time() {
+    check_block_time_after_a_start_with_clocks_ahead(15_000, 15);
 }
 
 #[test]

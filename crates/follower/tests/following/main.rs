@@ -220,24 +220,30 @@ fn a_validator_that_is_overtaken_after_an_uncertified_block_keeps_its_subscripti
 }
 
 #[test]
-fn a_follower_tells_anyone_of_its_newest_certificate() {
+fn a_follower_tells_anyone_of_its_newest_certificate_also_after_a_power_loss() {
     Simulation::run(1, |simulation| async move {
         let network = TestNetwork::new(1);
         let log = record_log(&network);
         drop(start_feed(&simulation, &network, [(); 4].map(|()| Some(log.clone()))));
         let key = &network.sequencers[0];
-        let endpoint =
-            Network::from_genesis(&simulation.start_process("follower"), &network.genesis, Some(key.clone()));
-        let caller = Network::from_genesis(simulation.runtime(), &network.genesis, None);
-        caller.set_address(key.id(), &endpoint.listen("follower:1").unwrap());
-        let client = BaseClient::new(&endpoint, &network.genesis).unwrap();
-        let mut feed =
-            client.follow(client.light_client().get_genesis_state(&ChainFilter::All), ChainFilter::All, true);
-        for _ in 0..3 {
-            feed.next().await.unwrap();
+        // A feed that replays older blocks does not replace the stored certificate.
+        for (block_count, expected_index) in [(3, 1), (0, 1), (5, 4), (1, 4), (0, 4)] {
+            let endpoint =
+                Network::from_genesis(&simulation.start_process("follower"), &network.genesis, Some(key.clone()));
+            let caller = Network::from_genesis(simulation.runtime(), &network.genesis, None);
+            caller.set_address(key.id(), &endpoint.listen("follower:1").unwrap());
+            let client = BaseClient::new(&endpoint, &network.genesis).unwrap();
+            let mut feed =
+                client.follow(client.light_client().get_genesis_state(&ChainFilter::All), ChainFilter::All, true);
+            for _ in 0..block_count {
+                feed.next().await.unwrap();
+            }
+            let BaseUpdate { header, certificate, .. } = log[expected_index].clone();
+            let actual = caller.call(key.id(), &GetNewestFinalization, Duration::from_secs(1)).await;
+            assert_eq!(actual, Ok(Some((header.compute_hash(), certificate.unwrap()))));
+            simulation.sleep(Duration::from_secs(2)).await;
+            simulation.cut_power("follower");
         }
-        let expected = Some((log[1].header.compute_hash(), log[1].certificate.clone().unwrap()));
-        assert_eq!(caller.call(key.id(), &GetNewestFinalization, Duration::from_secs(1)).await, Ok(expected));
     });
 }
 

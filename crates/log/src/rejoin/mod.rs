@@ -5,6 +5,7 @@
 
 mod journal;
 mod queries;
+mod stop_delay;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use interlane_wire::Refusal;
 use interlane_wire::log::GetHighestCertificate;
 
 pub(crate) use self::journal::JournalSummary;
+pub(crate) use self::stop_delay::StopDelay;
 use crate::adapter::{Context, Inbound};
 use crate::certificate::{Certificate, Finalization, Scheme};
 use crate::engine::Marshal;
@@ -75,6 +77,7 @@ pub(crate) struct RejoinGuard {
     pub scheme: Scheme,
     pub vote_mark: Arc<VoteMark>,
     pub progress: Arc<Progress>,
+    pub stop_delay: StopDelay,
 }
 
 impl RejoinGuard {
@@ -109,6 +112,7 @@ impl RejoinGuard {
             let floor = self.wait_for_safe_floor(last_voted_view, certificates, marshal).await;
             floor.map_or(VotingStart::FromJournal, VotingStart::AfterFinalization)
         };
+        self.stop_delay.wait_for_end().await;
         if let Err(error) = self.vote_mark.accept_copy() {
             tracing::warn!(%error, "cannot record the origin of the vote mark, so the next start takes it for a copy");
         }

@@ -12,6 +12,7 @@ use commonware_cryptography::sha256::Digest;
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
 use futures::StreamExt;
+use futures::future::join;
 use futures::stream::FuturesUnordered;
 use interlane_network::{Network, NetworkError};
 use interlane_primitives::{NodeId, get_quorum};
@@ -57,10 +58,11 @@ impl RejoinGuard {
         let required_count = self.get_quorum() - usize::from(is_forced || !self.vote_mark.is_copy());
         let mut votes = queries.by_ref().take(required_count).concat().await;
         let timeout = if is_forced { FORCED_LATE_ANSWER_TIMEOUT } else { LATE_ANSWER_TIMEOUT };
-        votes.extend(queries.by_ref().take_until(self.context.runtime().sleep(timeout)).concat().await);
-        let mut votes = Vec::from_iter(votes.into_iter().filter_map(|bytes| self.verify_own_vote(bytes)));
-        votes.extend(self.fetch_followed_votes().await);
-        votes
+        let deadline = join(self.context.runtime().sleep(timeout), self.stop_delay.wait_for_end());
+        let (late_votes, followed_votes) =
+            join(queries.take_until(deadline).concat(), self.fetch_followed_votes()).await;
+        votes.extend(late_votes);
+        votes.into_iter().filter_map(|bytes| self.verify_own_vote(bytes)).chain(followed_votes).collect()
     }
 
     /// Returns the votes of this key in the newest finalizations of the log's followers.
@@ -78,10 +80,27 @@ impl RejoinGuard {
         let endpoint = Network::new(runtime, self.network.network_id(), self.network.key().clone());
         endpoint.set_addresses(&addresses);
         let followers = addresses.into_keys().choose_multiple(&mut runtime.create_rng(), MAX_QUERIED_FOLLOWERS);
-        let calls = followers.into_iter().map(|node| endpoint.call(node, &GetNewestFinalization, FOLLOWER_TIMEOUT));
-        let answers = futures::future::join_all(calls).await.into_iter().flatten().flatten();
-        let decoded =
-            answers.filter_map(|(hash, bytes)| decode_finalization(hash, &bytes, self.scheme.participants().len()));
+        self.stop_delay.start_timer();
+        let (endpoint, mut answers) = (&endpoint, Vec::new());
+        let call_follower = |node, timeout, delay| async move {
+            runtime.sleep(delay).await;
+            (node, endpoint.call(node, &GetNewestFinalization, timeout).await)
+        };
+        let mut calls = FuturesUnordered::from_iter(
+            followers.into_iter().map(|node| call_follower(node, FOLLOWER_TIMEOUT, Duration::ZERO)),
+        );
+        while let Some((node, answer)) = calls.next().await {
+            match answer {
+                Ok(answer) => answers.extend(answer),
+                Err(_) if self.stop_delay.is_running() => {
+                    calls.push(call_follower(node, REQUEST_TIMEOUT, RETRY_DELAY));
+                }
+                Err(_) => {}
+            }
+        }
+        let decoded = answers
+            .into_iter()
+            .filter_map(|(hash, bytes)| decode_finalization(hash, &bytes, self.scheme.participants().len()));
         decoded.filter(|value| self.is_valid_certificate(&Certificate::Finalization(value.clone()))).collect()
     }
 

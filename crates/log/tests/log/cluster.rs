@@ -25,7 +25,7 @@ use tokio::sync::watch;
 pub const BLOCK_TIME: Duration = Duration::from_millis(50);
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const HOSTS: [&str; 4] = ["replica-0", "replica-1", "replica-2", "replica-3"];
-const FOLLOWER_HOST: &str = "follower";
+pub const FOLLOWER_HOST: &str = "follower";
 
 fn get_follower_key() -> NodeKey {
     NodeKey::from_secret([9; 32])

@@ -180,6 +180,27 @@ fn two_replicas_restored_from_disk_images_learn_of_their_votes_from_a_follower()
     restore_two_replicas(false, true);
 }
 
+#[test]
+fn two_replicas_restored_from_disk_images_wait_for_a_survivor_that_starts_late() {
+    Simulation::run(20, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        simulation.kill_process(HOSTS[3]);
+        simulation.sleep(Duration::from_secs(1)).await;
+        let images = [0, 1].map(|index| simulation.copy_disk(HOSTS[index]));
+        let committed = cluster.read_header(2, cluster.logs[&2].get_tip_index() + 10).await;
+        simulation.kill_process(HOSTS[2]);
+        HOSTS.iter().zip(&images).for_each(|(host, image)| simulation.restore_machine(host, image));
+        simulation.sleep(Duration::from_secs(30)).await;
+        cluster.forget_votes();
+        for (index, delay_s) in [(0, 0), (1, 0), (3, 15), (2, 30)] {
+            cluster.start_replica(index).await;
+            simulation.sleep(Duration::from_secs(delay_s)).await;
+        }
+        assert!(!cluster.logs[&0].is_voting() && !cluster.logs[&1].is_voting());
+        assert!(cluster.logs[&3].get_tip_index() <= committed.log_index);
+    });
+}
+
 // Expected to fail: LOSS-10 in the README's known issues.
 #[test]
 #[should_panic(expected = "LOSS-10")]

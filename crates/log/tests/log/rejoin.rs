@@ -10,7 +10,7 @@ use interlane_network::Direction;
 use interlane_runtime::simulation::{DiskImage, Simulation};
 use interlane_wire::log::{ConsensusMessage, GetHighestCertificate};
 
-use crate::cluster::{BLOCK_TIME, Cluster, HOSTS, TIMEOUT};
+use crate::cluster::{BLOCK_TIME, Cluster, FOLLOWER_HOST, HOSTS, TIMEOUT};
 use crate::{assert_survives_restart, read_tip_within_view, request_forced_rejoin};
 
 #[test]
@@ -95,6 +95,46 @@ fn restored_replicas_that_all_answer_learn_of_their_votes_from_a_follower() {
 #[test]
 fn empty_replicas_learn_from_a_follower_that_the_network_is_not_new() {
     restore_all_replicas(HOSTS.len());
+}
+
+#[test]
+fn restored_replicas_wait_for_a_follower_that_answers_late() {
+    Simulation::run(18, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        let images = HOSTS.map(|host| simulation.copy_disk(host));
+        let committed = cluster.read_header(2, cluster.logs[&2].get_tip_index() + 20).await;
+        cluster.start_follower(2).await;
+        simulation.set_isolated(FOLLOWER_HOST, true);
+        HOSTS.iter().zip(&images).for_each(|(host, image)| simulation.restore_machine(host, image));
+        simulation.sleep(Duration::from_secs(30)).await;
+        cluster.forget_votes();
+        for index in 0..HOSTS.len() {
+            cluster.start_replica(index).await;
+        }
+        simulation.sleep(Duration::from_secs(15)).await;
+        simulation.heal_partitions();
+        simulation.sleep(Duration::from_secs(30)).await;
+        for log in cluster.logs.values() {
+            assert!(log.get_tip_index() < committed.log_index, "the replicas have committed a second history");
+        }
+    });
+}
+
+#[test]
+fn a_silent_follower_delays_a_halted_log_by_a_bounded_time_and_no_return_to_a_running_one() {
+    Simulation::run(19, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        simulation.set_isolated(FOLLOWER_HOST, true);
+        for (stopped_count, timeout_s) in [(1, 5), (4, 23)] {
+            HOSTS[..stopped_count].iter().for_each(|host| simulation.kill_process(host));
+            simulation.sleep(Duration::from_secs(50)).await;
+            for index in 0..stopped_count {
+                cluster.start_replica(index).await;
+            }
+            simulation.wait_until(Duration::from_secs(timeout_s), || cluster.logs[&0].is_voting()).await;
+            cluster.wait_for_agreement().await;
+        }
+    });
 }
 
 #[test]

@@ -8,16 +8,19 @@ use std::time::Duration;
 use futures::future::join_all;
 use interlane_api::Role;
 use interlane_log::{LOG_DIRECTORY, has_unpruned_log};
-use interlane_primitives::{NodeId, get_fault_tolerance};
+use interlane_primitives::get_fault_tolerance;
 use interlane_runtime::{
     Damage, Directory, ExitRequest, ResourceError, Runtime, SCAN_INTERVAL, STORE_DIRECTORY, ScanPace, ScanSchedule,
     scan_store,
 };
 use interlane_wire::log::HasIntactLog;
+use parking_lot::Mutex;
 use rand::RngCore;
 use tracing::{error, info, warn};
 
-use super::rebuild::{RebuildPlan, finish_rebuild, remove_rebuilding_copies, remove_rebuilt_copy};
+use super::rebuild::{
+    RebuildPlan, RebuildStage, finish_log_rebuild, finish_rebuild, remove_rebuilding_copies, remove_rebuilt_copy,
+};
 use crate::{NodeSetup, Services};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -27,6 +30,8 @@ const FAILURES_PER_LOG_ENTRY: u64 = 10;
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time that the operator has to examine what was set aside.
 const REBUILT_COPY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// A node that waits for a peer may never be ready. Damage after it has run this long is no repeat of the last one.
+const MAX_UNREADY_REBUILD_DURATION: Duration = Duration::from_secs(3600);
 const PROBE_FILE: &str = "probe";
 /// With less space than this, the node would soon fail again.
 const DATA_PROBE_BYTES: usize = 8 << 20;
@@ -37,7 +42,7 @@ struct Monitor {
     runtime: Runtime,
     data_directory: Directory,
     services: Arc<OnceLock<Services>>,
-    is_rebuilding: AtomicBool,
+    stage: Mutex<RebuildStage>,
     has_seen_store: AtomicBool,
 }
 
@@ -45,7 +50,7 @@ struct Monitor {
 pub(crate) fn start_monitor(
     setup: &NodeSetup,
     data_directory: Directory,
-    is_rebuilding: bool,
+    stage: RebuildStage,
 ) -> Arc<OnceLock<Services>> {
     let (runtime, services) = (setup.network.runtime().clone(), Arc::new(OnceLock::new()));
     let monitor = Arc::new(Monitor {
@@ -53,12 +58,12 @@ pub(crate) fn start_monitor(
         runtime: runtime.clone(),
         data_directory,
         services: services.clone(),
-        is_rebuilding: is_rebuilding.into(),
+        stage: stage.into(),
         has_seen_store: false.into(),
     });
     if setup.role == Role::Base {
         let monitor = monitor.clone();
-        setup.network.serve_calls(move |peer, HasIntactLog| std::future::ready(Ok(monitor.has_intact_log(peer))));
+        setup.network.serve_calls(move |_, HasIntactLog| std::future::ready(Ok(monitor.has_intact_log())));
     }
     runtime.spawn(monitor.run_checks());
     services
@@ -79,16 +84,22 @@ impl Monitor {
         self.setup.settings.base.retention_ms.or(self.setup.settings.retention_ms).is_some()
     }
 
-    /// Returns whether `peer` may give up its log for this node's. A rebuild can last for as long as a third node is down.
-    fn has_intact_log(&self, peer: NodeId) -> bool {
-        let Some(validator) = self.services.get().and_then(|services| services.validator.as_ref()) else {
-            return false;
-        };
+    fn get_validator(&self) -> Option<&interlane_base::Handle> {
+        self.services.get()?.validator.as_ref()
+    }
+
+    /// Returns whether a peer may give up its log for this node's.
+    fn has_intact_log(&self) -> bool {
+        self.get_validator().is_some_and(|validator| validator.has_intact_log())
+            && self.runtime.disk_health().get_damage().is_none()
+            && *self.stage.lock() != RebuildStage::Log
+    }
+
+    fn has_rebuilt_log(&self) -> bool {
         let health = self.runtime.disk_health();
-        validator.has_intact_log()
-            && health.get_damage().is_none()
-            && (!self.is_rebuilding.load(Ordering::Relaxed)
-                || (health.check_start_scans().is_ok() && validator.has_copied_log_of(peer)))
+        health.check_start_scans().is_ok()
+            && health.check_reports().is_ok()
+            && self.get_validator().is_some_and(|validator| validator.has_rebuilt_log())
     }
 
     /// Open files outlive their directory, so the node would go on confirming writes that no restart finds.
@@ -99,7 +110,8 @@ impl Monitor {
 
     async fn run_checks(self: Arc<Self>) {
         let mut failure_count = 0;
-        let mut copy_expiry = Some(self.runtime.now() + REBUILT_COPY_LIFETIME);
+        let started_at = self.runtime.now();
+        let mut copy_expiry = Some(started_at + REBUILT_COPY_LIFETIME);
         while self.runtime.get_exit_request().is_none() {
             self.runtime.sleep(CHECK_INTERVAL).await;
             if self.has_lost_store() {
@@ -117,14 +129,26 @@ impl Monitor {
                 }
             }
             let is_ready = || self.services.get().is_some_and(|services| services.get_readiness().is_ok());
-            if self.is_rebuilding.load(Ordering::Relaxed) {
-                if is_ready() && self.access_disk(finish_rebuild).await.is_ok() {
+            let is_stable = || {
+                self.runtime.now() - started_at > MAX_UNREADY_REBUILD_DURATION
+                    && self.runtime.disk_health().check_reports().is_ok()
+            };
+            let stage = *self.stage.lock();
+            if stage == RebuildStage::Finished {
+                if copy_expiry.take_if(|expiry| self.runtime.now() > *expiry).is_some() {
+                    self.access_disk(remove_rebuilt_copy).await.ok();
+                }
+            } else if is_ready() || (stage == RebuildStage::Services && is_stable()) {
+                if self.access_disk(finish_rebuild).await.is_ok() {
                     info!("rebuilt the damaged data");
-                    self.is_rebuilding.store(false, Ordering::Relaxed);
+                    *self.stage.lock() = RebuildStage::Finished;
                     copy_expiry = Some(self.runtime.now() + REBUILT_COPY_LIFETIME);
                 }
-            } else if copy_expiry.take_if(|expiry| self.runtime.now() > *expiry).is_some() {
-                self.access_disk(remove_rebuilt_copy).await.ok();
+            } else if stage == RebuildStage::Log
+                && self.has_rebuilt_log()
+                && self.access_disk(finish_log_rebuild).await.is_ok()
+            {
+                *self.stage.lock() = RebuildStage::Services;
             }
         }
     }
@@ -192,7 +216,7 @@ impl Monitor {
 
     /// Frees the space of what has been set aside. A log stays until it is rebuilt, or the peers can supply it.
     async fn remove_damaged_copies(&self) -> Result<(), String> {
-        let may_have_log = self.setup.role == Role::Base && self.is_rebuilding.load(Ordering::Relaxed);
+        let may_have_log = self.setup.role == Role::Base && *self.stage.lock() != RebuildStage::Finished;
         let removes_logs = may_have_log && self.check_peers().await.is_ok();
         self.access_disk(remove_rebuilt_copy).await?;
         self.access_disk(move |directory| remove_rebuilding_copies(directory, removes_logs)).await

@@ -2,7 +2,7 @@
 //!
 //! | Under `damaged/` | Contents |
 //! |---|---|
-//! | `rebuilding/1` to `rebuilding/3` | What each attempt has set aside since the node was last ready |
+//! | `rebuilding/1` to `rebuilding/3` | What each attempt has set aside since the last rebuild finished |
 //! | `rebuilt` | The same, for the last rebuild that has finished |
 
 use std::io;
@@ -20,10 +20,22 @@ const DAMAGED_DIRECTORY: &str = "damaged";
 const REBUILDING_DIRECTORY: &str = "rebuilding";
 const REBUILT_DIRECTORY: &str = "rebuilt";
 const REBUILD_MANIFEST: &str = "rebuild.v1";
-/// Damage that returns this often before the node is ready comes from a broken disk.
+/// Present once a validator has rebuilt its log in the current attempt.
+const REBUILT_LOG_FILE: &str = "rebuilt-log";
+/// Damage that returns this often before a rebuild finishes comes from a broken disk.
 const MAX_ATTEMPT_COUNT: u32 = 3;
 /// The store, and the files that are useless without it. Batches are not among them: their index is derived from them.
 const STORE_ENTRIES: [&str; 3] = [STORE_DIRECTORY, "base", "history"];
+
+/// How far a node has come in replacing damaged data.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RebuildStage {
+    /// A validator may lack entries or certificates that its peers hold.
+    Log,
+    /// The node is not ready, which lasts for as long as a peer that it waits for is down.
+    Services,
+    Finished,
+}
 
 /// What to set aside for one damaged file.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -65,6 +77,7 @@ impl RebuildPlan {
     /// Records the plan for the next start.
     pub fn schedule(&self, data_directory: &Directory) -> io::Result<()> {
         let directory = open_rebuilding_directory(data_directory)?;
+        directory.remove_file(REBUILT_LOG_FILE)?;
         let Rebuild { attempt_count, .. } = directory.read_manifest(REBUILD_MANIFEST)?.unwrap_or_default();
         directory
             .write_manifest(REBUILD_MANIFEST, &Rebuild { attempt_count: attempt_count + 1, plan: Some(self.clone()) })
@@ -88,13 +101,15 @@ fn open_rebuilding_directory(data_directory: &Directory) -> io::Result<Directory
     data_directory.open_subdirectory(DAMAGED_DIRECTORY)?.open_subdirectory(REBUILDING_DIRECTORY)
 }
 
-/// Carries out a scheduled plan, and reports a missing subdirectory. Returns whether the node is being rebuilt.
-pub(crate) fn prepare_data_directory(data_directory: &Directory, role: Role) -> Result<bool, NodeError> {
+/// Carries out a scheduled plan, and reports a missing subdirectory.
+pub(crate) fn prepare_data_directory(data_directory: &Directory, role: Role) -> Result<RebuildStage, NodeError> {
     let convert_error = |error| NodeError::for_path(data_directory.path())(error);
     let is_rebuilding = data_directory.contains_entry(&format!("{DAMAGED_DIRECTORY}/{REBUILDING_DIRECTORY}"));
-    let is_rebuilding = is_rebuilding.map_err(convert_error)?;
-    if is_rebuilding {
+    let mut stage = RebuildStage::Finished;
+    if is_rebuilding.map_err(convert_error)? {
         let directory = open_rebuilding_directory(data_directory).map_err(convert_error)?;
+        let lacks_log = role == Role::Base && !directory.contains_entry(REBUILT_LOG_FILE).map_err(convert_error)?;
+        stage = if lacks_log { RebuildStage::Log } else { RebuildStage::Services };
         let rebuild: Rebuild = directory.read_manifest(REBUILD_MANIFEST).map_err(convert_error)?.unwrap_or_default();
         if let Rebuild { attempt_count, plan: Some(plan) } = rebuild {
             require!(
@@ -116,7 +131,7 @@ pub(crate) fn prepare_data_directory(data_directory: &Directory, role: Role) -> 
         }
     }
     report_missing_entries(data_directory, role).map_err(convert_error)?;
-    Ok(is_rebuilding)
+    Ok(stage)
 }
 
 /// The store is created before the directories that it indexes, and the log's directory before the base archive.
@@ -131,6 +146,11 @@ fn report_missing_entries(data_directory: &Directory, role: Role) -> io::Result<
         data_directory.open_subdirectory(LOG_DIRECTORY)?;
     }
     Ok(())
+}
+
+/// Ends [`RebuildStage::Log`], also for later starts, after which no peer may be left to confirm that again.
+pub(super) fn finish_log_rebuild(data_directory: &Directory) -> io::Result<()> {
+    open_rebuilding_directory(data_directory)?.write_file(REBUILT_LOG_FILE, &[])
 }
 
 /// Ends the rebuild. What it has set aside replaces what the previous one had.

@@ -301,9 +301,7 @@ fn a_rebuilt_validator_that_waits_for_a_dead_peer_supplies_its_log_to_the_next_r
     });
 }
 
-// Expected to fail: HALT-16 in the README's known issues.
 #[test]
-#[should_panic(expected = "HALT-16")]
 fn a_rebuilt_validator_that_waits_for_a_dead_peer_supplies_its_log_after_a_restart() {
     Simulation::run(1, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone(), Some(1000)).await;
@@ -320,7 +318,7 @@ fn a_rebuilt_validator_that_waits_for_a_dead_peer_supplies_its_log_after_a_resta
         cluster.restart_with_damage(1, "data/store", &FLIP);
         let height = cluster.get_height(2) + 200;
         cluster.run_for(Duration::from_secs(100)).await;
-        assert!(cluster.get_height(2) > height, "HALT-16: the log has halted");
+        assert!(cluster.get_height(2) > height, "the log has halted");
     });
 }
 
@@ -457,6 +455,30 @@ fn damage_that_keeps_returning_stops_the_node_with_the_file_and_the_remedy() {
         }
         let error = cluster.get_readiness(0).unwrap_err();
         assert!(error.starts_with("data/store is damaged") && error.contains("replace the disk"), "{error}");
+    });
+}
+
+#[test]
+fn damage_once_an_hour_does_not_stop_a_node_that_is_never_ready() {
+    Simulation::run(1, |simulation| async move {
+        let mut keys = TestNetwork::new(1);
+        let key = interlane_primitives::NodeKey::from_secret([77; 32]);
+        keys.genesis.registry.chains[0].genesis = Allocation::default().compute_genesis().unwrap();
+        for _ in 0..5 {
+            let runtime = simulation.start_process("operator");
+            let setup = NodeSetup {
+                role: Role::Operator,
+                network: Network::from_genesis(&runtime, &keys.genesis, Some(key.clone())),
+                genesis: Arc::new(keys.genesis.clone()),
+                allocations: Arc::new(|_| Ok(Allocation::default())),
+                settings: Settings::default(),
+            };
+            let services = runtime.spawn(async move { Services::start(&setup).await.unwrap() }).await.unwrap();
+            simulation.sleep(Duration::from_secs(3601)).await;
+            assert!(services.get_readiness().is_err());
+            runtime.open_data_directory().unwrap().report_damage("store", "a test has damaged it");
+            simulation.wait_until(TIMEOUT, || runtime.get_exit_request().is_some()).await;
+        }
     });
 }
 

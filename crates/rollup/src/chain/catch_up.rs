@@ -176,9 +176,8 @@ impl ChainDriver {
     /// Returns whether the node keeps all of its history, while the validators could prune what a snapshot would skip
     /// before a backfill reaches it.
     async fn must_replay(&self) -> bool {
-        let is_pruned = self.node.base_client.fetch(&GetBaseStatus, |status| Ok(status.earliest_height > 0));
         let has_history = self.chain.read_progress().get_finalized_number() > 0;
-        self.node.config.retention.is_none() && has_history && is_pruned.await.unwrap_or(true)
+        self.node.config.retention.is_none() && has_history && !self.node.base_client.is_unpruned().await
     }
 
     async fn replace_by_snapshot(

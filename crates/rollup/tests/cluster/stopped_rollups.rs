@@ -141,15 +141,33 @@ fn a_backfill_continues_after_a_restart_although_the_earlier_batches_are_pruned(
 
 #[test]
 fn a_node_without_retention_skips_no_block_on_a_pruned_network() {
+    check_no_block_is_skipped(0);
+}
+
+#[test]
+fn a_node_without_retention_skips_no_block_if_the_first_validator_to_answer_keeps_everything() {
+    check_no_block_is_skipped(1);
+}
+
+/// All validators have pruned, apart from the first `unpruned_count` that answer.
+fn check_no_block_is_skipped(unpruned_count: usize) {
     run_configured_cluster(
         |config| config.max_replay_duration = Duration::ZERO,
         async |mut cluster| {
             skip_blocks(&mut cluster).await;
             cluster.start_host(OPERATOR).await;
-            cluster.networks[OPERATOR].intercept_responses::<GetBaseStatus>(Direction::Incoming, |_, mut status| {
-                status.earliest_height = 1;
-                Some(status)
-            });
+            let unpruned = Mutex::new(BTreeSet::new());
+            cluster.networks[OPERATOR].intercept_responses::<GetBaseStatus>(
+                Direction::Incoming,
+                move |peer, mut status| {
+                    let mut unpruned = unpruned.lock();
+                    if unpruned.len() < unpruned_count {
+                        unpruned.insert(peer);
+                    }
+                    status.earliest_height = u64::from(!unpruned.contains(&peer));
+                    Some(status)
+                },
+            );
             cluster.assert_first_balance(OPERATOR, 400).await;
             assert_eq!(cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_earliest_number(), 1);
         },
