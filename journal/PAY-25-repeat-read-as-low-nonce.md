@@ -34,5 +34,24 @@ were seen to fail without the fix. "Of ethers' concurrent equal payments, only o
 
 **Cost.** Up to 262,144 records of reads for each node.
 
-**Still open.** A later tester's sequential equal payments over viem's `fallback`, across failovers, gave 911 successes for 821 payments. A node that has not seen the first
-payment gives out its nonce again, and cannot tell the second from a retry. "An equal payment after a failover is refused or takes the next nonce" is expected to fail.
+## Sequential equal payments across a failover
+
+A later tester's equal payments over viem's `fallback` gave 911 successes for 821 payments. The first node answered once the payment was on its disk, so the next node gave out
+its nonce again. With each payment through the next node of a healthy rollup, 200 successes made 57 payments.
+
+**Fix.** If a node has given out a transaction's nonce, it returns the hash once the transaction is ordered, or after 500 ms. Every node's pending nonce counts ordered
+transactions. The same script then gave 200 payments. The test is `a_sender_that_has_read_its_nonce_gets_the_next_one_from_every_node_after_its_send`.
+
+**Cost.** Such a send took 63 ms instead of 12 ms, one run each on a loaded machine. Its receipt comes no later. The project's clients ask a second node more often, because
+they hedge after 25 ms. A sender that counts its own nonces does not wait. The wallet workloads were not measured.
+
+**What remains: a failover while the payment is unordered for longer,** in a stall or an overload. The second node then gets the same requests as for a first payment, and must return
+the hash. So only the first node could prevent two successes, before it knows of any failover:
+
+| Its answer for an unordered payment | Result |
+|---|---|
+| The hash (built) | An equal payment through another node vanishes |
+| An error, at once or after the client's timeout | viem throws for every payment in a stall, and each then executes. An application that pays again pays twice, without any failover |
+| The hash, once other nodes have a copy | The same choice when they are cut off or down. Replicas are unknown to it |
+
+"An equal payment after a failover is refused or takes the next nonce" stops the sequencers, and is expected to fail. The SDK counts its own nonces, and is not affected.

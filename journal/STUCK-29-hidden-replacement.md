@@ -8,17 +8,21 @@ fired and the wait timed out.
 **Fix.** A transaction that has gone to a sequencer can lose its nonce only while ordering stalls. So the hold of an unordered transaction ends after a second
 in which its chain makes no block. viem then reads the transaction, and has no blocks to download.
 
-**Still open.** A replacement within that first second, or of an unsent transaction during an overload, in which blocks continue.
+A transaction behind a nonce gap can be replaced at any moment, so its receipt is not held at all. On a busy chain, viem had missed such a replacement after 100 and 500 ms, and seen one after 1.5 to 12 s.
+
+**What remains.** A cancellation within the first second of a wait during a stall, and a replacement during an overload. viem must read the transaction and the block number before its rival is
+final, and starts only after a null. So every hold of an unordered transaction leaves such a window, as viem's own three round trips do on Ethereum. The wait then ends with its timeout, not with a wrong result.
 
 | Option for those | Objection |
 |---|---|
-| Return a dropped transaction from `eth_getTransactionByHash` | It would look pending, which is a wrong answer |
-| Hold only ordered transactions | Under overload, every waiting wallet would download blocks (`wallet-requests.md`) |
-| End the hold when another transaction uses the nonce speculatively | It helps only if two further requests precede finality, and not for a replacement in the pool |
+| Hold only ordered transactions | After a null, viem polls the block number 4 times a second and downloads every block: 229 in a measured wait of 12 s. In an overload all wallets would, and one refused download makes the wait throw for a payment that then executes |
+| Answer only the first request early | The polling starts all the same |
+| Shorten the second | ethers, after a null, waits 4 s. Ordinary ordering delays would cause that |
+| End the hold when a rival executes speculatively, and return the dropped transaction | It looks pending, and two further requests must still precede finality |
 
-**Tests.** "A held receipt ends while its replaced transaction can still be read" in `rpc-sending.test.ts` now cancels once the hold has ended, or after 6 s, and was seen to fail without the fix.
-The two tests after it cancel and replace at once, and are expected to fail.
+**Tests.** In `rpc-sending.test.ts`, "a held receipt ends while its replaced transaction can still be read" and "the receipt of a gapped transaction is not held" were seen to fail without their fixes.
+The second replaces an expected failure that raced a replacement against a sleep of 100 ms; it has the same limit. "A transaction that is cancelled at once" is expected to fail.
 
 **Case.** The tester's `19-held-receipt-hides-replacement.mjs` exits 0.
 
-**Cost.** After a stall of over a second, a wallet gets its receipt at its next poll.
+**Cost.** After a stall of over a second, or if it asks while a lower nonce is missing, a wallet gets its receipt at its next poll.

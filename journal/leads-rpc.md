@@ -8,3 +8,7 @@ Settled by a model developer.
 | Unsynced history can take 3 GB | SEC-34 |
 | A chain that leaves a node keeps its last gauges, so `interlane_rollup_halted` would alert for good, and a stale 0 would hide uncommitted blocks | Reproduced and fixed. The exporter cannot remove a series, so that gauge and the pool's become 0, and the others NaN. `devnet_resumes_with_an_operator_that_has_no_rollup` checks it, and was seen to fail without the fix |
 | KNOWN-6: the -32002 status of a message had no test, because it is a race | `a_message_whose_hosted_destination_is_not_ready_has_no_status` withholds the destination's batch in simulation. It was seen to fail without that fix |
+| Equal payments through both sending methods | PAY-36 |
+| A filter whose next block is pruned makes empty blocks | WRONG-37 |
+| `eth_getCode` of a block from before rules version 3 shows a token's emulation | True, and by design. No node runs that code, so no balance, call or receipt depends on it. forge names the newest block by its number, and its transactions run under the current rules; on an idle chain that block can precede the activation. Any other old state ends after 10 s. `docs/rpc.md` now says so |
+| The cost of `get_emulated_storage` | A matter of speed, and fixed: `search-rpc-limits.md` |

@@ -123,3 +123,12 @@ Its seed 711, shard 1 of 4, then failed with "timed out waiting for a receipt fo
 about 120 variants of one nonce. It asked for their receipts one after another, and a node holds each request for an unknown hash for a second, so one round outlasted the
 timeout. It now asks for all at once, with the same timeout. A model that did not write that change found its limits and assertions
 unchanged, and its timing more lenient: slow lookups of unknown hashes no longer add up to a timeout.
+
+The RPC server's weakened tests were then restored as follows.
+
+| Test | Change |
+|---|---|
+| The waits of 30 s on an idle chain | They stay, because a shorter one would assert the machine's speed. `each_confirmation_on_an_idle_chain_takes_three_seconds_of_polls_and_half_a_second` bounds the node's part in virtual time, and the filter's unit test has its 5 s to the millisecond |
+| A call's time | Only a block from the number that was read before the call |
+| `forced_call_that_validators_do_not_order_frees_its_nonce` | Judged at 20 s and at 40 s |
+| `f27_overloaded_chain_stays_at_its_capacity_with_a_bounded_backlog` | The backlog has a falling bound at every step, and the chain must be busy in each 10 s |

@@ -40,7 +40,8 @@ A node that hosts that rollup halts it at the false commitment, so these reach o
 | Gap | Fix | Test |
 |---|---|---|
 | The admission queue counted transactions and not bytes, and a request stayed in it after its client and its reservation had gone | 128 MiB | `a_few_large_transactions_fill_the_queue` |
-| A batch of 4,096 old transactions decoded as many blocks in one job, without a rate limit | After 2 s the rest get error 4 | None: it needs a slow disk |
-| So did 256 status queries | The job ends after 100 ms, and the next one waits its turn | None, likewise |
-| Up to 1 GiB of unchecked deliveries could queue on a node's connections to the validators, which its attestations share | 4 MiB at a time | None |
+| A batch of 4,096 old transactions decoded as many blocks in one job, without a rate limit | After 2 s the rest get error 4 | `old_transactions_after_two_seconds_of_searches_are_unconfirmed` |
+| So did 256 status queries | The job ends after 100 ms, and the next one waits its turn | `a_group_of_status_queries_ends_after_100_ms` |
+| Up to 1 GiB of unchecked deliveries could queue on a node's connections to the validators, which its attestations share | 4 MiB at a time | `at_most_4_mib_of_deliveries_are_on_their_way_to_other_nodes` |
+| On a chain that was idle since a change of the registry, each of the 1,000 keys of `eth_getStorageValues` copied all assets | One copy for each request | None: only the time differs, and it was not measured |
 | 17 addresses could take every connection, subscription, filter, waiting call or queued query | `KNOWN-11-rpc.md` | There |

@@ -37,11 +37,20 @@ pub(crate) fn get_precompile_code(address: Address, version: RulesVersion) -> &'
 impl ChainState {
     /// Like [`Self::get_storage`], with the slots that the precompiles' emulations read.
     pub fn get_emulated_storage(&self, address: Address, slot: U256, registry: &Registry) -> Hash {
+        self.create_emulated_reader(registry)(address, slot)
+    }
+
+    /// Returns [`Self::get_emulated_storage`] for many slots. A view of `registry` can take time for each asset.
+    pub fn create_emulated_reader(&self, registry: &Registry) -> impl Fn(Address, U256) -> Hash {
         let registry = self.get_current_registry_view(registry);
+        move |address, slot| self.read_emulated_slot(&registry, address, slot)
+    }
+
+    fn read_emulated_slot(&self, registry: &RegistryView, address: Address, slot: U256) -> Hash {
         let offset = slot.checked_sub(REGISTRY_SLOT).and_then(|offset| u64::try_from(offset).ok());
         match (registry.find_token(address), offset) {
             _ if registry.rules_version < RulesVersion::V3 => self.get_storage(address, slot),
-            (Some(asset), Some(offset)) => self.read_token_metadata(&registry, asset, offset),
+            (Some(asset), Some(offset)) => self.read_token_metadata(registry, asset, offset),
             (Some(asset), None) if slot < REGISTRY_SLOT || slot.bit(255) => {
                 self.0.trie.get(&derive_token_key(asset, slot))
             }

@@ -275,6 +275,11 @@ impl ChainHandle {
         self.services.admission.wait_for_ordering(hashes).await;
     }
 
+    /// Waits briefly for [`Self::wait_for_ordering`] of the transaction with `hash`, unless the chain is overloaded.
+    pub async fn wait_for_prompt_ordering(&self, hash: Hash) {
+        self.services.admission.wait_for_prompt_ordering(hash).await;
+    }
+
     /// Asks for a block without transactions, unless the chain has one on its way or has just been asked.
     pub fn request_empty_block(&self) {
         crate::empty_blocks::submit_filler(&self.node, self);

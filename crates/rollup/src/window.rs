@@ -156,7 +156,7 @@ mod tests {
             let (mut window, mut estimator) = (SendWindow::default(), CapacityEstimator::default());
             // One item for each step of the ordering delay.
             let mut unordered_work = VecDeque::from([0; 25]);
-            let (mut pending_work, mut executed_work) = (0, 0);
+            let (mut pending_work, mut executed_work) = (0, [0; 5]);
             for time_ms in (0..50_000).step_by(STEP_MS as usize) {
                 let now = create_instant(time_ms);
                 let load = ChainLoad { work_per_second: estimator.get_work_per_second(now), pending_work };
@@ -167,13 +167,20 @@ mod tests {
                 let work = pending_work.min(work_per_ms * STEP_MS);
                 estimator.record_execution(work, Duration::from_micros(1_000 * work / work_per_ms), now);
                 pending_work -= work;
-                // The first window is sized by the prior, and takes the slowest chain over 20 s.
-                if time_ms >= 40_000 {
-                    executed_work += work;
-                    assert!(pending_work <= 600 * work_per_ms, "the backlog is {} ms", pending_work / work_per_ms);
-                }
+                // The prior sizes the first window. From the second second on, that excess falls at 3/4 of the capacity.
+                let excess = 4_100_000_000_u64.saturating_sub(time_ms.saturating_sub(1_000) * work_per_ms * 3 / 4);
+                let backlog_ms = pending_work / work_per_ms;
+                assert!(
+                    pending_work <= excess.max(600 * work_per_ms),
+                    "the backlog is {backlog_ms} ms at {time_ms} ms"
+                );
+                executed_work[(time_ms / 10_000) as usize] += work;
             }
-            assert!(executed_work >= 9_500 * work_per_ms, "the chain was busy for {} ms", executed_work / work_per_ms);
+            let busy_ms = executed_work.map(|work| work / work_per_ms);
+            assert!(
+                busy_ms.iter().all(|&busy_ms| busy_ms >= 9_500),
+                "the chain was busy for {busy_ms:?} ms of each 10 s"
+            );
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use alloy_primitives::hex;
 use alloy_sol_types::SolCall;
-use interlane_api::{DeliveryProof, Encoded, ErrorCode, OutcomeProof};
+use interlane_api::{DeliveryProof, Encoded, ErrorCode, OutcomeProof, SubmittedDelivery};
 use interlane_channel::{ProvenDelivery, compute_message_ids};
 use interlane_execution::UnsignedTransaction;
 use interlane_execution::abi::IGateway;
@@ -21,8 +21,9 @@ use interlane_primitives::{
     ApprovedChange, Bytes, Delivery, Fault, GATEWAY_ADDRESS, Hash, Hashable, QueueEntries, QueueId, QueueKind,
     RegistryChange, RegistryOperation,
 };
+use interlane_rollup::{DropCause, DroppedTransaction};
 use interlane_runtime::{Runtime, RuntimeConfig};
-use interlane_wire::base::PostChange;
+use interlane_wire::base::{PostChange, PostDeliveries};
 use interlane_wire::rollup::{GetDeliveries, QueueRange};
 use interlane_wire::storage::GetBatches;
 use jsonrpsee::core::ClientError;
@@ -391,6 +392,80 @@ fn bytes_that_a_speculative_block_has_executed_are_pooled_when_their_hash_is_ret
         cluster.simulation.wait_until(TIMEOUT, || cluster.get_pending_balance(OPERATOR) == 1).await;
         assert_eq!(Endpoint::start(&cluster).send_transaction(&cluster, raw).await, Ok(json!(hash)));
         assert!(cluster.get_chain(OPERATOR, SOURCE).get_pool_transaction(&hash).is_some());
+    });
+}
+
+#[test]
+fn a_sender_that_has_read_its_nonce_gets_the_next_one_from_every_node_after_its_send() {
+    run_cluster(async |mut cluster| {
+        let (endpoint, sender) = (Endpoint::start(&cluster), cluster.wallet.address());
+        let nonce =
+            endpoint.call_node(&cluster, "eth_getTransactionCount", vec![json!(sender), json!("pending")]).await;
+        assert_eq!(nonce, Ok(json!("0x0")));
+        let raw = cluster.sign_payment(SOURCE, SOURCE);
+        endpoint.send_transaction(&cluster, raw).await.unwrap();
+        cluster.simulation.kill_process(OPERATOR);
+        for host in VERIFIERS {
+            assert_eq!(cluster.get_chain(host, SOURCE).wait_for_pending_nonce(sender).await, Ok(1), "{host}");
+        }
+    });
+}
+
+#[test]
+fn each_confirmation_on_an_idle_chain_takes_three_seconds_of_polls_and_half_a_second() {
+    run_cluster(async |mut cluster| {
+        let (endpoint, raw) = (Endpoint::start(&cluster), cluster.sign_payment(SOURCE, SOURCE));
+        let hash = cluster.get_chain(OPERATOR, SOURCE).submit_next_transaction(raw).await.unwrap();
+        cluster.sleep_ms(2_000).await;
+        assert_eq!(endpoint.call_method("eth_getTransactionReceipt", json!(hash)).unwrap()["blockNumber"], "0x1");
+        for number in 1..=2 {
+            for delay_ms in [0, 0, 3_000] {
+                std::thread::sleep(Duration::from_millis(delay_ms));
+                assert_eq!(endpoint.call_method("eth_blockNumber", json!(null)), Ok(json!(format!("{number:#x}"))));
+            }
+            cluster.sleep_ms(500).await;
+            assert_eq!(*cluster.get_chain(OPERATOR, SOURCE).subscribe_finalized().borrow(), number + 1);
+            cluster.sleep_ms(1_500).await;
+        }
+    });
+}
+
+#[test]
+fn the_status_of_an_expired_transaction_names_both_causes() {
+    run_cluster(async |mut cluster| {
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 1).await;
+        let record = DroppedTransaction { sender: RECIPIENT, nonce: 0, cause: DropCause::Expired, first_block: 1 };
+        cluster.get_chain(OPERATOR, SOURCE).record_dropped_transaction(&Hash::ZERO, record);
+        let status =
+            Endpoint::start(&cluster).call_method("interlane_getTransactionStatus", json!(Hash::ZERO)).unwrap();
+        let message = status["message"].as_str().unwrap();
+        assert!(message.contains("lower nonce") && message.contains("forced item"), "{message}");
+    });
+}
+
+#[test]
+fn at_most_4_mib_of_deliveries_are_on_their_way_to_other_nodes() {
+    run_cluster(async |mut cluster| {
+        cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
+        cluster.sleep_ms(1_000).await;
+        let mut delivery = Delivery::clone(&cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap());
+        delivery.range_proof = vec![Hash::ZERO; (3 << 19) / 32];
+        let (sender, requests) = std::sync::mpsc::channel();
+        let validator = cluster.get_node_id(VALIDATORS[0]);
+        cluster.networks[OPERATOR].intercept_requests::<PostDeliveries>(Direction::Outgoing, move |target, _| {
+            (target == validator).then(|| sender.send(()).ok()).and(None)
+        });
+        let (endpoint, parameter) = (Endpoint::start(&cluster), json!(Encoded(SubmittedDelivery(delivery))));
+        for _ in 0..3 {
+            let (client, parameter) = (endpoint.client.clone(), parameter.clone());
+            endpoint
+                .executor
+                .spawn(async move { client.request::<Value, _>("interlane_forceDelivery", [parameter]).await });
+        }
+        (0..2).for_each(|_| requests.recv_timeout(TIMEOUT).unwrap());
+        assert!(requests.recv_timeout(Duration::from_secs(1)).is_err(), "a third delivery of 1.5 MiB was sent");
+        cluster.sleep_ms(2_500).await;
+        requests.recv_timeout(TIMEOUT).unwrap();
     });
 }
 

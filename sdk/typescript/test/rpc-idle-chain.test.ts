@@ -10,7 +10,7 @@ import { gatewayAbi } from "../src/index.js";
 import { startDevnet, waitUntil } from "./support/devnet.js";
 import { createRequest, getResult, postJson } from "./support/rpc.js";
 
-/** The longest documented delay here is 6 s for a missed block and 3 s of polls. The rest is for a loaded machine. */
+/** For a loaded machine. The tests of the RPC crate bound the delays of the node exactly. */
 const TIMEOUT_MS = 30_000;
 /** Creation code of a contract that returns `block.timestamp`. */
 const CLOCK_CODE = "0x66425f5260205ff35f5260076019f3";
@@ -83,15 +83,16 @@ describe("on an idle chain", { concurrency: true }, () => {
     await call("eth_call", { data: CLOCK_CODE }, "latest");
     const oldBlock = await call("eth_getBlockByNumber", "latest", false);
     assert.equal(oldBlock.number, blockNumber);
-    const time = await waitUntil("a later time", async () => {
+    const { time, firstNumber } = await waitUntil("a later time", async () => {
+      const number = Number((await call("eth_getBlockByNumber", "latest", false)).number);
       const result = BigInt(await call("eth_call", { to: contractAddress }, "latest"));
-      return result > BigInt(oldBlock.timestamp) && result;
+      return result > BigInt(oldBlock.timestamp) ? { time: result, firstNumber: number } : null;
     });
     const readTime = async (number: number) =>
       BigInt((await call("eth_getBlockByNumber", toHex(number), false)).timestamp);
-    const length = Number(await call("eth_blockNumber"));
-    const times = await Promise.all(Array.from({ length }, (_, index) => readTime(index + 1)));
-    assert.ok(times.includes(time as bigint), `no block has the time ${time}`);
+    const length = Number(await call("eth_blockNumber")) - firstNumber + 1;
+    const times = await Promise.all(Array.from({ length }, (_, index) => readTime(firstNumber + index)));
+    assert.ok(times.includes(time), `no block from ${firstNumber} on has the time ${time}`);
   });
 
   test("a call of the gateway notices that its deadline has passed", async () => {

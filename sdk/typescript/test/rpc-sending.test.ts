@@ -327,10 +327,13 @@ test("a transaction that is cancelled at once can be read after its held receipt
   checkCancellation(context, 10, 0),
 );
 
-test("a transaction that is replaced at once can be read after its held receipt", { todo: "STUCK-29" }, async () => {
+test("the receipt of a gapped transaction is not held, so viem reads it before any replacement", async () => {
   const hash = await call("eth_sendRawTransaction", await signPayment(9, 5));
-  const transaction = call("eth_getTransactionReceipt", hash).then(() => call("eth_getTransactionByHash", hash));
-  await sleep(100);
-  await call("eth_sendRawTransaction", await signPayment(9, 5, 0n));
-  assert.equal((await transaction)?.hash, hash);
+  // A held receipt takes a second on a machine of any speed.
+  await waitUntil("a receipt that is not held", async () => {
+    const startMs = performance.now();
+    assert.equal(await call("eth_getTransactionReceipt", hash), null);
+    return performance.now() - startMs < 100;
+  });
+  assert.equal((await call("eth_getTransactionByHash", hash))?.hash, hash);
 });

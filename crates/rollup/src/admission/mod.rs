@@ -28,6 +28,8 @@ use crate::{AdmissionError, NotReady, Overload};
 
 /// The limit of [`Admission::wait_for_execution`], which a nonce gap or a change of leader reaches.
 const EXECUTION_TIMEOUT: Duration = Duration::from_millis(250);
+/// The limit of [`Admission::wait_for_prompt_ordering`]. With longer base blocks, all nodes have a preview by then.
+const PROMPT_ORDERING_TIMEOUT: Duration = Duration::from_millis(500);
 /// Further calls of [`Admission::wait_for_execution`] return at once. A WebSocket runs 256 calls at a time, so waiting
 /// never limits a client's rate.
 const MAX_EXECUTION_WAITERS: usize = 96;
@@ -134,6 +136,13 @@ impl Admission {
                 .for_each(|result| *result = Err(AdmissionError::Interrupted));
         }
         is_ordered
+    }
+
+    /// See [`crate::ChainHandle::wait_for_prompt_ordering`].
+    pub async fn wait_for_prompt_ordering(&self, hash: Hash) {
+        if !self.has_backlog() {
+            self.node.runtime.timeout(PROMPT_ORDERING_TIMEOUT, self.wait_for_ordering(&[hash])).await.ok();
+        }
     }
 
     /// See [`crate::ChainHandle::wait_for_ordering`].

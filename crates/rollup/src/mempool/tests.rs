@@ -553,8 +553,10 @@ fn forced_call_that_validators_do_not_order_frees_its_nonce() {
         assert_eq!(find_cause(&pool, 0, 10), None);
         assert_eq!(run_timers(&mut pool, 3..=9), [0, 0]);
         assert_eq!(find_cause(&pool, 0, 10), None);
-        run_timers(&mut pool, 10..=20);
-        assert_eq!(find_cause(&pool, 0, 10), expected);
+        for seconds in [10..=20, 21..=40] {
+            run_timers(&mut pool, seconds);
+            assert_eq!(find_cause(&pool, 0, 10), expected);
+        }
     }
 }
 

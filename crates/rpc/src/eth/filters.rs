@@ -269,7 +269,11 @@ mod tests {
             let _permit = filters.quota.acquire_permit(&Arc::default()).unwrap();
             filters.insert_filter(U128::ONE, InstalledFilter { log_filter, cursor, first_new_number: 8, _permit });
             filters.remove_expired(earliest..=9, start);
-            assert_eq!(filters.remove_expired(earliest..=9, start + 2 * MAX_POLL_DELAY), BTreeSet::from_iter(expected));
+            assert!(filters.remove_expired(earliest..=9, start + Duration::from_secs(5)).is_empty());
+            assert_eq!(
+                filters.remove_expired(earliest..=9, start + Duration::from_millis(5_001)),
+                BTreeSet::from_iter(expected)
+            );
         }
     }
 

@@ -222,8 +222,9 @@ impl EthApiServer for Chain {
             key_count => logs::check_value_count(key_count, "storage keys")?,
         }
         let (state, registry) = (self.find_state(block).await?, self.get_handle()?.get_node().get_registry());
+        let read_slot = state.create_emulated_reader(&registry);
         let read_values = |(address, keys): (Address, Vec<U256>)| {
-            (address, keys.into_iter().map(|key| state.get_emulated_storage(address, key, &registry)).collect())
+            (address, keys.into_iter().map(|key| read_slot(address, key)).collect())
         };
         Ok(keys.into_iter().map(read_values).collect())
     }

@@ -95,8 +95,9 @@ impl Chain {
         let [short_wait, long_wait] = [config.receipt_wait_ms, config.submitted_receipt_wait_ms]
             .map(Duration::from_millis)
             .map(|wait| if finality_wait < wait { wait } else { Duration::ZERO });
-        let Some(_permit) = (!short_wait.max(long_wait).is_zero()).then(|| self.reserve_waiting_call().ok()).flatten()
-        else {
+        // A gapped transaction can be replaced at any moment, and viem must have read it by then.
+        let should_wait = !short_wait.max(long_wait).is_zero() && !self.is_gapped(hash);
+        let Some(_permit) = should_wait.then(|| self.reserve_waiting_call().ok()).flatten() else {
             return self.query_in_memory(move |view| find_location(view, hash)).await;
         };
         caller.release_call_permit();
@@ -124,6 +125,12 @@ impl Chain {
             }
             deadline = long_deadline.min(deadline + check_interval);
         }
+    }
+
+    fn is_gapped(&self, hash: Hash) -> bool {
+        let Ok(handle) = self.get_handle() else { return false };
+        let pooled = handle.get_pool_transaction(&hash);
+        pooled.is_some_and(|pooled| handle.get_pending_nonce(pooled.sender).is_ok_and(|next| next < pooled.nonce))
     }
 
     /// Returns the receipt with `hash`, if it is finalized by `deadline`. Only the last search's error is returned.

@@ -95,6 +95,19 @@ fn review_used_nonce(view: &View, used: &UsedNonce, oldest_state: &OnceCell<Opti
     Err(RpcError::describe_unconfirmed(hash, cause))
 }
 
+/// Returns the results of `review`, which starts no further search after [`MAX_REVIEW_DURATION`].
+fn review_until_timeout(
+    refusals: &[UsedNonce],
+    review: impl Fn(&UsedNonce) -> Result<Acceptance>,
+) -> Vec<Result<Acceptance>> {
+    let deadline = Instant::now() + MAX_REVIEW_DURATION;
+    let review_in_time = |(index, used): (usize, &UsedNonce)| match index == 0 || Instant::now() < deadline {
+        true => review(used),
+        false => Err(describe_unchecked_nonce(used.hash, &"the batch has too many old transactions")),
+    };
+    refusals.iter().enumerate().map(review_in_time).collect()
+}
+
 fn describe_unchecked_nonce(hash: Hash, cause: &dyn std::fmt::Display) -> RpcError {
     RpcError::describe_unconfirmed(hash, format_args!("may have executed: its nonce is used ({cause})"))
 }
@@ -126,6 +139,9 @@ impl Chain {
         let unordered = results.iter().zip(&was_ordered).filter(|&(_, was_ordered)| !was_ordered);
         let hashes = Vec::from_iter(unordered.filter_map(|(result, _)| Some(result.as_ref().ok()?.hash)));
         let is_stored = self.store_transactions(&handle, &hashes).await;
+        if let (false, &[hash]) = (waits_for_ordering, &hashes[..]) {
+            self.wait_for_nonce_update(&handle, hash).await;
+        }
         let acknowledge_send = |(result, was_ordered): (Result<Acceptance>, bool)| {
             let acceptance = result?;
             if !is_stored && !was_ordered && handle.get_pool_transaction(&acceptance.hash).is_some() {
@@ -135,6 +151,20 @@ impl Chain {
             Ok(acceptance.hash)
         };
         results.into_iter().zip(was_ordered).map(acknowledge_send).collect()
+    }
+
+    /// If this node has given out the nonce of the pooled `hash`, waits until all nodes would give out the next one.
+    ///
+    /// Its sender may read that from another node. An equal payment would otherwise have the same bytes, and get its hash.
+    async fn wait_for_nonce_update(&self, handle: &ChainHandle, hash: Hash) {
+        let caller = Caller::get_current();
+        if let Some(pooled) = handle.get_pool_transaction(&hash)
+            && self.node().nonce_reads.count_reads((self.id(), pooled.sender, pooled.nonce), caller.received_at) > 0
+            && let Ok(_permit) = self.reserve_waiting_call()
+        {
+            caller.release_call_permit();
+            handle.wait_for_prompt_ordering(hash).await;
+        }
     }
 
     /// Fails if another call has sent the same bytes or still does, and they may have been signed again.
@@ -194,12 +224,8 @@ impl Chain {
         }
         let refusals = used_nonces.clone();
         let review_all = move |view: &View| {
-            let (oldest_state, deadline) = (OnceCell::new(), Instant::now() + MAX_REVIEW_DURATION);
-            let review_in_time = |(index, used): (usize, &UsedNonce)| match index == 0 || Instant::now() < deadline {
-                true => review_used_nonce(view, used, &oldest_state),
-                false => Err(describe_unchecked_nonce(used.hash, &"the batch has too many old transactions")),
-            };
-            Ok(Vec::from_iter(refusals.iter().enumerate().map(review_in_time)))
+            let oldest_state = OnceCell::new();
+            Ok(review_until_timeout(&refusals, |used| review_used_nonce(view, used, &oldest_state)))
         };
         let reviews = self.query(review_all).await;
         for (position, UsedNonce { index, hash, .. }) in used_nonces.into_iter().enumerate() {
@@ -286,6 +312,17 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn old_transactions_after_two_seconds_of_searches_are_unconfirmed() {
+        let refusal = AdmissionError::NonceTooLow { expected: 1, actual: 0 };
+        let used = UsedNonce { index: 0, hash: Hash::ZERO, raw: Bytes::new(), refusal };
+        let results = review_until_timeout(&[used.clone(), used], |used| {
+            std::thread::sleep(Duration::from_secs(2));
+            Ok(used.hash.into())
+        });
+        assert_eq!(Vec::from_iter(results.into_iter().map(|result| Some(result.err()?.0.code()))), [None, Some(4)]);
+    }
 
     #[test]
     fn an_invalid_timeout_becomes_the_default() {

@@ -70,6 +70,17 @@ fn create_response<T: Serialize + Clone>(result: Result<T>) -> MethodResponse {
     }
 }
 
+/// Returns the responses to the first of `queries`, and to the next ones within the limits of a job.
+fn build_group(queries: Vec<StatusQuery>, build: impl Fn(StatusQuery) -> MethodResponse) -> Vec<MethodResponse> {
+    let deadline = Instant::now() + MAX_GROUP_DURATION;
+    let responses = queries.into_iter().scan(0, |byte_count, query| {
+        (*byte_count == 0 || (*byte_count < MAX_GROUP_BYTES && Instant::now() < deadline))
+            .then(|| build(query))
+            .inspect(|response| *byte_count += response.as_ref().len())
+    });
+    responses.collect()
+}
+
 impl Session {
     pub(super) async fn answer_batch(&self, requests: Vec<Request<'_>>) -> Answer {
         let budget = AnswerBudget::new(self);
@@ -153,17 +164,23 @@ impl Session {
     /// Returns the responses to at least the first of `queries`.
     async fn answer_status_queries(&self, queries: Vec<StatusQuery>) -> Vec<MethodResponse> {
         let (start, query_count) = (Instant::now(), queries.len());
-        let job = move |view: &View| {
-            let deadline = Instant::now() + MAX_GROUP_DURATION;
-            let responses = queries.into_iter().scan(0, |byte_count, query| {
-                (*byte_count == 0 || (*byte_count < MAX_GROUP_BYTES && Instant::now() < deadline))
-                    .then(|| query.build_response(view))
-                    .inspect(|response| *byte_count += response.as_ref().len())
-            });
-            Ok(responses.collect())
-        };
+        let job = move |view: &View| Ok(build_group(queries, |query| query.build_response(view)));
         let result = self.chain.query(job).await;
         metrics::histogram!("interlane_rpc_request_seconds", "method" => "status_group").record(start.elapsed());
         result.unwrap_or_else(|error| (0..query_count).map(|_| create_error_response(error.0.clone())).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_group_of_status_queries_ends_after_100_ms() {
+        let responses = build_group(vec![StatusQuery::Message(Hash::ZERO); 2], |_| {
+            std::thread::sleep(Duration::from_millis(100));
+            create_response(Ok(()))
+        });
+        assert_eq!(responses.len(), 1);
     }
 }
