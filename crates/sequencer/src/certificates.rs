@@ -1,12 +1,12 @@
 //! The unexpired certificates that a sequencer knows, and which of their batches no slot has ordered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use interlane_primitives::limits::{MAX_BATCH_USAGE, MAX_MANIFEST_BATCHES};
 use interlane_primitives::{
-    AvailabilityCertificate, BatchInfo, ChainId, Hash, Hashable, Height, NetworkId, NodeId, Registry,
-    SignatureVerifier, Usage, codec, get_quorum, hash_value,
+    AvailabilityCertificate, BatchInfo, ChainId, Hash, Hashable, Height, Manifest, NetworkId, NodeId, Registry,
+    SignatureVerifier, Usage, codec, get_quorum,
 };
 use interlane_runtime::Instant;
 
@@ -16,6 +16,18 @@ use crate::fair_shares::{FairShares, Flow, VirtualTime, holds_deliveries};
 const MAX_SOURCE_BYTES: usize = 256 << 20;
 /// Unordered batches that one peer has uploaded, and separately those that it has forwarded. Each slot sorts them all.
 const MAX_SOURCE_BATCHES: usize = 32_768;
+
+/// Distinct values of `min_anchor` in one manifest. Each can put the whole certificate in another slot.
+const MAX_MANIFEST_ANCHORS: usize = 8;
+
+/// Returns whether sequencers order a manifest whose batches have `min_anchors`.
+pub(crate) fn are_anchors_within_limit(min_anchors: impl Iterator<Item = Height>) -> bool {
+    BTreeSet::from_iter(min_anchors).len() <= MAX_MANIFEST_ANCHORS
+}
+
+fn build_key(manifest: &Manifest) -> (Height, Hash) {
+    (manifest.expiry_height, manifest.compute_hash())
+}
 
 /// A certificate's position in the order of arrival, and a batch's index in its manifest.
 pub(crate) type BatchKey = (u64, u16);
@@ -55,8 +67,12 @@ impl PooledCertificate {
         &self.certificate.manifest.batches[usize::from(index)]
     }
 
+    pub fn get_uploader(&self) -> Option<NodeId> {
+        find_uploader(self.source, self.origin)
+    }
+
     pub fn get_flow(&self, index: u16) -> Flow {
-        (find_uploader(self.source, self.origin), holds_deliveries(self.get_batch(index)))
+        (self.get_uploader(), holds_deliveries(self.get_batch(index)))
     }
 
     pub fn get_start_time(&self, index: u16) -> VirtualTime {
@@ -80,7 +96,7 @@ impl PooledCertificate {
 
 #[derive(Default)]
 pub(crate) struct CertificatePool {
-    /// By expiry height and hash. The hash covers the signatures, so a forged copy cannot displace a valid one.
+    /// By expiry height and the hash of the manifest, which has many valid sets of signatures.
     certificates: BTreeMap<(Height, Hash), Arc<PooledCertificate>>,
     unordered: BTreeMap<ChainId, BTreeMap<BatchKey, Arc<PooledCertificate>>>,
     shares: BTreeMap<ChainId, FairShares>,
@@ -92,6 +108,7 @@ pub(crate) struct CertificatePool {
 
 impl CertificatePool {
     /// Returns the pooled copy of `certificate`, or `None` if it exceeds a limit. The batches of a new one are unordered.
+    /// It replaces a copy with other signatures only if that fails `is_valid`.
     pub fn insert_certificate(
         &mut self,
         certificate: Arc<AvailabilityCertificate>,
@@ -99,9 +116,12 @@ impl CertificatePool {
         origin: Origin,
         cap: Usage,
         now: Instant,
+        is_valid: impl FnOnce(&PooledCertificate) -> bool,
     ) -> Option<Arc<PooledCertificate>> {
-        let key = (certificate.manifest.expiry_height, hash_value("pooled-certificate", &certificate));
-        if let Some(pooled) = self.certificates.get(&key) {
+        let key = build_key(&certificate.manifest);
+        if let Some(pooled) = self.certificates.get(&key)
+            && (pooled.certificate.signatures == certificate.signatures || is_valid(pooled))
+        {
             return Some(pooled.clone());
         }
         // A certificate that was refused in the leader's slot would look unordered when its uploader shares it.
@@ -112,7 +132,10 @@ impl CertificatePool {
         }
         let (source_bytes, batch_count) =
             (self.source_bytes.entry(source).or_default(), certificate.manifest.batches.len());
-        if *source_bytes > MAX_SOURCE_BYTES || batch_count > MAX_MANIFEST_BATCHES {
+        if *source_bytes > MAX_SOURCE_BYTES
+            || batch_count > MAX_MANIFEST_BATCHES
+            || !are_anchors_within_limit(certificate.manifest.batches.iter().map(|batch| batch.min_anchor))
+        {
             return None;
         }
         *source_bytes += codec::get_encoded_length(&certificate);
@@ -134,7 +157,9 @@ impl CertificatePool {
             start_times,
             is_valid,
         });
-        self.certificates.insert(key, pooled.clone());
+        if let Some(forged) = self.certificates.insert(key, pooled.clone()) {
+            *self.source_bytes.entry(forged.source).or_default() -= codec::get_encoded_length(&forged.certificate);
+        }
         (0..batch_count as u16).for_each(|index| self.mark_unordered(&pooled, index));
         Some(pooled)
     }
@@ -185,8 +210,6 @@ impl CertificatePool {
 
 #[cfg(test)]
 mod tests {
-    use interlane_primitives::Manifest;
-
     use super::*;
 
     #[test]
@@ -196,7 +219,9 @@ mod tests {
             let manifest = Manifest { storage_group: 0, expiry_height, batches: vec![batch; MAX_MANIFEST_BATCHES] };
             let certificate = Arc::new(AvailabilityCertificate { manifest, signatures: Vec::new() });
             let source = NodeId(Hash::repeat_byte(source_byte));
-            pool.insert_certificate(certificate, source, Origin::Uploader, MAX_BATCH_USAGE, Instant::default())
+            pool.insert_certificate(certificate, source, Origin::Uploader, MAX_BATCH_USAGE, Instant::default(), |_| {
+                true
+            })
         };
         let mut pool = CertificatePool::default();
         let pooled = Vec::from_iter((1..100).filter_map(|height| insert_certificate(&mut pool, 1, height)));

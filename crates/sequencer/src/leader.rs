@@ -1,11 +1,12 @@
 //! Applies each base block to the sequencer's state, and signs slots while the sequencer leads.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_follower::BaseView;
 use interlane_primitives::limits::MAX_SLOT_BYTES;
-use interlane_primitives::{Header, Slot, SlotEntry, codec};
+use interlane_primitives::{Header, NodeId, Slot, SlotEntry, codec};
 use interlane_wire::base::PostSlots;
 use tracing::info;
 
@@ -130,24 +131,45 @@ fn estimate_base_time_ms(sequencer: &Sequencer, order_book: &OrderBook) -> u64 {
     head_ms + elapsed_ms.min(interval_ms - head_ms % interval_ms)
 }
 
-/// Returns the longest prefix of `selection` that fits one slot.
+/// Returns the entries of `selection` that fit one slot, in order of arrival.
 fn pack_entries(sequencer: &Sequencer, selection: Selection) -> Vec<SlotEntry> {
-    let (mut entries, mut byte_count) = (Vec::new(), 0);
+    let mut entries = Vec::new();
     for batches in Vec::from_iter(selection).chunk_by(|(left, _), (right, _)| left.0 == right.0) {
-        let pooled = &batches[0].1;
-        let batch_indexes = batches.iter().map(|&((_, index), _)| index).collect();
-        let entry = SlotEntry { certificate: pooled.certificate.clone(), batch_indexes };
-        byte_count += codec::get_encoded_length(&entry);
-        if byte_count > MAX_ENTRY_BYTES {
-            sequencer.slot_signal.notify_one();
-            break;
-        }
+        let (pooled, batch_indexes) = (batches[0].1.clone(), batches.iter().map(|&((_, index), _)| index).collect());
+        entries.push((SlotEntry { certificate: pooled.certificate.clone(), batch_indexes }, pooled));
+    }
+    let sizes = entries.iter().map(|(entry, pooled)| (pooled.get_uploader(), codec::get_encoded_length(entry)));
+    let indexes = select_fitting_entries(sizes);
+    if indexes.len() < entries.len() {
+        sequencer.slot_signal.notify_one();
+    }
+    let take_entry = |index: usize| {
+        let (entry, pooled) = &entries[index];
         if entry.batches().any(|batch| batch.min_anchor == 0) {
             sequencer.record_stage("slot", pooled.arrived_at);
         }
-        entries.push(entry);
+        entry.clone()
+    };
+    indexes.into_iter().map(take_entry).collect()
+}
+
+/// Takes the uploader and size of each entry, and returns the increasing indexes of those that fit one slot. They are a
+/// prefix of each uploader's entries, and the uploaders get equal shares.
+fn select_fitting_entries(sizes: impl Iterator<Item = (Option<NodeId>, usize)>) -> Vec<usize> {
+    let (mut uploader_bytes, mut entries) = (BTreeMap::<_, usize>::new(), Vec::new());
+    for (index, (uploader, byte_count)) in sizes.enumerate() {
+        let total_bytes = uploader_bytes.entry(uploader).or_default();
+        entries.push((*total_bytes, index, byte_count));
+        *total_bytes += byte_count;
     }
-    entries
+    entries.sort_unstable();
+    let subtract_entry = |remaining_bytes: &mut usize, (_, index, byte_count)| {
+        *remaining_bytes = remaining_bytes.checked_sub(byte_count)?;
+        Some(index)
+    };
+    let mut indexes = Vec::from_iter(entries.into_iter().scan(MAX_ENTRY_BYTES, subtract_entry));
+    indexes.sort_unstable();
+    indexes
 }
 
 fn publish_slot(sequencer: &Sequencer, slot: Arc<Slot>) {
@@ -156,4 +178,16 @@ fn publish_slot(sequencer: &Sequencer, slot: Arc<Slot>) {
     sequencer.network.broadcast(&sequencer.genesis.validators, &PostSlots(vec![slot.clone()]));
     peers::share_slot(sequencer, &slot, &inputs);
     metrics::counter!("interlane_sequencer_slots_total").increment(1);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_backlog_of_one_uploader_leaves_room_in_a_slot_for_another() {
+        let (large, small) = ((None, 128 << 10), (Some(NodeId(Default::default())), 1 << 10));
+        let sizes = [vec![large; 20], vec![small; 3]].concat();
+        assert_eq!(select_fitting_entries(sizes.into_iter()), [0, 1, 2, 20, 21, 22]);
+    }
 }

@@ -16,7 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tracing::warn;
 
 use crate::batcher::CutBatch;
-use crate::certificates::Origin;
+use crate::certificates::{Origin, are_anchors_within_limit};
 use crate::fair_shares::holds_deliveries;
 use crate::{Sequencer, peers};
 
@@ -95,7 +95,10 @@ fn pack_uploads(sequencer: &Sequencer, view: &BaseView, batches: Vec<CutBatch>) 
         let batch = Batch::from_items(&items);
         let uploads = groups.entry(spec.storage_group).or_default();
         let has_room = |(upload, byte_count): &mut (UploadBatches, usize)| {
-            upload.batches.len() < MAX_MANIFEST_BATCHES && *byte_count + batch.0.len() <= MAX_UPLOAD_BYTES
+            let min_anchors = upload.manifest.batches.iter().map(|info| info.min_anchor).chain([min_anchor]);
+            upload.batches.len() < MAX_MANIFEST_BATCHES
+                && *byte_count + batch.0.len() <= MAX_UPLOAD_BYTES
+                && are_anchors_within_limit(min_anchors)
         };
         let (mut upload, byte_count) = uploads.pop_if(has_room).unwrap_or_else(|| {
             let manifest = Manifest { storage_group: spec.storage_group, expiry_height, batches: Vec::new() };

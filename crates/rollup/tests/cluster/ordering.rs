@@ -186,6 +186,39 @@ fn a_lying_batcher_cannot_end_an_epoch() {
 }
 
 #[test]
+fn neither_many_anchors_nor_other_signatures_repeat_a_certificate_in_slots() {
+    run_cluster(async |mut cluster| {
+        cluster.sleep_ms(200).await;
+        let (liar, height) = (cluster.networks[SEQUENCERS[2]].clone(), cluster.get_base_head().height);
+        let entry_count = Arc::new(AtomicU64::new(0));
+        let counter = entry_count.clone();
+        cluster.networks[SEQUENCERS[1]].intercept_requests::<ShareSlot>(Direction::Incoming, move |_, request| {
+            let entries =
+                request.0.entries.iter().filter(|entry| entry.batches().any(|batch| batch.chain == DESTINATION));
+            counter.fetch_add(entries.count() as u64, Relaxed);
+            Some(request)
+        });
+        let certify_anchors = |count| {
+            let info = BatchInfo { chain: DESTINATION, digest: Hash::ZERO, usage: Usage::default(), min_anchor: 0 };
+            let batches = (0..count).map(|index| BatchInfo { min_anchor: height + 2 * index, ..info }).collect();
+            cluster.keys.certify_batches(batches, height + 110).certificate
+        };
+        let [mut forged, mut reordered, valid] = [(); 3].map(|()| certify_anchors(1));
+        Arc::make_mut(&mut forged).signatures.pop();
+        Arc::make_mut(&mut reordered).signatures.reverse();
+        let certificates = vec![forged, valid, reordered, certify_anchors(30)];
+        liar.broadcast(
+            &cluster.keys.genesis.registry.sequencers,
+            &ShareCertificates { certificates, is_forwarded: false },
+        );
+
+        submit_once(&mut cluster, SEQUENCERS[1], 100).await;
+        cluster.wait_for_balance(&[OPERATOR], SOURCE, 100).await;
+        assert_eq!((entry_count.load(Relaxed), cluster.get_base_head().epoch.number), (1, 0));
+    });
+}
+
+#[test]
 fn empty_batches_that_declare_much_gas_delay_no_other_batcher() {
     run_cluster(async |mut cluster| {
         cluster.sleep_ms(200).await;

@@ -164,7 +164,15 @@ impl OrderBook {
         if !expiry_heights.contains(&certificate.manifest.expiry_height) {
             return None;
         }
-        self.certificates.insert_certificate(certificate, source, origin, self.parameters.max_uncommitted, now)
+        let is_valid = |pooled: &PooledCertificate| pooled.is_valid(self.network_id, self.view.registry());
+        self.certificates.insert_certificate(
+            certificate,
+            source,
+            origin,
+            self.parameters.max_uncommitted,
+            now,
+            is_valid,
+        )
     }
 
     /// Adds a slot that comes from its signer. Returns `false` if it is known, obsolete or beyond a limit.
