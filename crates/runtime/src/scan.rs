@@ -1,6 +1,6 @@
 //! Rereads stored data in the background, so that damage is found while other nodes still have a copy.
 
-use std::{io, ops::Bound, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, ops::Bound, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::seq::SliceRandom;
@@ -76,16 +76,19 @@ pub struct SegmentScan {
     schedule: ScanSchedule,
     pace: ScanPace,
     remaining_segments: Vec<u32>,
+    /// A repair can store a record elsewhere, so its segment stays corrupt.
+    reported_segments: BTreeSet<u32>,
 }
 
 impl SegmentScan {
     /// Creates a scan that waits `interval` between passes. `name` identifies `log` in metrics.
     pub fn new(runtime: &Runtime, log: &SegmentLog, name: &'static str, interval: Duration) -> Self {
         let (schedule, pace) = (ScanSchedule::new(runtime, interval), ScanPace::Start);
-        Self { runtime: runtime.clone(), log: log.clone(), name, schedule, pace, remaining_segments: Vec::new() }
+        let (remaining_segments, reported_segments) = Default::default();
+        Self { runtime: runtime.clone(), log: log.clone(), name, schedule, pace, remaining_segments, reported_segments }
     }
 
-    /// Continues until a segment is damaged, reports it, and returns its number.
+    /// Continues until a segment is damaged, reports it unless an earlier pass has, and returns its number.
     pub async fn find_corrupt_segment(&mut self) -> u32 {
         loop {
             let Some(segment) = self.remaining_segments.pop() else {
@@ -99,8 +102,10 @@ impl SegmentScan {
             match self.runtime.run_blocking(move || log.verify_segment(segment)).await {
                 Ok(byte_count) => self.pace.wait_after_read(&self.runtime, byte_count).await,
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                    metrics::counter!("interlane_corrupt_segments_total", "log" => self.name).increment(1);
-                    tracing::error!(log = self.name, segment, %error, "a segment is corrupt");
+                    if self.reported_segments.insert(segment) {
+                        metrics::counter!("interlane_corrupt_segments_total", "log" => self.name).increment(1);
+                        tracing::error!(log = self.name, segment, %error, "a segment is corrupt");
+                    }
                     return segment;
                 }
                 // The segment has just been pruned, or the operating system refuses a resource.

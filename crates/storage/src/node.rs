@@ -54,6 +54,8 @@ pub(crate) struct StorageNode {
     disk_requests: Semaphore,
     /// For the reads that anyone may request.
     pub read_permits: PeerPermits,
+    /// Gives each peer its turn at `snapshot_writer`.
+    pub upload_permits: PeerPermits,
     snapshot_writer: Semaphore,
 }
 
@@ -88,6 +90,7 @@ impl StorageNode {
             genesis_registry: Arc::new(genesis.registry.clone()),
             disk_requests: Semaphore::new(DISK_REQUEST_COUNT),
             read_permits: PeerPermits::new(DISK_REQUEST_COUNT, DISK_REQUEST_COUNT),
+            upload_permits: PeerPermits::new(1, 1),
             snapshot_writer: Semaphore::new(1),
         })
     }

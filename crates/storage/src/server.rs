@@ -101,6 +101,7 @@ async fn offer_snapshot(node: Arc<StorageNode>, peer: NodeId, request: OfferSnap
         (node.snapshots.record_offer_size(&spec, &descriptor), node.find_head_height());
     let subject = "beside the other verifiers' snapshots, the chunk count";
     check_limit(subject, count_distinct_chunks(&descriptor.value) as usize, max_chunk_count as usize)?;
+    let _permit = node.upload_permits.acquire_permit(&node.network, peer).await;
     node.write_snapshots(move |snapshots| snapshots.offer_snapshot(&spec, descriptor, acceptance, head_height)).await
 }
 
@@ -117,6 +118,7 @@ fn check_frozen_offer(node: &StorageNode, spec: &ChainSpec, descriptor: &Snapsho
 
 async fn write_chunk(node: Arc<StorageNode>, peer: NodeId, request: UploadSnapshotChunk) -> Result<(), Refusal> {
     check_limit("chunk size", request.chunk.len(), MAX_SNAPSHOT_CHUNK_BYTES)?;
+    let _permit = node.upload_permits.acquire_permit(&node.network, peer).await;
     node.write_snapshots(move |snapshots| snapshots.write_chunk(request.chain, peer, &request.chunk)).await
 }
 

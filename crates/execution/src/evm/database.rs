@@ -187,3 +187,35 @@ impl Database for StateDatabase {
         Ok(self.block_hashes.get_or_read(number, || self.parent.0.trie.get(&layout::derive_block_hash_key(number))))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use interlane_primitives::{AssetSpec, ChainId, ChainIndex, ChainSpec, NetworkId, Registry};
+
+    use super::*;
+    use crate::Allocation;
+    use crate::registry_view::RegistryPrefix;
+
+    #[test]
+    fn a_release_of_code_waits_for_bytes_in_proportion_to_the_accounts_that_it_visits() {
+        let (id, allocation) = (ChainId(1), Allocation::default());
+        let chains = vec![ChainSpec { id, genesis: allocation.compute_genesis().unwrap(), ..ChainSpec::default() }];
+        let registry = Registry { chains, assets: vec![AssetSpec::default()], ..Registry::default() };
+        let state = ChainState::from_genesis(NetworkId(Hash::ZERO), &registry, id, &allocation).unwrap();
+        let view = RegistryView::new(&registry, ChainIndex(0), RegistryPrefix::from_registry(&registry, 0));
+        let mut database = StateDatabase::new(state, view.into());
+        let info = AccountInfo::default().with_code(Bytecode::new_legacy(vec![0].into()));
+        for (account_count, max_bytes) in [(1, MAX_RETAINED_CODE_BYTES), (65_536_u64, 8 << 20)] {
+            let create_account = |index| (Address::from_word(U256::from(index << 32).into()), info.clone().into());
+            let mut accounts = EvmState::from_iter((1..=account_count).map(create_account));
+            for (loaded_bytes, is_released) in [(max_bytes, false), (max_bytes + 1, true)] {
+                database.loaded_code_bytes = loaded_bytes;
+                database.release_excess_code(&mut accounts);
+                assert!(
+                    accounts.values().all(|account| account.info.code.is_none() == is_released),
+                    "{loaded_bytes} bytes"
+                );
+            }
+        }
+    }
+}

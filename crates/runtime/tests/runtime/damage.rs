@@ -4,12 +4,17 @@ use std::{
     fs,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use interlane_runtime::{
     RecordLocation, Runtime, RuntimeConfig, ScanPace, SegmentLog, SegmentScan, Store, WriteBatch, scan_store,
     simulation::{FileDamage, Simulation},
 };
+use metrics::{Counter, Gauge, Histogram, Key, KeyName, Metadata, SharedString, Unit};
 
 use crate::open_log;
 
@@ -149,6 +154,45 @@ fn a_scan_reports_a_segment_that_is_damaged_while_the_process_runs() {
             assert!(runtime.disk_health().check_reports().unwrap_err().contains("0000000002.v1.segment is damaged"));
         });
     }
+}
+
+/// Counts corrupt segments.
+struct CorruptionRecorder(Arc<AtomicU64>);
+
+impl metrics::Recorder for CorruptionRecorder {
+    fn describe_counter(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+    fn describe_gauge(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+    fn describe_histogram(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+    fn register_counter(&self, key: &Key, _: &Metadata) -> Counter {
+        if key.name() == "interlane_corrupt_segments_total" {
+            Counter::from_arc(self.0.clone())
+        } else {
+            Counter::noop()
+        }
+    }
+    fn register_gauge(&self, _: &Key, _: &Metadata) -> Gauge {
+        Gauge::noop()
+    }
+    fn register_histogram(&self, _: &Key, _: &Metadata) -> Histogram {
+        Histogram::noop()
+    }
+}
+
+#[test]
+fn a_scan_counts_a_corrupt_segment_once() {
+    let recorder = CorruptionRecorder(Default::default());
+    let _guard = metrics::set_default_local_recorder(&recorder);
+    Simulation::run(1, async |simulation| {
+        let runtime = simulation.start_process("node");
+        let log = open_log(&runtime);
+        fill_log(&log);
+        simulation.damage_file("node", "data/log/0000000002.v1.segment", &FileDamage::FlipBit { bit_offset: 200 });
+        let mut scan = SegmentScan::new(&runtime, &log, "test", interlane_runtime::FIRST_SCAN_DELAY);
+        for _ in 0..3 {
+            assert_eq!(scan.find_corrupt_segment().await, 2);
+        }
+    });
+    assert_eq!(recorder.0.load(Ordering::SeqCst), 1);
 }
 
 #[test]

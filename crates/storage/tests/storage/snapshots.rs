@@ -9,7 +9,7 @@ use interlane_primitives::{ChainId, ChainSpec, RegistryOperation};
 use interlane_runtime::simulation::Simulation;
 use interlane_storage::{fetch_rebuild_height, fetch_snapshot_chunk, list_snapshots, upload_snapshot};
 use interlane_wire::base::SubscribeBase;
-use interlane_wire::storage::{SnapshotDescriptor, UploadBatches};
+use interlane_wire::storage::{SnapshotDescriptor, UploadBatches, UploadSnapshotChunk};
 
 use crate::harness::{CHAIN, Group, TIMEOUT, create_batch, create_chunks};
 
@@ -36,6 +36,20 @@ fn keeps_only_the_newest_snapshot_of_a_verifier() {
         }
         let replaced = SnapshotDescriptor::hash_chunk(&create_chunks(1)[1]);
         assert!(fetch_snapshot_chunk(network, &group.members, CHAIN, replaced).await.is_err());
+    });
+}
+
+#[test]
+fn one_peers_backlog_of_chunks_does_not_delay_an_upload() {
+    Simulation::run(1, |simulation| async move {
+        let group = Group::start(simulation.clone(), None).await;
+        (0..4).for_each(|index| simulation.set_job_delay(&format!("base-{index}"), Duration::from_millis(10)));
+        let flooder = group.connect_as(&interlane_primitives::NodeKey::from_secret([77; 32]));
+        let request = UploadSnapshotChunk { chain: CHAIN, chunk: vec![0].into() };
+        let _flood = Vec::from_iter((0..8_000).map(|index| flooder.call(group.members[index % 4], &request, TIMEOUT)));
+        simulation.sleep(Duration::from_millis(50)).await;
+        let upload = group.upload_snapshot(&group.keys.verifiers[0], 1, 1);
+        simulation.runtime().timeout(Duration::from_secs(1), upload).await.unwrap().unwrap();
     });
 }
 
