@@ -42,10 +42,30 @@ divided equally among all queues, then halved until they fitted. Busy queues now
 `nodes_without_retention_keep_resolved_messages_on_a_pruned_network` and `a_busy_queue_gets_the_bytes_of_a_snapshot_that_a_quiet_one_does_not_need`;
 the bugs were shown by the tester's scripts, which now pass.
 
-**Still open.** The same tester showed that the blocks are not copied. Once all nodes have loaded snapshots, a resolved message has its proofs and is
-found by id, but a lookup by transaction hash, `interlane_getMessageByNonce` and `interlane_waitForOutcome` answer 4444. There was no time for an attempt.
-`a_rebuilt_node_with_retention_has_the_blocks_that_sent_recent_messages` is expected to fail.
+## Blocks
 
-If all nodes of a rollup lose their disks together, the resolved entries beyond those 16 MiB are lost. No funds depend on
-them. A fix needs stored snapshots that share old entries between uploads, which is a new snapshot format.
+The same tester showed that the blocks were not copied. Once all nodes had loaded snapshots, receipts within the retention existed nowhere, and a lookup by
+transaction hash answered 4444.
+
+**Fix.** A node copies them too, newest first, in pages of 8 MiB (`GetOlderBlocks`), until it reaches its retention or the blocks that it has kept.
+Headers alone cannot authenticate a page: they hash neither revert data, nor a return's fields, nor a block's commitment. So a block counts once a threshold of
+verifiers serve equal bytes, which is the trust of a commitment. The hashes are checked as well. Each page gets its own segment, and pruning no longer
+stops at the first segment that is too young. Otherwise the copy would stay for a second retention period, and double the disk space.
+
+**Tests.** `blocks_within_the_retention_survive_a_rebuild_of_each_node_in_turn` replaces the test that was expected to fail.
+`a_block_is_copied_only_once_a_threshold_of_verifiers_serve_it` and `copied_blocks_are_checked_join_the_earlier_ones_and_expire_by_their_own_age` cover a lying verifier,
+power losses and pruning. On a pruned devnet with 40 MB of blocks, five nodes were rebuilt in turn under load. Each was ready in 1.5 to 2.3 s, and all 476 sampled answers equalled the original receipts.
+
+Eight tests of a node that lacks blocks relied on the bug for their setup. Four now drop the verifiers' pages, and four have a retention of 1 s. Their assertions are unchanged.
+
+**Cost.** `/ready` waits for the copy, in which every verifier sends the whole retained history: about 24 GiB for each hour of retention on a verifier of all 40 rollups. That size was
+not measured. Queries and attestations do not wait.
+
+## Still open
+
+A node copies no block that fewer than a threshold of the other verifiers hold, so none if two of three are rebuilt together.
+
+If all nodes of a rollup lose their disks together, its blocks and the resolved entries beyond those 16 MiB are lost. No funds depend on
+them. Every copy is gone then, so a fix needs another one. Snapshots cannot hold it: at 60 messages a second of about 150 bytes, two weeks exceed their limit of 8 GiB, and the blocks are over ten times
+that. Storage nodes would have to keep a snapshot as old as the retention, and all later batches. That changes their format and what validators prune, and was not attempted.
 `a_large_history_of_resolved_messages_survives_the_loss_of_every_rollup_node` is expected to fail.

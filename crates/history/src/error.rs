@@ -25,6 +25,8 @@ pub enum HistoryError {
     EntryGap { queue: QueueId, expected: u64, actual: u64 },
     #[error("the snapshot of {queue} does not match the committed queue head")]
     InvalidSnapshot { queue: QueueId },
+    #[error("the copy of block {number} of chain {chain} does not match its hash")]
+    InvalidBlock { chain: ChainId, number: u64 },
     #[error(transparent)]
     Delivery(#[from] DeliveryError),
 }

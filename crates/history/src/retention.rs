@@ -85,11 +85,11 @@ impl History {
     pub fn prune_blocks(&self, before_timestamp_ms: u64) -> Result<()> {
         let mut segments = self.storage.log.list_segments();
         segments.pop();
+        // Copied blocks are older than those of earlier segments.
         for segment in segments {
-            if !self.prune_segment(segment, before_timestamp_ms)? {
-                break;
+            if self.prune_segment(segment, before_timestamp_ms)? {
+                self.request_compaction();
             }
-            self.request_compaction();
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use interlane_primitives::{ChainId, ChainSpec, NodeId, Parameters, Registry};
 use interlane_runtime::Runtime;
 use interlane_wire::sequencer::SequencerUpdate;
 use rand::seq::SliceRandom;
-use tokio::sync::{Notify, broadcast, watch};
+use tokio::sync::{Notify, Semaphore, broadcast, watch};
 
 use crate::base_monitor::BaseMonitor;
 use crate::headers::FinalizedHeaders;
@@ -18,6 +18,8 @@ use crate::{Config, StorageError};
 
 /// A replica that is further behind subscribes again, and fetches the batches that it has missed.
 const MAX_UNRELAYED_UPDATES: usize = 128;
+/// Each holds a page from every verifier.
+const MAX_BLOCK_COPIES: usize = 4;
 
 /// It holds no chain and no service, so it gives a service no access to another one.
 pub(crate) struct NodeContext {
@@ -33,6 +35,8 @@ pub(crate) struct NodeContext {
     pub state_retention: OnceLock<Duration>,
     /// What the sequencers announce, for the replicas that follow this node.
     pub sequencer_updates: broadcast::Sender<(NodeId, Arc<SequencerUpdate>)>,
+    /// Held while one page of older blocks is copied.
+    pub copy_permits: Semaphore,
     registry: watch::Sender<Arc<Registry>>,
 }
 
@@ -49,6 +53,7 @@ impl NodeContext {
             state_budget: crate::state_memory::start_budget(runtime, config.state_memory_bytes)?,
             state_retention: OnceLock::new(),
             sequencer_updates: broadcast::Sender::new(MAX_UNRELAYED_UPDATES),
+            copy_permits: Semaphore::new(MAX_BLOCK_COPIES),
             registry: watch::Sender::new(Arc::new(config.genesis.registry.clone())),
             config,
         })

@@ -30,7 +30,7 @@ const MAX_DELIVERY_JOBS: usize = 32;
 pub(crate) fn register_handlers(node: &Arc<Node>) {
     crate::forwarding::register_handler(node);
     crate::remote_outcomes::register_handler(node);
-    crate::snapshot::serve_older_entries(node);
+    crate::snapshot::serve_older_history(node);
     let server = node.clone();
     node.context
         .network

@@ -24,7 +24,7 @@ use interlane_primitives::{
 use interlane_rollup::{DropCause, DroppedTransaction};
 use interlane_runtime::{Runtime, RuntimeConfig};
 use interlane_wire::base::{PostChange, PostDeliveries};
-use interlane_wire::rollup::{GetDeliveries, QueueRange};
+use interlane_wire::rollup::{GetDeliveries, GetOlderBlocks, QueueRange};
 use interlane_wire::storage::GetBatches;
 use jsonrpsee::core::ClientError;
 use jsonrpsee::core::client::{ClientT, Subscription, SubscriptionClientT};
@@ -205,6 +205,9 @@ fn run_with_skipped_message(check: impl AsyncFnOnce(&mut Cluster, &Endpoint, [By
         let mut deliveries = cluster.client.call(cluster.get_node_id(VERIFIERS[0]), &request, TIMEOUT).await.unwrap();
         cluster.get_chain(VERIFIERS[0], DESTINATION).submit_delivery(deliveries.remove(0).unwrap()).await.unwrap();
         cluster.sleep_ms(2_000).await;
+        for host in VERIFIERS {
+            cluster.networks[host].intercept_responses::<GetOlderBlocks>(Direction::Outgoing, |_, _| None);
+        }
         cluster.start_host(OPERATOR).await;
         cluster.simulation.wait_until(TIMEOUT, || cluster.nodes[OPERATOR].check_ready().is_ok()).await;
         let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();

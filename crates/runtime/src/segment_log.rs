@@ -280,6 +280,12 @@ impl SegmentLog {
             .collect())
     }
 
+    /// Syncs the last segment, unless it is empty, and appends later records to a new one.
+    pub fn close_segment(&self) -> io::Result<()> {
+        let mut tail = self.0.tail.lock();
+        if tail.length == 0 { Ok(()) } else { self.start_next_segment(&mut tail) }
+    }
+
     fn start_next_segment(&self, tail: &mut Tail) -> io::Result<()> {
         self.sync_file(&*tail.file)?;
         let segment = tail.segment + 1;

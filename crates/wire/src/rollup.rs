@@ -16,6 +16,7 @@ crate::define_methods! {
     402: GetDeliveries => Vec<Result<Arc<Delivery>, Refusal>>,
     403: SubscribeSnapshot => Bytes,
     404: GetOlderEntries => Option<Bytes>,
+    405: GetOlderBlocks => Bytes,
     420: GetOutcomes => ChannelOutcomes,
     421: GetOutcomeProof => Bytes,
 }
@@ -75,6 +76,15 @@ pub struct GetOlderEntries {
     pub end: u64,
     pub release_count: u64,
     /// No page is served whose entries are known to have been resolved before this time.
+    pub min_timestamp_ms: u64,
+}
+
+/// Call, from registered nodes only: an encoded page of the retained blocks of `chain` below the number `end`, newest first.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetOlderBlocks {
+    pub chain: ChainId,
+    pub end: u64,
+    /// No earlier block is served.
     pub min_timestamp_ms: u64,
 }
 

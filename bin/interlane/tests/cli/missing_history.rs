@@ -50,8 +50,8 @@ async fn restore_verifier(devnet: &mut TestDevnet) -> [String; 2] {
 
 async fn start_devnet() -> TestDevnet {
     let mut spec = LocalSpec::default();
-    // A node with a retention does not backfill.
-    spec.settings.rollup.retention_ms = Some(3_600_000);
+    // A node with a retention does not backfill, and copies no older blocks. Its peers prune only full segments.
+    spec.settings.rollup.retention_ms = Some(1_000);
     (spec.settings.rollup.max_replay_ms, spec.settings.rollup.checkpoint_interval_ms) = (Some(0), Some(100));
     TestDevnet::start_with_spec(spec).await
 }

@@ -259,3 +259,45 @@ fn a_lost_segment_is_an_error_instead_of_an_unknown_hash() {
         assert!(matches!(result, Err(HistoryError::Io(_))), "{result:?}");
     });
 }
+
+#[test]
+fn copied_blocks_are_checked_join_the_earlier_ones_and_expire_by_their_own_age() {
+    Simulation::run(1, |simulation| async move {
+        let (full_history, full_chain) = open_history(&simulation.start_process("full"));
+        let (history, chain) = open_history(&simulation.start_process("node"));
+        let mut source = TestChain::new();
+        (0..20).for_each(|_| source.add_block(0, 0));
+        source.append_all(&chain);
+        (20..100).for_each(|_| source.add_block(0, 0));
+        source.append_all(&full_chain);
+        full_history.sync().unwrap();
+        let (receipts, nodes) = Default::default();
+        chain.import_snapshot(source.get_header(), Hash::ZERO, &receipts, Vec::new(), &nodes).unwrap();
+        source.add_block(0, 0);
+        source.append_all(&chain);
+        history.sync().unwrap();
+
+        let (history, chain) = loop {
+            simulation.cut_power("node");
+            let (history, chain) = open_history(&simulation.start_process("node"));
+            // The peer has pruned the blocks that the node has kept.
+            let blocks = full_chain.export_blocks(chain.include_stored_blocks().unwrap(), 21_000, 5_000).unwrap();
+            if blocks.is_empty() {
+                break (history, chain);
+            }
+            let (mut false_header, mut false_record) = (blocks.clone(), blocks.clone());
+            false_header[0].header.header.gas_used += 1;
+            false_record[0].record = full_chain.export_blocks(2, 0, 1).unwrap().remove(0).record;
+            for altered in [false_header, false_record] {
+                assert!(matches!(chain.insert_older_blocks(&altered), Err(HistoryError::InvalidBlock { .. })));
+            }
+            chain.insert_older_blocks(&blocks).unwrap();
+        };
+        assert_eq!(chain.get_earliest_number(), 1);
+        source.assert_blocks(&chain, 1);
+        history.prune_blocks(70_000).unwrap();
+        let earliest = chain.include_stored_blocks().unwrap();
+        assert!((55..=70).contains(&earliest), "earliest block is {earliest}");
+        source.assert_blocks(&chain, earliest);
+    });
+}

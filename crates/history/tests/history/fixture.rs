@@ -9,7 +9,7 @@ use interlane_execution::{
     BlockHeader, ChainBlock, IdentifiedMessage, Origin, Receipt, UnrecoveredTransaction, UnsignedTransaction, Wallet,
 };
 use interlane_history::{ChainHistory, History, SkippedBlock};
-use interlane_merkle::{prove_range, verify_range};
+use interlane_merkle::{compute_list_root, prove_range, verify_range};
 use interlane_primitives::{
     Address, ChainId, ChainIndex, Hash, Hashable, Message, NetworkId, QueueEntries, QueueHead, QueueId, QueueKind,
 };
@@ -93,7 +93,8 @@ impl TestChain {
             sent_messages,
         };
         let parent_hash = parent.compute_hash();
-        let header = BlockHeader { number, parent_hash, timestamp_ms: number * 1000, receipt_count: 1, ..parent };
+        let (timestamp_ms, receipts_root) = (number * 1000, compute_list_root(&[receipt.compute_leaf()]));
+        let header = BlockHeader { number, parent_hash, timestamp_ms, receipts_root, receipt_count: 1, ..parent };
         let block = ChainBlock { header, hash: header.compute_hash(), receipts: vec![receipt], skipped: Vec::new() };
         let (channels, appends) = updater.finish();
         self.channels = channels;

@@ -1,7 +1,7 @@
 //! Outbox proofs across syncs, restarts, pruning and snapshots.
 
 use interlane_channel::{OutboxStore, QueueAppend};
-use interlane_history::{HistoryError, QueueSnapshot};
+use interlane_history::{EntryPage, HistoryError, QueueSnapshot};
 use interlane_merkle::MountainRange;
 use interlane_primitives::{Hash, QueueEntries, QueueId, QueueKind, Return, ReturnReason};
 use interlane_runtime::simulation::Simulation;
@@ -191,6 +191,31 @@ fn a_backfill_restores_every_proof_under_random_snapshots_restarts_and_pruning()
             source.assert_all_proofs(&chain, 0);
             source.assert_blocks(&chain, 1);
             assert!(chain.is_complete());
+        });
+    }
+}
+
+#[test]
+fn an_import_keeps_a_pruned_queue_until_its_retention_ends() {
+    for is_within_retention in [true, false] {
+        Simulation::run(1, |simulation| async move {
+            let (_peer_history, peer) = open_history(&simulation.start_process("peer"));
+            let (history, chain) = open_history(&simulation.start_process("node"));
+            let mut source = TestChain::new();
+            source.add_block(110, 2);
+            source.append_all(&chain);
+            history.sync().unwrap();
+            chain.prune_queue(QUEUE, 40, u64::MAX).unwrap();
+            source.add_block(110, 2);
+            source.append_all(&peer);
+            let (snapshot, (receipts, nodes)) = (peer.export_queue(QUEUE, 210..220).unwrap(), Default::default());
+            chain.import_snapshot(source.get_header(), Hash::ZERO, &receipts, vec![snapshot], &nodes).unwrap();
+            chain.prune_queue(QUEUE, 220, if is_within_retention { 2_000 } else { 2_001 }).unwrap();
+
+            let page = EntryPage { entries: peer.export_queue(QUEUE, 100..210).unwrap(), release_nodes: nodes };
+            let first_index = chain.insert_page(page).unwrap();
+            assert_eq!(first_index, if is_within_retention { 32 } else { 100 });
+            source.assert_all_proofs(&chain, first_index);
         });
     }
 }

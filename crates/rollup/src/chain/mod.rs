@@ -112,9 +112,9 @@ impl ChainDriver {
 
     pub async fn run_chain(self: Arc<Self>) {
         let _admission = self.node.runtime.spawn(self.admission.clone().run_jobs()).abort_on_drop();
-        let copy = (!self.node.is_replica()).then(|| self.snapshots.clone().restore_older_entries());
+        let copy = (!self.node.is_replica()).then(|| self.snapshots.clone().restore_missing_history());
         let _copy = copy.map(|copy| self.node.runtime.spawn(copy).abort_on_drop());
-        // With retention the old batches are pruned, and a gap in the blocks expires by itself.
+        // With retention the old batches are pruned.
         let backfill = self.node.config.retention.is_none().then(|| self.clone().backfill_history());
         let _backfill = backfill.map(|backfill| self.node.runtime.spawn(backfill).abort_on_drop());
         let reason = tokio::select! {

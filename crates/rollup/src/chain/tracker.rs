@@ -31,7 +31,7 @@ pub(crate) struct ChainTracker {
     progress_changed: Notify,
     commitment_changed: Notify,
     cpu_share: CpuShare,
-    /// The history's import count when each peer was last asked for the entries that this node lacks.
+    /// The history's import count when each peer was last asked for the history that this node lacks.
     copied_import_count: Mutex<Option<u64>>,
 }
 
@@ -175,14 +175,14 @@ impl ChainTracker {
         self.check_ready()?;
         let history = self.get_history()?;
         let has_asked_peers = *self.copied_import_count.lock() == Some(history.get_import_count());
-        if !has_asked_peers && !self.node.is_replica() && !history.list_truncated_queues().is_empty() {
+        if !has_asked_peers && !self.node.is_replica() && !history.is_complete() {
             return Err(NotReady::CopyingEntries { chain: self.id });
         }
         self.progress.read().check_execution_lag(self.id, self.node.runtime.now())
     }
 
-    /// Records that each peer has been asked for the entries that the history lacked after `import_count` snapshots.
-    pub fn record_entry_copy(&self, import_count: u64) {
+    /// Records that each peer has been asked for what the history lacked after `import_count` snapshots.
+    pub fn record_history_copy(&self, import_count: u64) {
         *self.copied_import_count.lock() = Some(import_count);
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use interlane_execution::ChainState;
-use interlane_primitives::{Bytes, ChainIndex, get_fault_tolerance};
+use interlane_primitives::{Bytes, ChainIndex};
 use interlane_runtime::Instant;
 use parking_lot::Mutex;
 use tracing::{info, warn};
@@ -71,10 +71,11 @@ impl SnapshotService {
         let (mut sources, mut downloads) = (VecDeque::from(sources), FuturesUnordered::new());
         let (mut hedge_delay, mut has_answer) = (HEDGE_DELAY_FACTOR * import.peer_timeout, false);
         let mut larger_sources = Vec::new();
-        let (credible_count, may_be_last_copy) = match self.chain.index() {
-            ChainIndex::LEDGER => (get_fault_tolerance(spec.verifiers.len()) + 1, false),
-            _ => (spec.threshold.into(), import.is_last_resort && import.accepts_unproved && covered_number.is_none()),
-        };
+        let credible_count = self.count_credible_verifiers();
+        let may_be_last_copy = self.chain.index() != ChainIndex::LEDGER
+            && import.is_last_resort
+            && import.accepts_unproved
+            && covered_number.is_none();
         // Each of `verifiers` has its entries in `merged`, or has made an invalid snapshot.
         let (mut merged, mut verifiers) = (None::<VerifiedSnapshot>, BTreeSet::new());
         // A replica may have only its upstream, and no node of the chain takes entries from it.

@@ -10,6 +10,8 @@ mod format;
 mod import;
 mod layout;
 mod merge;
+mod missing_history;
+mod older_blocks;
 mod older_entries;
 mod sources;
 mod upload;
@@ -20,7 +22,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_history::{HashedReceipts, QueueSnapshot, ReleaseNodes};
 use interlane_primitives::codec::DecodeError;
-use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Inclusion, NodeId};
+use interlane_primitives::{Bytes, ChainIndex, ChainRecord, FinalityProof, Inclusion, NodeId, get_fault_tolerance};
 use interlane_wire::Refusal;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -28,7 +30,7 @@ use tokio::sync::Semaphore;
 pub(crate) use self::change_log::ChangeLog;
 pub(crate) use self::export::publish_snapshot;
 pub(crate) use self::import::SnapshotImport;
-pub(crate) use self::older_entries::serve_older_entries;
+pub(crate) use self::missing_history::serve_older_history;
 pub(crate) use self::upload::upload_snapshots;
 use crate::StorageError;
 use crate::chain::{ChainTracker, Halt};
@@ -64,6 +66,15 @@ impl SnapshotService {
         export_permits: Arc<Semaphore>,
     ) -> Self {
         Self { node, chain, proofs, store, consumed, export_permits, peer_permits: Mutex::default() }
+    }
+
+    /// Returns how many of the chain's verifiers include a correct one.
+    fn count_credible_verifiers(&self) -> usize {
+        let spec = &self.node.get_registry().chains[usize::from(self.chain.index().0)];
+        match self.chain.index() {
+            ChainIndex::LEDGER => get_fault_tolerance(spec.verifiers.len()) + 1,
+            _ => spec.threshold.into(),
+        }
     }
 }
 

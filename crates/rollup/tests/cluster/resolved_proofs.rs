@@ -1,15 +1,16 @@
-//! With retention, the proofs of resolved messages after snapshots.
+//! With retention, blocks and the proofs of resolved messages after snapshots.
 
 use std::time::Duration;
 
 use alloy_primitives::U256;
 use alloy_sol_types::SolCall;
-use interlane_execution::UnsignedTransaction;
 use interlane_execution::abi::IGateway;
+use interlane_execution::{Receipt, UnsignedTransaction};
+use interlane_history::{EncodedBlock, FinalizedHeader};
 use interlane_network::Direction;
 use interlane_primitives::limits::MAX_PAYLOAD_BYTES;
-use interlane_primitives::{Address, GATEWAY_ADDRESS, QueueId, QueueKind};
-use interlane_wire::rollup::GetOlderEntries;
+use interlane_primitives::{Address, GATEWAY_ADDRESS, QueueId, QueueKind, codec};
+use interlane_wire::rollup::{GetOlderBlocks, GetOlderEntries};
 use interlane_wire::storage::{GetBatches, ListPruningNodes};
 
 use crate::harness::*;
@@ -39,7 +40,7 @@ fn upload_often_with_retention(config: &mut interlane_rollup::Config) {
 
 fn get_first_index(cluster: &Cluster, host: &str) -> u64 {
     let history = cluster.get_chain(host, SOURCE).get_history().unwrap().clone();
-    assert!(history.get_earliest_number() > 1, "{host} has loaded no snapshot");
+    assert!(history.get_import_count() > 0 || !history.is_complete(), "{host} has loaded no snapshot");
     history.get_queue_indexes(QUEUE).start
 }
 
@@ -137,15 +138,53 @@ fn nodes_without_retention_keep_resolved_messages_on_a_pruned_network() {
     }
 }
 
-// Expected to fail: LOSS-4 in the README's known issues.
+fn read_blocks(cluster: &Cluster, host: &str) -> Vec<(FinalizedHeader, Vec<Receipt>)> {
+    let history = cluster.get_chain(host, SOURCE).get_history().unwrap().clone();
+    let read_block = |number| {
+        (history.get_header(number).unwrap().unwrap(), history.get_block(number).unwrap().unwrap().receipts.clone())
+    };
+    (1..=history.get_latest_number()).map(read_block).collect()
+}
+
 #[test]
-#[should_panic(expected = "LOSS-4")]
-fn a_rebuilt_node_with_retention_has_the_blocks_that_sent_recent_messages() {
+fn blocks_within_the_retention_survive_a_rebuild_of_each_node_in_turn() {
     run_configured_cluster(upload_often_with_retention, async |mut cluster| {
         resolve_messages(&mut cluster).await;
+        let expected = read_blocks(&cluster, OPERATOR);
+        for host in ROLLUP_HOSTS {
+            rebuild_hosts(&mut cluster, &[host]).await;
+            assert_eq!(get_first_index(&cluster, host), 0);
+            assert!(read_blocks(&cluster, host) == expected, "{host} has other blocks");
+        }
+    });
+}
+
+#[test]
+fn a_block_is_copied_only_once_a_threshold_of_verifiers_serve_it() {
+    run_configured_cluster(upload_often_with_retention, async |mut cluster| {
+        resolve_messages(&mut cluster).await;
+        let expected = read_blocks(&cluster, OPERATOR);
+        let false_record = cluster
+            .get_chain(OPERATOR, DESTINATION)
+            .get_history()
+            .unwrap()
+            .export_blocks(2, 0, 1)
+            .unwrap()
+            .remove(0)
+            .record;
+        cluster.networks[VERIFIERS[0]].intercept_responses::<GetOlderBlocks>(Direction::Outgoing, move |_, page| {
+            let mut blocks: Vec<EncodedBlock> = codec::decode(&page).unwrap();
+            blocks.iter_mut().for_each(|block| block.record = false_record.clone());
+            Some(codec::encode(&blocks).into())
+        });
+        cluster.simulation.kill_process(VERIFIERS[1]);
         rebuild_hosts(&mut cluster, &[OPERATOR]).await;
-        cluster.sleep_ms(10_000).await;
-        assert_eq!(cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_earliest_number(), 1, "LOSS-4");
+        let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
+        assert_eq!(history.get_earliest_number(), history.get_latest_number() + 1);
+
+        cluster.start_host(VERIFIERS[1]).await;
+        cluster.simulation.wait_until(TIMEOUT, || history.get_earliest_number() == 1).await;
+        assert!(read_blocks(&cluster, OPERATOR) == expected);
     });
 }
 
@@ -226,7 +265,7 @@ fn a_node_copies_the_resolved_messages_that_a_snapshot_skipped_before_its_upgrad
 
             cluster.start_host(OPERATOR).await;
             cluster.simulation.wait_until(TIMEOUT, || cluster.nodes[OPERATOR].check_ready().is_ok()).await;
-            assert_eq!(get_first_index(&cluster, OPERATOR), 0);
+            assert_eq!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap().entries.len(), 40);
         },
     );
 }
