@@ -126,6 +126,16 @@ fn held_versions_raise_the_writes_by_a_bounded_factor_and_only_meanwhile() {
     assert!(during < 5 * before && after < before * 5 / 4, "{before}, {during} and {after} bytes");
 }
 
+// Expected to fail: KNOWN-8 in the README's known issues.
+#[test]
+#[should_panic(expected = "KNOWN-8")]
+fn memory_returns_to_the_budget_after_a_stall_of_finality() {
+    let (budget, entries) = (MemoryFile::default().create_budget(6 * MIB), build_entries(100_000, 1));
+    let trie = apply_retained_blocks(StateTrie::new(Some(budget.clone())), &budget, &entries[..50_000], usize::MAX);
+    let _trie = apply_blocks(trie, &budget, &entries[50_000..]);
+    assert!(budget.get_used_bytes() <= 7 * MIB, "KNOWN-8: {} bytes", budget.get_used_bytes());
+}
+
 #[test]
 fn file_size_follows_the_live_state() {
     let budget = MemoryFile::default().create_budget(0);
