@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tracing::{info, warn};
 
 use super::entries::SnapshotEntries;
-use super::sources::{Location, Source};
+use super::sources::{Location, Source, Sources};
 use super::{Snapshot, SnapshotError, SnapshotService};
 use crate::chain::{FinalizedBlock, Halt, MAX_CHAIN_LAG, RETRY_DELAY, Recovery};
 use crate::consumption::list_queues;
@@ -65,7 +65,7 @@ impl SnapshotService {
     ) -> Result<Option<VerifiedSnapshot>, Halt> {
         let (started_at, registry, number) = (self.node.runtime.now(), self.node.get_registry(), import.number);
         let spec = &registry.chains[usize::from(self.chain.index().0)];
-        let (sources, covered_number) = self.list_sources(spec, import).await;
+        let Sources { sources, covered_number, stored_signers } = self.list_sources(spec, import).await;
         let is_stored = |source: &Source| matches!(source.location, Location::Storage(_));
         let mut stored_count = sources.iter().filter(|source| is_stored(source)).count();
         let (mut sources, mut downloads) = (VecDeque::from(sources), FuturesUnordered::new());
@@ -130,7 +130,11 @@ impl SnapshotService {
         }
         drop(downloads);
         let Some(merged) = merged else { return Ok(None) };
-        let is_confirmed = import.accepts_unproved && verifiers.len() >= required_count;
+        // Inputs are pruned only below the snapshots of a threshold of verifiers, which can have been lower than it is now.
+        let has_all_signers = import.is_last_resort
+            && stored_signers.is_some_and(|signers| !signers.is_empty() && signers.is_subset(&verifiers))
+            && self.may_lack_old_inputs().await;
+        let is_confirmed = import.accepts_unproved && (verifiers.len() >= required_count || has_all_signers);
         Ok((is_confirmed || self.wait_for_consumers(&merged.snapshot).await).then_some(merged))
     }
 

@@ -1,5 +1,6 @@
 //! Selects the peers and stored snapshots that an import tries, and downloads from them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -25,6 +26,16 @@ pub(super) struct Source {
     pub location: Location,
 }
 
+/// What an import can try.
+pub(super) struct Sources {
+    /// In the order in which to try them.
+    pub sources: Vec<Source>,
+    /// The block that a threshold of stored snapshots reach.
+    pub covered_number: Option<u64>,
+    /// The signers of all stored snapshots of later blocks, if a quorum of the storage group has answered.
+    pub stored_signers: Option<BTreeSet<NodeId>>,
+}
+
 pub(super) enum Location {
     Peer { peer: NodeId, max_chunk_count: u64 },
     Storage(SnapshotDescriptor),
@@ -39,21 +50,15 @@ fn append_chunk(bytes: &mut Vec<u8>, chunk: &[u8]) -> Result<(), SnapshotError> 
 }
 
 impl SnapshotService {
-    /// Returns the sources in the order in which to try them, and the block that a threshold of stored snapshots reach.
-    ///
     /// Only a whole snapshot can be checked. So an unexpectedly large one, or one of a former verifier, is a last resort.
-    pub(super) async fn list_sources(
-        &self,
-        spec: &ChainSpec,
-        import: &SnapshotImport<'_>,
-    ) -> (Vec<Source>, Option<u64>) {
+    pub(super) async fn list_sources(&self, spec: &ChainSpec, import: &SnapshotImport<'_>) -> Sources {
         let list_stored = async {
             match self.chain.index() {
                 ChainIndex::LEDGER => SnapshotListing::default(),
                 _ => fetch_snapshot_listing(&self.node.network, &self.chain.get_storage_group(), spec.id).await,
             }
         };
-        let (peers, SnapshotListing { snapshots, .. }) =
+        let (peers, SnapshotListing { snapshots, has_quorum }) =
             join(self.list_responsive_peers(import.peer_timeout), list_stored).await;
         let descriptors = snapshots.iter().map(|listed| &listed.descriptor);
         let covered_number = find_threshold_value(spec, descriptors.clone(), |descriptor| descriptor.block_number);
@@ -69,6 +74,8 @@ impl SnapshotService {
         };
         let newer = snapshots.into_iter().filter(|listed| listed.descriptor.value.block_number > import.number);
         let (expected, mut unexpected): (Vec<_>, Vec<_>) = newer.partition(is_expected);
+        let stored_signers = has_quorum
+            .then(|| expected.iter().chain(&unexpected).map(|listed| listed.descriptor.signature.signer).collect());
         // A correct storage node has checked the signer and the size of a confirmed one, but counts a repeated chunk once.
         unexpected.retain(|ListedSnapshot { descriptor, is_confirmed }| {
             let repeat_count = descriptor.value.chunk_hashes.len() as u64 - count_distinct_chunks(&descriptor.value);
@@ -79,7 +86,7 @@ impl SnapshotService {
             verifier: Some(descriptor.signature.signer),
             location: Location::Storage(descriptor.value),
         }));
-        (sources, covered_number)
+        Sources { sources, covered_number, stored_signers }
     }
 
     /// Returns, in random order, the chain's other nodes that respond to an empty request within `timeout`. The first

@@ -201,6 +201,38 @@ fn scheduled_verifier_runs_the_chain_during_the_delay() {
 }
 
 #[test]
+fn rollups_are_rebuilt_from_fewer_stored_snapshots_than_their_raised_threshold() {
+    let configure = |config: &mut interlane_rollup::Config| {
+        config.retention = Some(Duration::from_secs(2));
+        Arc::make_mut(&mut config.genesis).parameters.verifier_change_delay = 400;
+    };
+    run_configured_cluster(configure, async |mut cluster| {
+        cluster.start_default_relayer();
+        cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 70).await;
+        cluster.send_payments(OPERATOR, DESTINATION, SOURCE, 70).await;
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 70).await;
+        cluster.simulation.kill_process(OPERATOR);
+        let verifiers = Vec::from(ROLLUP_HOSTS.map(|host| cluster.get_node_id(host)));
+        let set_verifiers = |chain| {
+            let verifiers = verifiers.clone();
+            [
+                RegistryOperation::SetOperators { chain, operators: Vec::new() },
+                RegistryOperation::SetVerifiers { chain, verifiers, threshold: 4 },
+            ]
+        };
+        add_rollup(&cluster, [SOURCE, DESTINATION].map(set_verifiers).concat());
+        cluster.sleep_ms(30_000).await;
+        assert_eq!(cluster.nodes[VERIFIERS[0]].get_registry().find_chain(SOURCE).unwrap().1.threshold, 4);
+
+        ROLLUP_HOSTS.iter().for_each(|host| cluster.simulation.wipe_disk(host));
+        for host in ROLLUP_HOSTS {
+            cluster.start_host(host).await;
+        }
+        cluster.wait_for_balance(&ROLLUP_HOSTS, DESTINATION, 70).await;
+    });
+}
+
+#[test]
 fn node_releases_an_old_proved_state() {
     run_cluster(async |cluster| {
         let proved = cluster
