@@ -56,6 +56,9 @@ stops at the first segment that is too young. Otherwise the copy would stay for 
 `a_block_is_copied_only_once_a_threshold_of_verifiers_serve_it` and `copied_blocks_are_checked_join_the_earlier_ones_and_expire_by_their_own_age` cover a lying verifier,
 power losses and pruning. On a pruned devnet with 40 MB of blocks, five nodes were rebuilt in turn under load. Each was ready in 1.5 to 2.3 s, and all 476 sampled answers equalled the original receipts.
 
+A model tester noted, from reading, that one failed request to each peer ended a copy and made the node ready. A peer that has answered now gets five attempts for each page.
+`one_lost_answer_of_each_peer_does_not_make_a_copying_node_ready` checks that.
+
 Eight tests of a node that lacks blocks relied on the bug for their setup. Four now drop the verifiers' pages, and four have a retention of 1 s. Their assertions are unchanged.
 
 **Cost.** `/ready` waits for the copy, in which every verifier sends the whole retained history: about 24 GiB for each hour of retention on a verifier of all 40 rollups. That size was

@@ -4,14 +4,17 @@
 //! After each start and each snapshot, the node is not ready before it has asked each peer once, so that nodes which are
 //! rebuilt in turn keep them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use interlane_history::{ChainHistory, HistoryError};
+use interlane_network::Network;
 use interlane_primitives::NodeId;
 use interlane_wire::Method;
 use interlane_wire::storage::ListPruningNodes;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tracing::warn;
 
@@ -24,9 +27,37 @@ const MAX_PAGE_JOBS: usize = 4;
 /// Time for a peer to start or continue a page, and to finish it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// For one page from a peer that has already answered.
+const MAX_PAGE_ATTEMPTS: usize = 5;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause before silent peers are asked again doubles from the first value to the second.
 const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(10));
+
+/// Requests the pages of one attempt to copy history.
+pub(super) struct PageClient {
+    network: Network,
+    /// The peers that have answered. They are running, so one failure must not end the copy, and make this node ready.
+    responsive_peers: Mutex<BTreeSet<NodeId>>,
+}
+
+impl PageClient {
+    pub async fn call_peer<M: Method>(&self, peer: NodeId, request: &M) -> Result<M::Response, ()> {
+        let runtime = self.network.runtime();
+        for _ in 0..MAX_PAGE_ATTEMPTS {
+            let call = self.network.call_with_idle_timeout(peer, request, IDLE_TIMEOUT);
+            match runtime.timeout(PAGE_TIMEOUT, call).await {
+                Ok(Ok(response)) => {
+                    self.responsive_peers.lock().insert(peer);
+                    return Ok(response);
+                }
+                _ if !self.responsive_peers.lock().contains(&peer) => break,
+                _ => runtime.sleep(RETRY_DELAYS.0).await,
+            }
+        }
+        self.responsive_peers.lock().remove(&peer);
+        Err(())
+    }
+}
 
 pub(crate) fn serve_older_history(node: &Arc<Node>) {
     let (network, server, permits) = (&node.context.network, node.clone(), Arc::new(Semaphore::new(MAX_PAGE_JOBS)));
@@ -89,14 +120,12 @@ impl SnapshotService {
         }
         let timestamp_ms = self.node.base.get_finalized().header.timestamp_ms;
         let min_timestamp_ms = timestamp_ms.saturating_sub(retention.as_millis().try_into().unwrap_or(u64::MAX));
-        let (entries, blocks) =
-            join(self.copy_entries(history, min_timestamp_ms), self.copy_blocks(history, min_timestamp_ms)).await;
+        let client = &PageClient { network: self.node.network.clone(), responsive_peers: Mutex::default() };
+        let (entries, blocks) = join(
+            self.copy_entries(client, history, min_timestamp_ms),
+            self.copy_blocks(client, history, min_timestamp_ms),
+        )
+        .await;
         Ok(entries? & blocks?)
-    }
-
-    /// Requests one page.
-    pub(super) async fn call_peer<M: Method>(&self, peer: NodeId, request: &M) -> Result<M::Response, ()> {
-        let call = self.node.network.call_with_idle_timeout(peer, request, IDLE_TIMEOUT);
-        self.node.runtime.timeout(PAGE_TIMEOUT, call).await.map_err(drop)?.map_err(drop)
     }
 }

@@ -14,6 +14,7 @@ use interlane_wire::rollup::GetOlderBlocks;
 use tokio::sync::Semaphore;
 
 use super::SnapshotService;
+use super::missing_history::PageClient;
 use crate::node::Node;
 
 /// Each page becomes one segment of the history.
@@ -65,6 +66,7 @@ impl SnapshotService {
     /// Extends the blocks downwards as far as the verifiers that answer can. Returns whether the others could not add any.
     pub(super) async fn copy_blocks(
         &self,
+        client: &PageClient,
         history: &ChainHistory,
         min_timestamp_ms: u64,
     ) -> Result<bool, HistoryError> {
@@ -77,7 +79,7 @@ impl SnapshotService {
                 return Ok(true);
             }
             let (blocks, is_final) =
-                self.fetch_blocks(GetOlderBlocks { chain: self.chain.id(), end, min_timestamp_ms }).await;
+                self.fetch_blocks(client, GetOlderBlocks { chain: self.chain.id(), end, min_timestamp_ms }).await;
             if blocks.is_empty() {
                 return Ok(is_final);
             }
@@ -87,11 +89,11 @@ impl SnapshotService {
     }
 
     /// Returns the confirmed blocks of one page, and whether the verifiers that have failed could not change an empty result.
-    async fn fetch_blocks(&self, request: GetOlderBlocks) -> (Vec<EncodedBlock>, bool) {
+    async fn fetch_blocks(&self, client: &PageClient, request: GetOlderBlocks) -> (Vec<EncodedBlock>, bool) {
         let (registry, required_count) = (self.node.get_registry(), self.count_credible_verifiers());
         let verifiers = registry.chains[usize::from(self.chain.index().0)].verifiers.iter();
         let fetch_page = |&peer| async move {
-            codec::decode::<Vec<EncodedBlock>>(&self.call_peer(peer, &request).await?).map_err(drop)
+            codec::decode::<Vec<EncodedBlock>>(&client.call_peer(peer, &request).await?).map_err(drop)
         };
         let mut calls =
             FuturesUnordered::from_iter(verifiers.filter(|&&peer| peer != self.node.network.node_id()).map(fetch_page));

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::SnapshotService;
+use super::missing_history::PageClient;
 use crate::node::Node;
 
 const PAGE_BYTES: usize = 1 << 20;
@@ -46,6 +47,7 @@ impl SnapshotService {
     /// Extends each queue downwards as far as the peers that answer can. Returns whether all have answered.
     pub(super) async fn copy_entries(
         &self,
+        client: &PageClient,
         history: &ChainHistory,
         min_timestamp_ms: u64,
     ) -> Result<bool, HistoryError> {
@@ -62,7 +64,7 @@ impl SnapshotService {
                 let (request, silent_peers) =
                     (GetOlderEntries { queue, end, release_count, min_timestamp_ms }, &silent_peers);
                 let fetch_page = |peer| async move {
-                    let page = self.fetch_page(history.clone(), peer, request).await;
+                    let page = self.fetch_page(client, history.clone(), peer, request).await;
                     silent_peers.lock().extend(page.is_err().then_some(peer));
                     page?.ok_or(())
                 };
@@ -79,11 +81,12 @@ impl SnapshotService {
     /// Returns the verified page of `peer`, if it has one. A wrong page counts as no answer.
     async fn fetch_page(
         &self,
+        client: &PageClient,
         history: ChainHistory,
         peer: NodeId,
         request: GetOlderEntries,
     ) -> Result<Option<EntryPage>, ()> {
-        let Some(bytes) = self.call_peer(peer, &request).await? else { return Ok(None) };
+        let Some(bytes) = client.call_peer(peer, &request).await? else { return Ok(None) };
         let verify_page = move || {
             let mut page: EntryPage = codec::decode(&bytes).map_err(drop)?;
             let is_valid = page.entries.queue == request.queue

@@ -1,5 +1,6 @@
 //! With retention, blocks and the proofs of resolved messages after snapshots.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use alloy_primitives::U256;
@@ -156,6 +157,27 @@ fn blocks_within_the_retention_survive_a_rebuild_of_each_node_in_turn() {
             assert_eq!(get_first_index(&cluster, host), 0);
             assert!(read_blocks(&cluster, host) == expected, "{host} has other blocks");
         }
+    });
+}
+
+#[test]
+fn one_lost_answer_of_each_peer_does_not_make_a_copying_node_ready() {
+    run_configured_cluster(upload_often_with_retention, async |mut cluster| {
+        resolve_messages(&mut cluster).await;
+        for host in VERIFIERS {
+            let is_dropped = AtomicBool::new(false);
+            cluster.networks[host].intercept_responses::<GetOlderBlocks>(Direction::Outgoing, move |_, page| {
+                let mut blocks: Vec<EncodedBlock> = codec::decode(&page).unwrap();
+                blocks.truncate(4);
+                let is_last_page = blocks
+                    .last()
+                    .is_some_and(|last| (last.header.header.chain, last.header.header.number) == (SOURCE, 1));
+                (!is_last_page || is_dropped.swap(true, Ordering::Relaxed)).then(|| codec::encode(&blocks).into())
+            });
+        }
+        rebuild_hosts(&mut cluster, &[OPERATOR]).await;
+        let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
+        assert_eq!((history.get_import_count(), history.get_earliest_number()), (1, 1));
     });
 }
 
