@@ -59,7 +59,7 @@ power losses and pruning. On a pruned devnet with 40 MB of blocks, five nodes we
 A model tester noted, from reading, that one failed request to each peer ended a copy and made the node ready. A peer that has answered now gets five attempts for each page.
 `one_lost_answer_of_each_peer_does_not_make_a_copying_node_ready` checks that.
 
-Eight tests of a node that lacks blocks relied on the bug for their setup. Four now drop the verifiers' pages, and four have a retention of 1 s. Their assertions are unchanged.
+The tests of a node that lacks blocks relied on the bug for their setup. Those of the RPC server now drop the verifiers' pages, and those of the command line have a retention of 1 s. Their assertions are unchanged.
 
 **Cost.** `/ready` waits for the copy, in which every verifier sends the whole retained history: about 24 GiB for each hour of retention on a verifier of all 40 rollups. That size was
 not measured. Queries and attestations do not wait.

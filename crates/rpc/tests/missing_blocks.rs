@@ -143,9 +143,17 @@ fn prefer_snapshots_without_backfill(config: &mut interlane_rollup::Config) {
     (config.max_replay_duration, config.retention) = (Duration::ZERO, Some(Duration::from_secs(3_600)));
 }
 
+/// Keeps a node from copying the blocks that its snapshot skips.
+fn withhold_older_blocks(cluster: &Cluster) {
+    for host in VERIFIERS {
+        cluster.networks[host].intercept_responses::<GetOlderBlocks>(Direction::Outgoing, |_, _| None);
+    }
+}
+
 /// Calls `check` once a snapshot has skipped the block of a transaction that is still in the operator's pool.
 fn run_with_skipped_pooled_transaction(check: impl FnOnce(&Endpoint, Hash)) {
     run_configured_cluster(prefer_snapshots_without_backfill, async |mut cluster| {
+        withhold_older_blocks(&cluster);
         let transactions = Vec::from_iter((0..300).map(|_| cluster.sign_payment(SOURCE, SOURCE)));
         // A node replays its first missing blocks before it chooses a snapshot.
         let (pooled, operator) = (transactions[299].clone(), cluster.get_chain(OPERATOR, SOURCE));
@@ -190,6 +198,7 @@ fn a_pooled_transaction_whose_block_was_skipped_is_not_reported_as_pending() {
 /// has skipped its delivery and the block of the second.
 fn run_with_skipped_message(check: impl AsyncFnOnce(&mut Cluster, &Endpoint, [Bytes; 2])) {
     run_configured_cluster(prefer_snapshots_without_backfill, async |mut cluster| {
+        withhold_older_blocks(&cluster);
         let transactions = [(); 2].map(|()| cluster.sign_payment(SOURCE, DESTINATION));
         let verifier = cluster.get_chain(VERIFIERS[0], SOURCE);
         verifier.submit_next_transaction(transactions[0].clone()).await.unwrap();
@@ -205,9 +214,6 @@ fn run_with_skipped_message(check: impl AsyncFnOnce(&mut Cluster, &Endpoint, [By
         let mut deliveries = cluster.client.call(cluster.get_node_id(VERIFIERS[0]), &request, TIMEOUT).await.unwrap();
         cluster.get_chain(VERIFIERS[0], DESTINATION).submit_delivery(deliveries.remove(0).unwrap()).await.unwrap();
         cluster.sleep_ms(2_000).await;
-        for host in VERIFIERS {
-            cluster.networks[host].intercept_responses::<GetOlderBlocks>(Direction::Outgoing, |_, _| None);
-        }
         cluster.start_host(OPERATOR).await;
         cluster.simulation.wait_until(TIMEOUT, || cluster.nodes[OPERATOR].check_ready().is_ok()).await;
         let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
@@ -281,6 +287,7 @@ fn a_subscription_to_a_message_that_a_missing_block_may_hold_says_so_and_continu
 #[test]
 fn a_subscription_whose_next_block_a_snapshot_skips_closes_its_connection() {
     run_configured_cluster(prefer_snapshots_without_backfill, async |mut cluster| {
+        withhold_older_blocks(&cluster);
         let endpoint = Endpoint::start(&cluster);
         let request = endpoint.start_subscription("eth_subscribe", json!("logs"));
         let _subscription = endpoint.executor.block_on(request).unwrap().unwrap();
