@@ -5,7 +5,7 @@ Admitted in `independent-check.md` and `transaction-outcomes.md`, and reproduced
 | Item | Result |
 |---|---|
 | It dies with its node, and then has the status null | Reproduced and fixed, below |
-| A batch's success does not say whether it was stored | Fixed: every hash now means that the transaction is ordered or on the node's disk |
+| A batch's success does not say whether it was stored | Fixed: every hash now means that the transaction is on the node's disk, or ordered if that disk is slow (PAY-42) |
 | A `dropped` one can still execute through another node | Follows from the design. Signed bytes are valid until their nonce is used, and anyone can force them in, so no node can revoke them. `dropped` names what this node will do, and only `nonceUsed` is permanent |
 
 **Cause.** The pool was in memory only. A restart also lowered the pending nonce, so the sender's next payment took the lost one's place.

@@ -14,5 +14,5 @@ delivers them, because a repeated log can be recognized and a missing one cannot
 
 **Case.** The tester's `3-viem-watcher-repeats-deposits.mjs` exits 0, and so does WRONG-19's case.
 
-**Cost.** Such a poll takes a write on a query thread. A node keeps at most 4,096 files of at most 128 KiB. As after any lost answer, a crash between the write
-and the answer skips that page. `eth_uninstallFilter` and the poll of an unknown id can need a query thread.
+**Cost.** Such a poll takes a write on a query thread. A node keeps at most 4,096 files of at most 128 KiB. An exit between the write
+and the answer skipped that page (WRONG-41). `eth_uninstallFilter` and the poll of an unknown id can need a query thread.

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use interlane_primitives::ChainId;
 use jsonrpsee::Extensions;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 use tokio::time::Instant;
 
 use crate::client_head::ClientHead;
@@ -46,6 +46,7 @@ pub(crate) struct Caller {
     call_permit: Mutex<Option<OwnedSemaphorePermit>>,
     /// The estimated size of the answer that is being built.
     answer: Mutex<Reservation>,
+    sent_signals: Mutex<Vec<oneshot::Sender<()>>>,
 }
 
 impl Caller {
@@ -65,6 +66,7 @@ impl Caller {
             has_head_query: false.into(),
             call_permit,
             answer,
+            sent_signals: Mutex::default(),
         })
     }
 
@@ -104,6 +106,19 @@ impl Caller {
     /// Reserves `byte_count` bytes for an answer before it is built, until [`Self::release_answer`].
     pub fn reserve_answer(&self, byte_count: usize) -> Result<()> {
         self.answer.lock().add_bytes(byte_count)
+    }
+
+    /// The result completes once the answer is written to the socket, and fails if it never will be.
+    pub fn watch_answer(&self) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.sent_signals.lock().push(sender);
+        receiver
+    }
+
+    /// Counts the finished answer of `byte_count` bytes as unsent.
+    pub fn queue_answer(&self, byte_count: usize) {
+        self.memory.add_unsent_bytes(byte_count);
+        self.memory.signal_when_sent(std::mem::take(&mut self.sent_signals.lock()));
     }
 
     pub fn release_answer(&self) {

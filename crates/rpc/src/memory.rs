@@ -1,10 +1,11 @@
 //! The bound on the requests and answers that the server buffers, over all connections.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use crate::error::Result;
 use crate::quota::{Quota, Usage};
@@ -21,6 +22,9 @@ struct ByteCounts {
     total: usize,
     /// Answers that are queued for the socket.
     unsent: usize,
+    sent: usize,
+    /// Each gets its signal once `sent` reaches its number.
+    sent_signals: VecDeque<(usize, oneshot::Sender<()>)>,
 }
 
 /// One connection's share of the budget, which is released when the connection closes.
@@ -34,7 +38,13 @@ impl ConnectionMemory {
     pub fn new(budget: Arc<Quota>, client_usage: Arc<Usage>) -> Arc<Self> {
         Arc::new(Self {
             budget,
-            counts: Mutex::new(ByteCounts { client_usage, total: 0, unsent: 0 }),
+            counts: Mutex::new(ByteCounts {
+                client_usage,
+                total: 0,
+                unsent: 0,
+                sent: 0,
+                sent_signals: VecDeque::new(),
+            }),
             drained: Notify::new(),
         })
     }
@@ -64,6 +74,13 @@ impl ConnectionMemory {
         counts.unsent += byte_count;
     }
 
+    /// Sends each of `signals` once the connection has written the bytes that are unsent now, and drops it otherwise.
+    pub fn signal_when_sent(&self, signals: Vec<oneshot::Sender<()>>) {
+        let counts = &mut *self.counts.lock();
+        let end = counts.sent + counts.unsent;
+        counts.sent_signals.extend(signals.into_iter().map(|signal| (end, signal)));
+    }
+
     fn release_bytes(&self, counts: &mut ByteCounts, byte_count: usize) {
         counts.total -= byte_count;
         self.budget.subtract(&counts.client_usage, byte_count);
@@ -73,7 +90,10 @@ impl ConnectionMemory {
     pub fn release_sent_bytes(&self, byte_count: usize) {
         let counts = &mut *self.counts.lock();
         let (byte_count, was_congested) = (byte_count.min(counts.unsent), counts.unsent > MAX_UNSENT_BYTES);
-        counts.unsent -= byte_count;
+        (counts.unsent, counts.sent) = (counts.unsent - byte_count, counts.sent + byte_count);
+        while let Some((_, signal)) = counts.sent_signals.pop_front_if(|(end, _)| *end <= counts.sent) {
+            signal.send(()).ok();
+        }
         self.release_bytes(counts, byte_count);
         if was_congested && counts.unsent <= MAX_UNSENT_BYTES {
             self.drained.notify_waiters();

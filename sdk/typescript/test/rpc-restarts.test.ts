@@ -2,15 +2,16 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
+import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { encodeFunctionData, erc20Abi, keccak256 } from "viem";
+import { encodeFunctionData, erc20Abi, keccak256, zeroHash } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
 import { assertError, createRequest, getResult, postJson } from "./support/rpc.js";
 
-const { network, signalRole } = await startDevnet(
+const { directory, network, signalRole } = await startDevnet(
   "--settings",
   join(repositoryRoot, "sdk/typescript/test/support/one-megabyte-pool.toml"),
 );
@@ -50,6 +51,19 @@ test("acknowledged transactions keep their nonces and execute", async (context) 
   signalRole("sequencer", "SIGCONT");
   await call("eth_sendRawTransaction", third);
   await waitUntil("the execution", async () => (await getStatus(gapped)) === "executed");
+});
+
+// A reorg can drop its batch, and the node can crash before it submits the transaction again.
+test("a transaction of a batch is stored although it is ordered at once", async (context) => {
+  const account = privateKeyToAccount(network.accounts[11].privateKey);
+  const raw = await account.signTransaction({ chainId, nonce: 0, to: account.address, gas: 21_000n, maxFeePerGas: 1n });
+  signalRole("verifier", "SIGSTOP");
+  context.after(() => signalRole("verifier", "SIGCONT"));
+  const [{ result }] = await postJson(rpcUrls[0], [createRequest("eth_sendRawTransaction", [raw])]);
+  assert.equal(result, keccak256(raw));
+  const logPath = join(directory, "data/operator-0/rpc/transactions");
+  const hasTransaction = (name: string) => readFileSync(join(logPath, name)).includes(raw.slice(2), 0, "hex");
+  await waitUntil("the record", () => readdirSync(logPath).some(hasTransaction));
 });
 
 test("a filter continues after the blocks that it has polled, with or without logs", async () => {
@@ -114,6 +128,30 @@ test("a nearly full pool is restored whole, also for a sender whose funding is n
   for (const hash of hashes) await waitUntil("a last status", () => isResolved(hash));
   assert.deepEqual(new Set(await Promise.all(hashes.map(getStatus))), new Set(["executed"]));
 });
+
+for (const fault of ["closed connection", "restart"]) {
+  test(`a filter skips no logs whose answer is lost through a ${fault}`, async () => {
+    const id = await call("eth_newFilter", { address: network.assets[1].address, fromBlock: "0x1" });
+    const expected = await call("eth_getLogs", { address: network.assets[1].address, fromBlock: "0x1" });
+    assert.notDeepEqual(expected, []);
+    // The second call holds the batch's answer back.
+    const batch = [
+      createRequest("eth_getFilterChanges", [id], 0),
+      createRequest("interlane_waitForOutcome", [zeroHash, { timeoutMs: 60_000 }], 1),
+    ];
+    const [controller, headers] = [new AbortController(), { "content-type": "application/json" }];
+    const { signal } = controller;
+    fetch(rpcUrls[0], { method: "POST", headers, body: JSON.stringify(batch), signal }).catch(() => {});
+    await sleep(1_000);
+    await (fault === "restart" ? restartOperator() : controller.abort());
+    const { result, error } = await waitUntil("the logs or an error", async () => {
+      const reply = await postJson(rpcUrls[0], createRequest("eth_getFilterChanges", [id]));
+      return reply.result?.length === 0 ? null : reply;
+    });
+    if (fault === "restart" && error) assert.match(error.message, /filter not found/);
+    else assert.deepEqual(result, expected);
+  });
+}
 
 test("a filter that is first read after a restart does not repeat those logs", async () => {
   const id = await call("eth_newFilter", { address: network.assets[1].address, fromBlock: "0x1" });

@@ -1,9 +1,9 @@
 //! Polled filters. Each is a cursor into history, so an unpolled filter accumulates nothing.
 
 use std::collections::{BTreeSet, HashMap};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::U128;
@@ -11,6 +11,7 @@ use alloy_rpc_types_eth::{Filter, FilterChanges};
 use interlane_api::ErrorCode;
 use interlane_primitives::Hashable;
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use super::filter_files::{FilterUsage, StoredFilter};
 use super::logs::{LogCursor, get_page_bytes, get_resume_number, scan_logs, validate_filter};
@@ -40,25 +41,32 @@ pub(super) struct InstalledFilter {
     cursor: Mutex<LogCursor>,
     /// The first block that was finalized after the installation.
     first_new_number: u64,
+    /// The polls with logs whose answers are neither written nor lost. It changes under the lock of `cursor`.
+    unsent_page_count: AtomicUsize,
     _permit: Permit,
 }
 
 impl InstalledFilter {
+    fn new(log_filter: Option<Filter>, cursor: LogCursor, first_new_number: u64, _permit: Permit) -> Self {
+        Self { log_filter, cursor: cursor.into(), first_new_number, unsent_page_count: 0.into(), _permit }
+    }
+
     /// Leaves the blocks from before the installation out of later polls, because the client has their logs.
-    pub fn skip_old_blocks(&self, view: &View, id: U128) {
+    pub fn skip_old_blocks(&self, chain: &Chain, id: U128) {
         let mut cursor = self.cursor.lock();
         let has_logs = cursor.block_number < self.first_new_number;
         *cursor = LogCursor::at_block(self.first_new_number).max(*cursor);
-        self.write_cursor(view, id, *cursor, FilterEvent::Read { has_logs });
+        self.write_cursor(chain, id, *cursor, FilterEvent::Read { has_logs });
     }
 
-    fn write_cursor(&self, view: &View, id: U128, cursor: LogCursor, event: FilterEvent) {
+    fn write_cursor(&self, chain: &Chain, id: U128, cursor: LogCursor, event: FilterEvent) {
         let Some(filter) = &self.log_filter else { return };
-        let (was_read, used_at_ms) = (event != FilterEvent::Installation, view.node.runtime.get_unix_time_ms());
-        let usage = FilterUsage { chain: view.chain_id(), was_read, used_at_ms };
+        let (was_read, used_at_ms) = (event != FilterEvent::Installation, chain.node().runtime.get_unix_time_ms());
+        let usage = FilterUsage { chain: chain.id(), was_read, used_at_ms };
+        let has_unsent_logs = self.unsent_page_count.load(Ordering::Relaxed) > 0;
         let write_file = |json| {
-            let stored = StoredFilter { usage, cursor, first_new_number: self.first_new_number, json };
-            view.node.filter_files.write_filter(id, &stored, event == FilterEvent::Read { has_logs: true })
+            let stored = StoredFilter { usage, cursor, first_new_number: self.first_new_number, has_unsent_logs, json };
+            chain.node().filter_files.write_filter(id, &stored, event == FilterEvent::Read { has_logs: true })
         };
         if let Err(error) = serde_json::to_vec(filter).map_err(Into::into).and_then(write_file) {
             tracing::warn!(%error, "cannot store a filter's cursor");
@@ -66,17 +74,28 @@ impl InstalledFilter {
     }
 
     /// Returns what was finalized since the previous poll, and its estimated size.
-    pub fn poll_changes(&self, view: &View, id: U128) -> Result<(FilterChanges, usize)> {
+    pub fn poll_changes(
+        self: &Arc<Self>,
+        chain: &Chain,
+        view: &View,
+        caller: &Caller,
+        id: U128,
+    ) -> Result<(FilterChanges, usize)> {
         let mut cursor = self.cursor.lock();
         let to_block = self.log_filter.as_ref().and_then(Filter::get_to_block);
         let last_number = to_block.unwrap_or(u64::MAX).min(view.number());
         if cursor.block_number > last_number {
-            self.write_cursor(view, id, *cursor, FilterEvent::Read { has_logs: false });
+            self.write_cursor(chain, id, *cursor, FilterEvent::Read { has_logs: false });
             return Ok((FilterChanges::Empty, 0));
         } else if let Some(filter) = &self.log_filter {
             let page = scan_logs(view, filter, *cursor, last_number, get_page_bytes(view.config()))?;
-            *cursor = page.next_cursor.unwrap_or(LogCursor::at_block(last_number + 1));
-            self.write_cursor(view, id, *cursor, FilterEvent::Read { has_logs: !page.logs.is_empty() });
+            let range = *cursor..page.next_cursor.unwrap_or(LogCursor::at_block(last_number + 1));
+            *cursor = range.end;
+            if !page.logs.is_empty() {
+                self.unsent_page_count.fetch_add(1, Ordering::Relaxed);
+                chain.node().runtime.spawn(chain.clone().settle_page(id, self.clone(), range, caller.watch_answer()));
+            }
+            self.write_cursor(chain, id, *cursor, FilterEvent::Read { has_logs: !page.logs.is_empty() });
             return Ok((FilterChanges::Logs(page.logs), page.byte_count));
         }
         let (mut hashes, last_number) = (Vec::new(), last_number.min(cursor.block_number + MAX_HASHES - 1));
@@ -129,11 +148,14 @@ impl Filters {
         let first_new_number = view.number() + 1;
         let start_number = log_filter.as_ref().and_then(get_resume_number).unwrap_or(first_new_number);
         view.history.check_retained(start_number)?;
-        let (cursor, _permit) = (Mutex::new(LogCursor::at_block(start_number)), self.acquire_permit()?);
+        let permit = self.acquire_permit()?;
         // Ids sort by age, and their lower 88 bits cannot be guessed.
         let id =
             U128::from(u128::from(view.node.runtime.get_unix_time_ms() / 1000) << 88 | rand::random::<u128>() >> 40);
-        self.insert_filter(id, InstalledFilter { log_filter, cursor, first_new_number, _permit });
+        self.insert_filter(
+            id,
+            InstalledFilter::new(log_filter, LogCursor::at_block(start_number), first_new_number, permit),
+        );
         Ok(id)
     }
 
@@ -214,9 +236,9 @@ impl Chain {
 
     /// Writes the file of the new filter with `id`.
     pub(super) async fn store_filter(&self, id: U128) -> Result<()> {
-        let filter = self.filters().access(id)?;
-        self.query(move |view| {
-            filter.write_cursor(view, id, *filter.cursor.lock(), FilterEvent::Installation);
+        let (chain, filter) = (self.clone(), self.filters().access(id)?);
+        self.query(move |_| {
+            filter.write_cursor(&chain, id, *filter.cursor.lock(), FilterEvent::Installation);
             Ok(())
         })
         .await
@@ -228,15 +250,40 @@ impl Chain {
             return self.filters().access(id);
         }
         let stored = self.query(move |view| Ok(view.node.filter_files.read_filter(view.chain_id(), id))).await?;
-        if let Some(StoredFilter { cursor, first_new_number, json, .. }) = stored {
-            let (log_filter, _permit) = (Some(serde_json::from_slice(&json)?), self.filters().acquire_permit()?);
-            self.filters()
-                .insert_filter(id, InstalledFilter { log_filter, cursor: cursor.into(), first_new_number, _permit });
+        // Only the client knows whether it got the unsent logs. viem installs the filter again after its last one.
+        if let Some(StoredFilter { cursor, first_new_number, has_unsent_logs: false, json, .. }) = stored {
+            let (log_filter, permit) = (Some(serde_json::from_slice(&json)?), self.filters().acquire_permit()?);
+            self.filters().insert_filter(id, InstalledFilter::new(log_filter, cursor, first_new_number, permit));
         }
         self.filters().access(id)
     }
 
-    /// Makes every later poll of the filter with `id` fail, because an answer with its changes was refused.
+    /// Stores that the logs in `range` were written to their socket. If they never are, the next poll returns them again.
+    async fn settle_page(
+        self,
+        id: U128,
+        filter: Arc<InstalledFilter>,
+        range: Range<LogCursor>,
+        sent: oneshot::Receiver<()>,
+    ) {
+        let (chain, is_sent) = (self.clone(), sent.await.is_ok());
+        let update_cursor = move || {
+            let mut cursor = filter.cursor.lock();
+            match (is_sent, *cursor == range.end) {
+                (true, _) => {}
+                (false, true) => *cursor = range.start,
+                (false, false) => chain.discard_filter(id),
+            }
+            filter.unsent_page_count.fetch_sub(1, Ordering::Relaxed);
+            if chain.filters().installed.lock().get(&id).is_some_and(|entry| !entry.is_discarded) {
+                filter.write_cursor(&chain, id, *cursor, FilterEvent::Read { has_logs: false });
+            }
+            Ok(())
+        };
+        self.run_job(JobClass::Query, update_cursor).await.ok();
+    }
+
+    /// Makes every later poll of the filter with `id` fail, because an answer with its changes was refused or lost.
     pub fn discard_filter(&self, id: U128) {
         if let Some(entry) = self.filters().installed.lock().get_mut(&id) {
             entry.is_discarded = true;
@@ -265,9 +312,9 @@ mod tests {
     fn a_filter_misses_no_block_that_is_pruned_or_after_its_to_block() {
         for (earliest, to_block, expected) in [(1, 7_u64, None), (8, 8, Some(8)), (9, 9, None)] {
             let (filters, start) = (Filters::new(1), Instant::now());
-            let (log_filter, cursor) = (Some(Filter::new().to_block(to_block)), LogCursor::at_block(8).into());
-            let _permit = filters.quota.acquire_permit(&Arc::default()).unwrap();
-            filters.insert_filter(U128::ONE, InstalledFilter { log_filter, cursor, first_new_number: 8, _permit });
+            let (log_filter, cursor) = (Some(Filter::new().to_block(to_block)), LogCursor::at_block(8));
+            let permit = filters.quota.acquire_permit(&Arc::default()).unwrap();
+            filters.insert_filter(U128::ONE, InstalledFilter::new(log_filter, cursor, 8, permit));
             filters.remove_expired(earliest..=9, start);
             assert!(filters.remove_expired(earliest..=9, start + Duration::from_secs(5)).is_empty());
             assert_eq!(
@@ -280,9 +327,9 @@ mod tests {
     #[test]
     fn a_filter_expires_only_after_a_block_that_nobody_polls() {
         let (filters, start) = (Filters::new(1), Instant::now());
-        let (cursor, _permit) = (LogCursor::at_block(8).into(), filters.quota.acquire_permit(&Arc::default()).unwrap());
+        let (cursor, permit) = (LogCursor::at_block(8), filters.quota.acquire_permit(&Arc::default()).unwrap());
         let id = U128::ONE;
-        filters.insert_filter(id, InstalledFilter { log_filter: None, cursor, first_new_number: 8, _permit });
+        filters.insert_filter(id, InstalledFilter::new(None, cursor, 8, permit));
         let remove_expired = |checks: [(u64, u32); 3]| {
             checks
                 .map(|(number, timeout_count)| filters.remove_expired(1..=number, start + IDLE_TIMEOUT * timeout_count))

@@ -286,8 +286,8 @@ impl EthApiServer for Chain {
     }
 
     async fn get_filter_changes(&self, id: U128) -> RpcResult<FilterChanges> {
-        let installed = self.access_filter(id).await?;
-        let (changes, byte_count) = self.query(move |view| installed.poll_changes(view, id)).await?;
+        let (installed, chain, caller) = (self.access_filter(id).await?, self.clone(), Caller::get_current());
+        let (changes, byte_count) = self.query(move |view| installed.poll_changes(&chain, view, &caller, id)).await?;
         if let Err(error) = Caller::get_current().reserve_answer(byte_count) {
             // Its next poll would silently skip these changes.
             self.discard_filter(id);
@@ -301,8 +301,9 @@ impl EthApiServer for Chain {
         let filter = installed.log_filter.clone();
         let logs =
             self.get_logs(filter.ok_or_else(|| RpcError::new(ErrorCode::InvalidInput, "not a log filter"))?).await?;
-        let skip_old_blocks = move |view: &View| {
-            installed.skip_old_blocks(view, id);
+        let chain = self.clone();
+        let skip_old_blocks = move |_: &View| {
+            installed.skip_old_blocks(&chain, id);
             Ok(logs)
         };
         Ok(self.query(skip_old_blocks).await?)

@@ -133,24 +133,25 @@ impl Chain {
             Err(error) => return vec![Err(error); transactions.len()],
         };
         let mut results = handle.submit_transactions(transactions.clone()).await;
-        let is_ordered = waits_for_ordering && handle.wait_for_execution(&mut results).await;
-        let was_ordered = Vec::from_iter(results.iter().map(|result| is_ordered && result.is_ok()));
+        if waits_for_ordering {
+            handle.wait_for_execution(&mut results).await;
+        }
         let results = self.review_results(&handle, &transactions, results).await;
-        let unordered = results.iter().zip(&was_ordered).filter(|&(_, was_ordered)| !was_ordered);
-        let hashes = Vec::from_iter(unordered.filter_map(|(result, _)| Some(result.as_ref().ok()?.hash)));
+        // Also the ordered ones, because a reorg can drop their batch.
+        let hashes = Vec::from_iter(results.iter().flatten().map(|acceptance| acceptance.hash));
         let is_stored = self.store_transactions(&handle, &hashes).await;
         if let (false, &[hash]) = (waits_for_ordering, &hashes[..]) {
             self.wait_for_nonce_update(&handle, hash).await;
         }
-        let acknowledge_send = |(result, was_ordered): (Result<Acceptance>, bool)| {
+        let acknowledge_send = |result: Result<Acceptance>| {
             let acceptance = result?;
-            if !is_stored && !was_ordered && handle.get_pool_transaction(&acceptance.hash).is_some() {
+            if !is_stored && handle.get_pool_transaction(&acceptance.hash).is_some() {
                 return Err(RpcError::describe_unconfirmed(acceptance.hash, "is in the pool, but could not be stored"));
             }
             self.check_repeat(&handle, acceptance)?.record_success();
             Ok(acceptance.hash)
         };
-        results.into_iter().zip(was_ordered).map(acknowledge_send).collect()
+        results.into_iter().map(acknowledge_send).collect()
     }
 
     /// If this node has given out the nonce of the pooled `hash`, waits until all nodes would give out the next one.

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::message::{Call, Request, create_error_response, write_response};
 use super::session::{Notifications, SEND_METHOD, SYNC_SEND_METHOD, Session};
+use crate::caller::Caller;
 use crate::error::{Result, RpcError};
 use crate::memory::Reservation;
 
@@ -122,7 +123,7 @@ impl<'a> AnswerBudget<'a> {
     }
 
     fn finish_text(self, text: String) -> Answer {
-        self.session.peer.memory.add_unsent_bytes(text.len());
+        Caller::get_current().queue_answer(text.len());
         Answer { text, subscriptions: self.state.into_inner().subscriptions }
     }
 }

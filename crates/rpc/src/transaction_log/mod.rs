@@ -66,8 +66,9 @@ impl LogWriter {
         let Self { mut store, writes: mut receiver } = self;
         let mut chains = BTreeMap::<ChainId, Vec<_>>::new();
         store.iter_transactions().for_each(|stored| chains.entry(stored.chain).or_default().push(stored.clone()));
+        let started_at_ms = node.runtime.get_unix_time_ms();
         for (chain, transactions) in chains {
-            node.runtime.spawn(restore_chain(node.clone(), chain, transactions));
+            node.runtime.spawn(restore_chain(node.clone(), chain, transactions, started_at_ms));
         }
         let mut next_cleanup = Instant::now() + CLEANUP_INTERVAL;
         loop {
@@ -108,13 +109,18 @@ fn get_pool_state(node: &Node, stored: &StoredTransaction) -> PoolState {
 }
 
 /// Admits `transactions` once the chain with `id` is ready, or records why they are dropped.
-async fn restore_chain(node: Arc<Node>, id: ChainId, mut transactions: Vec<StoredTransaction>) {
-    let started_at = Instant::now();
+///
+/// Their age is that at the process's start, because no sender can renew them while the node waits for the network.
+async fn restore_chain(node: Arc<Node>, id: ChainId, mut transactions: Vec<StoredTransaction>, started_at_ms: u64) {
+    let (oldest_ms, mut unready_at) =
+        (started_at_ms.saturating_sub(MAX_RESTORED_AGE.as_millis() as u64), Instant::now());
     sort_by_admission(&mut transactions);
     while !transactions.is_empty() {
         match node.rollup.get_chain(id) {
-            Some(handle) => transactions = restore_transactions(&node, &handle, transactions).await,
-            None if started_at.elapsed() > MAX_RESTORED_AGE => break,
+            Some(handle) => transactions = restore_transactions(&node, &handle, transactions, oldest_ms).await,
+            // The node may not know yet that it hosts the chain.
+            None if node.rollup.check_ready().is_err() => unready_at = Instant::now(),
+            None if unready_at.elapsed() > MAX_RESTORED_AGE => break,
             None => {}
         }
         if !transactions.is_empty() {
@@ -141,12 +147,12 @@ async fn restore_transactions(
     node: &Node,
     handle: &ChainHandle,
     mut transactions: Vec<StoredTransaction>,
+    oldest_ms: u64,
 ) -> Vec<StoredTransaction> {
     let Ok(state) = handle.get_finalized_state() else { return transactions };
     let record_drop = |&StoredTransaction { sender, nonce, hash, first_block, .. }: &StoredTransaction, cause| {
         handle.record_dropped_transaction(&hash, DroppedTransaction { sender, nonce, cause, first_block });
     };
-    let oldest_ms = node.runtime.get_unix_time_ms().saturating_sub(MAX_RESTORED_AGE.as_millis() as u64);
     // A status names a receipt before any record of a drop, so an executed transaction can have one too.
     transactions.retain(|stored| {
         let cause = match stored.nonce < state.get_account(stored.sender).nonce {
@@ -229,5 +235,48 @@ impl Chain {
             result = written => result.is_ok() || timeout(ORDERING_TIMEOUT, handle.wait_for_ordering(hashes)).await.is_ok(),
             () = wait_for_ordering => true,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interlane_runtime::Runtime;
+
+    use super::*;
+    use crate::eth::FilterFiles;
+    use crate::harness::*;
+
+    #[test]
+    fn a_wait_for_the_network_does_not_count_toward_the_age_of_a_restored_transaction() {
+        run_cluster(async |mut cluster| {
+            let executor = tokio::runtime::Builder::new_current_thread().build().unwrap();
+            let directory = tempfile::tempdir().unwrap();
+            let files = Directory::open(directory.path()).unwrap();
+            let ((log, _writer), filters) = (open_log(files.clone()).unwrap(), FilterFiles::new(files));
+            let runtime = executor.block_on(async { Runtime::without_storage() });
+            let started_at_ms = runtime.get_unix_time_ms() - 3_600_000;
+            let node = Node::new(runtime, cluster.nodes[OPERATOR].clone(), log, filters, Default::default()).unwrap();
+            let transactions = [(0, 600_000), (1, 631_000)].map(|(nonce, age_ms)| {
+                let (raw, sender) = (cluster.sign_payment(SOURCE, SOURCE), cluster.wallet.address());
+                let (hash, [admitted_at_ms, renewed_at_ms]) =
+                    (alloy_primitives::keccak256(&raw), [started_at_ms - age_ms; 2]);
+                StoredTransaction {
+                    chain: SOURCE,
+                    sender,
+                    nonce,
+                    hash,
+                    first_block: 1,
+                    admitted_at_ms,
+                    renewed_at_ms,
+                    raw,
+                }
+            });
+            restore_chain(node.into(), SOURCE, transactions.to_vec(), started_at_ms).await;
+            let find_cause = |stored: StoredTransaction| {
+                Some(cluster.get_chain(OPERATOR, SOURCE).find_dropped_transaction(&stored.hash)?.cause)
+            };
+            assert_eq!(transactions.map(find_cause), [None, Some(DropCause::ChainStopped)]);
+            cluster.wait_for_balance(&[OPERATOR], SOURCE, 1).await;
+        });
     }
 }
