@@ -23,7 +23,7 @@ because no commitment waits for it.
 
 ## Tests
 
-`a_starved_background_job_starts_again_once_its_priority_rises` tests the new function. The tester's script passes: the payment is final 5.2 s after the restart.
+`a_starved_background_job_starts_again_once_its_priority_rises` tests the new function, and fails if that never starts a second attempt. The tester's script passes: the payment is final 5.2 s after the restart.
 
 ## Cost
 

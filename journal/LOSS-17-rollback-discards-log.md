@@ -9,6 +9,6 @@
 **Fix.** Before any service converts its data, a node of any role adds a suffix to the network in `identity.v1.manifest`. `8b6a3d3` compares that field first, and exits with
 both values, so its error ends in "with data that only a later release opens". This program likewise refuses any other suffix.
 
-**Test.** `the_previous_release_refuses_a_directory_once_this_one_has_checked_it` fails without the fix. The case passes with `--short`; its long form was not rerun.
+**Test.** `the_previous_release_refuses_a_directory_once_this_one_has_checked_it` fails without the fix. The case passes with `--short` and in its long form, in which the audit passes after the old program's start.
 
 **Cost.** Going back to `8b6a3d3` needs an empty data directory or a backup. A directory of 0.4.0 gets the suffix only once its first start has succeeded.

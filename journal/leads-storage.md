@@ -10,9 +10,14 @@ Model testers raised these from reading.
 | One storage node lists snapshots under invented keys | Reproduced: SEC-31 |
 | `wait_for_header` retries a pruned header for ever | Reproduced: STUCK-43 |
 | A snapshot omits messages that are consumed but not returned | Fixed with LOSS-5 |
-| `is_pruned` believes a quorum that may include rebuilt members | Harmless, by reading. A false result only ends one replay. The snapshot that follows is checked as any other, and the replay is retried with a longer timeout |
-| The code assumes atomicity across keyspaces that fjall does not give | It does give it, by reading fjall 3.1.14. A batch is one journal record, and each flush first syncs or rotates the journal, so no table holds part of a batch that a power loss drops. An ingestion does not sync the journal, and `ingest_sorted` does that itself. Readers use a snapshot from between two commits |
-| An equivocating leader gets a correct batcher's previews ignored for 60 s | True by reading, and only speed: the node still submits to that batcher, and executes each input once the base layer has it. Lifting the ban at the end of an epoch would also free a lying batcher (SEC-26), so it stays |
+| `is_pruned` believes a quorum that may include rebuilt members | True, and harmless. One storage node missed 25 s of batches, two were wiped, and the fourth was paused. A restarted operator took the batches for pruned, and loaded a snapshot. Once the fourth resumed, its backfill restored all 122 receipts unchanged |
+| The code assumes atomicity across keyspaces that fjall does not give | It does give it, by reading fjall 3.1.14. A batch is one journal record, and each flush first syncs or rotates the journal, so no table holds part of a batch that a power loss drops. An ingestion does not sync the journal, and `ingest_sorted` does that itself. Readers use a snapshot from between two commits. The tester's `review/check-power-loss.mjs` shut down ext4 ten times under load: no node reported damage, the sampled receipts stayed the same, and the audit of 6,122 messages passed |
+| An equivocating leader gets a correct batcher's previews ignored for 60 s | True by reading, and only speed: the node still submits to that batcher, and executes each input once the base layer has it. With a leader that equivocated for 8 s at 8,000 payments a second, every payment executed; that run did not record bans. Lifting the ban at the end of an epoch would also free a lying batcher (SEC-26), so it stays |
+| Pruning that starts during a backfill leaves proofs uncopied | Reproduced in simulation, and fixed with LOSS-26 |
+| A repaired segment is logged as corrupt at each scan | Fixed: a process logs and counts each segment once. `a_scan_counts_a_corrupt_segment_once` fails without that |
+| `UploadSnapshotChunk` has no limit for each peer | Reproduced in simulation, and fixed as SEC-36 was. `one_peers_backlog_of_chunks_does_not_delay_an_upload` fails without that |
+| A correct leader gets `censorship`, `silence` or `slowness` votes over slow links | Reproduced, and only speed. With 100 ms each way and a full cap, four runs of 70 s had 0, 0, 3 and 3 leader changes. The default timeouts of 150 and 300 ms are then near the round trip. With 1,000 and 1,500 ms, one run had none, and no such vote. Every run kept finalizing |
+| A corrupt rollup fills a correct chain's queue of returns with large expired messages | Not tried. By reading, a return has no payload |
 
 ## A slow rebuild in a test
 
