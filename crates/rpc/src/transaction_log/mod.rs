@@ -98,13 +98,13 @@ impl LogWriter {
 }
 
 fn get_pool_state(node: &Node, stored: &StoredTransaction) -> PoolState {
-    if node.transaction_log.unrestored_chains.read().contains_key(&stored.chain) {
-        return PoolState::Pooled;
-    }
+    let is_restoring = node.transaction_log.unrestored_chains.read().contains_key(&stored.chain);
     match node.rollup.get_chain(stored.chain) {
         Some(handle) if handle.get_pool_transaction(&stored.hash).is_some() => PoolState::Pooled,
-        Some(handle) if handle.find_dropped_transaction(&stored.hash).is_none() => PoolState::Finalized,
-        _ => PoolState::Dropped,
+        Some(handle) if handle.find_dropped_transaction(&stored.hash).is_some() => PoolState::Dropped,
+        _ if is_restoring => PoolState::Pooled,
+        Some(_) => PoolState::Finalized,
+        None => PoolState::Dropped,
     }
 }
 

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer, type Server } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -69,7 +69,13 @@ export async function findBasePort(): Promise<number> {
 
 /** Starts a devnet with three rollups by default. It is stopped and deleted after the file's tests. */
 export async function startDevnet(...extraArguments: string[]) {
+  return startDevnetWithSpec(undefined, ...extraArguments);
+}
+
+/** Like `startDevnet`. `spec` is the text of `devnet.toml`, for what no option sets. */
+export async function startDevnetWithSpec(spec: string | undefined, ...extraArguments: string[]) {
   const directory = mkdtempSync(join(tmpdir(), "interlane-"));
+  if (spec) writeFileSync(join(directory, "devnet.toml"), spec);
   const basePort = process.env.INTERLANE_BASE_PORT ?? String(await findBasePort());
   const commandArguments = ["devnet", "--data-dir", directory, "--base-port", basePort];
   if (!extraArguments.includes("--rollups")) commandArguments.push("--rollups", "3");
