@@ -4,16 +4,20 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use interlane_execution::Allocation;
 use interlane_primitives::{AssetSpec, ChainGenesis, Hash, Hashable};
+use interlane_runtime::is_resource_error;
 
 use crate::{
     NodeError,
     balances::parse_balances,
     files::{self, Secrecy},
 };
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Returns the allocation that has a given hash. It may block on the disk.
 pub type AllocationLoader = Arc<dyn Fn(Hash) -> io::Result<Allocation> + Send + Sync>;
@@ -60,8 +64,24 @@ pub fn create_allocation_loader(directory: PathBuf) -> AllocationLoader {
         if hash == Allocation::default().compute_hash() {
             return Ok(Allocation::default());
         }
-        read_encoded_allocation(&get_allocation_path(&directory, hash)).map_err(io::Error::other)
+        retry_while_refused(|| read_encoded_allocation(&get_allocation_path(&directory, hash)))
+            .map_err(io::Error::other)
     })
+}
+
+/// Repeats `read` while the process lacks a descriptor or memory, because any error halts the chain.
+fn retry_while_refused<T>(mut read: impl FnMut() -> Result<T, NodeError>) -> Result<T, NodeError> {
+    loop {
+        match read() {
+            Err(NodeError::File { path, error })
+                if is_resource_error(&error) && error.kind() != io::ErrorKind::PermissionDenied =>
+            {
+                tracing::warn!(path = %path.display(), %error, "cannot read the allocation file yet");
+                std::thread::sleep(RETRY_DELAY);
+            }
+            result => return result,
+        }
+    }
 }
 
 fn read_encoded_allocation(path: &Path) -> Result<Allocation, NodeError> {
@@ -76,4 +96,19 @@ pub fn read_allocation(path: &Path, assets: &[AssetSpec]) -> Result<Allocation, 
     }
     let bytes = std::fs::read(path).map_err(NodeError::for_path(path))?;
     parse_balances(&bytes, assets).map_err(NodeError::for_contents(path))
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+
+    #[test]
+    fn only_a_read_that_lacks_a_resource_is_repeated() {
+        for (errno, is_repeated) in [(Errno::MFILE, true), (Errno::NOENT, false), (Errno::ACCESS, false)] {
+            let mut error = Some(NodeError::for_path(Path::new("file"))(errno.into()));
+            assert_eq!(retry_while_refused(|| error.take().map_or(Ok(()), Err)).is_ok(), is_repeated, "{errno}");
+        }
+    }
 }

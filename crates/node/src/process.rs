@@ -17,7 +17,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     NodeConfig, NodeError, NodeSetup, Services, allocation, identity::Identity, keys, monitoring, pid_file::PidFile,
-    restart::RestartThread,
+    restart::RestartThread, services::wait_if_repairable,
 };
 
 /// The threads for the WebSocket calls and background tasks of a validator's or verifier's RPC server.
@@ -167,7 +167,8 @@ async fn start_node(
         settings,
     };
     let services = start_services(&setup).await?;
-    identity.claim_directory()?;
+    let health = runtime.disk_health().clone();
+    wait_if_repairable(&health, identity.claim_directory()).await?;
     if let (Some(listen_address), Some(rollup)) = (listen.rpc, services.rollup.clone()) {
         let rpc_config = interlane_rpc::Config { listen_address, ..setup.settings.rpc.clone() };
         // Clients' retries must not occupy the threads that a vote or an attestation needs. An operator has neither,
@@ -179,7 +180,8 @@ async fn start_node(
         let server = executor.spawn(async move {
             interlane_rpc::start(Runtime::without_storage(), rollup, runtime.open_directory("rpc")?, rpc_config).await
         });
-        server.await.expect("a panic aborts the process").map_err(NodeError::for_component(&name))?;
+        let result = server.await.expect("a panic aborts the process").map_err(NodeError::for_component(&name));
+        wait_if_repairable(&health, result).await?;
     }
     started_services.get_or_init(|| services);
     Ok((setup, started_services))

@@ -49,19 +49,9 @@ impl Services {
         if health.get_damage().is_some() {
             return std::future::pending().await;
         }
-        let error = match Self::start_role(setup).await {
-            Ok(services) => {
-                disk::start_store_scan(runtime.clone());
-                return Ok(monitored_services.get_or_init(|| services).clone());
-            }
-            Err(error) => error,
-        };
-        if health.get_resource_error().is_some_and(|error| error.is_disk_full()) {
-            health.report_fatal_write_error(error);
-        } else if health.get_damage().is_none() {
-            return Err(error);
-        }
-        std::future::pending().await
+        let services = wait_if_repairable(health, Self::start_role(setup).await).await?;
+        disk::start_store_scan(runtime.clone());
+        Ok(monitored_services.get_or_init(|| services).clone())
     }
 
     async fn start_role(setup: &NodeSetup) -> Result<Self, NodeError> {
@@ -115,6 +105,18 @@ impl Services {
         ];
         results.into_iter().flatten().chain([scan_result]).collect()
     }
+}
+
+/// Returns `result`, that of a step of the start, unless it has failed for a full disk or damaged data. The monitor of the
+/// disk then restarts the node.
+pub(crate) async fn wait_if_repairable<T>(health: &DiskHealth, result: Result<T, NodeError>) -> Result<T, NodeError> {
+    let Err(error) = result else { return result };
+    if health.get_resource_error().is_some_and(|error| error.is_disk_full()) {
+        health.report_fatal_write_error(error);
+    } else if health.get_damage().is_none() {
+        return Err(error);
+    }
+    std::future::pending().await
 }
 
 /// Why an operator that has caught up is not ready.

@@ -168,6 +168,22 @@ async fn two_validators_resume_once_their_writes_succeed_again() {
 }
 
 #[tokio::test]
+async fn a_node_outlasts_a_full_disk_during_the_start_of_its_rpc_server() {
+    let workspace = Workspace::new().await;
+    let (_devnet, client, _) = start_devnet(&workspace, "--rollups 2").await;
+    let node = find_node(&client, Role::Operator);
+    stop_node(node, node.pid).await;
+    // The next write of the manifest fails for lack of space, and removes the link.
+    let path = node.data_dir.join("rpc/transactions/segments.v1.manifest");
+    fs::write(&path, "damaged").unwrap();
+    let link_path = path.with_added_extension("partial");
+    std::os::unix::fs::symlink("/dev/full", &link_path).unwrap();
+    let _process = workspace.start_daemon(&format!("node --config devnet/config/{}.toml", node.name));
+    wait_for_metric(node, "interlane_node_ready 1").await;
+    assert!(!link_path.is_symlink());
+}
+
+#[tokio::test]
 async fn a_node_refuses_the_directory_of_another_key_role_or_network() {
     let workspace = Workspace::new().await;
     let (mut devnet, client, _) = start_devnet(&workspace, "--rollups 2").await;
