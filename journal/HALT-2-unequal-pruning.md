@@ -21,6 +21,6 @@ In simulation, 109 seeds varied the links' jitter, the phases of pruning, the in
 So did 12 schedules of a pruned log that ends in a notarization, also without that request. The guess is therefore probably wrong. The cause of the one halt stays unknown, and today's program does not show it.
 
 **Tests.** `validator_resumes_a_halted_log_from_the_snapshot_that_only_one_peer_has`, `altered_snapshot_that_only_one_peer_lists_is_refused` and
-`forced_rejoin_resumes_a_log_whose_highest_certificate_is_a_notarization`, also with a pruned log. Both variants of the case failed on `8b6a3d3` and pass. No test has a peer that lies about the floor.
+`forced_rejoin_resumes_a_log_whose_highest_certificate_is_a_notarization`, also with a pruned log. Both variants of the case failed on `8b6a3d3` and pass. `log_floor_that_is_far_from_its_snapshot_is_refused` has peers that lie about the floor.
 
 **Cost.** The entries between the two snapshots are downloaded and applied twice. The peer must run this release.

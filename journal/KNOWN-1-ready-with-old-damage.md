@@ -17,5 +17,6 @@ runs is still found only by a read or the hourly pass; no answer of `/ready` can
 **Changed fault tests.** The simulation's and the black-box check's damage scenarios no longer sleep before they believe `/ready` (KNOWN-5). `corrupt_batches_are_replaced_in_full_and_last_segments`
 and `a_corrupt_snapshot_chunk_is_replaced` asserted that a ready node lacks the damaged data, and now assert that it has it. The first item's two tests fail without the fix.
 
-**Cost.** A restart is unready for at least 4 s for each GB of its largest kind of file, and a validator for at least 28 s for each day of 50 ms blocks. These figures follow from the pace, and were not measured on large data. Without retention that
+**Cost.** A restart is unready for about 6 s for each GB of its largest kind of file. With 2.0 GB of 120 kB transactions, six restarts each took 10.8 to 12.6 s for a validator that stores the batches, and 12.1 to 14.1 s for an operator. The machine was heavily
+loaded, and evicting the files from the page cache made no clear difference. From the pace, and not measured, a validator needs at least 28 s for each day of 50 ms blocks. Without retention that
 time grows without bound, and a load balancer that uses `/ready` has no node meanwhile if all restart together.

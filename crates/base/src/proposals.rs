@@ -69,6 +69,12 @@ impl Validator {
     async fn verify_block(&self, mut ancestry: Ancestry) -> Option<bool> {
         self.wait_until_caught_up().await;
         let (block, parent) = (ancestry.next().await?, ancestry.next().await?);
+        // A check cannot be interrupted, so a large one would also take the following views.
+        if !self.pools.budget.covers_body(&block.body, self.get_head().settlement.registry()) {
+            metrics::counter!("interlane_base_invalid_proposals_total").increment(1);
+            tracing::warn!(log_index = block.header.log_index, "a proposal exceeds the work budget of a block");
+            return Some(false);
+        }
         let ancestry = futures::stream::iter([block.clone(), parent.clone()]).chain(ancestry);
         let Ok(branch) = self.apply_ancestry(ancestry.boxed()).await? else { return Some(false) };
         if !check_paid_items(&branch, &block, &parent) {

@@ -12,7 +12,7 @@ use interlane_network::{NetworkError, Subscription};
 use interlane_primitives::{NodeId, get_fault_tolerance};
 use interlane_runtime::Sleep;
 use interlane_wire::Refusal;
-use interlane_wire::base::{BaseUpdate, SubscribeBase};
+use interlane_wire::base::{CompressedBaseUpdate, SubscribeBase, SubscribeCompressedBase};
 use tracing::{debug, warn};
 
 use crate::update_queue::{ProvedHashes, UpdateQueue};
@@ -26,7 +26,7 @@ const MAX_UPDATES_PER_POLL: usize = 1024;
 /// One subscription of a feed.
 struct Source {
     /// Absent while the source waits to subscribe.
-    subscription: Option<Subscription<BaseUpdate>>,
+    subscription: Option<Subscription<CompressedBaseUpdate>>,
     /// Ends the wait for the subscription's next update, or else the wait to subscribe.
     timer: Sleep,
     /// The validator's chunk count when `timer` last expired. A large update that is still arriving is no silence.
@@ -108,7 +108,9 @@ impl BaseFeed {
             let Some(validator) = source.subscription.as_ref().map(Subscription::peer) else {
                 ready!(source.timer.poll_unpin(context));
                 let validator = self.idle_validators.pop_front().expect("validators are no fewer than sources");
-                source.subscription = Some(self.client.network().subscribe(validator, &self.view.to_subscription()));
+                source.subscription = Some(
+                    self.client.network().subscribe(validator, &SubscribeCompressedBase(self.view.to_subscription())),
+                );
                 source.chunk_count = self.client.network().get_chunk_count::<SubscribeBase>(validator);
                 source.timer = self.client.runtime().sleep(silence_timeout);
                 continue;
@@ -150,7 +152,10 @@ impl BaseFeed {
             }
             source.timer = self.client.runtime().sleep(silence_timeout);
             let is_head = update.is_head;
-            let event = is_new.then(|| self.view.apply(update)).transpose()?;
+            let update = is_new.then(|| update.decompress_chains()).transpose();
+            let update =
+                update.map_err(|error| NetworkError::Malformed { peer: validator, cause: error.to_string() })?;
+            let event = update.map(|update| self.view.apply(update)).transpose()?;
             self.reached_validators.extend(is_head.then_some(validator));
             if is_head && self.reached_validators.len() < source_count {
                 // The other sources may never report their heads, so this one moves on to a further validator.

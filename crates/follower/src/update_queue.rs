@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use interlane_primitives::{BlockRef, Hash, codec};
-use interlane_wire::base::BaseUpdate;
+use interlane_wire::base::CompressedBaseUpdate;
 
 use crate::{LightClient, VerificationError};
 
 const MAX_QUEUED_UPDATES: usize = 1024;
-/// The decompressed size of the queued updates without a certificate.
+/// The encoded size of the queued updates without a certificate.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// A longer run without a certificate is read once more for each part of this length.
 const MAX_HASH_COUNT: usize = 65_536;
@@ -26,7 +26,7 @@ pub(crate) struct UpdateQueue {
     blocks: VecDeque<(u64, BlockRef)>,
     last_block: Option<(u64, BlockRef)>,
     /// The whole run with the size of each update, or nothing after an overflow.
-    updates: VecDeque<(BaseUpdate, usize)>,
+    updates: VecDeque<(CompressedBaseUpdate, usize)>,
     has_overflowed: bool,
     is_authentic: bool,
 }
@@ -54,7 +54,7 @@ impl UpdateQueue {
 
     pub fn push_update(
         &mut self,
-        update: BaseUpdate,
+        update: CompressedBaseUpdate,
         light_client: &LightClient,
         proved_hashes: &ProvedHashes,
     ) -> Result<(), VerificationError> {
@@ -89,19 +89,16 @@ impl UpdateQueue {
         Ok(())
     }
 
-    pub fn pop_authentic_update(&mut self) -> Option<BaseUpdate> {
+    pub fn pop_authentic_update(&mut self) -> Option<CompressedBaseUpdate> {
         self.is_authentic.then(|| self.updates.pop_front())?.map(|(update, _)| update)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use interlane_primitives::{
-        Bytes, CertificateVerifier, ChainId, ChainIndex, ForcedBatch, Hashable, Header, InputContent, Item,
-    };
-    use interlane_settlement::Settlement;
+    use interlane_primitives::{CertificateVerifier, Hashable, Header};
     use interlane_settlement::testing::TestNetwork;
-    use interlane_wire::base::ChainUpdate;
+    use interlane_wire::compression::CompressedField;
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
     use super::*;
@@ -115,10 +112,10 @@ mod tests {
         let network = TestNetwork::new(1);
         let client = LightClient::new(&network.genesis).unwrap();
         let certificates = CertificateVerifier::new(network.id(), &network.genesis.validators);
-        let create_update = |header, certificate| BaseUpdate {
+        let create_update = |header, certificate| CompressedBaseUpdate {
             header,
             certificate,
-            chains: Vec::new(),
+            chains: CompressedField(Vec::new()),
             registry: None,
             is_head: false,
         };
@@ -146,7 +143,7 @@ mod tests {
                 if queue.push_update(update, &client, &ProvedHashes::new()).is_err() {
                     queue = UpdateQueue::default();
                 }
-                while let Some(BaseUpdate { header, .. }) = queue.pop_authentic_update() {
+                while let Some(CompressedBaseUpdate { header, .. }) = queue.pop_authentic_update() {
                     assert!(log.iter().any(|update| update.header == header), "an invented header is authentic");
                     (head_index, accepted_count) = (head_index.max(header.log_index), accepted_count + 1);
                 }
@@ -161,19 +158,20 @@ mod tests {
     fn large_updates_without_a_certificate_are_not_kept() {
         let network = TestNetwork::new(1);
         let client = LightClient::new(&network.genesis).unwrap();
-        let mut chain = Settlement::from_genesis(&network.genesis).unwrap().prove_record(ChainIndex(1)).unwrap();
         let (mut queue, mut header) = (UpdateQueue::default(), client.genesis_header().clone());
-        let transaction = Bytes::from(vec![0; 8 << 20]);
-        for index in 1..=8 {
-            (header.parent_hash, header.height, header.log_index) = (header.compute_hash(), index, index);
-            let batch = ForcedBatch { chain: ChainId(1), gas: 0, items: vec![Item::Transaction(transaction.clone())] };
-            let input = chain.record.input.advance(0, header.finalized, InputContent::Forced(batch));
-            let chains = vec![ChainUpdate { chain: chain.clone(), inputs: vec![input] }];
-            let update =
-                BaseUpdate { header: header.clone(), certificate: None, chains, registry: None, is_head: false };
+        for log_index in 1..=8 {
+            header = create_child(&header, log_index);
+            let chains = CompressedField(vec![0; 8 << 20]);
+            let update = CompressedBaseUpdate {
+                header: header.clone(),
+                certificate: None,
+                chains,
+                registry: None,
+                is_head: false,
+            };
             queue.push_update(update, &client, &ProvedHashes::new()).unwrap();
             assert!(queue.pop_authentic_update().is_none());
         }
-        assert!(transaction.is_unique(), "the queue holds 64 MiB of updates");
+        assert!(queue.updates.is_empty(), "the queue holds {} updates of 8 MiB", queue.updates.len());
     }
 }

@@ -91,6 +91,34 @@ pub struct BaseUpdate {
     pub is_head: bool,
 }
 
+/// A [`SubscribeBase`] as a follower sends it, which decompresses only the updates that it has authenticated.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SubscribeCompressedBase(pub SubscribeBase);
+
+impl crate::Method for SubscribeCompressedBase {
+    const ID: u16 = SubscribeBase::ID;
+    const NAME: &'static str = SubscribeBase::NAME;
+    type Response = CompressedBaseUpdate;
+}
+
+/// It has the encoding of a [`BaseUpdate`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CompressedBaseUpdate {
+    pub header: Header,
+    pub certificate: Option<Bytes>,
+    pub chains: CompressedField,
+    pub registry: Option<Arc<Registry>>,
+    pub is_head: bool,
+}
+
+impl CompressedBaseUpdate {
+    /// Decodes `chains`.
+    pub fn decompress_chains(self) -> io::Result<BaseUpdate> {
+        let Self { header, certificate, chains, registry, is_head } = self;
+        Ok(BaseUpdate { header, certificate, chains: chains.decode_value()?, registry, is_head })
+    }
+}
+
 /// What one base block did to one chain.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ChainUpdate {

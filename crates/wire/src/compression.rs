@@ -19,7 +19,7 @@ pub fn compress_field<T: BorshSerialize>(value: &T, writer: &mut impl Write) -> 
 
 /// Reads the output of [`compress_field`], which may be untrusted.
 pub fn decompress_field<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
-    borsh::from_slice(&CompressedField::deserialize_reader(reader)?.decompress_bytes(MAX_UNCOMPRESSED_BYTES)?)
+    CompressedField::deserialize_reader(reader)?.decode_value()
 }
 
 /// The output of [`compress_field`], for a receiver that authorizes the sender before it decompresses.
@@ -30,6 +30,10 @@ impl CompressedField {
     /// Returns the stated length of the encoding, which [`Self::decompress_bytes`] never exceeds.
     pub fn get_uncompressed_length(&self) -> usize {
         lz4_flex::block::uncompressed_size(&self.0).map_or(0, |(length, _)| length)
+    }
+
+    pub(crate) fn decode_value<T: BorshDeserialize>(&self) -> io::Result<T> {
+        borsh::from_slice(&self.decompress_bytes(MAX_UNCOMPRESSED_BYTES)?)
     }
 
     /// Returns the field's encoding, unless it is longer than `max_length`.

@@ -13,7 +13,7 @@ use interlane_primitives::{
 use interlane_runtime::Instant;
 use interlane_settlement::{BlockBuilder, SettlementError};
 
-use super::budget::{SIGNATURE_WORK, WorkBudget};
+use super::budget::{WorkBudget, compute_attestation_work, compute_report_work};
 
 /// One verifier's commitments of one chain.
 const MAX_COMMITMENTS_PER_SIGNER: usize = 4096;
@@ -21,8 +21,6 @@ const MAX_COMMITMENTS_PER_SIGNER: usize = 4096;
 const MAX_WEIGHT_PER_SIGNER: usize = 4 * MAX_REPORT_RELEASES;
 /// Commitments of one chain in one block. Each takes a pass over the chain's candidates.
 const MAX_CHAINED_COMMITMENTS: usize = 4;
-/// The work of a commitment without releases or totals.
-const COMMITMENT_WORK: usize = 4;
 /// Commitments leave this much of the body to an epoch's end and to registry changes.
 const RESERVED_BODY_BYTES: usize = 256 << 10;
 
@@ -248,9 +246,8 @@ impl Selection<'_, '_> {
         let attestations =
             Vec::from_iter(quorum.iter().filter(|report| self.is_new(report)).map(|report| report.attestation.clone()));
         let attestation_work: usize =
-            attestations.iter().map(|attestation| SIGNATURE_WORK + attestation.value.commitment_hashes.len() / 4).sum();
-        if !self.budget.charge_work(COMMITMENT_WORK + release_count + source.report.totals.len() / 4 + attestation_work)
-        {
+            attestations.iter().map(|attestation| compute_attestation_work(attestation)).sum();
+        if !self.budget.charge_work(compute_report_work(&source.report, release_count) + attestation_work) {
             return Ok(false);
         }
         let report = source.report.trim_releases(committed_count).ok_or(source.get_signer())?;

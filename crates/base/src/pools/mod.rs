@@ -35,7 +35,7 @@ pub(crate) struct Pools {
     pub attestations: Mutex<AttestationPool>,
     pub control: Mutex<ControlPool>,
     /// That of an empty block. Slots and commitments each get one.
-    budget: WorkBudget,
+    pub budget: WorkBudget,
 }
 
 impl Pools {

@@ -7,7 +7,7 @@ use interlane_primitives::limits::MAX_BODY_BYTES;
 use interlane_primitives::{Header, NodeId, Parameters, Signed, Slot, SlotHeader, codec};
 use interlane_settlement::BlockBuilder;
 
-use super::budget::{SIGNATURE_WORK, WorkBudget};
+use super::budget::{WorkBudget, compute_slot_work};
 
 /// Encoded size of one sequencer's slots.
 const MAX_SIGNER_BYTES: usize = 128 << 20;
@@ -63,9 +63,7 @@ impl SlotPool {
             let number = builder.slot_tip().number + 1;
             let (candidates, epoch_id) = (leader.slots.get(&number).into_iter().flatten(), builder.epoch().id);
             let is_extended = candidates.filter(|(slot, _)| slot.header.value.epoch_id == epoch_id).any(|(slot, _)| {
-                let signature_count: usize = slot.entries.iter().map(|entry| entry.certificate.signatures.len()).sum();
-                // Most signatures were checked on arrival, so they count half.
-                if !budget.charge_work((1 + signature_count) * SIGNATURE_WORK / 2) {
+                if !budget.charge_work(compute_slot_work(slot)) {
                     return false;
                 }
                 let result = builder.add_slot(slot.clone());

@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use interlane_execution::abi::{GATEWAY_ADDRESS, IGateway};
 use interlane_log::{Ancestry, Application, Config, Log};
 use interlane_network::Direction;
-use interlane_primitives::{Address, Block, Body, ForcedBatch, Hashable, Header, Item};
+use interlane_primitives::{Address, Attestation, Block, Body, ForcedBatch, Hash, Hashable, Header, Item, Signed};
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::Settlement;
 use interlane_wire::base::{BaseUpdate, ChainFilter, SubscribeBase};
@@ -46,10 +46,11 @@ impl Application for ForkProposer {
     }
 }
 
-/// Proposes blocks that hold `batches`, and that follow the settlement rules.
+/// Proposes blocks that hold `batches` and `attestations`, and that follow the settlement rules.
 struct ForcedProposer {
     genesis: Settlement,
     batches: Vec<ForcedBatch>,
+    attestations: Vec<Arc<Signed<Attestation>>>,
 }
 
 impl Application for ForcedProposer {
@@ -60,6 +61,7 @@ impl Application for ForcedProposer {
                 .fold(self.genesis.clone(), |parent, block| parent.apply(block, &verifier).unwrap().settlement);
             let mut builder = parent.begin_block(parent.get_next_interval_ms(), None, &verifier).unwrap();
             self.batches.iter().for_each(|batch| builder.add_forced(batch.clone()).unwrap());
+            self.attestations.iter().for_each(|attestation| builder.add_attestation(attestation.clone()).unwrap());
             Some(Arc::new(builder.finish().block))
         })
     }
@@ -141,7 +143,12 @@ fn a_fee_for_forced_inclusion_is_taken_only_with_its_item_and_the_gas_to_run_it(
         Simulation::run(3, |simulation| async move {
             let mut cluster = Cluster::start(simulation).await;
             let genesis = Settlement::from_genesis(&cluster.keys.genesis).unwrap();
-            start_replica(&mut cluster, 3, Arc::new(ForcedProposer { genesis, batches: batches.clone() })).await;
+            start_replica(
+                &mut cluster,
+                3,
+                Arc::new(ForcedProposer { genesis, batches: batches.clone(), attestations: Vec::new() }),
+            )
+            .await;
             cluster.finalize_blocks(20).await;
             assert_eq!(!list_forced_items(&cluster, LEDGER).await.is_empty(), is_accepted, "{batches:?}");
         });
@@ -157,9 +164,28 @@ fn a_proposal_neither_voids_a_batch_nor_forces_a_transaction_without_a_call() {
             let items = vec![if is_voided { create_version_2_item(&cluster) } else { transaction }];
             let batches = vec![ForcedBatch { chain, gas: 21_000, items }];
             let genesis = Settlement::from_genesis(&cluster.keys.genesis).unwrap();
-            start_replica(&mut cluster, 3, Arc::new(ForcedProposer { genesis, batches })).await;
+            start_replica(&mut cluster, 3, Arc::new(ForcedProposer { genesis, batches, attestations: Vec::new() }))
+                .await;
             cluster.finalize_blocks(20).await;
             assert_eq!(list_forced_items(&cluster, chain).await, [], "chain {chain}, is_voided {is_voided}");
+        });
+    }
+}
+
+#[test]
+fn a_valid_proposal_above_the_work_budget_gets_no_vote() {
+    for (attestation_count, is_accepted) in [(200, true), (300, false)] {
+        Simulation::run(6, |simulation| async move {
+            let mut cluster = Cluster::start(simulation).await;
+            let genesis = Settlement::from_genesis(&cluster.keys.genesis).unwrap();
+            let attestation = Attestation { commitment_hashes: vec![Hash::ZERO; 256] };
+            let attestation = Arc::new(cluster.keys.validators[3].sign(cluster.keys.id(), attestation));
+            let attestations = vec![attestation; attestation_count];
+            start_replica(&mut cluster, 3, Arc::new(ForcedProposer { genesis, batches: Vec::new(), attestations }))
+                .await;
+            cluster.finalize_blocks(12).await;
+            let blocks = cluster.replay_blocks(0).await;
+            assert_eq!(blocks.iter().any(|block| block.body.attestations.len() == attestation_count), is_accepted);
         });
     }
 }

@@ -1,5 +1,6 @@
 //! Validators that lose their disks while their peers prune.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_base::Config;
@@ -7,10 +8,13 @@ use interlane_network::Direction;
 use interlane_primitives::Height;
 use interlane_runtime::simulation::{FileDamage, Simulation};
 use interlane_settlement::testing::TestNetwork;
-use interlane_wire::base::{GetBaseStatus, GetBlocks, GetSettlementSnapshot, ListSettlementSnapshots, SnapshotInfo};
+use interlane_wire::base::{
+    CertifiedHeader, GetBaseStatus, GetBlocks, GetSettlementSnapshot, ListSettlementSnapshots, SnapshotInfo,
+};
 use interlane_wire::log::{GetLogEntries, LogEntry};
 use interlane_wire::storage::GetRebuildHeight;
 use interlane_wire::{Method, Refusal};
+use parking_lot::Mutex;
 
 use crate::cluster::{Cluster, HOSTS, TIMEOUT, follow_from_genesis};
 use crate::recovery::halt_after_notarization;
@@ -93,6 +97,31 @@ fn peer_that_hides_its_old_snapshots_cannot_make_a_rebuilt_validator_skip_needed
         });
         simulation.wipe_disk(HOSTS[0]);
         restart_validator(&mut cluster, 0, Some(1)).await;
+        assert_holds_blocks_from(&cluster, 0, EARLIEST_HEIGHT).await;
+    });
+}
+
+#[test]
+fn log_floor_that_is_far_from_its_snapshot_is_refused() {
+    Simulation::run(15, |simulation| async move {
+        let mut cluster = start_pruned_cluster(simulation.clone(), [Some(1); 4]).await;
+        let mut floors = cluster.events.iter().filter_map(|event| {
+            Some(CertifiedHeader { header: event.block.header.clone(), certificate: event.block.certificate.clone()? })
+        });
+        // No peer has the entries after the first, and the second skips entries that the snapshot needs.
+        let false_floors = Arc::new(Mutex::new(vec![floors.next().unwrap(), floors.next_back().unwrap()]));
+        simulation.wipe_disk(HOSTS[0]);
+        cluster.start_validator(0).await;
+        let shared = false_floors.clone();
+        cluster.validators[&0].1.intercept_responses::<GetSettlementSnapshot>(
+            Direction::Incoming,
+            move |_, mut snapshot| {
+                snapshot.log_floor = shared.lock().pop().unwrap_or(snapshot.log_floor);
+                Some(snapshot)
+            },
+        );
+        cluster.wait_until_ready().await;
+        assert!(false_floors.lock().is_empty());
         assert_holds_blocks_from(&cluster, 0, EARLIEST_HEIGHT).await;
     });
 }

@@ -13,7 +13,10 @@ use interlane_runtime::simulation::Simulation;
 use interlane_settlement::Settlement;
 use interlane_settlement::testing::TestNetwork;
 use interlane_wire::Refusal;
-use interlane_wire::base::{BaseUpdate, ChainFilter, ChainUpdate, GetHeaders, SubscribeBase};
+use interlane_wire::base::{
+    BaseUpdate, ChainFilter, ChainUpdate, CompressedBaseUpdate, GetHeaders, SubscribeBase, SubscribeCompressedBase,
+};
+use interlane_wire::compression::CompressedField;
 use interlane_wire::log::GetNewestFinalization;
 
 /// The log entry that drops the three before it.
@@ -216,6 +219,40 @@ fn a_validator_that_is_overtaken_after_an_uncertified_block_keeps_its_subscripti
             assert!(subscription_count.load(Ordering::Relaxed) <= 2, "a source was replaced at height {height}");
             assert_eq!(event.unwrap().unwrap().block.header.height, height);
         }
+    });
+}
+
+#[test]
+fn a_feed_decompresses_neither_old_updates_nor_those_that_no_certificate_covers() {
+    Simulation::run(1, |simulation| async move {
+        let network = TestNetwork::new(1);
+        let log = record_log(&network);
+        let mut feed = start_feed(&simulation, &network, [None, None, None, None]);
+        let server = Network::from_genesis(
+            &simulation.start_process("base-0"),
+            &network.genesis,
+            Some(network.validators[0].clone()),
+        );
+        let genuine: CompressedBaseUpdate = codec::decode(&codec::encode(&log[0])).unwrap();
+        // Any attempt to decompress these ends the subscription.
+        let [old, invented] = [0, 1].map(|log_index| CompressedBaseUpdate {
+            header: Header { log_index, timestamp_ms: 1, ..genuine.header.clone() },
+            certificate: None,
+            chains: CompressedField(vec![0xff]),
+            ..genuine.clone()
+        });
+        server.serve_subscriptions(move |_, _: SubscribeCompressedBase, mut publisher| {
+            let updates = [old.clone(), invented.clone(), genuine.clone()];
+            async move {
+                for update in &updates {
+                    publisher.send(update).await;
+                }
+                std::future::pending().await
+            }
+        });
+        server.listen("base-0:1").unwrap();
+        let event = simulation.runtime().timeout(Duration::from_secs(5), feed.next()).await.unwrap().unwrap();
+        assert_eq!(event.block.header, log[0].header);
     });
 }
 
