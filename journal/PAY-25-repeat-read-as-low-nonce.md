@@ -40,7 +40,7 @@ A later tester's equal payments over viem's `fallback` gave 911 successes for 82
 its nonce again. With each payment through the next node of a healthy rollup, 200 successes made 57 payments.
 
 **Fix.** If a node has given out a transaction's nonce, it returns the hash once the transaction is ordered, or after 500 ms. Every node's pending nonce counts ordered
-transactions. The same script then gave 200 payments. The test is `a_sender_that_has_read_its_nonce_gets_the_next_one_from_every_node_after_its_send`.
+transactions. The same script then gave 200 payments. The test is `a_sender_that_has_read_its_nonce_gets_the_next_one_from_every_node_after_its_send`, seen to fail without the fix.
 
 **Cost.** Such a send took 63 ms instead of 12 ms, one run each on a loaded machine. Its receipt comes no later. The project's clients ask a second node more often, because
 they hedge after 25 ms. A sender that counts its own nonces does not wait. The wallet workloads were not measured.

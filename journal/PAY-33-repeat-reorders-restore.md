@@ -6,7 +6,7 @@ Found by a model tester of the fix of PAY-31. In a pool that was 91% full, one s
 
 **Fix.** A record has two times. A repeat renews only the one for its age, and so does a replacement, which had the same effect.
 
-**Test.** `a_repeat_or_replacement_keeps_the_time_of_the_first_admission`. It needs the new field, so it was not run without the fix.
+**Test.** `a_repeat_or_replacement_keeps_the_time_of_the_first_admission`, seen to fail if a repeat renews both times. The earlier case `9-resend-does-not-renew-stored-transaction.mjs` still exits 0.
 
 **Case.** The tester's `2-repeat-reorders-restored-pool.mjs` exits 0.
 

@@ -6,6 +6,6 @@ Found by a model tester of the fix of WRONG-27. With viem polling such a filter,
 
 **Fix.** A filter misses no block after its `toBlock`. One whose next block is pruned behaved alike (WRONG-37).
 
-**Test.** `a_filter_misses_no_block_that_is_pruned_or_after_its_to_block`. It was not run without the fix. The tester's `4-ended-filter-makes-endless-empty-blocks.mjs` exits 0.
+**Test.** `a_filter_misses_no_block_that_is_pruned_or_after_its_to_block`, seen to fail without the fix. The tester's `4-ended-filter-makes-endless-empty-blocks.mjs` exits 0.
 
 **Cost.** None known.

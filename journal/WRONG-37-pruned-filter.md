@@ -7,6 +7,6 @@ The idle rollup's block number, read every 20 s, was 336, 339, 341 and 344.
 
 **Fix.** A filter misses only blocks that the node has. The same script then read one number four times.
 
-**Test.** `a_filter_misses_no_block_that_is_pruned_or_after_its_to_block`.
+**Test.** `a_filter_misses_no_block_that_is_pruned_or_after_its_to_block`. It takes the new parameter, so only the script was seen to fail without the fix.
 
 **Cost.** None.

@@ -1,7 +1,7 @@
 # Search: what bounds each RPC method
 
 By a model developer, by reading `crates/rpc` and the parts of `crates/rollup` that it calls. Anyone may call every method, so nothing is authorized; the question is
-what a call takes before a limit applies. Only the rows under "Found" that name a test were run.
+what a call takes before a limit applies. Only the rows under "Found" that name a test were run; those of 2 s, 100 ms and 4 MiB were seen to fail without their bounds.
 
 **Before any method.** A connection takes a permit at `accept`. A request's bytes are reserved as they arrive, up to 16 MiB. The envelope is parsed without its
 parameters. Then come the address's rate limit, which transactions are spared, and a count of the parameters' JSON values. Only then are they decoded.
