@@ -107,6 +107,34 @@ fn the_key_of_the_leader_is_replaced() {
     assert_no_delay([2, 1, 0], 1, async |cluster| replace_sequencer(cluster, 0));
 }
 
+#[test]
+fn a_batcher_takes_the_position_of_the_leader_or_of_another_batcher() {
+    for index in [0, 2] {
+        let configure = |config: &mut interlane_rollup::Config| {
+            let registry = &mut Arc::make_mut(&mut config.genesis).registry;
+            registry.leader_count = 1;
+            (registry.chains[1].batchers, registry.chains[2].batchers) = (vec![1], vec![2]);
+        };
+        run_configured_cluster(configure, async |mut cluster| {
+            cluster.start_default_relayer();
+            let (sequencers, new_key) = (&cluster.keys.sequencers, NodeKey::from_secret([99; 32]));
+            restart_host(&cluster, "sequencer-3", &new_key, 0);
+            let operations = vec![
+                RegistryOperation::SetAddress { node: new_key.id(), address: "sequencer-3:1".into() },
+                RegistryOperation::ReplaceSequencer { old: sequencers[1].id(), new: new_key.id() },
+                RegistryOperation::ReplaceSequencer { old: sequencers[index].id(), new: sequencers[1].id() },
+            ];
+            schedule_change(&cluster, operations);
+            cluster.sleep_ms(3_000).await;
+            assert_eq!(cluster.nodes[OPERATOR].get_registry().change_count, 1);
+            for _ in 0..3 {
+                let report = cluster.run_traffic(async |_| {}).await;
+                assert!(report.max_latency < Duration::from_millis(625), "position {index}: {report:?}");
+            }
+        });
+    }
+}
+
 fn replace_sequencer(cluster: &Cluster, index: usize) {
     let (keys, new_key) = (&cluster.keys, NodeKey::from_secret([99; 32]));
     restart_host(cluster, "sequencer-3", &new_key, 0);
