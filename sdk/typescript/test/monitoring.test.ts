@@ -37,7 +37,7 @@ test("the alert rules and the manual name only metrics that the code records", (
   }
 });
 
-test("the finality alert fires on a height that is constant or no longer exported", () => {
+test("alerts fire on a height that is constant or no longer exported, and on the first disk error", () => {
   execFileSync("promtool", ["test", "rules", join(repositoryRoot, "sdk/typescript/test/support/alert-tests.yml")]);
 });
 

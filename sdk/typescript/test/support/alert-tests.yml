@@ -29,3 +29,25 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations: { summary: No base block has been finalized for a minute }
+  - interval: 10s
+    input_series:
+      - series: interlane_resource_errors_total{instance="first"}
+        values: _x6 3x60
+      - series: interlane_storage_write_errors_total{instance="later"}
+        values: 1x50 2x16
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: InterlaneDiskErrors
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: first }
+            exp_annotations: { summary: first cannot write to its disk }
+          - exp_labels: { severity: critical, instance: later }
+            exp_annotations: { summary: later cannot write to its disk }
+      - eval_time: 7m
+        alertname: InterlaneDiskErrors
+        exp_alerts: []
+      - eval_time: 10m
+        alertname: InterlaneDiskErrors
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: later }
+            exp_annotations: { summary: later cannot write to its disk }
