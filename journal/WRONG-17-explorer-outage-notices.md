@@ -23,3 +23,6 @@ out before, which gave 16 s and 23 s, in one run each. Its test is `endpoints_th
 The older test "a frozen explorer shows the age of its data" failed once after these changes, at a load average near 200: some notice stayed for 30 s after the explorer was resumed.
 The test did not print which, and now does. It passed in the 8 other runs. Two guesses were not confirmed. A finalized transaction that stays in a pool would cause the new notice, but no
 node reported one for over 2 s in 353 payments with paused verifiers, paused sequencers and resends. And 54 explorers that were frozen at random moments all recovered within 5.5 s.
+
+It was then run 18 more times on two cores beside 6 to 16 busy loops, twice with the whole file, and always passed. Reading it found one race, WRONG-40, but that fails an earlier step.
+A notice is also right while samples take over 6 s, or a node misses its 2 s to answer, so an overloaded machine can explain the failure. That was not confirmed.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use interlane_channel::ProvenDelivery;
 use interlane_follower::BaseView;
 use interlane_primitives::limits::MAX_CHAINS;
-use interlane_primitives::{ChainId, ChainSpec, Delivery, NodeId};
+use interlane_primitives::{ChainId, ChainSpec, Delivery, Item, NodeId};
 use interlane_wire::Refusal;
 use interlane_wire::sequencer::{AdmittedTransaction, SubmitDeliveries, SubmitTransactions};
 
@@ -99,6 +99,12 @@ fn admit_delivery(sequencer: &Sequencer, view: &BaseView, delivery: Arc<Delivery
     let chains_root = chains_root.ok_or_else(|| {
         Refusal::NotFound(format!("{} is not a recent canonical header at height {}", header.hash, header.height))
     })?;
+    // The anchor of its batch reaches `header`. A chain skips a whole batch that its rules cannot decode.
+    let required = Item::Delivery(delivery.clone()).get_rules_version();
+    let active = view.registry().rules.get_version_at(header.height);
+    if required > active {
+        return Err(Refusal::Invalid(format!("its encoding needs rules version {required}, active version {active}")));
+    }
     let proven = ProvenDelivery::new(sequencer.network.network_id(), delivery).map_err(refuse_proof)?;
     proven.check_header(header.hash, chains_root).map_err(refuse_proof)?;
     sequencer.batcher.lock().deliveries.insert(proven).map_err(|error| Refusal::Unavailable(error.to_string()))

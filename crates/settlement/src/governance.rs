@@ -26,7 +26,7 @@ impl BlockBuilder<'_> {
 
             let registry = apply_change(current, change, parent.genesis_parameters(), builder.height())?;
             if builder.rules_version() >= RulesVersion::V2 {
-                check_new_problems(current, &registry, parent.fault_key(), builder.rules_version())?;
+                check_new_problems(current, change, &registry, parent.fault_key(), builder.rules_version())?;
             }
             builder.state.set_registry(parent.network_id(), registry);
             builder.body.changes.push(approved);
@@ -58,7 +58,7 @@ pub fn preview_change(
 ) -> Result<Registry, SettlementError> {
     check_sequence(registry, change)?;
     let changed = apply_change(registry, change, &genesis.parameters, header.height + 1)?;
-    check_new_problems(registry, &changed, genesis.fault_key, RulesVersion::NEWEST)?;
+    check_new_problems(registry, change, &changed, genesis.fault_key, RulesVersion::NEWEST)?;
     let activates_version_2 = |operation: &RegistryOperation| matches!(operation, RegistryOperation::ActivateRules(activation) if activation.version == RulesVersion::V2);
     if registry.rules.get_current_version() == RulesVersion::V1 && change.operations.iter().any(activates_version_2) {
         let message = "rules version 2 reprices the calls in flight of version 1; activate version 3 or later instead";
@@ -168,10 +168,18 @@ fn apply_change(
 /// Refuses what a genesis would be refused for, unless `current` has it too: older rules may have admitted it.
 fn check_new_problems(
     current: &Registry,
+    change: &RegistryChange,
     changed: &Registry,
     fault_key: Option<NodeId>,
     version: RulesVersion,
 ) -> Result<(), SettlementError> {
+    // These cannot wait. A freeze keeps a key that was to retire, whose address its successor may already have.
+    let removes_power = |operation: &RegistryOperation| {
+        matches!(operation, RegistryOperation::FreezeChain(_) | RegistryOperation::RevokeVerifier { .. })
+    };
+    if version >= RulesVersion::V3 && change.operations.iter().all(removes_power) {
+        return Ok(());
+    }
     let includes_risks = !is_test_network(current, fault_key);
     let known = BTreeSet::from_iter(list_problems(current, includes_risks, version)?);
     let problem = list_problems(changed, includes_risks, version)?.into_iter().find(|problem| !known.contains(problem));

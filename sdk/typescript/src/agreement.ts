@@ -34,8 +34,6 @@ const OFFCHAIN_LOOKUP_SELECTOR = toFunctionSelector("OffchainLookup(address,stri
 export interface Answer {
   result?: any;
   error?: RpcRequestError;
-  /** Whether the node had just admitted the submitted bytes, and they may have been signed twice. */
-  isRepeat?: boolean;
 }
 
 /** A nonce that another pooled transaction has taken is a refusal, although its code is that of an overload. */
@@ -53,7 +51,7 @@ export async function fetchAnswer(connection: Connection, method: string, params
     if (!(error instanceof RpcRequestError)) throw error;
     // The node has admitted these bytes a moment ago.
     const isRepeat = error.code === REPEATED_SEND_CODE && error.details.startsWith("repeated send");
-    if (method === "eth_sendRawTransaction" && isRepeat) return { result: error.data, isRepeat };
+    if (method === "eth_sendRawTransaction" && isRepeat) return { result: error.data };
     if (isRefusal(error)) return { error };
     throw error;
   }
@@ -165,7 +163,6 @@ export async function fetchAgreedResult(
       subject: method,
       fetchReply: (connection) => fetchAnswer(connection, method, pinnedParams).catch(recordPruning),
       countMissing,
-      isOrdered: method === "eth_getTransactionCount",
       ...(method === "eth_getTransactionReceipt" && RECEIPT_HOLD),
     });
     const isCheckable = ESTIMATE_METHODS.includes(method) || (checkLoneResult && !answers[0].error);

@@ -40,7 +40,7 @@ export interface Query<T> {
   holdMs?: number;
   /** How long a node usually holds it, after which another endpoint is asked. */
   expectedHoldMs?: number;
-  /** Whether to keep the order of `network.json` among all but very slow endpoints, so that processes ask the same ones. */
+  /** Whether to keep the order of `network.json`, whatever the latencies, so that processes ask the same ones. */
   isOrdered?: boolean;
 }
 
@@ -89,7 +89,7 @@ export class Endpoints {
     expectedHoldMs = 0,
     isOrdered = false,
   }: Query<T>): Promise<T[]> {
-    const unasked = this.#rankEndpoints(isOrdered ? MAX_HEDGE_DELAY_MS : MIN_HEDGE_DELAY_MS);
+    const unasked = isOrdered ? [...this.#endpoints] : this.#rankEndpoints();
     const fastestMs = this.#rankEndpoints()[0]?.latencyMs ?? 0;
     const hedgeDelayMs = Math.min(Math.max(2 * fastestMs, MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS);
     const running = new Map<Endpoint, { startMs: number; controller: AbortController }>();
@@ -217,8 +217,8 @@ export class Endpoints {
       .map((endpoint) => endpoint.watchMessage(id, onUpdate));
   }
 
-  #rankEndpoints(stepMs: number = MIN_HEDGE_DELAY_MS): Endpoint[] {
-    const getRank = ({ latencyMs }: Endpoint) => Math.floor(latencyMs / stepMs);
+  #rankEndpoints(): Endpoint[] {
+    const getRank = ({ latencyMs }: Endpoint) => Math.floor(latencyMs / MIN_HEDGE_DELAY_MS);
     return [...this.#endpoints].sort((left, right) => getRank(left) - getRank(right));
   }
 

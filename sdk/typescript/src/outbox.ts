@@ -12,21 +12,25 @@ import { enforceLimit, sleep, type TimeLimit } from "./polling.js";
 const MAX_RESERVATIONS = 65_536;
 const MAX_PAYMENTS = 10_000;
 const REPEAT_WINDOW_MS = 1_000;
-/** The time that the process whose bytes one endpoint has admitted first gets to reach the next endpoint. */
+/** The time that the process whose transaction has taken a nonce on one endpoint gets to reach the next endpoint. */
 const RIVAL_DELAY_MS = 250;
+const TAKEN_NONCE_PATTERN = /^(replacement transaction underpriced|nonce too low)/;
+const MAX_SALT = 4096;
 
 /** No refusal is final, because any endpoint that saw the bytes can still have them executed. */
 export type Submission =
-  | { isAdmitted: true; answerCount: number; isRepeat: boolean }
-  | { isAdmitted: false; cause: RpcRequestError | EndpointError };
+  { isAdmitted: true; answerCount: number } | { isAdmitted: false; cause: RpcRequestError | EndpointError };
 
 /** Shared by all transports and clients of a chain, so that they never pick the same nonce. */
 const statesByChain = new WeakMap<ChainEntry, ReturnType<typeof createState>>();
 
 function createState() {
   return {
+    salt: BigInt(1 + (crypto.getRandomValues(new Uint32Array(1))[0] % MAX_SALT)),
     /** When each sender's nonce was last used, and by which transaction. */
     reservations: new BoundedMap<string, { timeMs: number; hash: Hash | null }>(MAX_RESERVATIONS),
+    /** The most that each payment can take from the native balance, by sender and nonce. */
+    costs: new BoundedMap<string, bigint>(MAX_RESERVATIONS),
     payments: new BoundedMap<Hash, Payment>(MAX_PAYMENTS),
     /** The transactions for which a transport has returned a hash, by sender and nonce. */
     acknowledged: new BoundedMap<string, SignedTransaction>(MAX_PAYMENTS),
@@ -47,24 +51,38 @@ export class TransactionOutbox {
     statesByChain.set(endpoints.entry, this.#state);
   }
 
+  /** A small number that differs between processes. Added to a limit, it gives their equal transactions other hashes. */
+  get salt(): bigint {
+    return this.#state.salt;
+  }
+
   getPayment(hash: Hash): Payment | undefined {
     return this.#state.payments.get(hash);
   }
 
-  addPayment(payment: Payment): void {
+  /** Returns the most that this process's payments of `sender` with the nonces `startNonce..endNonce` can cost. */
+  sumCosts(sender: Address, startNonce: number, endNonce: number): bigint {
+    let sum = 0n;
+    for (let nonce = Math.max(startNonce, endNonce - MAX_RESERVATIONS); nonce < endNonce; nonce++) {
+      sum += this.#state.costs.get(formatKey(sender, nonce)) ?? 0n;
+    }
+    return sum;
+  }
+
+  addPayment(payment: Payment, cost: bigint): void {
     this.#reserveNonce(payment);
+    this.#state.costs.set(formatKey(payment.sender, payment.nonce), cost);
     if (payment.hash) this.#state.payments.set(payment.hash, payment);
   }
 
-  /** Submits `transaction`, or returns null if this process or another is sending the same bytes or has just sent them. */
+  /** Submits `transaction`, or returns null if this process is sending the same bytes or has just sent them. */
   async submitOnce(transaction: SignedTransaction): Promise<Submission | null> {
     const { repeatDeadlines } = this.#state;
     if (performance.now() < (repeatDeadlines.get(transaction.hash) ?? 0)) return null;
-    const isNew = repeatDeadlines.get(transaction.hash) === undefined && !this.getPayment(transaction.hash);
     repeatDeadlines.set(transaction.hash, Infinity);
-    const submission = await this.submitTransaction(transaction, 2, isNew);
+    const submission = await this.submitTransaction(transaction, 2, true);
     repeatDeadlines.set(transaction.hash, submission.isAdmitted ? performance.now() + REPEAT_WINDOW_MS : 0);
-    return isNew && submission.isAdmitted && submission.isRepeat ? null : submission;
+    return submission;
   }
 
   /** Keeps `transaction` even if all nodes lose it, because an equal one with its nonce would get its receipt. */
@@ -136,7 +154,7 @@ export class TransactionOutbox {
 
   /**
    * Hands `transaction` to `count` endpoints. Two by default, because one can accept it and drop it. With
-   * `isSequential`, of several processes that send the same bytes, all but one get a repeat from each endpoint.
+   * `isSequential`, of several processes that use one nonce, all but one are refused by each endpoint.
    */
   async submitTransaction(
     transaction: Pick<SignedTransaction, "sender" | "nonce"> & { raw: Hex },
@@ -149,11 +167,19 @@ export class TransactionOutbox {
       const refusalCount = answers.filter(({ error }) => error).length;
       return Math.max(refusalCount, answers.length - refusalCount);
     };
-    let answerCount = 0;
+    let hasWaited = false;
     const fetchReply = async (connection: Connection) => {
-      const answer = await fetchAnswer(connection, method, [transaction.raw]);
-      if (isSequential && answerCount++ === 0 && answer.isRepeat) await sleep(RIVAL_DELAY_MS);
-      return answer;
+      const reply = fetchAnswer(connection, method, [transaction.raw]);
+      const error = await reply.then(
+        ({ error }) => error,
+        (error) => error,
+      );
+      const isTaken = TAKEN_NONCE_PATTERN.test(error?.details ?? "");
+      if (isSequential && isTaken && !hasWaited) {
+        hasWaited = true;
+        await sleep(RIVAL_DELAY_MS);
+      }
+      return reply;
     };
     try {
       const answers = await this.endpoints.query({
@@ -170,8 +196,7 @@ export class TransactionOutbox {
         // viem would turn the refusal's text into a definite error.
         throw new EndpointError(refusals, "one endpoint refused the transaction, and no second one agrees");
       }
-      const isRepeat = answers.filter((answer) => answer.isRepeat).length >= Math.min(2, this.endpoints.count);
-      return isAdmitted ? { isAdmitted, answerCount: answers.length, isRepeat } : { isAdmitted, cause: refusals[0] };
+      return isAdmitted ? { isAdmitted, answerCount: answers.length } : { isAdmitted, cause: refusals[0] };
     } catch (cause) {
       return { isAdmitted: false, cause: cause as EndpointError };
     }

@@ -42,8 +42,8 @@ import { createChainTransport } from "./transport.js";
 
 const SALT_BYTES = 16;
 const TRANSFER_GAS = 21_000n;
-/** A cancellation also fills at most this many unused nonces below its own. */
-const MAX_FILLED_NONCES = 64;
+/** A cancellation also fills at most this many unused nonces below its own. No node pools a transaction past more. */
+const MAX_FILLED_NONCES = 65_536;
 /** The EIP-1193 and CAIP-25 errors after which a wallet has signed nothing: rejected, unauthorized and unsupported. */
 const WALLET_REFUSAL_CODES = [4001, 4100, 4200, 5000];
 const UNKNOWN_METHOD_CODES = [-32601, -32004];
@@ -75,6 +75,10 @@ interface PreparedCall {
   gas: bigint;
   maxFeePerGas: bigint;
   maxPriorityFeePerGas: bigint;
+}
+
+function computeCost({ value, gas, maxFeePerGas }: PreparedCall): bigint {
+  return value + gas * maxFeePerGas;
 }
 
 /** Returns bytes that the gateway ignores, and that make a call unique. None is zero, so they always cost the same gas. */
@@ -150,7 +154,7 @@ export class PaymentSender {
     for (let minNonce = 0; ;) {
       const readMs = performance.now();
       const [prepared, account] = await Promise.all([this.prepareCall(call), this.#fetchAccount()]);
-      await this.#checkBalance(prepared, account.balance);
+      await this.#checkBalance(computeCost(prepared), account.balance);
       if (options.force) await this.#createLedgerSender().#checkForcingBalance();
       const payment = await this.#resolver.outbox.runInOrder(this.#address, limit, async () => {
         // A forced transaction cannot wait for the pooled ones, so it takes the nonce of the first of them.
@@ -161,6 +165,7 @@ export class PaymentSender {
               Math.max(minNonce, account.pendingNonce),
               readMs,
             );
+        await this.#checkRemainingBalance(computeCost(prepared), nonce, account, limit);
         options.signal?.throwIfAborted();
         return this.#signPayment(prepared, nonce, Number(account.blockNumber) + 1, options, limit);
       });
@@ -325,11 +330,7 @@ export class PaymentSender {
   }
 
   /** A refusal after the submission would prove nothing, so the usual cause of one is ruled out before. */
-  async #checkBalance(
-    { value, gas, maxFeePerGas }: Pick<PreparedCall, "value" | "gas" | "maxFeePerGas">,
-    provedBalance: bigint,
-  ): Promise<void> {
-    const cost = value + gas * maxFeePerGas;
+  async #checkBalance(cost: bigint, provedBalance: bigint): Promise<void> {
     if (cost <= provedBalance) return;
     const balance = await getBalance(this.#reader, { address: this.#address, blockTag: "pending" });
     if (cost <= balance) return;
@@ -338,9 +339,30 @@ export class PaymentSender {
     );
   }
 
+  /**
+   * Checks that `cost` is left after this process's payments below `nonce`. They usually cost less than their limits,
+   * so they get two retry intervals to become final.
+   */
+  async #checkRemainingBalance(
+    cost: bigint,
+    nonce: number,
+    account: { nonce: number; balance: bigint },
+    limit: TimeLimit,
+  ): Promise<void> {
+    const sumEarlierCosts = () => this.#resolver.outbox.sumCosts(this.#address, account.nonce, nonce);
+    if (sumEarlierCosts() === 0n) return;
+    const retryIntervalMs = getRetryIntervalMs(this.interlane.network.genesis);
+    const deadlineMs = Math.min(limit.deadlineMs, performance.now() + 2 * retryIntervalMs);
+    while (cost + sumEarlierCosts() > account.balance && account.nonce < nonce && performance.now() < deadlineMs) {
+      await sleep(retryIntervalMs / 10, limit.signal);
+      account = await this.#fetchAccount();
+    }
+    await this.#checkBalance(cost + sumEarlierCosts(), account.balance);
+  }
+
   /** Checks that the account can pay any fee on this chain, which is the ledger. */
   async #checkForcingBalance(): Promise<void> {
-    await this.#checkBalance({ value: 0n, gas: TRANSFER_GAS, maxFeePerGas: 1n }, (await this.#fetchAccount()).balance);
+    await this.#checkBalance(TRANSFER_GAS, (await this.#fetchAccount()).balance);
   }
 
   /** A forced transaction with a nonce gap is skipped. Without any endpoint, that cannot be checked. */
@@ -376,7 +398,7 @@ export class PaymentSender {
     // The wallet can still answer after `limit`, and `onSigned` then gets the hash.
     const recordPayment = async () => {
       if (isWalletManaged) payment.hash = await this.#sendThroughWallet(prepared, nonce);
-      this.#resolver.outbox.addPayment(payment);
+      this.#resolver.outbox.addPayment(payment, computeCost(prepared));
       if (isWalletManaged) await onSigned?.({ ...payment });
     };
     try {
@@ -474,7 +496,10 @@ export class PaymentSender {
     const needsNewNonce = isExpired && account.nonce > payment.nonce;
     const lastNonce = needsNewNonce ? nextNonce : payment.nonce;
     const firstUnusedNonce = Math.min(nextNonce, lastNonce);
-    const minNonce = needsNewNonce ? lastNonce : Math.max(account.nonce, lastNonce - MAX_FILLED_NONCES);
+    if (lastNonce - firstUnusedNonce > MAX_FILLED_NONCES) {
+      throw new RangeError(`nonce ${lastNonce} is over ${MAX_FILLED_NONCES} above the next nonce, ${firstUnusedNonce}`);
+    }
+    const minNonce = needsNewNonce ? lastNonce : account.nonce;
     const [hashes, transactions]: [Hash[], SignedTransaction[]] = [[], []];
     const isLocal = this.client.account.type === "local";
     for (let nonce = lastNonce; nonce >= minNonce; nonce--) {

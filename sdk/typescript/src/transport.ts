@@ -22,6 +22,8 @@ import { decodeTransaction } from "./payment.js";
 import { getTimeoutMs, pollUntilFound } from "./polling.js";
 
 const METHOD_NOT_SUPPORTED_CODE = -32004;
+/** With any salt, this stays below a transaction's limit of 16,777,216. */
+const MAX_SALTED_GAS = 16_000_000n;
 
 function createRpcError(endpoints: Endpoints, method: string, code: number, message: string, data?: unknown) {
   return new RpcRequestError({
@@ -90,10 +92,26 @@ async function sendAndWait(endpoints: Endpoints, raw: Hex, timeout?: Hex | numbe
 /** The endpoints that answer may lack the sender's last transaction. With its nonce, an equal one has equal bytes. */
 async function fetchPendingNonce(endpoints: Endpoints, sender: Address): Promise<Hex> {
   const readMs = performance.now();
-  const readNonce = () => fetchAgreedResult(endpoints, "eth_getTransactionCount", [sender, "pending"]);
-  // A node reports a repeated send only if it has given out the nonce twice, and a rival can have it from another node.
-  const reported = Math.max(...(await Promise.all([readNonce(), readNonce()])).map(Number));
+  const reported = Number(await fetchAgreedResult(endpoints, "eth_getTransactionCount", [sender, "pending"]));
   return numberToHex(await new TransactionOutbox(endpoints).findUnusedNonce(sender, reported, readMs));
+}
+
+/**
+ * Fills a transaction that has no nonce. Another process can get the same one, and equal bytes would share a receipt. A
+ * node's "repeated send" cannot show that, because a lying endpoint can cause it. So one limit gets this process's salt.
+ */
+async function fillNewTransaction(endpoints: Endpoints, [fields, ...others]: any[]): Promise<unknown> {
+  const request = { ...fields, nonce: await fetchPendingNonce(endpoints, fields.from) };
+  const fillRequest = (request: object) => fetchAgreedResult(endpoints, "eth_fillTransaction", [request, ...others]);
+  const filled = await fillRequest(request);
+  const canSalt = (name: string) =>
+    !request[name] && filled.tx[name] && (name !== "gas" || BigInt(filled.tx.gas) <= MAX_SALTED_GAS);
+  const name = ["gas", "maxFeePerGas"].find(canSalt);
+  if (!name) return filled;
+  return fillRequest({
+    ...request,
+    [name]: numberToHex(BigInt(filled.tx[name]) + new TransactionOutbox(endpoints).salt),
+  });
 }
 
 async function routeRequest(endpoints: Endpoints, method: string, params: any[]): Promise<unknown> {
@@ -103,7 +121,7 @@ async function routeRequest(endpoints: Endpoints, method: string, params: any[])
   if (method === "eth_getLogs") return fetchLogs(endpoints, params);
   if (method === "eth_getTransactionCount" && params[1] === "pending") return fetchPendingNonce(endpoints, params[0]);
   if (method === "eth_fillTransaction" && params[0]?.from && (params[0].nonce ?? null) === null) {
-    params = [{ ...params[0], nonce: await fetchPendingNonce(endpoints, params[0].from) }, ...params.slice(1)];
+    return fillNewTransaction(endpoints, params);
   }
   // viem's `watchEvent` and `watchContractEvent` then poll `eth_getLogs`.
   if (method.includes("Filter")) {

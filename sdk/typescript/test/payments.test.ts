@@ -242,6 +242,17 @@ test("a payment that cannot be stored or afforded is not sent, and leaves no gap
   await assert.rejects(sender.sendMessage({ ...parameters, amount }), /insufficient funds/);
 });
 
+test("of concurrent payments, one that the balance no longer covers is not signed", async () => {
+  await flushPayments();
+  const [sender, payments] = [createSender(), [] as Payment[]];
+  const amount = ((await reader.getBalance({ chain: source.name, address: account.address })) * 6n) / 10n;
+  const parameters = { ...createPayment(), amount, onSigned: (payment: Payment) => void payments.push(payment) };
+  const results = await Promise.allSettled([0, 1].map(() => sender.sendMessage({ ...parameters, timeoutMs: 30_000 })));
+  assert.deepEqual([payments.length, results.map(({ status }) => status).sort()], [1, ["fulfilled", "rejected"]]);
+  const hash = await sender.sendMessage(createPayment());
+  assert.equal((await sender.waitForMessageOutcome({ hash })).status, "executed");
+});
+
 test("a browser wallet's payment is found if the wallet fails after sending it, or signs it again", async () => {
   const parameters = createPayment();
   const failing = createBrowserSender((send) => send().then(() => Promise.reject(new Error("connection lost"))));
@@ -502,6 +513,21 @@ test("a cancellation releases no payment from behind a nonce gap", async (contex
   });
   await flushPayments();
   assert.equal(await getBalance({ recipient }), 0n);
+});
+
+test("a payment is cancelled above any number of unfinalized nonces", async (context) => {
+  await flushPayments();
+  const lost = await losePayment(context, createPayment());
+  const nonce = lost.nonce + 70;
+  const raw = await account.signTransaction({
+    chainId: source.chainId,
+    nonce,
+    to: createAddress(),
+    gas: 21_000n,
+    gasPrice: 1n,
+  });
+  const payment = { ...lost, nonce, data: "0x" as const, raw, hash: keccak256(raw) };
+  assert.deepEqual(await createSender().cancelPayment(payment, { timeoutMs: 120_000 }), { status: "cancelled" });
 });
 
 test("a payment that a node holds keeps its nonce after the retry interval", async (context) => {

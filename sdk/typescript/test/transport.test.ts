@@ -8,7 +8,6 @@ import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { Endpoint } from "../src/endpoint.js";
 import { createTransport, getChain, type NetworkFile } from "../src/index.js";
 import { getRetryIntervalMs } from "../src/network.js";
-import { waitUntil } from "./support/devnet.js";
 import type { Answer } from "./support/lying-endpoint.js";
 import { CHAIN_ID, genesis, startEndpoints } from "./support/mock-chain.js";
 
@@ -23,14 +22,17 @@ async function createTransfer(context: TestContext, answers: Answer[]) {
   return createNetworkTransfer((await startEndpoints(context, answers)).network);
 }
 
-function createNetworkTransfer(network: NetworkFile) {
-  const account = privateKeyToAccount(generatePrivateKey());
+function createNetworkTransfer(
+  network: NetworkFile,
+  account = privateKeyToAccount(generatePrivateKey()),
+  gas?: bigint,
+) {
   const wallet = createWalletClient({
     account,
     chain: getChain(network, CHAIN_ID),
     transport: createTransport(network, CHAIN_ID),
   });
-  return () => wallet.sendTransaction({ to: account.address, value: 1n });
+  return () => wallet.sendTransaction({ to: account.address, value: 1n, gas });
 }
 
 test("consecutive equal transfers are distinct, although the endpoints lag", async (context) => {
@@ -62,64 +64,62 @@ test("one fast refusal does not outweigh slow admissions", async (context) => {
   assert.match(await sendTransfer(), /^0x/);
 });
 
-const repeatingAnswer: Answer = (method, params) =>
-  method === "eth_sendRawTransaction"
-    ? Promise.reject({ code: -32003, message: "repeated send: a repeat", data: keccak256(params[0]) })
-    : laggingAnswer(method, params);
-
 test("a node that has just admitted a transaction counts as admitting it", async (context) => {
-  for (const answers of [
-    [repeatingAnswer, laggingAnswer],
-    [laggingAnswer, repeatingAnswer],
-  ]) {
-    assert.match(await (await createTransfer(context, answers))(), /^0x/);
-  }
-  // The nodes admit the first submission, and their answers are lost.
-  const loseAnswer: Answer = () => Promise.reject({ code: -32603, message: "internal error" });
-  let answer = loseAnswer;
-  const sendingAnswer: Answer = (method, params) =>
-    (method === "eth_sendRawTransaction" ? answer : laggingAnswer)(method, params);
-  const sendTransfer = await createTransfer(context, [sendingAnswer, sendingAnswer]);
-  await assert.rejects(sendTransfer(), /can execute until nonce 0 is used/);
-  answer = repeatingAnswer;
+  const answer: Answer = (method, params) =>
+    method === "eth_sendRawTransaction"
+      ? Promise.reject({ code: -32003, message: "repeated send: a repeat", data: keccak256(params[0]) })
+      : laggingAnswer(method, params);
+  const sendTransfer = await createTransfer(context, [answer, answer]);
   assert.match(await sendTransfer(), /^0x/);
 });
 
-test("a transfer that another process has just sent to two endpoints is a repeated send", async (context) => {
-  const sendTransfer = await createTransfer(context, [repeatingAnswer, repeatingAnswer, repeatingAnswer]);
-  await assert.rejects(sendTransfer(), /repeated send/);
+test("equal transfers of two processes have different hashes", async (context) => {
+  const { network } = await startEndpoints(context, [laggingAnswer, laggingAnswer]);
+  const account = privateKeyToAccount(generatePrivateKey());
+  let randomValue = 0;
+  context.mock.method(crypto, "getRandomValues", (array: Uint32Array) => array.fill(++randomValue));
+  for (const gas of [undefined, 21_000n]) {
+    const sendTransfer = () => createNetworkTransfer(structuredClone(network), account, gas)();
+    assert.notEqual(await sendTransfer(), await sendTransfer());
+  }
 });
 
-test("a new transfer goes to the second endpoint only after the first has answered or is overdue", async (context) => {
-  // Otherwise two processes could each be the first sender on one of the endpoints.
-  const arrivalTimesMs: number[] = [];
-  const answer: Answer = (method, params) => {
-    if (method === "eth_sendRawTransaction") arrivalTimesMs.push(performance.now());
-    return repeatingAnswer(method, params);
-  };
-  const { network } = await startEndpoints(context, [answer, answer]);
+test(
+  "equal transfers of two processes that set gas and fees have different hashes",
+  { todo: "PAY-43" },
+  async (context) => {
+    const { network } = await startEndpoints(context, [laggingAnswer, laggingAnswer]);
+    const account = privateKeyToAccount(generatePrivateKey());
+    const request = { to: account.address, value: 1n, gas: 21_000n, maxFeePerGas: 1n, maxPriorityFeePerGas: 0n };
+    const sendTransfer = () => {
+      const transport = createTransport(structuredClone(network), CHAIN_ID);
+      return createWalletClient({ account, chain: getChain(network, CHAIN_ID), transport }).sendTransaction(request);
+    };
+    assert.notEqual(await sendTransfer(), await sendTransfer());
+  },
+);
+
+test("a transfer goes to the first endpoint, however slow, and waits before the next if its nonce is taken", async (context) => {
+  // Otherwise two processes could each take the nonce on one of the endpoints.
+  const arrivals: { index: number; timeMs: number }[] = [];
+  const createAnswer =
+    (index: number): Answer =>
+    (method, params) => {
+      if (method !== "eth_sendRawTransaction") return laggingAnswer(method, params);
+      arrivals.push({ index, timeMs: performance.now() });
+      return Promise.reject({ code: -32005, message: "replacement transaction underpriced" });
+    };
+  const { network } = await startEndpoints(context, [0, 1].map(createAnswer));
+  context.mock.getter(Endpoint.prototype, "latencyMs", function (this: Endpoint) {
+    return this.name === new URL(network.base.rpcUrls[0]).origin ? 2000 : 0;
+  });
   const account = privateKeyToAccount(generatePrivateKey());
   const serializedTransaction = await account.signTransaction({ chainId: CHAIN_ID, gasPrice: 1n });
   const client = createWalletClient({ transport: createTransport(network, CHAIN_ID) });
   const startMs = performance.now();
-  await assert.rejects(client.sendRawTransaction({ serializedTransaction }), /repeated send/);
-  assert.ok(
-    arrivalTimesMs[1] - startMs >= 240,
-    `the second endpoint was asked after ${arrivalTimesMs[1] - startMs} ms`,
-  );
-});
-
-test("a transfer reads its nonce twice from the first endpoint and goes there, although others are faster", async (context) => {
-  const [first, ...others] = [0, 1, 2].map(() => context.mock.fn(laggingAnswer));
-  const { network } = await startEndpoints(context, [first, ...others]);
-  context.mock.getter(Endpoint.prototype, "latencyMs", function (this: Endpoint) {
-    return this.name === new URL(network.base.rpcUrls[0]).origin ? 200 : 0;
-  });
-  await createNetworkTransfer(network)();
-  const countCalls = (method: string) => first.mock.calls.filter((call) => call.arguments[0] === method).length;
-  await waitUntil("both reads and the submission", () => {
-    return countCalls("eth_getTransactionCount") >= 2 && countCalls("eth_sendRawTransaction") === 1;
-  });
+  await assert.rejects(client.sendRawTransaction({ serializedTransaction }), /underpriced/);
+  const delayMs = arrivals.find(({ index }) => index === 1)!.timeMs - startMs;
+  assert.ok(delayMs >= 240, `the second endpoint was asked after ${delayMs} ms`);
 });
 
 test("concurrent equal transfers never report one transaction twice", async (context) => {

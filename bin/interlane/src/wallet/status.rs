@@ -11,7 +11,7 @@ use super::account::resolve_address;
 use super::format::{format_quantity, format_table, format_time, get_chain_name, report_omissions};
 use super::payment::UnresolvedPayment;
 use super::resume::{REPLACEMENT_NOTE, is_replacement_final, warn_of_payments};
-use super::state::{PaymentStore, list_readable_records};
+use super::state::{PaymentRecord, PaymentStore, list_readable_records};
 use crate::output::print_diagnostic;
 
 #[derive(clap::Args)]
@@ -64,10 +64,28 @@ pub async fn show_status(args: Args) -> Result<()> {
         let cause = anyhow!("the outcome is unknown, because {name} does not answer");
         return Err(cause.context(UnresolvedPayment::from_message(message)));
     }
-    if let Some(transaction) = recorded.filter(|_| messages.iter().all(|message| message.status.is_terminal())) {
+    if !messages.iter().all(|message| message.status.is_terminal()) {
+        return Ok(());
+    }
+    if let Some(transaction) = recorded {
         delete_record(&client, transaction.hash);
+    } else if let Some(message) = messages.first().filter(|message| Some(message.id) == hash) {
+        delete_sending_record(&client, &records, message).await;
     }
     Ok(())
+}
+
+/// Deletes the record whose transaction has provably sent `message`.
+async fn delete_sending_record(client: &Client, records: &[PaymentRecord], message: &MessageStatus) {
+    let transactions = records.iter().map(|record| &record.transaction);
+    for &SignedTransaction { chain, hash, .. } in transactions.filter(|transaction| transaction.chain == message.source)
+    {
+        if let Ok(Some(receipt)) = client.get_receipt(chain, hash).await
+            && receipt.list_message_ids().contains(&message.id)
+        {
+            return delete_record(client, hash);
+        }
+    }
 }
 
 fn delete_record(client: &Client, hash: Hash) {

@@ -128,6 +128,19 @@ async fn a_repeated_command_shows_the_outcome_of_an_old_record() {
 }
 
 #[tokio::test]
+async fn the_status_of_a_message_id_ends_only_the_record_of_its_payment() {
+    let devnet = TestDevnet::start().await;
+    let shown = execute_unobserved(&devnet, &format_send(1, "")).await;
+    let other = execute_unobserved(&devnet, &format_send(10, "")).await;
+    let network = &devnet.devnet.network_file;
+    let receipt = Client::new(network.clone()).unwrap().wait_for_receipt(network.rollups[0].chain_id, shown).await;
+    let id = receipt.unwrap().get_message_id().unwrap();
+    expect_success(devnet.run_command(&format!("status {id} --wait")).await);
+    let [listed]: [Value; 1] = devnet.run_json("resume").await;
+    assert_eq!(listed["transactionHash"], json!(other));
+}
+
+#[tokio::test]
 async fn a_repeated_token_payment_finds_its_record_without_the_ledger() {
     let devnet = TestDevnet::start().await;
     let send = "send --from rollup-0 --to rollup-1 --amount 5 --asset usdc";

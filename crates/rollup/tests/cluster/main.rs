@@ -8,6 +8,7 @@ mod faulty_peers;
 mod harness;
 mod idle_replay;
 mod message_fees;
+mod newer_rules;
 mod ordering;
 mod outbox;
 mod overload;

@@ -128,6 +128,28 @@ fn freezing_a_scheduled_rollup_cancels_it_from_version_3() {
 }
 
 #[test]
+fn a_freeze_is_accepted_while_a_successor_is_scheduled_at_its_verifiers_address_from_version_3() {
+    for version in [RulesVersion::V2, RulesVersion::V3] {
+        let mut harness = create_harness(version);
+        let (mut verifiers, successor) = (get_verifiers(&harness), harness.network.fault_key.id());
+        let address = harness.settlement.registry().addresses[&verifiers[2]].clone();
+        verifiers[2] = successor;
+        let mut operations = vec![RegistryOperation::SetAddress { node: successor, address }];
+        let replace_verifier = |chain| SetVerifiers { chain, verifiers: verifiers.clone(), threshold: 2 };
+        operations.extend([ROLLUP_A, ROLLUP_B].map(replace_verifier));
+        harness.apply_change(operations).unwrap();
+        assert_eq!(harness.apply_change(vec![FreezeChain(ROLLUP_A)]).is_ok(), version == RulesVersion::V3);
+        harness.append_empty(12);
+        if version == RulesVersion::V3 {
+            let signers = [&harness.network.governors[..], &harness.network.validators[..2]].concat();
+            let approved = harness.sign_change(vec![replace_verifier(ROLLUP_A), ResumeChain(ROLLUP_A)], &signers);
+            harness.append(|_, builder| builder.add_change(approved));
+        }
+        assert_eq!(get_verifiers(&harness), verifiers);
+    }
+}
+
+#[test]
 fn a_rollup_with_the_id_of_a_cancelled_one_gets_the_default_fees() {
     let defaults = FeeParameters::default();
     for default_min_base_fee in [defaults.min_base_fee, 7] {
