@@ -43,9 +43,11 @@ impl Services {
     pub async fn start(setup: &NodeSetup) -> Result<Self, NodeError> {
         let runtime = setup.network.runtime();
         let data_directory = runtime.open_data_directory().map_err(NodeError::for_component("the node"))?;
-        let rebuild_stage = disk::prepare_data_directory(&data_directory, setup.role)?;
+        let preparation = disk::prepare_data_directory(&data_directory, setup.role);
+        let rebuild_stage = *preparation.as_ref().unwrap_or(&disk::RebuildStage::Log);
         let monitored_services = disk::start_monitor(setup, data_directory, rebuild_stage);
         let health = runtime.disk_health();
+        wait_if_repairable(health, preparation).await?;
         if health.get_damage().is_some() {
             return std::future::pending().await;
         }

@@ -8,4 +8,4 @@ mod monitor;
 mod rebuild;
 
 pub(crate) use monitor::{start_monitor, start_store_scan};
-pub(crate) use rebuild::prepare_data_directory;
+pub(crate) use rebuild::{RebuildStage, prepare_data_directory};

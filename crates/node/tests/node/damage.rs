@@ -419,6 +419,20 @@ fn a_rebuild_that_fills_the_disk_deletes_what_it_has_set_aside() {
 }
 
 #[test]
+fn a_node_whose_disk_fills_before_it_sets_damaged_data_aside_waits_for_space() {
+    Simulation::run(1, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone(), None).await;
+        cluster.restart_with_damage(0, "data/store", &FLIP);
+        simulation.wait_until(TIMEOUT, || cluster.processes[0].runtime.get_exit_request().is_some()).await;
+        simulation.set_disk_full(HOSTS[0], true);
+        cluster.run_for(Duration::from_secs(5)).await;
+        assert_eq!(cluster.get_readiness(0), Err("starting".into()));
+        simulation.set_disk_full(HOSTS[0], false);
+        cluster.assert_all_recover("full disk").await;
+    });
+}
+
+#[test]
 fn a_validator_whose_store_disappears_restarts_and_no_check_creates_a_log_directory() {
     Simulation::run(1, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone(), None).await;
