@@ -8,7 +8,8 @@ and 5 payments paid 8 to 10. And after one slow answer, two processes used diffe
 **Cause.** No node can tell a second signer of some bytes from anyone who forwards them, so no count of repeats is evidence. And the fixed order still demoted slow endpoints, in one process only.
 
 **Fix.** A repeat counts as an admission again, and the second nonce read is gone. Instead the bytes differ: when the transport chooses the nonce, it adds its process's salt of 1 to 4,096 to
-the gas limit, or to the fee cap if the caller chose the gas. The loser is then refused for its nonce, which needs the rival's signature. Submissions keep the order of `network.json` at any latency, and wait 250 ms after such a refusal.
+the gas limit, or to the fee cap if the caller chose the gas. The loser is then refused for its nonce, which needs the rival's signature. Submissions keep the order of `network.json` at any latency, and wait 150 ms after such a refusal. That wait precedes the next request: at first it delayed the refusal itself, which a hedge then overtook
+(`4-distant-endpoint-hides-repeated-send.mjs`, which passes).
 
 **Tests.** "equal transfers of two processes have different hashes" and "a transfer goes to the first endpoint, however slow, and waits before the next if its nonce is taken" in `transport.test.ts`. They
 replace the three tests of PAY-37, and were not run without this fix. "a node that has just admitted a transaction counts as admitting it" is as before PAY-37, and covers the faked repeat.
@@ -17,4 +18,4 @@ Both cases pass, the second with either endpoint paused. So does PAY-37's, with 
 **Cost.** One more `eth_fillTransaction`. While one of the first two endpoints hangs, each transfer waits 275 ms for it.
 
 **Limits.** Processes that reach different nodes can both get a hash, of which one is replaced, as on any chain. Two processes have one salt with probability 1/4,096, and a caller that
-chooses both gas and fees gets none. Their equal transfers then share a receipt. No fix is possible for those: the bytes are equal, and a node's report of that can be faked. A test shows it as expected to fail.
+chooses both gas and fees gets none. Their equal transfers then share a receipt. No fix is possible for those: the bytes are equal, and a node's report of that can be faked. A test shows it as expected to fail, and the tester's `5-retry-after-refusal-hides-repeated-send.mjs` has such transfers.

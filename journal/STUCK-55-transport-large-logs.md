@@ -12,3 +12,7 @@ The node's limits on a range have the same effect on a watcher that has fallen b
 **Test.** "logs that exceed one answer are read in pages through the transport" in `payments.test.ts`, which failed before the fix. The case passes.
 
 **Cost.** One call can hold 512 MiB of logs. Beyond 64 pages it fails as before.
+
+**A faulty endpoint.** A tester of this fix found that one endpoint's short answer or refusal prevented the paging (`3-one-endpoint-prevents-log-paging.mjs`), and with two endpoints it was
+believed. The others' oversized answers had counted as failures. They now count as a refusal, for every method, and a disagreement also leads to pages. The test
+"one endpoint's short answer does not replace logs that exceed viem's limit" failed before, and the case passes in its three modes.

@@ -163,11 +163,13 @@ export class InterlaneClient {
       await sleep(delayMs, signal);
       signal.throwIfAborted();
       const receipt = await resolver.waitForReceipt(hash, { timeoutMs: timeoutMs - delayMs, signal }, false);
-      const waitForMessage = async (message: SentMessage) => ({
-        ...message,
-        status: await this.waitForOutcome(message, { timeoutMs, signal }),
-      });
-      return { receipt, outcomes: await Promise.all(listSentMessages(resolver.chainId, receipt).map(waitForMessage)) };
+      const [outcomes, deadlineMs] = [[] as MessageOutcome[], performance.now() + timeoutMs];
+      // One at a time, because each wait opens four WebSockets.
+      for (const message of listSentMessages(resolver.chainId, receipt)) {
+        const remainingMs = Math.max(0, Math.ceil(deadlineMs - performance.now()));
+        outcomes.push({ ...message, status: await this.waitForOutcome(message, { timeoutMs: remainingMs, signal }) });
+      }
+      return { receipt, outcomes };
     };
     const params = [hash, { timeoutMs: OUTCOME_HOLD_MS, includeProofs: true }];
     return runWithSignal(options.signal, async (signal) => {

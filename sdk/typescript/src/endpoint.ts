@@ -12,6 +12,12 @@ const DEFAULT_LATENCY_MS = 50;
 const MEMORY_MS = 600_000;
 /** No correct answer is nested nearly as deeply, and a few thousand levels overflow the stack of `JSON.stringify`. */
 const MAX_NESTING_DEPTH = 64;
+/** It has the code with which a node refuses an answer that exceeds its own limit. */
+export const OVERSIZED_ANSWER_ERROR = {
+  code: -32008,
+  message: "the answer exceeds viem's size limit",
+  data: undefined,
+};
 
 function exceedsDepth(value: unknown, maxDepth: number): boolean {
   if (typeof value !== "object" || value === null) return false;
@@ -69,6 +75,8 @@ export class Endpoint {
     const { result, error } = await getHttpRpcClient(this.#getPlainUrl())
       .request({ body: { method, params }, fetchOptions: { headers: this.#headers, signal }, timeout: 0 })
       .catch((cause) => {
+        // A refusal, which other correct nodes repeat. As a failure, it would leave a liar's short answer unopposed.
+        if (cause.name === "ResponseBodyTooLargeError") return { result: null, error: OVERSIZED_ANSWER_ERROR };
         // Another node may be behind the URL by the next connection.
         this.#isIdentified &&= signal.aborted;
         // viem's error has the whole URL, whose path can hold an access token.

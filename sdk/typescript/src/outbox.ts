@@ -13,7 +13,9 @@ const MAX_RESERVATIONS = 65_536;
 const MAX_PAYMENTS = 10_000;
 const REPEAT_WINDOW_MS = 1_000;
 /** The time that the process whose transaction has taken a nonce on one endpoint gets to reach the next endpoint. */
-const RIVAL_DELAY_MS = 250;
+const RIVAL_DELAY_MS = 150;
+/** How much later than usual a sequential submission is hedged. It includes `RIVAL_DELAY_MS`. */
+const SEQUENTIAL_HOLD_MS = 250;
 const TAKEN_NONCE_PATTERN = /^(replacement transaction underpriced|nonce too low)/;
 const MAX_SALT = 4096;
 
@@ -167,18 +169,14 @@ export class TransactionOutbox {
       const refusalCount = answers.filter(({ error }) => error).length;
       return Math.max(refusalCount, answers.length - refusalCount);
     };
-    let hasWaited = false;
+    let rivalDelay: Promise<void> | undefined;
     const fetchReply = async (connection: Connection) => {
+      const checkError = (error?: { details?: string }) => {
+        if (isSequential && TAKEN_NONCE_PATTERN.test(error?.details ?? "")) rivalDelay ??= sleep(RIVAL_DELAY_MS);
+      };
+      await rivalDelay;
       const reply = fetchAnswer(connection, method, [transaction.raw]);
-      const error = await reply.then(
-        ({ error }) => error,
-        (error) => error,
-      );
-      const isTaken = TAKEN_NONCE_PATTERN.test(error?.details ?? "");
-      if (isSequential && isTaken && !hasWaited) {
-        hasWaited = true;
-        await sleep(RIVAL_DELAY_MS);
-      }
+      await reply.then(({ error }) => checkError(error), checkError);
       return reply;
     };
     try {
@@ -186,7 +184,7 @@ export class TransactionOutbox {
         subject: method,
         fetchReply,
         countMissing: (answers) => (isSequential && answers.length === 0 ? 1 : count - countAgreeing(answers)),
-        ...(isSequential && { isOrdered: true, expectedHoldMs: RIVAL_DELAY_MS }),
+        ...(isSequential && { isOrdered: true, expectedHoldMs: SEQUENTIAL_HOLD_MS }),
         minReplies: 2,
         countReplies: countAgreeing,
       });

@@ -44,6 +44,14 @@ export function isNonceUnknown({ isWalletManaged, raw }: Payment): boolean {
   return isWalletManaged && !raw;
 }
 
+/** Returns whether `transaction` makes the call of `payment`, as after its wallet has signed it again. */
+export function hasSameCall(payment: Payment, transaction: SignedTransaction): boolean {
+  // A wallet may append to the data, after the random bytes that identify it.
+  if (!payment.raw) return transaction.data.startsWith(payment.data.toLowerCase());
+  const [expected, actual] = [payment.raw, transaction.raw].map((raw) => parseTransaction(raw.toLowerCase() as Hex));
+  return expected.to === actual.to && expected.value === actual.value && expected.data === actual.data;
+}
+
 /** Returns the block time after which the gateway refuses `payment`, or Infinity if it has no deadline. */
 export function getDeadlineMs({ data }: Payment): number {
   try {

@@ -17,7 +17,7 @@ import { PaymentReplacedError, PaymentUnresolvedError, TimeoutError } from "./er
 import type { LightClient, SentMessage } from "./light-client.js";
 import { getFinalityWaitMs, getRetryIntervalMs } from "./network.js";
 import { TransactionOutbox, type Submission } from "./outbox.js";
-import { getDeadlineMs, isNonceUnknown, type Payment } from "./payment.js";
+import { getDeadlineMs, hasSameCall, isNonceUnknown, type Payment } from "./payment.js";
 import { getTimeoutMs, limitTime, pollUntilFound, type WaitOptions } from "./polling.js";
 import type { MessageStatus } from "./status.js";
 
@@ -237,7 +237,7 @@ export class PaymentResolver {
     const transaction = reported && (await this.outbox.fetchTransaction(connection, reported.hash));
     if (!transaction || !hasNonce(transaction.sender, transaction.nonce)) return null;
     const receipt = await this.#fetchReceipt(connection, transaction.hash);
-    const isSameCall = payment.isWalletManaged && transaction.data === payment.data.toLowerCase();
+    const isSameCall = payment.isWalletManaged && hasSameCall(payment, transaction);
     return isSameCall || transaction.hash === payment.hash ? receipt : "displaced";
   }
 
@@ -255,9 +255,7 @@ export class PaymentResolver {
       if (isCancellation && !(await this.#hasReceipt(connection, hash, Infinity))) continue;
       const transaction = await this.outbox.fetchTransaction(connection, hash);
       if (!transaction || !isAddressEqual(transaction.sender, payment.sender)) continue;
-      // A wallet may append to the data, after the random bytes that identify it.
-      const data = payment.raw ? transaction.data : transaction.data.slice(0, payment.data.length);
-      const isSameCall = !isCancellation && data === payment.data.toLowerCase();
+      const isSameCall = !isCancellation && hasSameCall(payment, transaction);
       const hasSameNonce = transaction.nonce === payment.nonce;
       if (isSameCall && payment.isWalletManaged && (hasSameNonce || !payment.raw))
         return this.#fetchReceipt(connection, hash);

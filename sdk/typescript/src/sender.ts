@@ -355,6 +355,7 @@ export class PaymentSender {
     const deadlineMs = Math.min(limit.deadlineMs, performance.now() + 2 * retryIntervalMs);
     while (cost + sumEarlierCosts() > account.balance && account.nonce < nonce && performance.now() < deadlineMs) {
       await sleep(retryIntervalMs / 10, limit.signal);
+      limit.signal?.throwIfAborted();
       account = await this.#fetchAccount();
     }
     await this.#checkBalance(cost + sumEarlierCosts(), account.balance);

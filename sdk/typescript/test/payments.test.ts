@@ -630,6 +630,16 @@ test("one URL proves that a transfer has replaced a payment", async (context) =>
   await assert.rejects(client.resumePayment(payment, { timeoutMs: 30_000 }), { name: "PaymentReplacedError" });
 });
 
+test("a cancellation is not taken for a plain transfer, although both have no data", async () => {
+  await flushPayments();
+  const client = new InterlaneClient(await replaceEndpoints(network, ({ rpcUrls }) => rpcUrls.slice(0, 1)));
+  const nonce = (await getNonce()) + 1;
+  const hash = await plainWallet.sendTransaction({ to: createAddress(), value: 1n, nonce });
+  const payment = (await client.findPayment({ chain: source.name, hash }))!;
+  assert.deepEqual(await createSender().cancelPayment(payment), { status: "cancelled" });
+  await assert.rejects(client.resumePayment(payment), { name: "PaymentReplacedError" });
+});
+
 test("a cancellation outlasts a brief outage", async (context) => {
   await flushPayments();
   const payment = await losePayment(context, createPayment());

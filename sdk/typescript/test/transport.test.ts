@@ -119,7 +119,24 @@ test("a transfer goes to the first endpoint, however slow, and waits before the 
   const startMs = performance.now();
   await assert.rejects(client.sendRawTransaction({ serializedTransaction }), /underpriced/);
   const delayMs = arrivals.find(({ index }) => index === 1)!.timeMs - startMs;
-  assert.ok(delayMs >= 240, `the second endpoint was asked after ${delayMs} ms`);
+  assert.ok(delayMs >= 140, `the second endpoint was asked after ${delayMs} ms`);
+});
+
+test("one endpoint's short answer does not replace logs that exceed viem's limit", async (context) => {
+  const logs = [{ data: "0x01" }, { data: "0x02" }];
+  const answer: Answer = (method, [, cursor]) => {
+    if (method === "eth_getLogs") return [{ data: "0".repeat(11 << 20) }];
+    return method === "interlane_getLogPage" ? { logs: [logs[cursor ?? 0]], nextCursor: cursor ? null : 1 } : "0x1";
+  };
+  const lie: Answer = (method, params) => (method === "eth_getLogs" ? [] : answer(method, params));
+  for (const answers of [
+    [lie, answer],
+    [lie, answer, answer],
+  ]) {
+    const { network } = await startEndpoints(context, answers);
+    const client = createWalletClient({ transport: createTransport(network, CHAIN_ID) });
+    assert.deepEqual(await client.request<any>({ method: "eth_getLogs", params: [{}] }), logs);
+  }
 });
 
 test("concurrent equal transfers never report one transaction twice", async (context) => {
