@@ -9,7 +9,7 @@ Found by a model tester of the fixes (operations). The fix of LOSS-5 introduced 
 **Fix.** Inputs are pruned only below the snapshots of the threshold that was then in effect, so the stored ones include a correct one. On a pruned network, once a replay has failed twice, it suffices
 to have merged every snapshot that a quorum of the storage group lists.
 
-**Test.** `rollups_are_rebuilt_from_fewer_stored_snapshots_than_their_raised_threshold` fails without the fix.
+**Test.** `rollups_are_rebuilt_from_fewer_stored_snapshots_than_their_raised_threshold` fails without the fix. The tester's script passes.
 
 **Cost.** If no correct verifier has ever uploaded a snapshot of a rollup, and its replay fails twice while a consumer is down, the others' omissions are believed. A storage node that lists
 invented signers can still hold up such a rebuild.

@@ -173,11 +173,16 @@ impl ChainDriver {
         }
     }
 
-    /// Returns whether the node keeps all of its history, while the validators could prune what a snapshot would skip
+    /// Returns whether the node keeps all of its history, while validators or storage nodes could prune what a snapshot would skip
     /// before a backfill reaches it.
     async fn must_replay(&self) -> bool {
         let has_history = self.chain.read_progress().get_finalized_number() > 0;
-        self.node.config.retention.is_none() && has_history && !self.node.base_client.is_unpruned().await
+        if self.node.config.retention.is_some() || !has_history {
+            return false;
+        }
+        let (is_unpruned, may_lack_inputs) =
+            tokio::join!(biased; self.node.base_client.is_unpruned(), self.snapshots.may_lack_old_inputs());
+        !is_unpruned || may_lack_inputs
     }
 
     async fn replace_by_snapshot(

@@ -68,7 +68,7 @@ pub(crate) fn serve_older_history(node: &Arc<Node>) {
 
 impl SnapshotService {
     /// Returns whether this node, a validator or a member of the storage group prunes, or no member answers.
-    pub(super) async fn may_lack_old_inputs(&self) -> bool {
+    pub(crate) async fn may_lack_old_inputs(&self) -> bool {
         if self.node.config.retention.is_some() {
             return true;
         }

@@ -11,7 +11,7 @@ use interlane_primitives::Hash;
 use interlane_primitives::limits::MAX_BATCH_GAS;
 use interlane_wire::base::{GetBaseStatus, GetHeaders};
 use interlane_wire::sequencer::SubmitTransactions;
-use interlane_wire::storage::{GetBatches, UploadBatches};
+use interlane_wire::storage::{GetBatches, ListPruningNodes, UploadBatches};
 use parking_lot::Mutex;
 
 use crate::harness::*;
@@ -147,6 +147,21 @@ fn a_node_without_retention_skips_no_block_on_a_pruned_network() {
 #[test]
 fn a_node_without_retention_skips_no_block_if_the_first_validator_to_answer_keeps_everything() {
     check_no_block_is_skipped(1);
+}
+
+#[test]
+fn a_node_without_retention_skips_no_block_if_only_storage_prunes() {
+    run_configured_cluster(
+        |config| config.max_replay_duration = Duration::ZERO,
+        async |mut cluster| {
+            skip_blocks(&mut cluster).await;
+            cluster.start_host(OPERATOR).await;
+            let network = &cluster.networks[OPERATOR];
+            network.intercept_responses::<ListPruningNodes>(Direction::Incoming, |peer, _| Some(vec![peer]));
+            cluster.assert_first_balance(OPERATOR, 400).await;
+            assert_eq!(cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_import_count(), 0);
+        },
+    );
 }
 
 /// All validators have pruned, apart from the first `unpruned_count` that answer.
