@@ -99,12 +99,14 @@ impl DeliveryPool {
         self.waiting_bytes += byte_count;
         active.waiting.push(WaitingDelivery { proven, byte_count });
 
-        let mut evicted = Vec::from_iter((active.waiting.len() > MAX_WAITING_PER_QUEUE).then(|| active.evict_last()));
+        let mut evicted = Vec::from_iter(
+            (active.waiting.len() > MAX_WAITING_PER_QUEUE).then(|| active.evict_last(&self.consumed_counts)),
+        );
         self.waiting_bytes -= evicted.iter().map(|waiting| waiting.byte_count).sum::<usize>();
         while self.waiting_bytes > self.max_bytes {
             let queues = self.consumers.values_mut().flat_map(|consumer| consumer.queues.values_mut());
             let largest = queues.max_by_key(|active| active.count_bytes()).expect("waiting_bytes is above 0");
-            let waiting = largest.evict_last();
+            let waiting = largest.evict_last(&self.consumed_counts);
             self.waiting_bytes -= waiting.byte_count;
             evicted.push(waiting);
         }
@@ -270,9 +272,12 @@ impl ActiveQueue {
             .sum()
     }
 
-    /// Removes the delivery that would be used last.
-    fn evict_last(&mut self) -> WaitingDelivery {
-        let get_priority = |delivery: &Delivery| (delivery.start, std::cmp::Reverse(delivery.end()));
+    /// Removes the delivery that would be used last. Entries before the next index earn it no priority.
+    fn evict_last(&mut self, consumed_counts: &BTreeMap<QueueId, u64>) -> WaitingDelivery {
+        let get_priority = |delivery: &Delivery| {
+            let next_index = self.get_next_index(consumed_counts.get(&delivery.queue()).copied().unwrap_or(0));
+            (delivery.start.max(next_index), std::cmp::Reverse(delivery.end()))
+        };
         let index = (0..self.waiting.len()).max_by_key(|&index| get_priority(self.waiting[index].proven.delivery()));
         self.waiting.swap_remove(index.expect("only a queue with waiting deliveries is evicted from"))
     }

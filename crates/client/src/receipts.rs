@@ -381,3 +381,40 @@ pub(crate) async fn fetch_transaction(
     check_field("transaction", hash, transaction.hash)?;
     Ok(Some(transaction))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use interlane_api::BaseProgress;
+    use jsonrpsee::RpcModule;
+    use jsonrpsee::server::Server;
+    use jsonrpsee::types::ErrorObjectOwned;
+    use serde_json::json;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_backfill_that_ends_during_a_lookup_does_not_hide_a_receipt() {
+        let mut module = RpcModule::new(AtomicBool::new(false));
+        let pruned = ErrorObjectOwned::owned(ErrorCode::PrunedHistory as i32, "pruned", None::<()>);
+        let get_receipt = move |is_backfilled: bool| is_backfilled.then(|| json!({})).ok_or(pruned.clone());
+        module
+            .register_method("eth_getTransactionReceipt", move |_, is_backfilled, _| {
+                get_receipt(is_backfilled.swap(true, Ordering::Relaxed))
+            })
+            .unwrap();
+        let status = json!({
+            "networkId": Hash::ZERO, "chainId": 1, "isReady": true, "earliestBlock": 1, "finalizedBlock": 9,
+            "pendingBlock": 9, "transactionCount": 0, "base": BaseProgress::default(),
+        });
+        module.register_method("interlane_getNodeStatus", move |_, _, _| status.clone()).unwrap();
+        let server = Server::builder().build("127.0.0.1:0").await.unwrap();
+        let rpc = HttpClient::builder().build(format!("http://{}", server.local_addr().unwrap())).unwrap();
+        let _server = server.start(module);
+
+        let (chain, sender, hash, raw) = Default::default();
+        let transaction = SignedTransaction { chain, sender, nonce: 0, hash, raw, first_block: 1 };
+        assert_eq!(check_receipt_presence(&rpc, &transaction).await.unwrap(), Some(true));
+    }
+}

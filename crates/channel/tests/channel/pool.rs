@@ -140,3 +140,14 @@ fn f26_ranges_behind_a_gap_cannot_exclude_useful_ones() {
         assert_eq!(test.take_ranges(999), [(CHAIN_A, 0, 5), (CHAIN_C, 0, 5)]);
     }
 }
+
+#[test]
+fn ranges_that_start_in_the_consumed_prefix_cannot_exclude_a_longer_one() {
+    let mut test = PoolTest::new(usize::MAX);
+    test.pool.set_consumed_count(A_TO_B, 200, 0);
+    test.submit_range(A_TO_B, 200..400).unwrap();
+    for start in 0..150 {
+        let _ = test.submit_range(A_TO_B, start..start + 201);
+    }
+    assert_eq!(test.take_ranges(999).first(), Some(&(CHAIN_A, 200, 400)));
+}
