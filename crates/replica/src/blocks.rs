@@ -9,6 +9,7 @@ use interlane_follower::{BaseBlock, FeedError};
 use interlane_network::{PeerPermits, Publisher};
 use interlane_primitives::{ChainIndex, Height, NodeId, codec};
 use interlane_rollup::RollupHandle;
+use interlane_runtime::Instant;
 use interlane_wire::base::{BaseUpdate, ChainFilter, ChainUpdate, SubscribeBase};
 use interlane_wire::{Method, Refusal};
 use parking_lot::RwLock;
@@ -24,6 +25,8 @@ const MAX_RETAINED_BYTES: usize = 64 << 20;
 const PAGE_BLOCK_COUNT: u64 = 128;
 /// It bounds the load that all subscribers together put on the validators.
 const MAX_PAGE_FETCHES: usize = 4;
+/// How long a page is shared. Its source can omit a chain's first inputs, which only a subscriber can notice.
+const PAGE_LIFETIME: Duration = Duration::from_secs(10);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Consecutive blocks. The first is there only as the parent of the second.
@@ -81,8 +84,8 @@ struct BlockServer {
     filter: ChainFilter,
     recent: RwLock<RecentBlocks>,
     head_changed: Notify,
-    /// By the heights of a page's first and last block.
-    pages: ByteCache<(Height, Height), Page>,
+    /// By the heights of a page's first and last block, with the end of its fetch.
+    pages: ByteCache<(Height, Height), (Page, Instant)>,
     page_permits: Arc<Semaphore>,
     /// The subscribers' turns at `page_permits`, which a fetch keeps after its subscriber has left.
     peer_permits: PeerPermits,
@@ -177,7 +180,9 @@ impl BlockServer {
         last_height: Height,
     ) -> Result<Page, Refusal> {
         let key = (first_height, last_height);
-        if let Some((page, _)) = self.pages.get(&key) {
+        let now = self.rollup.network().runtime().now();
+        self.pages.remove_if(&key, |((_, fetched_at), _)| now >= *fetched_at + PAGE_LIFETIME);
+        if let Some(((page, _), _)) = self.pages.get(&key) {
             return Ok(page);
         }
         let _turn = self.peer_permits.acquire_permit(self.rollup.network(), peer).await;
@@ -189,10 +194,14 @@ impl BlockServer {
                 server.rollup.network().runtime().timeout(PAGE_TIMEOUT, server.fetch_page(first_height, last_height));
             server.pages.get_or_insert_async(&key, async { fetch.await.map_err(describe_unavailable)? }).await
         });
-        Ok(task.await.map_err(describe_unavailable)??.0)
+        Ok(task.await.map_err(describe_unavailable)??.0.0)
     }
 
-    async fn fetch_page(&self, first_height: Height, last_height: Height) -> Result<Weighted<Page>, Refusal> {
+    async fn fetch_page(
+        &self,
+        first_height: Height,
+        last_height: Height,
+    ) -> Result<Weighted<(Page, Instant)>, Refusal> {
         count_upstream_fetch(SubscribeBase::NAME);
         let client = self.rollup.base_client();
         let start = client.fetch_state_at(first_height, &self.filter).await.map_err(convert_fetch_error)?;
@@ -206,7 +215,7 @@ impl BlockServer {
             blocks.extend(event.finalized.into_iter().filter(|block| block.header.height <= last_height));
         }
         let byte_count = blocks.iter().map(|block| measure_block(block)).sum();
-        Ok((blocks.into(), byte_count))
+        Ok(((blocks.into(), self.rollup.network().runtime().now()), byte_count))
     }
 }
 

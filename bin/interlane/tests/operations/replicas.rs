@@ -1,8 +1,8 @@
 //! `interlane replica`.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -14,7 +14,7 @@ use interlane_node::{NodeConfig, files, keys};
 use interlane_primitives::{Address, Batch, ChainId, Hash, NodeId, Parameters, QueueKind};
 use interlane_replica::Upstream;
 use interlane_runtime::Runtime;
-use interlane_wire::base::{GetBaseStatus, GetCheckpoint, GetHeaders, SubscribeBase};
+use interlane_wire::base::{ChainFilter, GetBaseStatus, GetCheckpoint, GetHeaders, SubscribeBase};
 use interlane_wire::sequencer::SubmitTransactions;
 use interlane_wire::storage::GetBatches;
 use interlane_wire::{Method, Refusal};
@@ -315,6 +315,71 @@ async fn replica_accepts_nothing_from_a_lying_upstream_and_leaves_it() {
         assert_balance(&replica_client, &payment, 5 + 5 * u128::from(index)).await;
         assert!(fault_count.load(SeqCst) > 0, "{fault:?}");
     }
+}
+
+#[tokio::test]
+async fn replica_does_not_keep_serving_a_page_whose_inputs_were_omitted() {
+    const START_HEIGHT: u64 = 129;
+    let workspace = Workspace::new().await;
+    let (_devnet, client, payment) = start_devnet(&workspace, "--rollups 2").await;
+    let genesis = &client.network().genesis;
+    let [reader, liar] = [(); 2].map(|()| Network::from_genesis(&Runtime::without_storage(), genesis, None));
+    let fetch_height = async || {
+        reader.call(genesis.validators[0], &GetBaseStatus, CALL_TIMEOUT).await.map(|status| status.head.height)
+    };
+    wait_until(async || fetch_height().await.ok().filter(|&height| height > START_HEIGHT).ok_or("a low height")).await;
+    execute_payment(&client, &get_wallet(0), &payment).await;
+    let last_height = wait_until(fetch_height).await;
+    let root = Replica::start(&workspace, 0, "").await;
+    wait_until(async || root.check_ready().await).await;
+
+    let ([_, address, _], upstream) = (list_addresses(&workspace, 1), root.upstream.id);
+    interlane_replica::connect_upstream(&liar, &root.upstream);
+    liar.listen(&address).unwrap();
+    proxy_calls::<GetBaseStatus>(&liar, upstream, |_| {});
+    proxy_calls::<GetCheckpoint>(&liar, upstream, |_| {});
+    proxy_calls::<GetHeaders>(&liar, upstream, |_| {});
+    proxy_calls::<GetBatches>(&liar, upstream, |_| {});
+    let (caller, first_omission) = (liar.clone(), Arc::new(OnceLock::new()));
+    let shared_omission = first_omission.clone();
+    liar.serve_subscriptions(move |_, request: SubscribeBase, mut publisher| {
+        let (mut updates, first_omission) = (caller.subscribe(upstream, &request), shared_omission.clone());
+        // A feed has two subscriptions at a time, and both must lie.
+        let is_page = request.start_height >= START_HEIGHT && request.start_height % 128 == 1;
+        let should_lie = move || is_page && first_omission.get_or_init(Instant::now).elapsed() < Duration::from_secs(3);
+        async move {
+            while let Ok(mut update) = updates.next().await {
+                let inputs = update.chains.iter_mut().map(|chain| &mut chain.inputs);
+                inputs.filter(|inputs| !inputs.is_empty() && should_lie()).for_each(Vec::clear);
+                publisher.send(&update).await;
+            }
+            Ok(())
+        }
+    });
+    let options = format!("--upstream {}", Upstream { id: liar.node_id(), address });
+    let middle = Replica::start(&workspace, 2, &options).await;
+    wait_until(async || middle.check_ready().await).await;
+
+    let count_inputs = async |Upstream { id, address }: &Upstream| {
+        reader.set_address(*id, address);
+        let chains = ChainFilter::select_with_future_chains(&genesis.registry, |spec| spec.id == payment.source);
+        let request = SubscribeBase { start_height: START_HEIGHT, chains, include_inputs: true };
+        let (mut updates, mut count) = (reader.subscribe(*id, &request), 0);
+        while let update = updates.next().await.map_err(|error| error.to_string())?
+            && update.header.height <= last_height
+        {
+            count += update.chains.iter().map(|chain| chain.inputs.len()).sum::<usize>();
+        }
+        Ok::<_, String>(count)
+    };
+    let expected = wait_until(async || count_inputs(&root.upstream).await).await;
+    assert!(expected > 0, "the payment is in no page");
+    wait_until(async || {
+        let actual = count_inputs(&middle.upstream).await?;
+        (actual == expected).then_some(()).ok_or(format!("{actual} inputs, expected {expected}"))
+    })
+    .await;
+    assert!(first_omission.get().is_some(), "no input was omitted");
 }
 
 #[tokio::test]
