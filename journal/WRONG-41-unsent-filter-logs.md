@@ -7,15 +7,18 @@ Found by a model tester of the clients, with the case `4-restart-skips-filter-lo
 | Option | Verdict |
 |---|---|
 | Store the cursor only at the next poll | Not built. Nearly every restart would repeat a page, which is WRONG-29 |
-| Store it after the answer | Not built. A restart between the two repeats a page |
-| **Mark the file until the answer is written to its socket** | Built |
+| Mark the file until the answer is written, and give "filter not found" for a marked one | Built first, and removed: it caused WRONG-44 and STUCK-62 |
+| **Store the cursor right after the answer is written to its socket, and let an exit wait for that** | Built |
 
-**Fix.** After a restart, a marked file gives "filter not found", because only the client knows what it got. viem then continues after its last log. If the connection closes before
-the answer is written, the cursor goes back, or the filter ends if a later poll has passed it.
+**Fix.** The file never passes a page whose answer is unwritten. If the connection closes before, the cursor goes back. On SIGTERM, and before it restarts itself, a node holds further polls and
+waits up to a second for the running ones.
 
-**Tests.** "A filter skips no logs whose answer is lost", through a closed connection and through a restart, in `rpc-restarts.test.ts`. Both were seen to fail without the fix.
+**Tests.** "A filter skips no logs whose answer is lost", through a closed connection and through a restart, in `rpc-restarts.test.ts`. Both were seen to fail without the fix. Only the
+testers' cases cover the wait at an exit.
 
-**Case.** The tester's case exits 0, and so do those of WRONG-29, WRONG-36, STUCK-44 and STUCK-51.
+**Case.** The tester's case exits 0, and so do those of WRONG-29 and WRONG-36.
 
-**Cost.** A second write, without a sync, for each poll with logs. A filter whose poll is cut by a restart ends, as every filter did on 8b6a3d3; ethers does not install it again.
-An answer that is lost after the node has written it is still skipped, as on Ethereum: the method has no acknowledgement.
+**What no node can do.** The method has no acknowledgement, and a socket and a file cannot be written atomically. A crash between the two repeats that page, which a client can
+recognize. An answer that is lost after the node has written it is skipped, as on Ethereum.
+
+**Cost.** A poll with logs takes two writes and a sync after its answer. An exit can take a second longer.

@@ -12,3 +12,6 @@ Settled by a model developer.
 | A filter whose next block is pruned makes empty blocks | WRONG-37 |
 | `eth_getCode` of a block from before rules version 3 shows a token's emulation | True, and by design. No node runs that code, so no balance, call or receipt depends on it. forge names the newest block by its number, and its transactions run under the current rules; on an idle chain that block can precede the activation. Any other old state ends after 10 s. `docs/rpc.md` now says so |
 | The cost of `get_emulated_storage` | A matter of speed, and fixed: `search-rpc-limits.md` |
+| A batch that is acknowledged as ordered is not stored | PAY-42 |
+| The index of ids may fill without a snapshot | The fix of WRONG-42 does not depend on a snapshot. Not run separately |
+| Once, after all verifiers were paused for 120 s, a transfer was not finalized within 60 s | Unexplained; the logs were not kept, and the machine was heavily loaded. In 11 further pauses of that length on real processes, the next transfer took at most 3.6 s |

@@ -11,6 +11,7 @@ use std::{
 
 use interlane_api::{NetworkFile, Role};
 use interlane_primitives::NodeKey;
+use interlane_rpc::RpcHandle;
 use interlane_runtime::{ExitRequest, Runtime, RuntimeConfig};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -61,23 +62,29 @@ pub fn run_node_with(
             key_directory: config.key_file.with_file_name(""),
         };
         let runtime = Runtime::new(runtime_config).map_err(NodeError::for_component(&config.name))?;
-        let node_runtime = runtime.clone();
+        let (node_runtime, rpc_server) = (runtime.clone(), OnceLock::<RpcHandle>::new());
+        let close_connections = async || {
+            if let Some(server) = rpc_server.get() {
+                server.finish_polls().await;
+            }
+            shut_down_sockets();
+        };
         let node = async {
-            let _resources = start_node(config, key, node_runtime, start_services).await?;
+            let _resources = start_node(config, key, node_runtime, start_services, &rpc_server).await?;
             std::future::pending().await
         };
         let node = Box::leak(Box::new(Box::pin(node)));
         tokio::select! {
             result = node => result,
             request = runtime.wait_for_exit_request() => {
-                shut_down_sockets();
+                close_connections().await;
                 Err(match request {
                     ExitRequest::Restart => restart_thread.restart_process(ManuallyDrop::into_inner(pid_file)),
                     ExitRequest::Error(message) => NodeError::Stopped(message),
                 })
             }
             () = termination => {
-                shut_down_sockets();
+                close_connections().await;
                 Ok(())
             }
         }
@@ -142,6 +149,7 @@ async fn start_node(
     key: NodeKey,
     runtime: Runtime,
     start_services: impl AsyncFnOnce(&NodeSetup) -> Result<Services, NodeError>,
+    rpc_server: &OnceLock<RpcHandle>,
 ) -> Result<impl Sized, NodeError> {
     let NodeConfig { name, role, network_file, allocation_directory, listen, settings, .. } = config;
     let network_file = NetworkFile::read(&network_file)?;
@@ -181,7 +189,7 @@ async fn start_node(
             interlane_rpc::start(Runtime::without_storage(), rollup, runtime.open_directory("rpc")?, rpc_config).await
         });
         let result = server.await.expect("a panic aborts the process").map_err(NodeError::for_component(&name));
-        wait_if_repairable(&health, result).await?;
+        rpc_server.set(wait_if_repairable(&health, result).await?).ok();
     }
     started_services.get_or_init(|| services);
     Ok((setup, started_services))

@@ -34,6 +34,8 @@ pub(crate) struct Node {
     pub nonce_reads: NonceReads,
     pub transaction_log: TransactionLog,
     pub filter_files: FilterFiles,
+    /// Each poll of a filter reads it until its answer is written and its cursor is stored.
+    pub exit_lock: Arc<tokio::sync::RwLock<()>>,
     /// The bytes of clients' deliveries that are on their way to other nodes.
     pub delivery_bytes: Semaphore,
     /// Each is created at its first use.
@@ -64,6 +66,7 @@ impl Node {
             nonce_reads: NonceReads::default(),
             transaction_log,
             filter_files,
+            exit_lock: Arc::default(),
             delivery_bytes: Semaphore::new(MAX_FORWARDED_DELIVERY_BYTES),
             chains: RwLock::default(),
             peer_usage: Arc::default(),

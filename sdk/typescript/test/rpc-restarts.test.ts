@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { readdirSync, readFileSync } from "node:fs";
+import { lstatSync, mkdirSync, readdirSync, readFileSync, renameSync, rmdirSync, symlinkSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -148,10 +148,27 @@ for (const fault of ["closed connection", "restart"]) {
       const reply = await postJson(rpcUrls[0], createRequest("eth_getFilterChanges", [id]));
       return reply.result?.length === 0 ? null : reply;
     });
-    if (fault === "restart" && error) assert.match(error.message, /filter not found/);
-    else assert.deepEqual(result, expected);
+    assert.deepEqual(result ?? error, expected);
   });
 }
+
+test("a filter whose file could not be written repeats no logs after a restart", async () => {
+  const id = await call("eth_newFilter", { address: network.assets[1].address, fromBlock: "0x1" });
+  const filtersPath = join(directory, "data/operator-0/rpc/filters");
+  const name = readdirSync(filtersPath).find((name) => name.includes(id.slice(2)))!;
+  const [path, savedPath, targetPath] = [join(filtersPath, name), join(directory, "saved"), join(directory, "target")];
+  // The link leads to a directory during the poll, and to the old cursor afterwards.
+  renameSync(path, savedPath);
+  mkdirSync(targetPath);
+  symlinkSync(targetPath, path);
+  assert.notDeepEqual(await call("eth_getFilterChanges", id), []);
+  await waitUntil("the removal or a new file", () => !lstatSync(path, { throwIfNoEntry: false })?.isSymbolicLink());
+  rmdirSync(targetPath);
+  renameSync(savedPath, targetPath);
+  await restartOperator();
+  const { result, error } = await postJson(rpcUrls[0], createRequest("eth_getFilterChanges", [id]));
+  assert.ok(result?.length === 0 || /filter not found/.test(error?.message), JSON.stringify(result));
+});
 
 test("a filter that is first read after a restart does not repeat those logs", async () => {
   const id = await call("eth_newFilter", { address: network.assets[1].address, fromBlock: "0x1" });

@@ -23,8 +23,6 @@ pub(super) struct StoredFilter {
     pub usage: FilterUsage,
     pub cursor: LogCursor,
     pub first_new_number: u64,
-    /// Whether `cursor` is past logs whose answer has not been written to its socket.
-    pub has_unsent_logs: bool,
     pub json: Vec<u8>,
 }
 

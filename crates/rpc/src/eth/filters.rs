@@ -1,9 +1,9 @@
 //! Polled filters. Each is a cursor into history, so an unpolled filter accumulates nothing.
 
 use std::collections::{BTreeSet, HashMap};
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::U128;
@@ -11,7 +11,7 @@ use alloy_rpc_types_eth::{Filter, FilterChanges};
 use interlane_api::ErrorCode;
 use interlane_primitives::Hashable;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedRwLockReadGuard, oneshot};
 
 use super::filter_files::{FilterUsage, StoredFilter};
 use super::logs::{LogCursor, get_page_bytes, get_resume_number, scan_logs, validate_filter};
@@ -35,20 +35,27 @@ enum FilterEvent {
     Read { has_logs: bool },
 }
 
+#[derive(Clone, Copy)]
+struct UnsentPage {
+    start: LogCursor,
+    /// Whether an error has replaced it in its answer.
+    is_refused: bool,
+}
+
 pub(super) struct InstalledFilter {
     /// Absent for a block filter.
     pub log_filter: Option<Filter>,
     cursor: Mutex<LogCursor>,
     /// The first block that was finalized after the installation.
     first_new_number: u64,
-    /// The polls with logs whose answers are neither written nor lost. It changes under the lock of `cursor`.
-    unsent_page_count: AtomicUsize,
+    /// The polls with logs whose answers are neither written nor lost. The file's cursor does not pass them.
+    unsent_pages: Mutex<Vec<UnsentPage>>,
     _permit: Permit,
 }
 
 impl InstalledFilter {
     fn new(log_filter: Option<Filter>, cursor: LogCursor, first_new_number: u64, _permit: Permit) -> Self {
-        Self { log_filter, cursor: cursor.into(), first_new_number, unsent_page_count: 0.into(), _permit }
+        Self { log_filter, cursor: cursor.into(), first_new_number, unsent_pages: Mutex::default(), _permit }
     }
 
     /// Leaves the blocks from before the installation out of later polls, because the client has their logs.
@@ -63,13 +70,15 @@ impl InstalledFilter {
         let Some(filter) = &self.log_filter else { return };
         let (was_read, used_at_ms) = (event != FilterEvent::Installation, chain.node().runtime.get_unix_time_ms());
         let usage = FilterUsage { chain: chain.id(), was_read, used_at_ms };
-        let has_unsent_logs = self.unsent_page_count.load(Ordering::Relaxed) > 0;
+        let cursor = self.unsent_pages.lock().iter().map(|page| page.start).fold(cursor, Ord::min);
         let write_file = |json| {
-            let stored = StoredFilter { usage, cursor, first_new_number: self.first_new_number, has_unsent_logs, json };
+            let stored = StoredFilter { usage, cursor, first_new_number: self.first_new_number, json };
             chain.node().filter_files.write_filter(id, &stored, event == FilterEvent::Read { has_logs: true })
         };
         if let Err(error) = serde_json::to_vec(filter).map_err(Into::into).and_then(write_file) {
             tracing::warn!(%error, "cannot store a filter's cursor");
+            // After a restart, its old cursor would return logs again. The next write creates it anew.
+            chain.node().filter_files.remove_filter(chain.id(), id).ok();
         }
     }
 
@@ -80,6 +89,7 @@ impl InstalledFilter {
         view: &View,
         caller: &Caller,
         id: U128,
+        exit_guard: OwnedRwLockReadGuard<()>,
     ) -> Result<(FilterChanges, usize)> {
         let mut cursor = self.cursor.lock();
         let to_block = self.log_filter.as_ref().and_then(Filter::get_to_block);
@@ -89,13 +99,20 @@ impl InstalledFilter {
             return Ok((FilterChanges::Empty, 0));
         } else if let Some(filter) = &self.log_filter {
             let page = scan_logs(view, filter, *cursor, last_number, get_page_bytes(view.config()))?;
-            let range = *cursor..page.next_cursor.unwrap_or(LogCursor::at_block(last_number + 1));
-            *cursor = range.end;
-            if !page.logs.is_empty() {
-                self.unsent_page_count.fetch_add(1, Ordering::Relaxed);
-                chain.node().runtime.spawn(chain.clone().settle_page(id, self.clone(), range, caller.watch_answer()));
+            let start =
+                std::mem::replace(&mut *cursor, page.next_cursor.unwrap_or(LogCursor::at_block(last_number + 1)));
+            if page.logs.is_empty() {
+                self.write_cursor(chain, id, *cursor, FilterEvent::Read { has_logs: false });
+            } else {
+                self.unsent_pages.lock().push(UnsentPage { start, is_refused: false });
+                chain.node().runtime.spawn(chain.clone().settle_page(
+                    id,
+                    self.clone(),
+                    start,
+                    caller.watch_answer(),
+                    exit_guard,
+                ));
             }
-            self.write_cursor(chain, id, *cursor, FilterEvent::Read { has_logs: !page.logs.is_empty() });
             return Ok((FilterChanges::Logs(page.logs), page.byte_count));
         }
         let (mut hashes, last_number) = (Vec::new(), last_number.min(cursor.block_number + MAX_HASHES - 1));
@@ -250,42 +267,60 @@ impl Chain {
             return self.filters().access(id);
         }
         let stored = self.query(move |view| Ok(view.node.filter_files.read_filter(view.chain_id(), id))).await?;
-        // Only the client knows whether it got the unsent logs. viem installs the filter again after its last one.
-        if let Some(StoredFilter { cursor, first_new_number, has_unsent_logs: false, json, .. }) = stored {
+        if let Some(StoredFilter { cursor, first_new_number, json, .. }) = stored {
             let (log_filter, permit) = (Some(serde_json::from_slice(&json)?), self.filters().acquire_permit()?);
             self.filters().insert_filter(id, InstalledFilter::new(log_filter, cursor, first_new_number, permit));
         }
         self.filters().access(id)
     }
 
-    /// Stores that the logs in `range` were written to their socket. If they never are, the next poll returns them again.
+    /// Stores that the page at `start` was written to its socket. If it never is, the next poll returns it again.
     async fn settle_page(
         self,
         id: U128,
         filter: Arc<InstalledFilter>,
-        range: Range<LogCursor>,
+        start: LogCursor,
         sent: oneshot::Receiver<()>,
+        exit_guard: OwnedRwLockReadGuard<()>,
     ) {
-        let (chain, is_sent) = (self.clone(), sent.await.is_ok());
-        let update_cursor = move || {
-            let mut cursor = filter.cursor.lock();
-            match (is_sent, *cursor == range.end) {
-                (true, _) => {}
-                (false, true) => *cursor = range.start,
-                (false, false) => chain.discard_filter(id),
-            }
-            filter.unsent_page_count.fetch_sub(1, Ordering::Relaxed);
+        let (is_sent, chain, owner) = (sent.await.is_ok(), self.clone(), filter.clone());
+        let store_cursor = move |has_logs| {
+            let cursor = owner.cursor.lock();
             if chain.filters().installed.lock().get(&id).is_some_and(|entry| !entry.is_discarded) {
-                filter.write_cursor(&chain, id, *cursor, FilterEvent::Read { has_logs: false });
+                owner.write_cursor(&chain, id, *cursor, FilterEvent::Read { has_logs });
             }
+        };
+        let update_cursor = move || {
+            let (mut cursor, mut pages) = (filter.cursor.lock(), filter.unsent_pages.lock());
+            let page = pages.iter().position(|page| page.start == start).map(|index| pages.remove(index));
+            if !is_sent || page.is_some_and(|page| page.is_refused) {
+                *cursor = start.min(*cursor);
+            }
+            drop((cursor, pages));
+            store_cursor(false);
+            store_cursor
+        };
+        // A crash before this write repeats the page, so it does not wait for a query thread. The sync does.
+        let store_cursor = self.node().runtime.run_blocking(update_cursor).await;
+        drop(exit_guard);
+        let sync_cursor = move || {
+            store_cursor(true);
             Ok(())
         };
-        self.run_job(JobClass::Query, update_cursor).await.ok();
+        self.run_job(JobClass::Query, sync_cursor).await.ok();
     }
 
-    /// Makes every later poll of the filter with `id` fail, because an answer with its changes was refused or lost.
+    /// Makes every later poll of the filter with `id` fail, because an answer with its changes was refused.
+    ///
+    /// viem would then continue after the block of its last log. So a page from inside a block is returned again instead.
     pub fn discard_filter(&self, id: U128) {
         if let Some(entry) = self.filters().installed.lock().get_mut(&id) {
+            if let Some(page) = entry.filter.unsent_pages.lock().last_mut()
+                && page.start > LogCursor::at_block(page.start.block_number)
+            {
+                page.is_refused = true;
+                return;
+            }
             entry.is_discarded = true;
         }
         let chain = self.clone();

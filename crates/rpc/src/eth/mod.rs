@@ -287,7 +287,9 @@ impl EthApiServer for Chain {
 
     async fn get_filter_changes(&self, id: U128) -> RpcResult<FilterChanges> {
         let (installed, chain, caller) = (self.access_filter(id).await?, self.clone(), Caller::get_current());
-        let (changes, byte_count) = self.query(move |view| installed.poll_changes(&chain, view, &caller, id)).await?;
+        let exit_guard = self.node().exit_lock.clone().read_owned().await;
+        let (changes, byte_count) =
+            self.query(move |view| installed.poll_changes(&chain, view, &caller, id, exit_guard)).await?;
         if let Err(error) = Caller::get_current().reserve_answer(byte_count) {
             // Its next poll would silently skip these changes.
             self.discard_filter(id);

@@ -66,12 +66,24 @@ const MAX_READ_BUFFER_BYTES: usize = 64 << 10;
 const MAX_UNSENT_SOCKET_BYTES: u32 = 64 << 10;
 /// Connections over the limit that are being told so. Further ones are closed at once.
 const MAX_REFUSED_CONNECTIONS: usize = 256;
+/// An exit waits this long for a client that reads its logs slowly.
+const POLL_FINISH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A running server. It serves until the process ends.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct RpcHandle {
     /// The address that the server listens on.
     pub local_address: SocketAddr,
+    exit_lock: Arc<tokio::sync::RwLock<()>>,
+}
+
+impl RpcHandle {
+    /// Holds all further polls of filters, and waits briefly for the running ones, so that an exit repeats no logs.
+    pub async fn finish_polls(&self) {
+        // The request stays queued after the timeout, and so keeps holding the polls.
+        let mut request = Box::pin(self.exit_lock.clone().write_owned());
+        std::mem::forget((tokio::time::timeout(POLL_FINISH_TIMEOUT, &mut request).await, request));
+    }
 }
 
 /// Starts to serve the chains of `rollup`, including those that it adds later. Needs a tokio runtime.
@@ -88,7 +100,7 @@ pub async fn start(
     let Listener::Tcp(listener) = runtime.listen(&config.listen_address)? else {
         return Err(io::Error::other("the RPC server needs a TCP listener"));
     };
-    let handle = RpcHandle { local_address: listener.local_addr()? };
+    let local_address = listener.local_addr()?;
     rollup.set_state_retention(Duration::from_millis(config.state_retention_ms));
     let filter_files = FilterFiles::new(directory.open_subdirectory("filters")?);
     let (transaction_log, log_writer) =
@@ -103,6 +115,7 @@ pub async fn start(
         memory_budget: Quota::new(Resource::BufferedBytes, config.max_buffered_bytes),
         router: Router::new(Node::new(runtime.clone(), rollup, transaction_log, filter_files, config)?),
     });
+    let handle = RpcHandle { local_address, exit_lock: server.router.node.exit_lock.clone() };
     runtime.spawn(log_writer.run_writes(server.router.node.clone()));
     crate::interlane::serve_outcome_proofs(&server.router.node);
     let executors = threads::start_connection_threads(&server.router.node.config)?;
