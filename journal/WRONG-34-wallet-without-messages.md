@@ -6,7 +6,7 @@ Found by a model tester of the fix of WRONG-28. It exited 0 with an empty list w
 
 **Fix.** One chain that lacks blocks fails an empty list.
 
-**Test.** The last assertion of `missing_blocks_are_named_in_place_of_an_empty_list_or_a_drop`. It was not run without the fix.
+**Test.** The last assertion of `missing_blocks_are_named_in_place_of_an_empty_list_or_a_drop`. It was seen to fail without the fix.
 
 **Case.** The tester's `3-wallet-status-says-no-messages.mjs` exits 0.
 

@@ -170,6 +170,15 @@ test("a filter whose file could not be written repeats no logs after a restart",
   assert.ok(result?.length === 0 || /filter not found/.test(error?.message), JSON.stringify(result));
 });
 
+test("a poll during its uninstallation does not bring a filter back", async () => {
+  for (let index = 0; index < 100; index++) {
+    const id = await call("eth_newFilter", {});
+    const methods = ["eth_getFilterChanges", "eth_uninstallFilter", "eth_getFilterChanges", "eth_getFilterChanges"];
+    await Promise.all(methods.map((method) => postJson(rpcUrls[0], createRequest(method, [id]))));
+    await assertError(rpcUrls[0], -32000, /filter not found/, "eth_getFilterChanges", id);
+  }
+});
+
 test("a filter that is first read after a restart does not repeat those logs", async () => {
   const id = await call("eth_newFilter", { address: network.assets[1].address, fromBlock: "0x1" });
   await restartOperator();

@@ -67,7 +67,8 @@ impl InstalledFilter {
     }
 
     fn write_cursor(&self, chain: &Chain, id: U128, cursor: LogCursor, event: FilterEvent) {
-        let Some(filter) = &self.log_filter else { return };
+        let is_installed = chain.filters().installed.lock().get(&id).is_some_and(|entry| !entry.is_discarded);
+        let (Some(filter), true) = (&self.log_filter, is_installed) else { return };
         let (was_read, used_at_ms) = (event != FilterEvent::Installation, chain.node().runtime.get_unix_time_ms());
         let usage = FilterUsage { chain: chain.id(), was_read, used_at_ms };
         let cursor = self.unsent_pages.lock().iter().map(|page| page.start).fold(cursor, Ord::min);
@@ -285,10 +286,7 @@ impl Chain {
     ) {
         let (is_sent, chain, owner) = (sent.await.is_ok(), self.clone(), filter.clone());
         let store_cursor = move |has_logs| {
-            let cursor = owner.cursor.lock();
-            if chain.filters().installed.lock().get(&id).is_some_and(|entry| !entry.is_discarded) {
-                owner.write_cursor(&chain, id, *cursor, FilterEvent::Read { has_logs });
-            }
+            owner.write_cursor(&chain, id, *owner.cursor.lock(), FilterEvent::Read { has_logs });
         };
         let update_cursor = move || {
             let (mut cursor, mut pages) = (filter.cursor.lock(), filter.unsent_pages.lock());
@@ -329,10 +327,18 @@ impl Chain {
 
     /// Returns whether there was a filter with `id`.
     pub(super) async fn remove_filter(&self, id: U128) -> Result<bool> {
-        let has_no_file = |entry: &Entry| entry.filter.log_filter.is_none();
-        let may_have_file = !self.filters().installed.lock().get(&id).is_some_and(has_no_file);
+        let mark_discarded = |entry: &mut Entry| {
+            entry.is_discarded = true;
+            entry.filter.clone()
+        };
+        let filter = self.filters().installed.lock().get_mut(&id).map(mark_discarded);
+        let may_have_file = filter.as_ref().is_none_or(|filter| filter.log_filter.is_some());
         let (node, chain_id) = (self.node().clone(), self.id());
-        let remove_file = move || Ok(node.filter_files.remove_filter(chain_id, id).unwrap_or(false));
+        let remove_file = move || {
+            // A poll that holds the cursor may still write the file.
+            let _cursor = filter.as_ref().map(|filter| filter.cursor.lock());
+            Ok(node.filter_files.remove_filter(chain_id, id).unwrap_or(false))
+        };
         // The file goes first, so that no poll installs the filter again from it.
         let had_file = may_have_file && self.run_job(JobClass::Query, remove_file).await?;
         Ok(self.filters().installed.lock().remove(&id).is_some() || had_file)
