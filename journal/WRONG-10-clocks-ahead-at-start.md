@@ -20,7 +20,8 @@ deadlines passed hours ago would then execute.
 **What remains cannot be removed.** Take a quorum whose clocks are ahead by d from its start until time t. Until t it has the same files, clocks and messages as after a true outage that was d longer, after which it must resume
 at the true time. So whatever finite delay a protocol has, clocks that stay wrong for longer move block time. That takes more than f wrong clocks, which L1 excludes. A message is then refunded early, and never both executed and refunded.
 
-The only choice is the delay.
+The only choice is the delay. We also built a flat 20 s after any stop beyond the clock tolerance. It masks the expected failure below, and clocks that stay wrong for 21 s still get through. But every devnet would
+start 20 s later, and with one validator down, each restart of another would halt the network for 20 s. It was not kept.
 
 **Tests.** `clocks_that_are_briefly_ahead_at_the_start_do_not_move_block_time`, and two that fail on the first fix: `clocks_that_are_one_minute_ahead_at_the_start_do_not_move_block_time` and
 `clocks_that_are_ahead_for_less_time_than_their_offset_do_not_move_block_time`. `clocks_that_are_ahead_for_longer_than_their_offset_do_not_move_block_time` is expected to fail.
