@@ -1,22 +1,26 @@
 //! The time by which a validator stamps and judges blocks.
 //!
 //! Block time never moves back, so a wrong forward step of the wall clocks would last after their correction. A step
-//! therefore counts only once it has lasted, or once a quorum has committed a block that confirms it. A clock that
-//! is wrong from the start shows no step, so the log delays the first vote instead.
+//! therefore counts only once it has lasted, or once a quorum has committed a block that confirms it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use interlane_runtime::{Instant, Runtime};
 
+use crate::branch::Branch;
+
 /// How long a step of the wall clock must last.
 const STEP_CONFIRMATION_DELAY: Duration = Duration::from_secs(20);
+/// How far block time may jump right after a start, which covers a restart of the processes.
+const MAX_INITIAL_JUMP: Duration = Duration::from_secs(5);
 /// Proposals of each validator that [`BlockClock::check_votes`] considers.
 const RECORDED_ROUND_COUNT: usize = 4;
 
 /// The wall clock, limited by the monotonic clock. An offset is the difference of the two, in milliseconds.
 pub(crate) struct BlockClock {
     runtime: Runtime,
+    started_at: Instant,
     /// A change of the offset up to this size is no step.
     tolerance_ms: u64,
     accepted_offset_ms: i64,
@@ -30,7 +34,14 @@ impl BlockClock {
     pub fn new(runtime: &Runtime, tolerance_ms: u64, validator_count: usize) -> Self {
         let early_proposals = vec![false; RECORDED_ROUND_COUNT * validator_count].into();
         let accepted_offset_ms = compute_offset_ms(runtime.get_unix_time_ms(), runtime.now());
-        Self { runtime: runtime.clone(), tolerance_ms, accepted_offset_ms, step: None, early_proposals }
+        Self {
+            runtime: runtime.clone(),
+            started_at: runtime.now(),
+            tolerance_ms,
+            accepted_offset_ms,
+            step: None,
+            early_proposals,
+        }
     }
 
     /// Returns Unix time. A backward step applies at once, and may be undone at once until it is confirmed.
@@ -47,6 +58,16 @@ impl BlockClock {
             self.step = Some((offset_ms, now));
         }
         wall_ms.saturating_add_signed(self.accepted_offset_ms.saturating_sub(offset_ms).min(0))
+    }
+
+    /// Returns whether a block with `timestamp_ms` must not follow `parent` yet. At a start, a clock that is ahead looks
+    /// like an outage, so it must last as long as its lead, or as a step must. A genesis with a `timestamp_ms` of 0 names no time.
+    pub fn is_unconfirmed_jump(&self, parent: &Branch, timestamp_ms: u64) -> bool {
+        let (now, parent_ms) = (self.runtime.now(), parent.settlement.header().timestamp_ms);
+        let jump =
+            Duration::from_millis(timestamp_ms.saturating_sub(parent_ms)).saturating_sub(now - parent.applied_at);
+        let uptime = now - self.started_at;
+        parent_ms > 0 && uptime < STEP_CONFIRMATION_DELAY && jump > MAX_INITIAL_JUMP + uptime
     }
 
     /// Confirms a forward step as far as `timestamp_ms`, which a quorum has accepted.

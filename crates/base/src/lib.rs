@@ -31,7 +31,7 @@ pub use config::Config;
 use interlane_follower::BaseClient;
 use interlane_log::{Log, LogError};
 use interlane_network::Network;
-use interlane_primitives::{Block, Body, CertificateError, Genesis, Header, NetworkId};
+use interlane_primitives::{Block, Body, CertificateError, Genesis, Header, NetworkId, Registry};
 use interlane_settlement::{ConfigurationError, Settlement};
 use tokio::sync::mpsc;
 
@@ -100,8 +100,12 @@ pub async fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> 
     let client = BaseClient::new(network, &genesis)?;
     client.learn_addresses(settlement.registry());
 
+    // A relayer has an address, but no role and no listener.
+    let Registry { sequencers, storage_groups, chains, .. } = &**settlement.registry();
+    let chain_nodes = chains.iter().flat_map(|spec| spec.operators.iter().chain(&spec.verifiers));
     let log_config = interlane_log::Config {
         validators: genesis.validators.clone(),
+        followers: sequencers.iter().chain(storage_groups.iter().flatten()).chain(chain_nodes).copied().collect(),
         genesis_block: Arc::new(Block { header: genesis_state.header().clone(), body: Body::default() }),
         block_time: genesis.parameters.block_time(),
         timeout_margin: config.get_timeout_margin(&genesis.parameters),

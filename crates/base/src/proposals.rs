@@ -54,6 +54,11 @@ impl Validator {
         }
         let started_at = runtime.now();
         let timestamp_ms = self.clock.lock().read_time_ms().max(earliest_ms);
+        if self.clock.lock().is_unconfirmed_jump(&parent, timestamp_ms) {
+            // Views would otherwise end as fast as the network carries their votes.
+            runtime.sleep(self.genesis.parameters.block_time()).await;
+            return None;
+        }
         let transition =
             self.pools.build_block(&parent, timestamp_ms, started_at, self.network.key(), &self.signatures);
         if let Err(SettlementError::UnsupportedRules(unsupported)) = transition {
@@ -151,6 +156,9 @@ impl Validator {
 
     /// Waits until `timestamp_ms` is acceptable. Returns `false` at once if the view would end before that.
     async fn wait_for_timestamp(&self, timestamp_ms: u64, parent: &Branch) -> bool {
+        if self.clock.lock().is_unconfirmed_jump(parent, timestamp_ms) {
+            return false;
+        }
         let mut delay = self.compute_vote_delay(timestamp_ms, parent);
         self.clock.lock().record_proposal(!delay.is_zero());
         while !delay.is_zero() {

@@ -98,7 +98,8 @@ pub(crate) async fn start_engine(
         config,
     };
     let stop_delay = StopDelay::new(runtime, store.clone(), engine.config.genesis_block.header.timestamp_ms);
-    let guard = RejoinGuard { context, network: network.clone(), scheme, vote_mark, progress, stop_delay };
+    let followers = engine.config.followers.clone();
+    let guard = RejoinGuard { context, network: network.clone(), scheme, vote_mark, progress, stop_delay, followers };
     let journal = guard.read_journal(engine.page_cache.clone()).await?;
     let marshal = engine.start_marshal(store).await;
     runtime.spawn(Box::pin(engine.run_simplex(guard, journal, marshal.clone(), application)));

@@ -55,6 +55,8 @@ pub const MAX_CERTIFICATE_DISTANCE: u64 = 255;
 pub struct Config {
     /// Every validator, in any order. The network's key must be one of them.
     pub validators: Vec<NodeId>,
+    /// The other nodes that accept connections. After a stop of the log, a start waits for their answers.
+    pub followers: Vec<NodeId>,
     /// Entry 0.
     pub genesis_block: Arc<Block>,
     /// The longest time that [`Application::propose`] waits for its turn.

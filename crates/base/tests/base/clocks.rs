@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use interlane_follower::BaseClient;
 use interlane_network::Network;
 use interlane_runtime::simulation::{START_TIME_MS, Simulation};
 use interlane_settlement::testing::TestNetwork;
@@ -83,6 +84,28 @@ fn check_block_time_after_a_start_with_clocks_ahead(offset_ms: i64, correction_d
 #[test]
 fn clocks_that_are_briefly_ahead_at_the_start_do_not_move_block_time() {
     check_block_time_after_a_start_with_clocks_ahead(HOUR_MS, 15);
+}
+
+#[test]
+fn validators_that_start_with_clocks_ahead_accept_the_blocks_of_a_correct_one_at_once() {
+    Simulation::run(7, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        // A starting validator would wait for these nodes.
+        let TestNetwork { genesis, sequencers, verifiers, operator, .. } = &cluster.keys;
+        let _followers = Vec::from_iter(sequencers.iter().chain(verifiers).chain([operator]).map(|key| {
+            let host = genesis.registry.addresses[&key.id()].split(':').next().unwrap();
+            BaseClient::new(&cluster.start_endpoint(host, key), genesis).unwrap()
+        }));
+        HOSTS[..3].iter().for_each(|host| simulation.kill_process(host));
+        for (index, host) in HOSTS[..3].iter().enumerate() {
+            let network = cluster.start_endpoint(host, &cluster.keys.validators[index]);
+            network.runtime().set_clock_offset_ms(HOUR_MS);
+            let handle = interlane_base::start(&network, cluster.keys.genesis.clone().into(), Default::default()).await;
+            cluster.validators.insert(index, (handle.unwrap(), network));
+        }
+        assert!(count_entries(&cluster, 10).await >= 10);
+        assert!(get_lead_ms(&cluster) <= 0);
+    });
 }
 
 #[test]

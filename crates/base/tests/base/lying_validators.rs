@@ -85,6 +85,7 @@ pub async fn start_replica(cluster: &mut Cluster, index: usize, application: Arc
         pruned_index: 0,
         keeps_all_entries: true,
         validators: cluster.keys.genesis.validators.clone(),
+        followers: Vec::new(),
         genesis_block: Arc::new(Block { header: genesis.clone(), body: Body::default() }),
         block_time: cluster.keys.genesis.parameters.block_time(),
         timeout_margin: Duration::from_millis(150),

@@ -22,6 +22,7 @@ use commonware_cryptography::sha256::Digest;
 use commonware_p2p::Receiver;
 use commonware_parallel::Sequential;
 use interlane_network::Network;
+use interlane_primitives::NodeId;
 use interlane_wire::Refusal;
 use interlane_wire::log::GetHighestCertificate;
 
@@ -78,6 +79,7 @@ pub(crate) struct RejoinGuard {
     pub vote_mark: Arc<VoteMark>,
     pub progress: Arc<Progress>,
     pub stop_delay: StopDelay,
+    pub followers: Vec<NodeId>,
 }
 
 impl RejoinGuard {
@@ -112,7 +114,6 @@ impl RejoinGuard {
             let floor = self.wait_for_safe_floor(last_voted_view, certificates, marshal).await;
             floor.map_or(VotingStart::FromJournal, VotingStart::AfterFinalization)
         };
-        self.stop_delay.wait_for_end().await;
         if let Err(error) = self.vote_mark.accept_copy() {
             tracing::warn!(%error, "cannot record the origin of the vote mark, so the next start takes it for a copy");
         }

@@ -92,7 +92,7 @@ impl RejoinGuard {
         while let Some((node, answer)) = calls.next().await {
             match answer {
                 Ok(answer) => answers.extend(answer),
-                Err(_) if self.stop_delay.is_running() => {
+                Err(_) if self.followers.contains(&node) && self.stop_delay.is_running() => {
                     calls.push(call_follower(node, REQUEST_TIMEOUT, RETRY_DELAY));
                 }
                 Err(_) => {}

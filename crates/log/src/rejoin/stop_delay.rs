@@ -1,7 +1,6 @@
-//! The delay of a validator's first vote after a stop of the log.
+//! How long a starting validator waits for silent peers and followers after a stop of the log.
 //!
-//! To a starting validator, a restored copy of its disk and a clock that is ahead both look like such a stop. The delay
-//! gives slow peers and followers time to prove later votes, and gives the clock time to be corrected.
+//! To a validator, a restored copy of its disk looks like such a stop, and a slow node may prove its later votes.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -12,7 +11,6 @@ use crate::store::EntryStore;
 
 /// A stop up to this long, such as a restart of the processes, causes no delay.
 const SHORT_STOP_DURATION: Duration = Duration::from_secs(5);
-/// As long as a step of a running validator's clock must last.
 const MAX_DELAY: Duration = Duration::from_secs(20);
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 

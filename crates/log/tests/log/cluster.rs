@@ -148,6 +148,7 @@ impl Cluster {
         });
         let config = Config {
             validators: self.list_validators(),
+            followers: vec![get_follower_key().id()],
             genesis_block: create_block(Header::default(), 0),
             block_time: BLOCK_TIME,
             timeout_margin: Duration::from_millis(150),
