@@ -190,8 +190,13 @@ async fn one_peers_backlog_of_requests_for_batches_does_not_precede_anothers() {
     let request_batch = |network: &Network| network.call(replica.upstream.id, &request, Duration::from_secs(600));
     request_batch(&other).await.unwrap();
     let mut backlog = FuturesUnordered::from_iter((0..BACKLOG_COUNT).map(|_| request_batch(&busy)));
-    backlog.next().await.unwrap().unwrap();
-    let answered_count = backlog.take_until(request_batch(&other)).count().await;
+    // Requests arrive in order, and an empty one needs no fetch.
+    let barrier = busy.call(replica.upstream.id, &GetBatches(Vec::new()), Duration::from_secs(600));
+    let answers = backlog.by_ref().take_until(async {
+        barrier.await.unwrap();
+        request_batch(&other).await.unwrap();
+    });
+    let answered_count = answers.map(Result::unwrap).count().await;
     assert!(answered_count < BACKLOG_COUNT / 2, "{answered_count} requests were answered first");
 }
 
