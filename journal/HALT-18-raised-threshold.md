@@ -6,7 +6,7 @@ Found by a model tester of the fixes (operations). The fix of LOSS-5 introduced 
 
 **Cause.** While a consumer cannot answer, an import needs the snapshots of a threshold of verifiers. It used the new threshold, and each rollup was the other's consumer.
 
-**Fix.** Inputs are pruned only below the snapshots of the threshold that was then in effect, so the stored ones include a correct one. On a pruned network, once a replay has failed twice, it suffices
+**Fix.** Inputs are pruned only below the snapshots of the threshold that was then in effect, so the stored ones include a correct one. On a pruned network, once a replay has failed twice and fewer than a threshold of current verifiers have a stored snapshot, it suffices
 to have merged every snapshot that a quorum of the storage group lists.
 
 **Test.** `rollups_are_rebuilt_from_fewer_stored_snapshots_than_their_raised_threshold` fails without the fix. The tester's script passes.

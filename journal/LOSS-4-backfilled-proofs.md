@@ -57,7 +57,7 @@ stops at the first segment that is too young. Otherwise the copy would stay for 
 power losses and pruning. On a pruned devnet with 40 MB of blocks, five nodes were rebuilt in turn under load. Each was ready in 1.5 to 2.3 s, and all 476 sampled answers equalled the original receipts.
 
 A model tester noted, from reading, that one failed request to each peer ended a copy and made the node ready. A peer that has answered now gets five attempts for each page.
-`one_lost_answer_of_each_peer_does_not_make_a_copying_node_ready` checks that.
+`one_lost_answer_of_each_peer_does_not_make_a_copying_node_ready` fails without that.
 
 The tests of a node that lacks blocks relied on the bug for their setup. Those of the RPC server now drop the verifiers' pages, and those of the command line have a retention of 1 s. Their assertions are unchanged.
 

@@ -86,6 +86,8 @@ pub struct GetOlderBlocks {
     pub end: u64,
     /// No earlier block is served.
     pub min_timestamp_ms: u64,
+    /// One block can exceed a response, so the answer is one part of the page. A part of under 16 MiB is the last.
+    pub part_index: u8,
 }
 
 /// Call: what `destination` has done with the messages of `source`, as of the finalized `header` or a later one.

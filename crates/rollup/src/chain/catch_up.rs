@@ -73,7 +73,10 @@ impl ChainDriver {
                     let min_height = earliest.map_or(0, |height| height.saturating_add(1));
                     self.run_replay(min_height, false, peer_timeout, &recovery).await?
                 }
-                SyncAction::LoadSnapshot { .. } if state == SyncState::ReplayTooSlow && self.must_replay().await => {
+                SyncAction::LoadSnapshot { accepts_unproved: false }
+                    if !matches!(state, SyncState::ReplayFailed(FailureCause::MissingData, _))
+                        && self.must_replay().await =>
+                {
                     SyncOutcome::SnapshotUnavailable
                 }
                 SyncAction::LoadSnapshot { accepts_unproved } => {

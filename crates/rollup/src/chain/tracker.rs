@@ -181,9 +181,10 @@ impl ChainTracker {
         self.progress.read().check_execution_lag(self.id, self.node.runtime.now())
     }
 
-    /// Records that each peer has been asked for what the history lacked after `import_count` snapshots.
-    pub fn record_history_copy(&self, import_count: u64) {
-        *self.copied_import_count.lock() = Some(import_count);
+    /// Records that each peer has been asked for what the history lacked after `import_count` snapshots, or with `None`
+    /// that a copy is running.
+    pub fn record_history_copy(&self, import_count: Option<u64>) {
+        *self.copied_import_count.lock() = import_count;
     }
 
     pub fn get_history(&self) -> Result<&ChainHistory, NotReady> {

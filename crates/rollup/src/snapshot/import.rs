@@ -132,6 +132,7 @@ impl SnapshotService {
         let Some(merged) = merged else { return Ok(None) };
         // Inputs are pruned only below the snapshots of a threshold of verifiers, which can have been lower than it is now.
         let has_all_signers = import.is_last_resort
+            && covered_number.is_none()
             && stored_signers.is_some_and(|signers| !signers.is_empty() && signers.is_subset(&verifiers))
             && self.may_lack_old_inputs().await;
         let is_confirmed = import.accepts_unproved && (verifiers.len() >= required_count || has_all_signers);

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tracing::warn;
 
+use super::older_blocks::BlockCopy;
 use super::{SnapshotService, older_blocks, older_entries};
 use crate::chain::RETRY_DELAY;
 use crate::node::Node;
@@ -29,9 +30,11 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// For one page from a peer that has already answered.
 const MAX_PAGE_ATTEMPTS: usize = 5;
+/// How long a node stays unready for a verifier that could confirm blocks, and may be down for good.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause before silent peers are asked again doubles from the first value to the second.
-const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(10));
+const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(5));
 
 /// Requests the pages of one attempt to copy history.
 pub(super) struct PageClient {
@@ -78,7 +81,7 @@ impl SnapshotService {
         lists.is_empty() || lists.iter().any(|nodes| !nodes.is_empty())
     }
 
-    /// Runs after the start and after each snapshot, until every peer has answered or the retention has passed.
+    /// Runs after the start and after each snapshot, until nothing is missing or the retention has passed.
     pub(crate) async fn restore_missing_history(self: Arc<Self>) {
         let (runtime, retention) = (&self.node.runtime, self.node.config.retention.unwrap_or(Duration::MAX));
         let history = self.chain.wait_until(|_| self.chain.get_history().ok().cloned()).await;
@@ -87,11 +90,15 @@ impl SnapshotService {
                 (history.get_import_count(), runtime.now(), RETRY_DELAYS.0);
             let wait_for_import =
                 || self.chain.wait_until(|_| (history.get_import_count() != import_count).then_some(()));
+            let (mut has_entries, mut unconfirmed_at) = (false, None);
             loop {
-                match self.copy_missing_history(&history, retention).await {
-                    Ok(is_finished) => {
-                        self.chain.record_history_copy(import_count);
-                        if is_finished || runtime.now() - started_at > retention {
+                match self.copy_missing_history(&history, retention, &mut has_entries).await {
+                    Ok(result) => {
+                        let is_expired = runtime.now() - started_at > retention;
+                        let is_waiting = result == BlockCopy::Unconfirmed
+                            && runtime.now() - *unconfirmed_at.get_or_insert(runtime.now()) < CONFIRMATION_TIMEOUT;
+                        self.chain.record_history_copy((!is_waiting || is_expired).then_some(import_count));
+                        if has_entries && result == BlockCopy::Complete || is_expired {
                             break;
                         }
                     }
@@ -106,26 +113,35 @@ impl SnapshotService {
         }
     }
 
-    /// Returns whether no peer can have more of what `retention` keeps.
-    async fn copy_missing_history(&self, history: &ChainHistory, retention: Duration) -> Result<bool, HistoryError> {
+    /// Copies what `retention` keeps. It sets `has_entries` once no peer can have more outbox entries.
+    async fn copy_missing_history(
+        &self,
+        history: &ChainHistory,
+        retention: Duration,
+        has_entries: &mut bool,
+    ) -> Result<BlockCopy, HistoryError> {
         if history.is_complete() {
-            return Ok(true);
+            *has_entries = true;
+            return Ok(BlockCopy::Complete);
         }
         while self.node.base.check_feed().is_err() {
             self.node.runtime.sleep(RETRY_DELAY).await;
         }
         // A backfill restores it, unless pruning starts before that ends.
         if !self.may_lack_old_inputs().await {
-            return Ok(false);
+            return Ok(BlockCopy::Unavailable);
         }
         let timestamp_ms = self.node.base.get_finalized().header.timestamp_ms;
         let min_timestamp_ms = timestamp_ms.saturating_sub(retention.as_millis().try_into().unwrap_or(u64::MAX));
         let client = &PageClient { network: self.node.network.clone(), responsive_peers: Mutex::default() };
         let (entries, blocks) = join(
-            self.copy_entries(client, history, min_timestamp_ms),
+            async {
+                Ok::<_, HistoryError>(*has_entries || self.copy_entries(client, history, min_timestamp_ms).await?)
+            },
             self.copy_blocks(client, history, min_timestamp_ms),
         )
         .await;
-        Ok(entries? & blocks?)
+        *has_entries = entries?;
+        blocks
     }
 }

@@ -19,12 +19,25 @@ use crate::node::Node;
 
 /// Each page becomes one segment of the history.
 const PAGE_BYTES: usize = 8 << 20;
+const PART_BYTES: usize = 16 << 20;
+const MAX_PART_COUNT: u8 = 64;
+
+/// Why an attempt to copy blocks has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum BlockCopy {
+    /// The node has every block within its retention.
+    Complete,
+    /// A verifier has more blocks, which another has failed to confirm.
+    Unconfirmed,
+    /// Too few verifiers have the next block. They may still copy it themselves.
+    Unavailable,
+}
 
 pub(super) async fn read_page(
     node: Arc<Node>,
     permits: Arc<Semaphore>,
     peer: NodeId,
-    GetOlderBlocks { chain, end, min_timestamp_ms }: GetOlderBlocks,
+    GetOlderBlocks { chain, end, min_timestamp_ms, part_index }: GetOlderBlocks,
 ) -> Result<Bytes, Refusal> {
     if !node.context.base.get_head().registry.addresses.contains_key(&peer) {
         return Err(Refusal::Invalid(format!("node {peer} is not in the registry")));
@@ -37,9 +50,24 @@ pub(super) async fn read_page(
     let permit = permits.acquire_owned().await;
     let export_page = move || {
         let _permit = permit;
-        history.export_blocks(end, min_timestamp_ms, PAGE_BYTES).map(|blocks| codec::encode(&blocks).into())
+        history.export_blocks(end, min_timestamp_ms, PAGE_BYTES).map(|blocks| {
+            let page = codec::encode(&blocks);
+            Bytes::copy_from_slice(page.chunks(PART_BYTES).nth(part_index.into()).unwrap_or_default())
+        })
     };
     node.context.runtime.run_blocking(export_page).await.map_err(|error| Refusal::Unavailable(error.to_string()))
+}
+
+async fn fetch_page(client: &PageClient, peer: NodeId, request: GetOlderBlocks) -> Result<Vec<EncodedBlock>, ()> {
+    let mut page = Vec::new();
+    for part_index in 0..MAX_PART_COUNT {
+        let part = client.call_peer(peer, &GetOlderBlocks { part_index, ..request }).await?;
+        page.extend_from_slice(&part);
+        if part.len() != PART_BYTES {
+            break;
+        }
+    }
+    codec::decode(&page).map_err(drop)
 }
 
 /// Returns the first blocks of `page` for which at least `required_count` of `pages` have the same header and receipts. A
@@ -63,42 +91,54 @@ fn select_confirmed_blocks(
 }
 
 impl SnapshotService {
-    /// Extends the blocks downwards as far as the verifiers that answer can. Returns whether the others could not add any.
+    /// Extends the blocks downwards as far as the verifiers that answer can.
     pub(super) async fn copy_blocks(
         &self,
         client: &PageClient,
         history: &ChainHistory,
         min_timestamp_ms: u64,
-    ) -> Result<bool, HistoryError> {
+    ) -> Result<BlockCopy, HistoryError> {
         let mut previous_end = u64::MAX;
         loop {
             let (_permit, reader) = (self.node.copy_permits.acquire().await, history.clone());
-            let end = self.node.runtime.run_blocking(move || reader.include_stored_blocks()).await?;
+            let find_end = move || {
+                let end = reader.include_stored_blocks()?;
+                let is_expired =
+                    reader.get_header(end)?.is_some_and(|first| first.header.timestamp_ms < min_timestamp_ms);
+                Ok::<_, HistoryError>((end, is_expired))
+            };
+            let (end, is_expired) = self.node.runtime.run_blocking(find_end).await?;
             // What this node's own pruning deletes meanwhile is not copied again.
-            if end == 1 || end >= std::mem::replace(&mut previous_end, end) {
-                return Ok(true);
+            if end == 1 || is_expired || end > std::mem::replace(&mut previous_end, end) {
+                return Ok(BlockCopy::Complete);
             }
-            let (blocks, is_final) =
-                self.fetch_blocks(client, GetOlderBlocks { chain: self.chain.id(), end, min_timestamp_ms }).await;
-            if blocks.is_empty() {
-                return Ok(is_final);
+            let request = GetOlderBlocks { chain: self.chain.id(), end, min_timestamp_ms, part_index: 0 };
+            let ((blocks, result), writer) = (self.fetch_blocks(client, request).await, history.clone());
+            if result.is_none() {
+                self.chain.record_history_copy(None);
             }
-            let writer = history.clone();
-            self.node.runtime.run_blocking(move || writer.insert_older_blocks(&blocks)).await?;
+            let insert_blocks =
+                move || writer.insert_older_blocks(&blocks).and_then(|()| writer.include_stored_blocks());
+            self.node.runtime.run_blocking(insert_blocks).await?;
+            if let Some(result) = result {
+                return Ok(result);
+            }
         }
     }
 
-    /// Returns the confirmed blocks of one page, and whether the verifiers that have failed could not change an empty result.
-    async fn fetch_blocks(&self, client: &PageClient, request: GetOlderBlocks) -> (Vec<EncodedBlock>, bool) {
+    /// Returns the confirmed blocks of one page, and the end of the attempt unless they are the whole page.
+    async fn fetch_blocks(
+        &self,
+        client: &PageClient,
+        request: GetOlderBlocks,
+    ) -> (Vec<EncodedBlock>, Option<BlockCopy>) {
         let (registry, required_count) = (self.node.get_registry(), self.count_credible_verifiers());
         let verifiers = registry.chains[usize::from(self.chain.index().0)].verifiers.iter();
-        let fetch_page = |&peer| async move {
-            codec::decode::<Vec<EncodedBlock>>(&client.call_peer(peer, &request).await?).map_err(drop)
-        };
+        let fetch_page = |&peer| fetch_page(client, peer, request);
         let mut calls =
             FuturesUnordered::from_iter(verifiers.filter(|&&peer| peer != self.node.network.node_id()).map(fetch_page));
         let (mut pages, mut confirmed, mut failure_count) = (Vec::new(), Vec::new(), 0);
-        while pages.len() + calls.len() >= required_count {
+        while pages.len() + calls.len() + failure_count >= required_count {
             match calls.next().await {
                 None => break,
                 Some(Err(())) => failure_count += 1,
@@ -109,11 +149,12 @@ impl SnapshotService {
                     confirmed = std::cmp::max_by_key(confirmed, blocks, Vec::len);
                     // Otherwise a faulty verifier could shorten every page.
                     if pages.iter().filter(|page| page.len() == confirmed.len()).count() >= required_count {
-                        break;
+                        return (confirmed, None);
                     }
                 }
             }
         }
-        (confirmed, failure_count == 0 || pages.len() + calls.len() + failure_count < required_count)
+        let is_unconfirmed = !pages.is_empty() && pages.len() + failure_count >= required_count;
+        (confirmed, Some(if is_unconfirmed { BlockCopy::Unconfirmed } else { BlockCopy::Unavailable }))
     }
 }

@@ -181,6 +181,92 @@ fn one_lost_answer_of_each_peer_does_not_make_a_copying_node_ready() {
     });
 }
 
+fn get_earliest_number(cluster: &Cluster, host: &str) -> u64 {
+    cluster.get_chain(host, SOURCE).get_history().unwrap().get_earliest_number()
+}
+
+/// Rebuilds the operator while `intercept` replaces the pages of two verifiers for 10 s.
+async fn rebuild_during_fault(cluster: &mut Cluster, intercept: fn() -> Option<Vec<EncodedBlock>>) {
+    resolve_messages(cluster).await;
+    let runtime = cluster.simulation.runtime().clone();
+    let end_time = runtime.now() + Duration::from_secs(10);
+    for host in &VERIFIERS[1..] {
+        let runtime = runtime.clone();
+        cluster.networks[host].intercept_responses::<GetOlderBlocks>(Direction::Outgoing, move |_, page| {
+            if runtime.now() > end_time { Some(page) } else { intercept().map(|blocks| codec::encode(&blocks).into()) }
+        });
+    }
+    rebuild_hosts(cluster, &[OPERATOR]).await;
+}
+
+#[test]
+fn a_rebuilt_node_is_unready_while_briefly_silent_verifiers_could_confirm_blocks() {
+    run_configured_cluster(upload_often_with_retention, async |mut cluster| {
+        rebuild_during_fault(&mut cluster, || None).await;
+        assert_eq!(get_earliest_number(&cluster, OPERATOR), 1);
+    });
+}
+
+#[test]
+fn verifiers_that_lack_blocks_are_asked_again() {
+    run_configured_cluster(upload_often_with_retention, async |mut cluster| {
+        rebuild_during_fault(&mut cluster, || Some(Vec::new())).await;
+        assert!(get_earliest_number(&cluster, OPERATOR) > 1);
+        cluster.simulation.wait_until(TIMEOUT, || get_earliest_number(&cluster, OPERATOR) == 1).await;
+    });
+}
+
+#[test]
+fn a_page_that_exceeds_one_response_is_copied_in_parts() {
+    run_configured_cluster(upload_often_with_retention, async |mut cluster| {
+        // Creation code that logs 768 KiB of hashes of its own address.
+        let input = alloy_primitives::hex!("305f525f5b6020812090602001908152620c00008110600457620c00005fa000");
+        let (chain, gas_limit, input) = (SOURCE, 16_000_000, input.to_vec().into());
+        let template = UnsignedTransaction { chain, gas_limit, fee_cap: 1_000_000, input, ..Default::default() };
+        let sign_creation = |nonce| cluster.wallet.sign_transaction(UnsignedTransaction { nonce, ..template.clone() });
+        let results =
+            cluster.get_chain(OPERATOR, SOURCE).submit_transactions((0..30).map(sign_creation).collect()).await;
+        assert!(results.iter().all(Result::is_ok), "{results:?}");
+        cluster.sleep_ms(20_000).await;
+        let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
+        assert!(
+            codec::get_encoded_length(&history.export_blocks(2, 0, 1).unwrap()) > 16 << 20,
+            "expected a large block"
+        );
+        let transaction =
+            cluster.wallet.sign_transaction(UnsignedTransaction { nonce: 30, input: Default::default(), ..template });
+        cluster.get_chain(OPERATOR, SOURCE).submit_transactions(vec![transaction]).await.remove(0).unwrap();
+        cluster.sleep_ms(10_000).await;
+        // A lower limit of responses keeps the test small.
+        for host in VERIFIERS {
+            cluster.networks[host].intercept_responses::<GetOlderBlocks>(Direction::Outgoing, |_, part| {
+                (part.len() <= 16 << 20).then_some(part)
+            });
+        }
+        rebuild_hosts(&mut cluster, &[OPERATOR]).await;
+        let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
+        assert_eq!((history.get_import_count(), history.get_earliest_number()), (1, 1));
+    });
+}
+
+// Expected to fail: LOSS-34 in the README's known issues.
+#[test]
+#[should_panic(expected = "LOSS-34")]
+fn blocks_below_one_that_too_few_verifiers_have_are_copied() {
+    run_configured_cluster(upload_often_with_retention, async |mut cluster| {
+        resolve_messages(&mut cluster).await;
+        for host in &VERIFIERS[1..] {
+            cluster.networks[host].intercept_responses::<GetOlderBlocks>(Direction::Outgoing, |_, page| {
+                let blocks: Vec<EncodedBlock> = codec::decode(&page).unwrap();
+                let blocks = blocks.into_iter().take_while(|block| block.header.header.number != 5);
+                Some(codec::encode(&Vec::from_iter(blocks)).into())
+            });
+        }
+        rebuild_hosts(&mut cluster, &[OPERATOR]).await;
+        assert!(cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_block(1).is_ok(), "LOSS-34");
+    });
+}
+
 #[test]
 fn a_block_is_copied_only_once_a_threshold_of_verifiers_serve_it() {
     run_configured_cluster(upload_often_with_retention, async |mut cluster| {

@@ -164,6 +164,25 @@ fn a_node_without_retention_skips_no_block_if_only_storage_prunes() {
     );
 }
 
+#[test]
+fn a_node_without_retention_skips_no_block_while_storage_is_briefly_silent() {
+    run_configured_cluster(
+        |config| config.max_replay_duration = Duration::ZERO,
+        async |mut cluster| {
+            skip_blocks(&mut cluster).await;
+            cluster.start_host(OPERATOR).await;
+            let (network, runtime) = (&cluster.networks[OPERATOR], cluster.simulation.runtime().clone());
+            let end_time = runtime.now() + Duration::from_secs(12);
+            network.intercept_responses::<ListPruningNodes>(Direction::Incoming, |peer, _| Some(vec![peer]));
+            network.intercept_requests::<GetBatches>(Direction::Outgoing, move |_, request| {
+                (runtime.now() > end_time).then_some(request)
+            });
+            cluster.assert_first_balance(OPERATOR, 400).await;
+            assert_eq!(cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_import_count(), 0);
+        },
+    );
+}
+
 /// All validators have pruned, apart from the first `unpruned_count` that answer.
 fn check_no_block_is_skipped(unpruned_count: usize) {
     run_configured_cluster(
