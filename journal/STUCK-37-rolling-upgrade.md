@@ -13,7 +13,7 @@ A starting validator gives the same refusal, so it now registers `GetLogEntries`
 rejected, because it turns every upgrade from `8b6a3d3` into a stop of the whole network.
 
 **Test.** `validator_is_ready_among_peers_that_cannot_be_asked_for_certificates_and_asks_after_their_upgrade` fails without the fix. On real processes, all 12 nodes were upgraded in turn under load, each ready
-before the next, and the audit passed with 723 payments. That run also got through before the fix, so the endless wait was shown only in simulation. The tester's script waits 30 s, which is less than storage's wait. With 90 s it passes: the second validator was ready after 44 s, and the last two after 1 s each.
+before the next, and the audit passed with 723 payments. That run also got through before the fix, so the endless wait was shown only in simulation. The tester's unchanged script does not pass: it allows 30 s, and the second validator was ready after 44 s. That was measured with its limit raised to 90 s; the last two took 1 s each. The remaining wait is LOSS-1's fix: peers of `8b6a3d3` cannot list their unordered batches, so a node that was ready sooner could lack one.
 
 **Cost.** The first two storage nodes of four are unready for 40 to 50 s each. Until the validators are upgraded, rebuilding them in turn can lose certificates
 as on `8b6a3d3`, and an upgraded one can take a snapshot only from another upgraded one.
