@@ -20,15 +20,26 @@ A second script ran each flood for 20 s at a tenth of the default target and a m
 | Chains of hops, 2,000 messages | 282, 295 | 566, 573 | 1,179; 1,202 | 0.6 billion |
 | `GAS` and `POP` | 462, 762 | 677, 920 | 3,462; 1,000 | 12.4 billion |
 
-Every transfer and payment executed. The brief allows a delay or a refusal and promises no price, so these facts are in `docs/fees.md`, and no longer a known issue.
+Every transfer and payment executed. The brief allows a delay or a refusal and promises no price, so these facts are in `docs/fees.md`. Chains of hops are still open.
 
 | Item | Verdict |
 |---|---|
 | Simple instructions; unused gas limits | Reproduced: at the default target the price does not rise. A matter of speed: the flood pays for what it uses, and a lower target prices the first. Pricing declared gas would let anyone raise the price for free |
 | A callback's sends | Reproduced: they raise the source's price and not the destination's. A matter of price: that rise ends the flood, and the channel's bucket and the destination's window bound it meanwhile |
-| Chains of hops | Reproduced: they raised two chains' prices for a fraction of the gas. A matter of price. The alternative, counting only what a hop keeps, lets a flood close a channel at a constant price |
+| Chains of hops | Reproduced: they raised two chains' prices for a fraction of the gas. **Open**, see below. The alternative, counting only what a hop keeps, lets a flood close a channel at a constant price |
 | A window for each batcher | A matter of speed, and not measured. A window only delays, the wait grows by at most one for each of the rollup's batchers, and the cap on uncommitted input bounds it |
 | A corrupt destination's price can take a sender's whole gas limit | Follows from the design, see below |
+
+**Chains of hops.** `docs/fees.md` used to say that nobody can raise a price without paying it. But a forwarded fee counts on the chain that forwards it and again on the next.
+Two tests are expected to fail:
+
+| Test | Gas paid | Gas counted |
+|---|---|---|
+| `a_chain_of_hops_raises_prices_only_by_the_gas_that_it_has_paid` | 2,075,412 | 2,035,015 and 521,000, on two chains |
+| `hops_that_return_to_a_chain_raise_its_price_only_by_the_gas_that_they_have_paid` | 2,091,172 | 2,264,823, on one chain |
+
+So "raises another chain's price only by what it pays" in `docs/promises.md` holds for each message, and for each single chain that a route visits once, which the first test asserts.
+It does **not** hold for a chain that the route visits again.
 
 **The destination's price.** A sender loses at most the gas limit and price that it signed, as to any contract that it calls. An estimate signs
 twice the present fee (`an_estimate_holds_until_the_destinations_price_has_doubled`), and a higher price reverts and keeps the gas. It needs a lying

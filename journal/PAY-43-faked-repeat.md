@@ -11,6 +11,8 @@ and 5 payments paid 8 to 10. And after one slow answer, two processes used diffe
 the gas limit, or to the fee cap if the caller chose the gas. The loser is then refused for its nonce, which needs the rival's signature. Submissions keep the order of `network.json` at any latency, and wait 150 ms after such a refusal. That wait precedes the next request: at first it delayed the refusal itself, which a hedge then overtook
 (`4-distant-endpoint-hides-repeated-send.mjs`, which passes).
 
+PAY-44, PAY-45, WRONG-47 and WRONG-48 have since changed the salt and that wait.
+
 **Tests.** "equal transfers of two processes have different hashes" and "a transfer goes to the first endpoint, however slow, and waits before the next if its nonce is taken" in `transport.test.ts`. They
 replace the three tests of PAY-37, and were not run without this fix. "a node that has just admitted a transaction counts as admitting it" is as before PAY-37, and covers the faked repeat.
 Both cases pass, the second with either endpoint paused. So does PAY-37's, with 120 rounds.

@@ -15,11 +15,12 @@ the tester's script, which waits for the successor without that step, still fail
 
 **Cost.** As in `KNOWN-4-keys-and-symbols.md`. It also applies to a rollup that was set up with 2 of 2, 3 of 3 or 3 of 4 verifiers.
 
-## The pause follows from the design
+## The pause is still open
 
 A rollup with fewer than its threshold of verifiers commits nothing (L2), and new verifiers need a notice in which users can withdraw (S3). A lost verifier and one that is silent for the
 governors leave the same log, so any rule that ends the notice for the first ends it for the second. Bounding the pause only makes that theft wait longer. Another party must therefore
 consent, which is the freeze with f+1 validators.
 
 That remedy was run on real processes: the notice moved from height 410 to 610, a validator logged why, and after `freeze`, `set-verifiers` and `resume` in one change, the waiting deposit
-executed within 5 s. `a_freeze_installs_the_successor_whose_notice_a_lost_verifier_has_paused` checks it in settlement. The fact is in `docs/operations.md`, and no longer a known issue.
+executed within 5 s. `a_freeze_installs_the_successor_whose_notice_a_lost_verifier_has_paused` checks it in settlement.
+A remedy is no fix, so the pause is a known issue. `a_successor_takes_effect_while_a_second_verifier_is_lost` is expected to fail.

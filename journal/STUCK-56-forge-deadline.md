@@ -7,4 +7,6 @@ Found by a model tester of the clients, with the case `7-forge-deadline-on-idle-
 **Not built:** an empty block for each read of an old `latest` block. Nothing in that request shows that the client needs the time. Every wallet's first payment on a quiet chain would wait for
 a further finality, and any monitor would keep all chains making blocks.
 
-**Remedy.** `docs/contracts.md` says to use `vm.unixTime()`. The case exits 0 with that change to its script, and still fails without it. No code changed, so there is no test.
+**Still open.** A workaround: `docs/contracts.md` says to use `vm.unixTime()`. The case exits 0 with that change to its script, and still fails without it.
+
+**Test.** "a forge script's deadline from block.timestamp holds on an idle rollup" in `tools.test.ts`, expected to fail. It passes without its idle time.

@@ -1,6 +1,6 @@
 /** What this process has signed for one chain, and the submission of it. */
 
-import { keccak256, type Address, type Hash, type Hex, type RpcRequestError } from "viem";
+import { keccak256, parseTransaction, type Address, type Hash, type Hex, type RpcRequestError } from "viem";
 import { fetchAnswer, type Answer } from "./agreement.js";
 import { BoundedMap } from "./bounded-map.js";
 import type { Connection, Endpoints } from "./endpoints.js";
@@ -12,10 +12,10 @@ import { enforceLimit, sleep, type TimeLimit } from "./polling.js";
 const MAX_RESERVATIONS = 65_536;
 const MAX_PAYMENTS = 10_000;
 const REPEAT_WINDOW_MS = 1_000;
-/** The time that the process whose transaction has taken a nonce on one endpoint gets to reach the next endpoint. */
-const RIVAL_DELAY_MS = 150;
-/** How much later than usual a sequential submission is hedged. It includes `RIVAL_DELAY_MS`. */
+/** How much later than usual a sequential submission is hedged. */
 const SEQUENTIAL_HOLD_MS = 250;
+/** The time that a process which has taken a nonce on one endpoint gets to reach the next, in a stall by hedging. */
+const RIVAL_DELAY_MS = 2 * SEQUENTIAL_HOLD_MS;
 const TAKEN_NONCE_PATTERN = /^(replacement transaction underpriced|nonce too low)/;
 const MAX_SALT = 4096;
 
@@ -31,7 +31,7 @@ function createState() {
     salt: BigInt(1 + (crypto.getRandomValues(new Uint32Array(1))[0] % MAX_SALT)),
     /** When each sender's nonce was last used, and by which transaction. */
     reservations: new BoundedMap<string, { timeMs: number; hash: Hash | null }>(MAX_RESERVATIONS),
-    /** The most that each payment can take from the native balance, by sender and nonce. */
+    /** The most that each payment or transport transaction can take from the native balance, by sender and nonce. */
     costs: new BoundedMap<string, bigint>(MAX_RESERVATIONS),
     payments: new BoundedMap<Hash, Payment>(MAX_PAYMENTS),
     /** The transactions for which a transport has returned a hash, by sender and nonce. */
@@ -79,10 +79,16 @@ export class TransactionOutbox {
 
   /** Submits `transaction`, or returns null if this process is sending the same bytes or has just sent them. */
   async submitOnce(transaction: SignedTransaction): Promise<Submission | null> {
-    const { repeatDeadlines } = this.#state;
+    const { repeatDeadlines, costs } = this.#state;
     if (performance.now() < (repeatDeadlines.get(transaction.hash) ?? 0)) return null;
     repeatDeadlines.set(transaction.hash, Infinity);
+    const { value = 0n, gas = 0n, gasPrice = 0n, maxFeePerGas = gasPrice } = parseTransaction(transaction.raw);
+    const key = formatKey(transaction.sender, transaction.nonce);
+    const [previousCost, cost] = [costs.get(key) ?? 0n, value + gas * maxFeePerGas];
+    costs.set(key, cost);
     const submission = await this.submitTransaction(transaction, 2, true);
+    // A refused replacement leaves the earlier transaction in the pools.
+    costs.set(key, submission.isAdmitted ? cost : previousCost);
     repeatDeadlines.set(transaction.hash, submission.isAdmitted ? performance.now() + REPEAT_WINDOW_MS : 0);
     return submission;
   }
@@ -169,25 +175,34 @@ export class TransactionOutbox {
       const refusalCount = answers.filter(({ error }) => error).length;
       return Math.max(refusalCount, answers.length - refusalCount);
     };
-    let rivalDelay: Promise<void> | undefined;
+    let hasRival = false;
+    const checkError = (error?: { details?: string }) => {
+      hasRival ||= isSequential && TAKEN_NONCE_PATTERN.test(error?.details ?? "");
+    };
     const fetchReply = async (connection: Connection) => {
-      const checkError = (error?: { details?: string }) => {
-        if (isSequential && TAKEN_NONCE_PATTERN.test(error?.details ?? "")) rivalDelay ??= sleep(RIVAL_DELAY_MS);
-      };
-      await rivalDelay;
       const reply = fetchAnswer(connection, method, [transaction.raw]);
       await reply.then(({ error }) => checkError(error), checkError);
       return reply;
     };
-    try {
-      const answers = await this.endpoints.query({
+    const queryEndpoints = (stopsAtRival: boolean) =>
+      this.endpoints.query({
         subject: method,
         fetchReply,
-        countMissing: (answers) => (isSequential && answers.length === 0 ? 1 : count - countAgreeing(answers)),
+        countMissing: (answers) => {
+          if (stopsAtRival && hasRival) return 0;
+          return isSequential && answers.length === 0 ? 1 : count - countAgreeing(answers);
+        },
         ...(isSequential && { isOrdered: true, expectedHoldMs: SEQUENTIAL_HOLD_MS }),
         minReplies: 2,
         countReplies: countAgreeing,
       });
+    try {
+      // The delay is outside a query, whose hedges would otherwise reach all endpoints together.
+      let answers = await queryEndpoints(true).catch((error) => (hasRival ? [] : Promise.reject(error)));
+      if (hasRival && answers.filter(({ error }) => !error).length < count) {
+        await sleep(RIVAL_DELAY_MS);
+        answers = await queryEndpoints(false);
+      }
       const refusals = answers.flatMap(({ error }) => error ?? []);
       const isAdmitted = refusals.length === 0 || answers.length - refusals.length >= 2;
       if (!isAdmitted && refusals.length < Math.min(2, this.endpoints.count)) {

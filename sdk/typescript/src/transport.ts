@@ -2,6 +2,7 @@
 
 import {
   custom,
+  maxUint256,
   numberToHex,
   RpcRequestError,
   zeroAddress,
@@ -13,7 +14,7 @@ import {
 } from "viem";
 import { fetchAgreedResult, fetchAnswer, REPEATED_SEND_CODE, UNCONFIRMED_CODE } from "./agreement.js";
 import { Endpoints } from "./endpoints.js";
-import { checkEqual, TimeoutError } from "./errors.js";
+import { checkEqual, EndpointError, TimeoutError } from "./errors.js";
 import { LightClient } from "./light-client.js";
 import { fetchLogs } from "./logs.js";
 import { findChainEntry, getFinalityWaitMs, type ChainSelector, type NetworkFile } from "./network.js";
@@ -96,22 +97,52 @@ async function fetchPendingNonce(endpoints: Endpoints, sender: Address): Promise
   return numberToHex(await new TransactionOutbox(endpoints).findUnusedNonce(sender, reported, readMs));
 }
 
+/** Returns how far the limit `name` of `filled` can rise before `balance` no longer covers the transaction. */
+function computeHeadroom(request: any, filled: any, name: string, balance: bigint): bigint {
+  const [gas, feeCap] = [BigInt(filled.gas), BigInt(filled.maxFeePerGas ?? filled.gasPrice)];
+  // viem multiplies a fee cap that the caller has not set by 1.2.
+  const percent = request.maxFeePerGas || request.gasPrice ? 100n : 120n;
+  const budget = ((balance - BigInt(request.value ?? 0)) * 100n) / percent;
+  if (budget <= gas * feeCap || gas * feeCap === 0n) return 0n;
+  return name === "gas" ? budget / feeCap - gas : budget / gas - feeCap;
+}
+
+/** Returns `request` with the median gas estimate and price in place of the limits that it lacks. */
+async function addMedianLimits(endpoints: Endpoints, request: any): Promise<object> {
+  const [gas, gasPrice] = await Promise.all([
+    request.gas ?? fetchAgreedResult(endpoints, "eth_estimateGas", [request]),
+    fetchAgreedResult(endpoints, "eth_gasPrice"),
+  ]);
+  const isLegacy = request.gasPrice || (Number(request.type) < 2 && !request.maxFeePerGas);
+  const maxFeePerGas = numberToHex(BigInt(gasPrice) + BigInt(request.maxPriorityFeePerGas ?? 0));
+  return { ...(isLegacy ? { gasPrice } : { maxFeePerGas }), ...request, gas };
+}
+
 /**
- * Fills a transaction that has no nonce. Another process can get the same one, and equal bytes would share a receipt. A
- * node's "repeated send" cannot show that, because a lying endpoint can cause it. So one limit gets this process's salt.
+ * Fills a transaction. Another process can get the same nonce, and equal bytes would share a receipt. A node's
+ * "repeated send" cannot show that, because a lying endpoint can cause it. So one limit gets this process's salt, as
+ * far as the balance covers it.
  */
-async function fillNewTransaction(endpoints: Endpoints, [fields, ...others]: any[]): Promise<unknown> {
-  const request = { ...fields, nonce: await fetchPendingNonce(endpoints, fields.from) };
+async function fillTransaction(endpoints: Endpoints, [fields, ...others]: any[]): Promise<unknown> {
+  const request = { ...fields, nonce: fields.nonce ?? (await fetchPendingNonce(endpoints, fields.from)) };
   const fillRequest = (request: object) => fetchAgreedResult(endpoints, "eth_fillTransaction", [request, ...others]);
-  const filled = await fillRequest(request);
+  const [filled, balance] = await Promise.all([
+    // Endpoints quote different fees while the price moves. After an error, viem would fill the transaction unsalted.
+    fillRequest(request).catch(async (error) => {
+      if (!(error instanceof EndpointError)) throw error;
+      return fillRequest(await addMedianLimits(endpoints, request));
+    }),
+    // Endpoints can disagree on a busy account's balance, which must not fail its transaction.
+    fetchAgreedResult(endpoints, "eth_getBalance", [fields.from, "latest"]).then(BigInt, () => maxUint256),
+  ]);
   const canSalt = (name: string) =>
     !request[name] && filled.tx[name] && (name !== "gas" || BigInt(filled.tx.gas) <= MAX_SALTED_GAS);
   const name = ["gas", "maxFeePerGas"].find(canSalt);
   if (!name) return filled;
-  return fillRequest({
-    ...request,
-    [name]: numberToHex(BigInt(filled.tx[name]) + new TransactionOutbox(endpoints).salt),
-  });
+  const salt = new TransactionOutbox(endpoints).salt % (computeHeadroom(request, filled.tx, name, balance) + 1n);
+  const { gas, gasPrice, maxFeePerGas } = filled.tx;
+  const limits = { gas, ...(maxFeePerGas ? { maxFeePerGas } : { gasPrice }) };
+  return fillRequest({ ...request, ...limits, [name]: numberToHex(BigInt(filled.tx[name]) + salt) });
 }
 
 async function routeRequest(endpoints: Endpoints, method: string, params: any[]): Promise<unknown> {
@@ -120,9 +151,7 @@ async function routeRequest(endpoints: Endpoints, method: string, params: any[])
   if (method === "eth_getTransactionReceipt") return fetchReceipt(endpoints, params[0]);
   if (method === "eth_getLogs") return fetchLogs(endpoints, params);
   if (method === "eth_getTransactionCount" && params[1] === "pending") return fetchPendingNonce(endpoints, params[0]);
-  if (method === "eth_fillTransaction" && params[0]?.from && (params[0].nonce ?? null) === null) {
-    return fillNewTransaction(endpoints, params);
-  }
+  if (method === "eth_fillTransaction" && params[0]?.from) return fillTransaction(endpoints, params);
   // viem's `watchEvent` and `watchContractEvent` then poll `eth_getLogs`.
   if (method.includes("Filter")) {
     const message = "a filter lives on one node, whose answers cannot be checked; use eth_getLogs";

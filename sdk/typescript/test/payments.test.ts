@@ -253,6 +253,21 @@ test("of concurrent payments, one that the balance no longer covers is not signe
   assert.equal((await sender.waitForMessageOutcome({ hash })).status, "executed");
 });
 
+test("a payment that the balance no longer covers after a pending plain transfer is not signed", async () => {
+  const sender = createSender();
+  await flushPayments();
+  const amount = ((await reader.getBalance({ chain: source.name, address: account.address })) * 6n) / 10n;
+  const onSigned = () => assert.fail("the payment was signed");
+  signalRole("sequencer", "SIGSTOP");
+  try {
+    await sender.sendTransaction({ to: createAddress(), value: amount });
+    await assert.rejects(sender.sendMessage({ ...createPayment(), amount, onSigned }), /insufficient funds/);
+  } finally {
+    signalRole("sequencer", "SIGCONT");
+  }
+  await flushPayments();
+});
+
 test("a browser wallet's payment is found if the wallet fails after sending it, or signs it again", async () => {
   const parameters = createPayment();
   const failing = createBrowserSender((send) => send().then(() => Promise.reject(new Error("connection lost"))));

@@ -1,6 +1,35 @@
 /** Unmodified ethers, web3.py, cast and forge against a devnet. */
 
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { startDevnet } from "./support/devnet.js";
-import { defineToolTests } from "./support/tools.js";
+import { createForgeProject, defineToolTests } from "./support/tools.js";
+import { createWallet } from "./support/wallet.js";
 
-defineToolTests(await startDevnet());
+const DEADLINE_SECONDS = 8;
+
+const devnet = await startDevnet();
+const { directory, network } = devnet;
+const idleRollup = network.rollups[2];
+const runTool = createForgeProject(join(directory, "forge-known-issues"), ["KnownIssues.s.sol"]);
+
+async function checkScript(signature: string, ...scriptArguments: string[]) {
+  const script = ["script", "script/KnownIssues.s.sol", "--sig", signature, ...scriptArguments];
+  const options = ["--broadcast", "--timeout", "20", "--private-key", network.accounts[3].privateKey];
+  assert.match(await runTool(idleRollup, "forge", ...script, ...options), /ONCHAIN EXECUTION COMPLETE & SUCCESSFUL/);
+}
+
+defineToolTests(devnet);
+
+test("a forge script's deadline from block.timestamp holds on an idle rollup", { todo: "STUCK-56" }, async () => {
+  const wallet = createWallet(network, idleRollup);
+  await wallet.sendTransactionSync({ to: wallet.account.address });
+  await sleep((DEADLINE_SECONDS + 1) * 1000);
+  await checkScript("sendWithDeadline(uint64,uint64)", String(network.rollups[0].chainId), String(DEADLINE_SECONDS));
+});
+
+test("a forge script deploys with the default CREATE2 deployer", { todo: "STUCK-60" }, () =>
+  checkScript("deployWithSalt()"),
+);

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { createWalletClient, keccak256 } from "viem";
+import { createWalletClient, keccak256, numberToHex, type Hex } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { Endpoint } from "../src/endpoint.js";
 import { createTransport, getChain, type NetworkFile } from "../src/index.js";
@@ -11,9 +11,12 @@ import { getRetryIntervalMs } from "../src/network.js";
 import type { Answer } from "./support/lying-endpoint.js";
 import { CHAIN_ID, genesis, startEndpoints } from "./support/mock-chain.js";
 
+const BALANCE = 10n ** 18n;
+
 /** Admits every transaction, and never counts one in its nonce. */
 const laggingAnswer: Answer = (method, [parameter]) => {
   if (method === "eth_sendRawTransaction") return keccak256(parameter);
+  if (method === "eth_getBalance") return numberToHex(BALANCE);
   const defaults = { type: "0x2", nonce: "0x0", gas: "0x5208", maxFeePerGas: "0x1", maxPriorityFeePerGas: "0x0" };
   return method === "eth_fillTransaction" ? { raw: "0x", tx: { ...defaults, chainId: "0x7", ...parameter } } : "0x0";
 };
@@ -25,14 +28,14 @@ async function createTransfer(context: TestContext, answers: Answer[]) {
 function createNetworkTransfer(
   network: NetworkFile,
   account = privateKeyToAccount(generatePrivateKey()),
-  gas?: bigint,
+  fields: { gas?: bigint; nonce?: number } = {},
 ) {
   const wallet = createWalletClient({
     account,
     chain: getChain(network, CHAIN_ID),
     transport: createTransport(network, CHAIN_ID),
   });
-  return () => wallet.sendTransaction({ to: account.address, value: 1n, gas });
+  return () => wallet.sendTransaction({ to: account.address, value: 1n, ...fields });
 }
 
 test("consecutive equal transfers are distinct, although the endpoints lag", async (context) => {
@@ -78,9 +81,42 @@ test("equal transfers of two processes have different hashes", async (context) =
   const account = privateKeyToAccount(generatePrivateKey());
   let randomValue = 0;
   context.mock.method(crypto, "getRandomValues", (array: Uint32Array) => array.fill(++randomValue));
-  for (const gas of [undefined, 21_000n]) {
-    const sendTransfer = () => createNetworkTransfer(structuredClone(network), account, gas)();
+  for (const fields of [{}, { gas: 21_000n }, { nonce: 0 }]) {
+    const sendTransfer = () => createNetworkTransfer(structuredClone(network), account, fields)();
     assert.notEqual(await sendTransfer(), await sendTransfer());
+  }
+});
+
+test("equal transfers of two processes have different hashes while the endpoints quote different fees", async (context) => {
+  const createAnswer =
+    (price: Hex): Answer =>
+    (method, [parameter]) => {
+      const results: Record<string, unknown> = {
+        eth_gasPrice: price,
+        eth_estimateGas: "0x5208",
+        eth_getBlockByNumber: { baseFeePerGas: "0x1" },
+      };
+      const request = method === "eth_fillTransaction" ? { maxFeePerGas: price, ...parameter } : parameter;
+      return results[method] ?? laggingAnswer(method, [request]);
+    };
+  const { network } = await startEndpoints(context, (["0x10", "0x11", "0x12"] as const).map(createAnswer));
+  const account = privateKeyToAccount(generatePrivateKey());
+  let randomValue = 0;
+  context.mock.method(crypto, "getRandomValues", (array: Uint32Array) => array.fill(++randomValue));
+  const sendTransfer = () => createNetworkTransfer(structuredClone(network), account)();
+  assert.notEqual(await sendTransfer(), await sendTransfer());
+});
+
+test("the salt never raises a transfer's cost above the balance", async (context) => {
+  const { network } = await startEndpoints(context, [laggingAnswer, laggingAnswer]);
+  const [account, chain] = [privateKeyToAccount(generatePrivateKey()), getChain(network, CHAIN_ID)];
+  const wallet = createWalletClient({ account, chain, transport: createTransport(network, CHAIN_ID) });
+  for (const fields of [{}, { gas: 21_000n }, { maxFeePerGas: 1n }, { gasPrice: 1n }]) {
+    for (const feeBudget of [21_000n, 21_100n, 63_000n, 210_000n]) {
+      const request = { to: account.address, value: BALANCE - feeBudget, ...fields };
+      const { gas, maxFeePerGas, gasPrice } = await wallet.prepareTransactionRequest(request as any);
+      assert.ok(gas! * (maxFeePerGas ?? gasPrice)! <= feeBudget, `gas ${gas}, maxFeePerGas ${maxFeePerGas}`);
+    }
   }
 });
 
@@ -119,7 +155,8 @@ test("a transfer goes to the first endpoint, however slow, and waits before the 
   const startMs = performance.now();
   await assert.rejects(client.sendRawTransaction({ serializedTransaction }), /underpriced/);
   const delayMs = arrivals.find(({ index }) => index === 1)!.timeMs - startMs;
-  assert.ok(delayMs >= 140, `the second endpoint was asked after ${delayMs} ms`);
+  // In a stall, the process that has taken the nonce reaches the second endpoint after 275 ms.
+  assert.ok(delayMs >= 400, `the second endpoint was asked after ${delayMs} ms`);
 });
 
 test("one endpoint's short answer does not replace logs that exceed viem's limit", async (context) => {

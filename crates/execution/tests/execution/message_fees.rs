@@ -176,6 +176,45 @@ fn a_delivered_call_pays_for_its_sends_out_of_its_own_fee() {
     }
 }
 
+// Expected to fail: KNOWN-10 in the README's known issues.
+#[test]
+#[should_panic(expected = "KNOWN-10")]
+fn a_chain_of_hops_raises_prices_only_by_the_gas_that_it_has_paid() {
+    let mut network = create_network([100; 3]);
+    let runner = network.deploy_runner(B);
+    network.timestamp_ms += 1_000;
+    let second_hop = sendCall { gasLimit: 500_000, ..create_payment(C, TOKEN, 70) };
+    let first_hop =
+        attach_script(create_payment(B, TOKEN, 70), runner, &[create_call_step(GATEWAY_ADDRESS, second_hop)]);
+    let paid_gas = network.execute_transaction(create_send(&network, &first_hop)).gas_used;
+    assert_eq!(list_step_results(&relay_for_reward(&mut network, A, B).0[0]), [true]);
+    relay_for_reward(&mut network, B, C);
+    let backlogs = [B, C].map(|chain| get_backlog_gas(&network, chain));
+    assert!(backlogs.iter().all(|gas| (1..=paid_gas).contains(gas)), "backlogs {backlogs:?}, paid_gas {paid_gas}");
+    assert!(backlogs.iter().sum::<u64>() <= paid_gas, "KNOWN-10: backlogs {backlogs:?} exceed paid_gas {paid_gas}");
+}
+
+// Expected to fail: KNOWN-10 in the README's known issues.
+#[test]
+#[should_panic(expected = "KNOWN-10")]
+fn hops_that_return_to_a_chain_raise_its_price_only_by_the_gas_that_they_have_paid() {
+    let mut network = create_network([100; 3]);
+    let [runner_b, runner_c] = [B, C].map(|chain| network.deploy_runner(chain));
+    network.timestamp_ms += 1_000;
+    let create_hop = |chain, runner, next_hop: sendCall| {
+        attach_script(create_payment(chain, TOKEN, 70), runner, &[create_call_step(GATEWAY_ADDRESS, next_hop)])
+    };
+    let third_hop = sendCall { gasLimit: 200_000, ..create_payment(B, TOKEN, 70) };
+    let second_hop = sendCall { gasLimit: 800_000, ..create_hop(C, runner_c, third_hop) };
+    let paid_gas = network.execute_transaction(create_send(&network, &create_hop(B, runner_b, second_hop))).gas_used;
+    for (source, destination) in [(A, B), (B, C)] {
+        assert_eq!(list_step_results(&relay_for_reward(&mut network, source, destination).0[0]), [true]);
+    }
+    relay_for_reward(&mut network, C, B);
+    let backlog_gas = get_backlog_gas(&network, B);
+    assert!(backlog_gas <= paid_gas, "KNOWN-10: backlog_gas {backlog_gas} exceeds paid_gas {paid_gas}");
+}
+
 #[test]
 fn a_callbacks_send_costs_the_gas_of_its_delivery_and_carries_no_fee() {
     let mut network = create_network([100; 3]);

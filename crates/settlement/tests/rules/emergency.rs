@@ -168,6 +168,21 @@ fn a_rollup_with_the_id_of_a_cancelled_one_gets_the_default_fees() {
     }
 }
 
+// Expected to fail: STUCK-46 in the README's known issues.
+#[test]
+#[should_panic(expected = "STUCK-46")]
+fn a_successor_takes_effect_while_a_second_verifier_is_lost() {
+    let mut harness = create_harness(RulesVersion::V3);
+    let (chain, node) = (ROLLUP_A, harness.network.verifiers[0].id());
+    let verifiers = vec![harness.network.verifiers[1].id(), harness.network.operator.id()];
+    let replacement = SetVerifiers { chain, verifiers: verifiers.clone(), threshold: 2 };
+    harness.apply_change(vec![RevokeVerifier { chain, node }, replacement]).unwrap();
+    // Without the lost verifier, this input is never committed.
+    harness.append(|_, builder| builder.add_forced(create_forced(chain)));
+    harness.append_empty(200);
+    assert_eq!(get_verifiers(&harness), verifiers, "STUCK-46: the successor is still scheduled after 200 blocks");
+}
+
 #[test]
 fn a_freeze_installs_the_successor_whose_notice_a_lost_verifier_has_paused() {
     let mut harness = create_harness(RulesVersion::V3);

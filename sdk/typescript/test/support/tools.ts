@@ -18,6 +18,23 @@ import { readArtifact, repositoryRoot, runProgram, type startDevnet, waitUntil }
 
 const packageRoot = join(repositoryRoot, "sdk/typescript");
 
+/** Returns a function that runs forge or cast in the new directory `project`. */
+export function createForgeProject(project: string, scriptNames: string[]) {
+  for (const name of ["src", "examples"])
+    cpSync(join(repositoryRoot, "contracts", name), join(project, name), { recursive: true });
+  for (const name of scriptNames) cpSync(join(packageRoot, "test/tools", name), join(project, "script", name));
+  writeFileSync(
+    join(project, "foundry.toml"),
+    `[profile.default]\noffline = true\nno_storage_caching = true\nsolc = '${join(packageRoot, "test/tools/solc.cjs")}'\n`,
+  );
+  return async (chain: { rpcUrls: string[] }, tool: string, ...toolArguments: string[]) => {
+    const commandLine = [...toolArguments, "--rpc-url", chain.rpcUrls[0]];
+    return (
+      await runProgram(join(packageRoot, "node_modules/.bin", tool), commandLine, { cwd: project })
+    ).stdout.trim();
+  };
+}
+
 export function defineToolTests({ directory, network, networkPath }: Awaited<ReturnType<typeof startDevnet>>) {
   const [source, destination] = network.rollups;
 
@@ -61,21 +78,7 @@ export function defineToolTests({ directory, network, networkPath }: Awaited<Ret
   });
 
   test("forge deploys and runs a script, and cast sends, calls and reads logs", async () => {
-    const project = join(directory, "forge");
-    for (const name of ["src", "examples"])
-      cpSync(join(repositoryRoot, "contracts", name), join(project, name), { recursive: true });
-    for (const name of ["Deploy.s.sol", "Pay.s.sol"])
-      cpSync(join(packageRoot, "test/tools", name), join(project, "script", name));
-    writeFileSync(
-      join(project, "foundry.toml"),
-      `[profile.default]\noffline = true\nno_storage_caching = true\nsolc = '${join(packageRoot, "test/tools/solc.cjs")}'\n`,
-    );
-    const runTool = async (chain: typeof source, tool: string, ...toolArguments: string[]) => {
-      const commandLine = [...toolArguments, "--rpc-url", chain.rpcUrls[0]];
-      return (
-        await runProgram(join(packageRoot, "node_modules/.bin", tool), commandLine, { cwd: project })
-      ).stdout.trim();
-    };
+    const runTool = createForgeProject(join(directory, "forge"), ["Deploy.s.sol", "Pay.s.sol"]);
     const { address: owner, privateKey } = network.accounts[3];
     const signing = ["--private-key", privateKey];
 
