@@ -132,3 +132,40 @@ The RPC server's weakened tests were then restored as follows.
 | A call's time | Only a block from the number that was read before the call |
 | `forced_call_that_validators_do_not_order_frees_its_nonce` | Judged at 20 s and at 40 s |
 | `f27_overloaded_chain_stays_at_its_capacity_with_a_bounded_backlog` | The backlog has a falling bound at every step, and the chain must be busy in each 10 s |
+
+## From 0fa3e68 to a5bfd54
+
+A model that wrote none of the changes read each changed or new test and one port of a tester's case, and ran nothing.
+The first six rows follow up the weakenings of the previous section.
+
+| Test | Change | Verdict |
+|---|---|---|
+| SDK `rpc-idle-chain.test.ts`, a call's time | Only a block from the number that was read before the call | Restored |
+| rollup `mempool/tests.rs`, `forced_call_that_validators_do_not_order_frees_its_nonce` | Judged at 20 s and at 40 s | Restored |
+| rollup `window.rs`, `f27_overloaded_chain_stays_at_its_capacity_with_a_bounded_backlog` | A falling bound at every step, and a busy chain in each 10 s | Restored, and stricter: at each capacity the bound reaches the old 600 ms before 40 s |
+| SDK, the waits of WRONG-27 and KNOWN-17 | Still 30 s. Two Rust tests bound the node's part: 3 s of polls and 500 ms for each confirmation, and 5 s for a filter | **Partly restored**: the node's delays are exact, but the libraries' waits had 8 and 5 s |
+| Promise check, the lookup of all variants at once | None | More lenient in timing, as before |
+| Port of SEC-9 | A transfer behind the four calls must be in the first of their blocks. If validators split them, all calls and sends must have run before anyone relays | Guard restored, and the verdict is stricter. The fix keeps it from the cap, so only the Rust test covers that correction |
+| SDK `rpc-sending.test.ts`, a replacement at once (STUCK-29) | The expected failure is replaced: one lookup of a gapped receipt must take under 100 ms, in any number of attempts | **Weaker**: nothing is replaced any more, and the limit no longer covers the read of the transaction. The old test raced, and a held receipt still fails the new one. Replace the transaction after the read, and require that viem's wait reports it |
+| The tester's script of STUCK-37, by its journal file | Waits 90 s, not 30 s | **Weaker limit.** The original still fails, because a storage node needs about 45 s. The docs state that wait |
+| cli `missing_history.rs` | A retention of 1 s, not an hour | **Setup changed after a failure**, justified: the fix of LOSS-4 fills the old gap. Assertions are unchanged, `restore_verifier` still requires the gap, and queues this short are never pruned |
+| rpc `missing_blocks.rs`, three setups | Verifiers' pages of older blocks are dropped | As strict: that restores the trigger, and the assertions are unchanged |
+| rollup `resolved_proofs.rs`, LOSS-24 | Replaced by a test of the RPC server that verifies both kinds of proof after two outages, and requires 4444 for the gaps | As strict for the earlier proofs. The old test also required the gap, which every peer had deleted |
+| rollup `resolved_proofs.rs`, LOSS-4 | The expected failure is replaced: equal headers and receipts after each node's rebuild, without the 10 s wait | Stricter. The loss of every node is still expected to fail |
+| rollup `resolved_proofs.rs`, LOSS-25 and LOSS-26 | No longer expected to fail. LOSS-26 fetches a delivery of all 40 entries | Stricter |
+| rollup `resolved_proofs.rs`, `get_first_index` | The guard is an import or an incomplete history, not an earliest block above 1 | As strict: a node now copies its blocks |
+| history `releases.rs` | Three assertions on the deleted mark and `is_entry_older` are removed | As strict: two cluster tests check both sides of the new rule of LOSS-25 |
+| base `clocks.rs`, WRONG-10 | The offset of one minute must pass. A new expected failure has an offset of 15 s that lasts 15 s | Stricter. The new passing case corrects 15 s after 8 s; the documented bound of 10 s has no test |
+| base `forced.rs`, SEC-24 | The unseen rival must force no item, with the old seed, in three variants. A new expected failure has 64 earlier transfers | Stricter |
+| node `damage.rs`, HALT-16 | No longer expected to fail | Stricter |
+| follower, the newest certificate | Five starts with power losses | Stricter: the first is the old test |
+| follower `update_queue.rs`, large updates | Compressed updates of the same size; the queue must be empty | As strict |
+| rollup `stopped_rollups.rs` | The old test is the case without an unpruned validator; two more cases | Stricter |
+| rpc `filters.rs`, a filter's missed block | Adds a pruned block, and the boundary at 5,000 and 5,001 ms | Stricter |
+| SDK, PAY-35 | Moved to `rpc-sending.test.ts`, with stopped sequencers and two timeouts. No longer expected to fail | Stricter |
+| SDK `rpc-restarts.test.ts`, WRONG-36 and STUCK-52 | No longer expected to fail. The logs must not be empty; the filter is polled only before the others | Stricter |
+| SDK `rpc-sending.test.ts`, a repeated synchronous send | Its setup and cleanup are a function | As strict |
+| Planted bug `unknown-asset-stops-chain` | The error has its new field | As strict: the same fault |
+| Other hunks in base, follower, history's fixture, log, sequencer and the SDK | Signatures, imports, a receipts root, a test's name and an option | As strict |
+| New expected failures: WRONG-10, SEC-24, KNOWN-8, PAY-43 | New | Each asserts the right behaviour. The three in Rust are deterministic, and a `todo` cannot fail CI |
+| Other new tests | New | Each can fail. On a slow machine, the lost filter answers, the 4 MiB of deliveries and the order of endpoints can miss a regression, but do not fail. `one_peers_backlog_of_requests_for_batches_does_not_precede_anothers` runs in real time, with a margin of 2,000 answers |
