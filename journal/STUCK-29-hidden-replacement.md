@@ -21,7 +21,8 @@ final, and starts only after a null. So every hold of an unordered transaction l
 | End the hold when a rival executes speculatively, and return the dropped transaction | It looks pending, and two further requests must still precede finality |
 
 **Tests.** In `rpc-sending.test.ts`, "a held receipt ends while its replaced transaction can still be read" and "the receipt of a gapped transaction is not held" were seen to fail without their fixes.
-The second replaces an expected failure that raced a replacement against a sleep of 100 ms; it has the same limit. "A transaction that is cancelled at once" is expected to fail.
+The second sets `receipt_wait_ms` to ten minutes, so it measures no duration; it fails on 8b6a3d3. With "viem reports the replacement of a gapped transaction", which passes there too,
+it replaces an expected failure that raced a replacement against a sleep of 100 ms. "A transaction that is cancelled at once" is expected to fail.
 
 **Case.** The tester's `19-held-receipt-hides-replacement.mjs` exits 0.
 

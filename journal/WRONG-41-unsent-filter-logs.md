@@ -1,4 +1,4 @@
-# WRONG-41: a restart during a poll skipped a filter's logs
+# WRONG-41: a restart during a poll skipped a filter's logs (partly fixed)
 
 Found by a model tester of the clients, with the case `4-restart-skips-filter-logs.mjs`. Over 8 planned restarts, 9 to 14 of 40 viem watchers missed transfers. The fix of WRONG-29 caused it.
 
@@ -20,5 +20,6 @@ testers' cases cover the wait at an exit.
 
 **What no node can do.** The method has no acknowledgement, and a socket and a file cannot be written atomically. A crash between the two repeats that page, which a client can
 recognize. An answer that is lost after the node has written it is skipped, as on Ethereum.
+The repeat is in the README's known issues. "A filter repeats no logs after a crash right after its answer" is expected to fail: with SIGKILL after one batch of 100 polls, 95 filters repeated their page.
 
 **Cost.** A poll with logs takes two writes and a sync after its answer. An exit can take a second longer.

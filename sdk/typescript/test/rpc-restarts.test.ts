@@ -201,3 +201,18 @@ test("a polled filter outlives a restart although others were abandoned", async 
   }
   await call("eth_getFilterChanges", id);
 });
+
+// Expected to fail: WRONG-41 in the README's known issues. SIGKILL races with the writes of the batch's cursors.
+test("a filter repeats no logs after a crash right after its answer", { todo: "WRONG-41" }, async () => {
+  for (let round = 0; round < 3; round++) {
+    const requests = [];
+    for (let index = 0; index < 100; index++) {
+      const id = await call("eth_newFilter", { address: network.assets[1].address, fromBlock: "0x1" });
+      requests.push(createRequest("eth_getFilterChanges", [id], index));
+    }
+    const countPages = (replies: any[]) => replies.filter(({ result }) => result.length > 0).length;
+    assert.equal(countPages(await postJson(rpcUrls[0], requests)), requests.length);
+    await restartOperator();
+    assert.equal(countPages(await postJson(rpcUrls[0], requests)), 0, "WRONG-41: filters repeated a page of logs");
+  }
+});

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { JsonRpcProvider, Wallet, WebSocketProvider } from "ethers";
-import { createWalletClient, custom, fallback, http, keccak256, numberToHex, zeroHash } from "viem";
+import { createPublicClient, createWalletClient, custom, fallback, http, keccak256, numberToHex, zeroHash } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import WebSocket from "ws";
 import { createTransport, getChain } from "../src/index.js";
@@ -327,13 +327,39 @@ test("a transaction that is cancelled at once can be read after its held receipt
   checkCancellation(context, 10, 0),
 );
 
-test("the receipt of a gapped transaction is not held, so viem reads it before any replacement", async () => {
-  const hash = await call("eth_sendRawTransaction", await signPayment(9, 5));
-  // A held receipt takes a second on a machine of any speed.
-  await waitUntil("a receipt that is not held", async () => {
-    const startMs = performance.now();
-    assert.equal(await call("eth_getTransactionReceipt", hash), null);
-    return performance.now() - startMs < 100;
+// A held lookup would outlast the timeout of `waitUntil`.
+test("the receipt of a gapped transaction is not held", async () => {
+  const path = join(repositoryRoot, "sdk/typescript/test/support/ten-minute-receipt-wait.toml");
+  const { rollups, accounts } = (await startDevnet("--rollups", "2", "--settings", path)).network;
+  const [{ chainId, rpcUrls }, account] = [rollups[0], privateKeyToAccount(accounts[0].privateKey)];
+  const raw = await account.signTransaction({ chainId, nonce: 1, to: account.address, gas: 21_000n, maxFeePerGas: 1n });
+  const hash = await getResult(rpcUrls[0], "eth_sendRawTransaction", raw);
+  let reply: any;
+  postJson(rpcUrls[0], createRequest("eth_getTransactionReceipt", [hash])).then(
+    (value) => (reply = value),
+    (error) => (reply = { error }),
+  );
+  await waitUntil("the reply", () => reply);
+  assert.deepEqual([reply.result, reply.error], [null, undefined]);
+});
+
+test("viem reports the replacement of a gapped transaction", async () => {
+  const hash = await call("eth_sendRawTransaction", await signPayment(11, 1));
+  const [replacement, gapFiller] = await Promise.all([signPayment(11, 1, 0n), signPayment(11, 0)]);
+  const [answeredMethods, replacements] = [new Set<string>(), [] as unknown[]];
+  const request = async ({ method, params = [] }: any) => {
+    // viem skips blocks that it learns of during a download, so its second poll follows the replacement.
+    if (method === "eth_blockNumber" && answeredMethods.has(method))
+      await waitUntil("the replacement", () => call("eth_getTransactionReceipt", keccak256(replacement)));
+    return call(method, ...params).finally(() => answeredMethods.add(method));
+  };
+  const receipt = createPublicClient({ transport: custom({ request }) }).waitForTransactionReceipt({
+    hash,
+    pollingInterval: 100,
+    onReplaced: ({ reason, replacedTransaction }) => replacements.push([reason, replacedTransaction.hash]),
   });
-  assert.equal((await call("eth_getTransactionByHash", hash))?.hash, hash);
+  await waitUntil("viem's first search for a replacement", () => answeredMethods.has("eth_getBlockByNumber"));
+  for (const raw of [replacement, gapFiller]) await call("eth_sendRawTransaction", raw);
+  assert.equal((await receipt).transactionHash, keccak256(replacement));
+  assert.deepEqual(replacements, [["cancelled", hash]]);
 });
