@@ -8,8 +8,9 @@
 
 **Fix.** All four steps treat a full disk and damaged data alike: the node runs on, and restarts itself once it can write.
 
-**Limit.** The first start after an upgrade rewrites the identity before anything else, and exits with the cause if the disk is full.
+The first start after an upgrade rewrites the identity before the services start, and still exited after that fix. If this write fails, the node now starts only the disk monitor, and waits likewise.
 
 **Tests.** `a_node_outlasts_a_full_disk_during_the_start_of_its_rpc_server` and `a_node_whose_disk_fills_before_it_sets_damaged_data_aside_waits_for_space` fail without the fix. The case failed before it, and passes.
+`a_node_outlasts_a_full_disk_while_it_rewrites_its_identity` fails without the second fix. It triggers the same write by removing the file `identity`, not by an upgrade.
 
 **Cost.** None.

@@ -28,7 +28,7 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
-    /// Refuses the data directory of `network` if another network, role or key has written it. Claims it if it is new.
+    /// Refuses the data directory of `network` if another network, role or key has written it.
     pub fn check_directory(network: &Network, role: Role) -> Result<Self, NodeError> {
         let directory = network.runtime().open_data_directory().map_err(NodeError::for_component("the node"))?;
         let fields = [format!("network {}", network.network_id()), role.to_string(), network.node_id().to_string()];
@@ -37,12 +37,17 @@ impl Identity {
         if let Some(mismatch) = identity.find_mismatch().map_err(NodeError::for_path(path))? {
             return Err(NodeError::Configuration(format!("data directory {} {mismatch}; {REMEDY}", path.display())));
         }
-        // The services convert the data, so a manifest gets its suffix before they start.
-        let has_manifest = identity.read_manifest().map_err(NodeError::for_path(path))?.is_some();
-        if has_manifest || !identity.has_data().map_err(NodeError::for_path(path))? {
-            identity.claim_directory()?;
-        }
         Ok(identity)
+    }
+
+    /// Claims a directory that is new or has a manifest, which must get its suffix before the services convert the data.
+    pub fn claim_before_start(&self) -> Result<(), NodeError> {
+        let path = self.directory.path();
+        let has_manifest = self.read_manifest().map_err(NodeError::for_path(path))?.is_some();
+        if has_manifest || !self.has_data().map_err(NodeError::for_path(path))? {
+            self.claim_directory()?;
+        }
+        Ok(())
     }
 
     fn read_manifest(&self) -> io::Result<Option<[String; 3]>> {
@@ -134,8 +139,9 @@ mod tests {
             directory.write_manifest(IDENTITY_MANIFEST, &previous).unwrap();
             runtime.open_store().unwrap();
             for _ in 0..2 {
-                let manifest = Identity::check_directory(&network, Role::Base).unwrap().read_manifest().unwrap();
-                assert_ne!(manifest.unwrap(), previous);
+                let identity = Identity::check_directory(&network, Role::Base).unwrap();
+                identity.claim_before_start().unwrap();
+                assert_ne!(identity.read_manifest().unwrap().unwrap(), previous);
             }
         });
     }

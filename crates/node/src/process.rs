@@ -17,8 +17,8 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
-    NodeConfig, NodeError, NodeSetup, Services, allocation, identity::Identity, keys, monitoring, pid_file::PidFile,
-    restart::RestartThread, services::wait_if_repairable,
+    NodeConfig, NodeError, NodeSetup, Services, allocation, disk, identity::Identity, keys, monitoring,
+    pid_file::PidFile, restart::RestartThread, services::wait_if_repairable,
 };
 
 /// The threads for the WebSocket calls and background tasks of a validator's or verifier's RPC server.
@@ -174,8 +174,14 @@ async fn start_node(
         allocations: allocation::create_allocation_loader(allocation_directory),
         settings,
     };
-    let services = start_services(&setup).await?;
     let health = runtime.disk_health().clone();
+    if let Err(error) = identity.claim_before_start() {
+        // The services, which otherwise start the monitor, must not run before the claim.
+        let data_directory = runtime.open_data_directory().map_err(NodeError::for_component(&name))?;
+        disk::start_monitor(&setup, data_directory, disk::RebuildStage::Log);
+        return wait_if_repairable(&health, Err(error)).await;
+    }
+    let services = start_services(&setup).await?;
     wait_if_repairable(&health, identity.claim_directory()).await?;
     if let (Some(listen_address), Some(rollup)) = (listen.rpc, services.rollup.clone()) {
         let rpc_config = interlane_rpc::Config { listen_address, ..setup.settings.rpc.clone() };

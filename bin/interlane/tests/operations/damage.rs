@@ -184,6 +184,22 @@ async fn a_node_outlasts_a_full_disk_during_the_start_of_its_rpc_server() {
 }
 
 #[tokio::test]
+async fn a_node_outlasts_a_full_disk_while_it_rewrites_its_identity() {
+    let workspace = Workspace::new().await;
+    let (_devnet, client, _) = start_devnet(&workspace, "--rollups 2").await;
+    for node in [Role::Operator, Role::Base].map(|role| find_node(&client, role)) {
+        stop_node(node, node.pid).await;
+        // As after an upgrade, the identity is written before the services start. That fails once with ENOSPC.
+        let (path, link_path) = (node.data_dir.join("identity"), node.data_dir.join("identity.partial"));
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink("/dev/full", &link_path).unwrap();
+        let _process = workspace.start_daemon(&format!("node --config devnet/config/{}.toml", node.name));
+        wait_for_metric(node, "interlane_node_ready 1").await;
+        assert!(path.is_file() && !link_path.is_symlink());
+    }
+}
+
+#[tokio::test]
 async fn a_node_refuses_the_directory_of_another_key_role_or_network() {
     let workspace = Workspace::new().await;
     let (mut devnet, client, _) = start_devnet(&workspace, "--rollups 2").await;
