@@ -216,3 +216,33 @@ test("a filter repeats no logs after a crash right after its answer", { todo: "W
     assert.equal(countPages(await postJson(rpcUrls[0], requests)), 0, "WRONG-41: filters repeated a page of logs");
   }
 });
+
+// Expected to fail: WRONG-49 in the README's known issues.
+test("a filter returns each log once although an earlier poll stalls", { todo: "WRONG-49" }, async () => {
+  const [account, to] = [privateKeyToAccount(network.accounts[12].privateKey), network.assets[1].address];
+  const data = encodeFunctionData({ abi: erc20Abi, functionName: "transfer", args: [account.address, 1n] });
+  const sendTransfer = async (nonce: number) => {
+    const raw = await account.signTransaction({ chainId, nonce, to, data, gas: 100_000n, maxFeePerGas: 1n });
+    return (await call("eth_sendRawTransactionSync", raw)).transactionHash;
+  };
+  const id = await call("eth_newFilter", { address: to });
+  const expected = [await sendTransfer(0)];
+  // The second call holds the batch's answer back.
+  const batch = [
+    createRequest("eth_getFilterChanges", [id], 0),
+    createRequest("interlane_waitForOutcome", [zeroHash, { timeoutMs: 60_000 }], 1),
+  ];
+  const [controller, headers] = [new AbortController(), { "content-type": "application/json" }];
+  const { signal } = controller;
+  fetch(rpcUrls[0], { method: "POST", headers, body: JSON.stringify(batch), signal }).catch(() => {});
+  await sleep(1_000);
+  expected.push(await sendTransfer(1));
+  const logs = await call("eth_getFilterChanges", id);
+  controller.abort();
+  const getHashes = (): string[] => logs.map(({ transactionHash }: any) => transactionHash);
+  await waitUntil("both transfers", async () => {
+    logs.push(...(await call("eth_getFilterChanges", id)));
+    return expected.every((hash) => getHashes().includes(hash));
+  });
+  assert.deepEqual(getHashes().sort(), expected.sort(), "WRONG-49: a log was returned twice");
+});
