@@ -169,3 +169,12 @@ The first six rows follow up the weakenings of the previous section.
 | Other hunks in base, follower, history's fixture, log, sequencer and the SDK | Signatures, imports, a receipts root, a test's name and an option | As strict |
 | New expected failures: WRONG-10, SEC-24, KNOWN-8, PAY-43 | New | Each asserts the right behaviour. The three in Rust are deterministic, and a `todo` cannot fail CI |
 | Other new tests | New | Each can fail. On a slow machine, the lost filter answers, the 4 MiB of deliveries and the order of endpoints can miss a regression, but do not fail. `one_peers_backlog_of_requests_for_batches_does_not_precede_anothers` runs in real time, with a margin of 2,000 answers |
+
+### What followed
+
+The test of STUCK-29 is now two: viem must report a real replacement, and a gapped receipt must not be held on a node whose hold is ten minutes.
+STUCK-46, STUCK-56, STUCK-60 and KNOWN-10's hops are known issues again, with expected failures.
+
+The tester's case of STUCK-6 failed in its setup, because a rebuilt node now copies its blocks. Its port has a retention of 1 s instead of a week, and passes.
+That of PAY-14 failed once in its setup, under load: no block was pruned within 90 s. It passed unchanged in the next run. The likely cause, by reading, is that a
+segment is closed only by the next write, as in 8b6a3d3, and the case writes nothing while it waits. Its data was not kept.
