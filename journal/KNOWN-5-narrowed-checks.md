@@ -19,3 +19,5 @@ At all other times, and in every other scenario, it allows 500 ms as before.
 **A wrong guess.** The model of an overloaded chain first judged its backlog after 20 s. At 200 million gas a second it still had
 4.4 s of work then, because an idle chain's first window is sized for a fast one. That delays, and loses nothing. The test judges
 the steady state, after 40 s.
+
+**Planted bugs.** On 30 seeds each, the simulation found all nine on `0fa3e68`. The patch `unknown-asset-stops-chain` first had to be corrected: it applied, but no longer compiled.

@@ -28,3 +28,6 @@ start 20 s later, and with one validator down, each restart of another would hal
 `clocks_that_are_ahead_for_less_time_than_their_offset_do_not_move_block_time`. `clocks_that_are_ahead_for_longer_than_their_offset_do_not_move_block_time` is expected to fail. The case passes.
 
 **Cost.** A stop of the log of 5 to 25 s lasts up to twice as long, and a longer one 20 s more, also on a devnet.
+
+**With a node down.** A later model tester stopped one sequencer, and restarted three validators with clocks an hour ahead. They waited 20 s for the silent node (LOSS-27), which used up the clocks' 20 s, so a correction
+2 s after they were ready came too late, and a message was refunded early, in 3 of 3 runs. Before LOSS-27's fix that passed. The clocks were wrong for 22 s, which is the known issue.

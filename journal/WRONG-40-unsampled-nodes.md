@@ -12,3 +12,5 @@ That test freezes the explorer at this text, and then waits for the age of a nod
 **Test.** "no final outcome is claimed before the nodes have been sampled" in `explorer.test.ts`, which failed before the fix.
 
 **Cost.** None.
+
+**A race in its test** failed a full run once. The test's route was installed while the previous page still polled an explorer that had exited, so its fetch was refused. The test now leaves that page first. No assertion changed.

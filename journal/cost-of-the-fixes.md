@@ -23,3 +23,13 @@ Every check passed.
 
 In the table, only the CPU time of `reorg.toml` rose, in one run during which the host also withheld more CPU. These workloads send batches over WebSocket, so they show
 few of the waits that the fixes add to recovery or to ethers. Each bug's file has those.
+
+`f8f59cb` also writes every batch to disk, and copies older blocks. In single runs, built the same way, all three workloads passed their required checks.
+
+| Workload and figure | `f8f59cb` |
+|---|---|
+| `lanvale.toml`: p99 (ms); cores | 579; 11.7, against 586; 12.1 for `8b6a3d3` just before |
+| `failover.toml`: longest stall; p99 over the failovers; p99 without a zone (ms) | 251; 662; 720 |
+| `failover.toml`: a wiped verifier, and a wiped validator, catch up (s) | 5.9; 10.4 |
+| `launch.toml`: p99 of the launch, and of other rollups (ms) | 662; 645 |
+| `launch.toml`: old proofs (ms) | 18.8. The goal of 10 was already missed |

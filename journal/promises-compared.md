@@ -6,10 +6,10 @@ The table has each promise that is now weaker or replaced. The others are unchan
 | Promise | What the docs say now | The fix that required it |
 |---|---|---|
 | CORE-13: a forward step reaches block time only after 20 s | Unchanged for a step. After a start, the offset minus 5 s is enough if that is shorter | WRONG-10. Not weaker: P4 had no bound at a start |
-| CORE-8, and `docs/fees.md`: nobody raises a price without paying it | Only a fee raises a price, and a forwarded fee counts again on the next chain. `docs/promises.md` is unchanged | **None.** KNOWN-10 measured it, and no code changed |
+| CORE-8, and `docs/fees.md`: nobody raises a price without paying it | Only a fee raises a price, and a forwarded fee counts again on the next chain. `docs/promises.md` points to the known issue | **None.** KNOWN-10 is open |
 | CORE-29: `ERC20Crosschain` works unmodified | Without a callback, a contract's send reverts if it has a deadline or transfers to address zero | LOSS-13 |
 | RPC-2: unmodified Foundry works | A script needs `--skip-simulation` at raised prices or gas costs, and an emulated send returns the id 0 | STUCK-16 and STUCK-48: limits of the emulations that made scripts work |
-| RPC-2, likewise | A salted creation needs its own factory and `--create2-deployer`, and a deadline needs `vm.unixTime()` | **None.** STUCK-60 and STUCK-56 changed only the docs |
+| RPC-2, likewise | A salted creation needs its own factory and `--create2-deployer`, and a deadline needs `vm.unixTime()` | **None.** STUCK-60 and STUCK-56 are open |
 | RPC-6: an admitted transaction gets its hash, its receipt or error 4, and the same bytes the same hash | It can also get -32003, "repeated send", with its hash | PAY-1, PAY-25, PAY-32, PAY-34 and PAY-36 |
 | RPC-12: a batch is answered once ordered and stored, or after 250 ms | It also waits for the node's disk. A single send waits for that too, and up to 500 ms for ordering | KNOWN-3, PAY-42 and PAY-25 |
 | RPC-14: a submitted transaction's receipt is held up to 8 s | The wait ends after a second without a block, and there is none behind a nonce gap | STUCK-29 |

@@ -424,6 +424,8 @@ test("pruned history is named, and its payments are neither denied nor shown as 
 });
 
 test("no final outcome is claimed before the nodes have been sampled", async (context) => {
+  // The previous page still polls an explorer that has exited, and the route would fetch from that.
+  await page.goto("about:blank");
   await page.route("**/api/overview", async (route) => {
     const overview = await (await route.fetch()).json();
     delete overview.sampledMs.nodes;
