@@ -11,3 +11,5 @@ Found by a model tester of 8b6a3d3 (history). It was accepted, and sent nothing.
 **Cost.** Such a node also refuses the id of a message that has yet to reach its chain.
 
 That cost was STUCK-45, whose fix replaced the error by a first item with the status `unknown`.
+
+Since a rebuilt node copies its blocks (LOSS-4), the case no longer reaches its gap. Its port has a retention of 1 s instead of a week, and passes. It was not run on 8b6a3d3.

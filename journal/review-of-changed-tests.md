@@ -176,5 +176,30 @@ The test of STUCK-29 is now two: viem must report a real replacement, and a gapp
 STUCK-46, STUCK-56, STUCK-60 and KNOWN-10's hops are known issues again, with expected failures.
 
 The tester's case of STUCK-6 failed in its setup, because a rebuilt node now copies its blocks. Its port has a retention of 1 s instead of a week, and passes.
-That of PAY-14 failed once in its setup, under load: no block was pruned within 90 s. It passed unchanged in the next run. The likely cause, by reading, is that a
-segment is closed only by the next write, as in 8b6a3d3, and the case writes nothing while it waits. Its data was not kept.
+That of PAY-14 failed twice in its setup, under load: no block was pruned within 90 s. A segment is closed only by the next write, as in 8b6a3d3, and the case
+writes nothing while it waits. In eight runs, two had pruned nothing after 30 s, and both did after one more transfer.
+
+## From a5bfd54 to ee9e678
+
+A model that wrote none of the changes read each changed or new test and one port of a tester's case, and ran nothing.
+The first row follows up a weakening of the previous section.
+
+| Test | Change | Verdict |
+|---|---|---|
+| SDK `rpc-sending.test.ts`, a gapped transaction (STUCK-29) | The lookup under 100 ms is replaced by two tests: a null within 120 s on a node whose hold is ten minutes, and viem's report of a real replacement | Restored: every hold starts with `receipt_wait_ms`, so it outlasts the timeout, and there is one attempt. The second test replaces only after viem's first search, so only the first shows the fix |
+| node `identity.rs`, `the_previous_release_refuses_a_directory_once_this_one_has_checked_it` (LOSS-17) | The test now calls `claim_before_start` itself | **Weaker**: its assertion is unchanged, but the claim has moved from `check_directory` to `start_node`, and no test requires that call. By reading, the new test of a full disk passes without it, through the later claim. Make a service's start fail on an old directory, and require the suffix |
+| node `replicas.rs`, `one_peers_backlog_of_requests_for_batches_does_not_precede_anothers` | The other peer asks once an empty request behind the backlog is answered | Stricter: the backlog has arrived, earlier answers count, and each must succeed. The limit is unchanged. It still runs in real time, and its margin of 2,000 answers now includes the backlog's arrival |
+| SDK `transport.test.ts`, a taken nonce (WRONG-48) | At least 400 ms, not 140 ms | Stricter. A slow machine cannot fail a lower bound |
+| SDK `transport.test.ts`, two processes | Adds a chosen nonce. The mock's balance is 10^18, not 0 | Stricter. The balance is needed, because the salt must now be affordable (WRONG-47) |
+| SDK `explorer.test.ts`, unsampled nodes | Leaves the previous page before it installs its route | As strict: that removes a race in the setup. The assertion and its timeout are unchanged |
+| SDK `support/tools.ts` | forge's setup is a function | As strict |
+| base `lying_validators.rs`, log `cluster.rs` | The new field `followers` | As strict: the log's cluster lists its follower, also for LOSS-10's expected failure |
+| Port of STUCK-6 | A retention of 1 s, not a week | **Setup changed after a failure**, justified: the fix of LOSS-4 fills the old gap. The verdict, the 10 s and the guard that requires 4444 are unchanged, so it is as strict. But no run on 8b6a3d3 is recorded, the bug's journal file still says that the tester's case passes, and `--control` may now prune too |
+| Port of `5-short-pages-prolong-copy.mjs` | None was found | Not reviewed |
+| New expected failures in Rust: KNOWN-10 (two), LOSS-34, STUCK-46 | New | Each asserts the right behaviour, is deterministic, and names its id only in the last assertion. LOSS-34's accepts `Ok(None)`; it should require the block |
+| New expected failures in the SDK: WRONG-41, WRONG-49, WRONG-50, STUCK-56, STUCK-60 | New | Each asserts the right behaviour. A `todo` cannot fail CI whichever way its race ends, no ordinary test follows one in its file, and WRONG-49's aborted request is caught. WRONG-50's checks only the order, so a skipped page or an ended filter passes; it should also require every log |
+| Other new tests | New | Each can fail. The poll during an uninstallation can miss its race, but does not fail by it |
+
+Each row of the README's known issues has an expected failure that `scripts/test.sh` runs, except **KNOWN-14**, which has none because CI has no timed tests.
+Among the rows with several parts, these parts have none: LOSS-4's lost blocks, WRONG-49's restart, STUCK-29's overload, SEC-24's jump of the base fee,
+PAY-43's equal or unaffordable salt, and KNOWN-9's state over 8 GiB and audit.

@@ -14,6 +14,7 @@ contract KnownIssues {
     function sendWithDeadline(uint64 destination, uint64 timeoutSeconds) external {
         uint64 deadlineMs = (uint64(block.timestamp) + timeoutSeconds) * 1000;
         VM.broadcast();
+        // solhint-disable-next-line check-send-result
         GATEWAY.send{value: 1}(destination, msg.sender, address(0), 1, deadlineMs, 0, "");
     }
 
