@@ -38,4 +38,4 @@ ever with `deadlineMs: 0`.
 | A backfill that ends between error 4444 and the read of `earliestBlock` looks like "replaced" | Both clients read `earliestBlock` before and after the lookup that they believe. The SDK's test is "a backfill that ends during a lookup does not make a payment count as replaced", which fails without the second lookup. The Rust client has `a_backfill_that_ends_during_a_lookup_does_not_hide_a_receipt`, not run without it |
 | Hung endpoints extend an SDK wait past its timeout | A read ends 1 s after the timeout, and the search for a cause after one more. Test: "hung endpoints do not extend a wait to the request timeout" |
 | The SDK needs Node.js 20.3, for `AbortSignal.any` | It no longer uses that function; see STUCK-53 |
-| `waitForOutcome` subscribes once for each message of a transaction | By reading, 300 messages opened 1,200 WebSockets. `waitForOutcomes` now waits for them in turn, which has no test of its own |
+| `waitForOutcome` subscribes once for each message of a transaction | By reading, 300 messages opened 1,200 WebSockets. `waitForOutcomes` now waits for them in turn. Test: "a wait for many outcomes subscribes to one message at a time", which counted 1,200 with concurrent waits |

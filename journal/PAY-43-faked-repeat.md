@@ -14,10 +14,10 @@ the gas limit, or to the fee cap if the caller chose the gas. The loser is then 
 PAY-44, PAY-45, WRONG-47 and WRONG-48 have since changed the salt and that wait.
 
 **Tests.** "equal transfers of two processes have different hashes" and "a transfer goes to the first endpoint, however slow, and waits before the next if its nonce is taken" in `transport.test.ts`. They
-replace the three tests of PAY-37, and were not run without this fix. "a node that has just admitted a transaction counts as admitting it" is as before PAY-37, and covers the faked repeat.
+replace the three tests of PAY-37, and were later seen to fail with the salt and the ordered submission disabled: equal hashes, and the second endpoint asked after 21 ms. "a node that has just admitted a transaction counts as admitting it" is as before PAY-37, and covers the faked repeat.
 Both cases pass, the second with either endpoint paused. So does PAY-37's, with 120 rounds.
 
 **Cost.** One more `eth_fillTransaction`. While one of the first two endpoints hangs, each transfer waits 275 ms for it.
 
 **Limits.** Processes that reach different nodes can both get a hash, of which one is replaced, as on any chain. Two processes have one salt with probability 1/4,096, and a caller that
-chooses both gas and fees gets none. Their equal transfers then share a receipt. No fix is possible for those: the bytes are equal, and a node's report of that can be faked. A test shows it as expected to fail, and the tester's `5-retry-after-refusal-hides-repeated-send.mjs` has such transfers.
+chooses both gas and fees gets none. Their equal transfers then share a receipt. No fix is possible for those: the bytes are equal, and a node's report of that can be faked. Three expected failures show the chosen limits, an equal salt and an unaffordable one, and the tester's `5-retry-after-refusal-hides-repeated-send.mjs` has such transfers.

@@ -30,7 +30,7 @@ that it had already used, and now gives it the next one.
 |---|---|---|
 | The rival is past the 64th missed transaction of a block. Its test is expected to fail | Recover them all | A faulty proposer's 1 MiB of new transactions would delay every vote by about 9,000 recoveries |
 | | Hold forcing calls until a thread has recovered them | That proposer could close the forced route |
-| The ledger's uncommitted blocks raise its base fee past the call's cap | Require the highest fee that their declared gas allows | Declared gas is free, so anyone could close the forced route. Raising the fee at all takes over a block interval of the target, 50,000,000 paid gas by default, and the largest batch costs 15,000,000 |
+| The ledger's uncommitted blocks raise its base fee past the call's cap. Its test is expected to fail, and computes that fee from the load, since it runs no ledger node | Require the highest fee that their declared gas allows | Declared gas is free, so anyone could close the forced route. Raising the fee at all takes over a block interval of the target, 50,000,000 paid gas by default, and the largest batch costs 15,000,000 |
 
 These three were analysed, not built. An unpaid item moves no value, and still pays for its gas on the rollup. For a faulty validator, see `KNOWN-18-forced-items.md`.
 

@@ -22,7 +22,8 @@ final, and starts only after a null. So every hold of an unordered transaction l
 
 **Tests.** In `rpc-sending.test.ts`, "a held receipt ends while its replaced transaction can still be read" and "the receipt of a gapped transaction is not held" were seen to fail without their fixes.
 The second sets `receipt_wait_ms` to ten minutes, so it measures no duration; it fails on 8b6a3d3. With "viem reports the replacement of a gapped transaction", which passes there too,
-it replaces an expected failure that raced a replacement against a sleep of 100 ms. "A transaction that is cancelled at once" is expected to fail.
+it replaces an expected failure that raced a replacement against a sleep of 100 ms. "A transaction that is cancelled at once" is expected to fail. So is one "cancelled on a busy chain",
+which stands for an overload: forced transfers make blocks while the sequencers are stopped.
 
 **Case.** The tester's `19-held-receipt-hides-replacement.mjs` exits 0.
 

@@ -203,3 +203,4 @@ The first row follows up a weakening of the previous section.
 Each row of the README's known issues has an expected failure that `scripts/test.sh` runs, except **KNOWN-14**, which has none because CI has no timed tests.
 Among the rows with several parts, these parts have none: LOSS-4's lost blocks, WRONG-49's restart, STUCK-29's overload, SEC-24's jump of the base fee,
 PAY-43's equal or unaffordable salt, and KNOWN-9's state over 8 GiB and audit.
+STUCK-29's overload, SEC-24's jump and PAY-43's two salts have since got theirs.

@@ -7,10 +7,13 @@ import { setTimeout } from "node:timers/promises";
 import { inspect } from "node:util";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
-import { toFunctionSelector } from "viem";
+import { encodeEventTopics, toFunctionSelector, zeroHash } from "viem";
+import { gatewayAbi, gatewayAddress } from "../src/abi.js";
 import { fetchAgreedResult } from "../src/agreement.js";
+import { Endpoint } from "../src/endpoint.js";
 import { Endpoints } from "../src/endpoints.js";
 import { getChain, InterlaneClient } from "../src/index.js";
+import { PaymentResolver } from "../src/resolver.js";
 import { neverAnswer, startLyingEndpoint, type Answer } from "./support/lying-endpoint.js";
 import {
   CHAIN_ID,
@@ -181,6 +184,22 @@ test("hung endpoints do not extend a wait to the request timeout", { timeout: 60
   await assert.rejects(client.waitForMessages({ chain: CHAIN_ID, hash: networkId, timeoutMs: 1 }), {
     name: "TimeoutError",
   });
+});
+
+test("a wait for many outcomes subscribes to one message at a time", async (context) => {
+  const { network } = await startEndpoints(context, [failRequest, failRequest]);
+  const args = { messageId: zeroHash, destination: BigInt(CHAIN_ID) };
+  const topics = encodeEventTopics({ abi: gatewayAbi, eventName: "MessageQueued", args });
+  const logs = Array(300).fill({ address: gatewayAddress, topics, data: zeroHash });
+  context.mock.method(PaymentResolver.prototype, "waitForReceipt", async () => ({ isSuccess: true, logs }));
+  context.mock.method(InterlaneClient.prototype, "getOutcome", async () => "executed");
+  let [openCount, maxOpenCount] = [0, 0];
+  context.mock.method(Endpoint.prototype, "watchMessage", () => {
+    maxOpenCount = Math.max(maxOpenCount, ++openCount);
+    return () => openCount--;
+  });
+  const outcomes = await new InterlaneClient(network).waitForOutcomes({ chain: CHAIN_ID, hash: zeroHash });
+  assert.deepEqual([outcomes.length, maxOpenCount, openCount], [300, 4, 0]);
 });
 
 test("timeouts survive a garbage collection", { timeout: 60_000 }, async (context) => {

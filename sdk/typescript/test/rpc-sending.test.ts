@@ -295,6 +295,14 @@ test("a synchronous send outlasts a halt of the base layer, which refuses only n
   assert.equal((await reply).result?.transactionHash, hash);
 });
 
+/** The account's next nonce must be `nonce` on the rollup and on the ledger. */
+async function forceEmptyTransfer(accountIndex: number, nonce: number) {
+  const data = await call("interlane_encodeForcedTransaction", await signPayment(accountIndex, nonce, 0n));
+  const fields = { chainId: network.base.chainId, nonce, to: network.gateway, data, gas: 2_000_000n, maxFeePerGas: 1n };
+  const forcing = await privateKeyToAccount(network.accounts[accountIndex].privateKey).signTransaction(fields);
+  await getResult(network.base.rpcUrls[0], "eth_sendRawTransactionSync", forcing);
+}
+
 // viem detects a replacement only if it can read the transaction after its first request for the receipt.
 async function checkCancellation(context: TestContext, accountIndex: number, maxDelayMs: number) {
   signalRole("sequencer", "SIGSTOP");
@@ -302,20 +310,7 @@ async function checkCancellation(context: TestContext, accountIndex: number, max
   const hash = await call("eth_sendRawTransaction", await signPayment(accountIndex, 0));
   const transaction = call("eth_getTransactionReceipt", hash).then(() => call("eth_getTransactionByHash", hash));
   await Promise.race([transaction, sleep(maxDelayMs)]);
-  const data = await call("interlane_encodeForcedTransaction", await signPayment(accountIndex, 0, 0n));
-  const fields = {
-    chainId: network.base.chainId,
-    nonce: 0,
-    to: network.gateway,
-    data,
-    gas: 2_000_000n,
-    maxFeePerGas: 1n,
-  };
-  const forcing = await privateKeyToAccount(network.accounts[accountIndex].privateKey).signTransaction(fields);
-  const [actual] = await Promise.all([
-    transaction,
-    getResult(network.base.rpcUrls[0], "eth_sendRawTransactionSync", forcing),
-  ]);
+  const [actual] = await Promise.all([transaction, forceEmptyTransfer(accountIndex, 0)]);
   assert.equal(actual?.hash, hash);
 }
 
@@ -363,3 +358,16 @@ test("viem reports the replacement of a gapped transaction", async () => {
   assert.equal((await receipt).transactionHash, keccak256(replacement));
   assert.deepEqual(replacements, [["cancelled", hash]]);
 });
+
+// As in an overload, the chain makes blocks while the transaction stays unordered.
+test(
+  "a transaction that is cancelled on a busy chain can be read after its held receipt",
+  { todo: "STUCK-29" },
+  async (context) => {
+    let isFinished = false;
+    const forceBlocks = async () => {
+      for (let nonce = 0; !isFinished; nonce++) await forceEmptyTransfer(12, nonce);
+    };
+    await Promise.all([forceBlocks(), checkCancellation(context, 13, 3_000).finally(() => (isFinished = true))]);
+  },
+);

@@ -494,6 +494,32 @@ fn call_below_the_base_fee_of_the_ledger_forces_no_item() {
     });
 }
 
+// Expected to fail: SEC-24 in the README's known issues.
+#[test]
+#[should_panic(expected = "SEC-24")]
+fn call_below_the_base_fee_after_uncommitted_ledger_blocks_forces_no_item() {
+    const TRANSFER_COUNT: u64 = 12;
+    const TRANSFER_BYTES: u64 = 100_000;
+    Simulation::run(13, |simulation| async move {
+        let mut keys = TestNetwork::new(2);
+        let parameters = FeeParameters { min_base_fee: 1, target_gas_per_second: 1_000_000, ..Default::default() };
+        keys.genesis.registry.rules.fee_changes.push(FeeChange { height: 0, chain: Some(LEDGER), parameters });
+        let mut cluster = Cluster::start_with(simulation, keys, Default::default()).await;
+        let start_ms = cluster.feed.view().head().header.timestamp_ms;
+        let sign_transfer = |nonce| sign_transaction(LEDGER, nonce, Address::ZERO, vec![0; TRANSFER_BYTES as usize]);
+        post_transactions(&cluster, (0..TRANSFER_COUNT).map(sign_transfer).collect());
+        cluster.finalize_blocks(10).await;
+        assert_eq!(list_forced_items(&cluster, LEDGER).await.len() as u64, TRANSFER_COUNT);
+
+        post_transactions(&cluster, vec![force_transaction(ROLLUP, TRANSFER_COUNT, 0)]);
+        cluster.finalize_blocks(5).await;
+        // Each byte counts as 64 gas of the ledger's load. The call's fee cap is 1.
+        let drain_time_ms = start_ms + TRANSFER_COUNT * TRANSFER_BYTES * 64 * 1_000 / parameters.target_gas_per_second;
+        assert_eq!(parameters.compute_base_fee(drain_time_ms, cluster.feed.view().head().header.timestamp_ms), 2);
+        assert_eq!(list_forced_items(&cluster, ROLLUP).await.len(), 0, "SEC-24: an item was forced unpaid");
+    });
+}
+
 #[test]
 fn an_answer_with_more_channel_proofs_than_chains_is_refused() {
     Simulation::run(15, |simulation| async move {
