@@ -14,7 +14,7 @@ import { InterlaneClient, type ClientOptions } from "./client.js";
 import type { SentMessage } from "./light-client.js";
 import { findChainEntry, getFinalityWaitMs, type ChainSelector, type NetworkFile } from "./network.js";
 import { checkPayment, type Payment } from "./payment.js";
-import type { WaitOptions } from "./polling.js";
+import { rejectOnAbort, type WaitOptions } from "./polling.js";
 import { listSentMessages } from "./resolver.js";
 import { PaymentSender, type GatewayCall, type SendOptions } from "./sender.js";
 import { isReservedAddress, parseAddress, parseBytes } from "./text.js";
@@ -103,7 +103,8 @@ export function interlaneActions(network: NetworkFile, options?: ClientOptions) 
        * it. After any error but `PaymentUnresolvedError`, nothing was sent and nothing can execute later.
        */
       async sendMessage(parameters: SendParameters & SendOptions): Promise<Hash> {
-        return createSender(client.chain.id).sendCall(await buildSendCall(client.chain.id, parameters), parameters);
+        const call = await rejectOnAbort(buildSendCall(client.chain.id, parameters), parameters.signal);
+        return createSender(client.chain.id).sendCall(call, parameters);
       },
 
       /** Waits for the proved outcome of the one message that the transaction with `hash` sent. */

@@ -1,6 +1,14 @@
 /** What this process has signed for one chain, and the submission of it. */
 
-import { keccak256, parseTransaction, type Address, type Hash, type Hex, type RpcRequestError } from "viem";
+import {
+  keccak256,
+  parseTransaction,
+  stringToBytes,
+  type Address,
+  type Hash,
+  type Hex,
+  type RpcRequestError,
+} from "viem";
 import { fetchAnswer, type Answer } from "./agreement.js";
 import { BoundedMap } from "./bounded-map.js";
 import type { Connection, Endpoints } from "./endpoints.js";
@@ -38,12 +46,26 @@ function createState() {
     acknowledged: new BoundedMap<string, SignedTransaction>(MAX_PAYMENTS),
     /** Until when a transport takes the same bytes for an equal transaction, and not for a retry. */
     repeatDeadlines: new BoundedMap<Hash, number>(MAX_PAYMENTS),
+    /** How often a transport has chosen one nonce for equal transactions, by `computeFillKey`. */
+    fillCounts: new BoundedMap<Hash, number>(MAX_RESERVATIONS),
     /** The last of each sender's waiting signers. */
     signers: new Map<string, Promise<unknown>>(),
   };
 }
 
 const formatKey = (sender: Address, nonce: number) => `${sender.toLowerCase()} ${nonce}`;
+
+/** The fields of a transaction that only its caller chooses. */
+interface Call {
+  to?: Address | null;
+  value?: bigint | Hex;
+  data?: Hex;
+}
+
+function computeFillKey(sender: Address, nonce: number, { to, value, data }: Call): Hash {
+  const text = `${formatKey(sender, nonce)} ${to ?? ""} ${BigInt(value ?? 0)} ${data ?? "0x"}`;
+  return keccak256(stringToBytes(text.toLowerCase()));
+}
 
 export class TransactionOutbox {
   readonly #state: ReturnType<typeof createState>;
@@ -77,19 +99,31 @@ export class TransactionOutbox {
     if (payment.hash) this.#state.payments.set(payment.hash, payment);
   }
 
-  /** Submits `transaction`, or returns null if this process is sending the same bytes or has just sent them. */
+  /** Records that a transport has chosen `nonce` for `call`. */
+  addFill(sender: Address, nonce: number, call: Call): void {
+    const key = computeFillKey(sender, nonce, call);
+    this.#state.fillCounts.set(key, (this.#state.fillCounts.get(key) ?? 0) + 1);
+  }
+
+  /**
+   * Submits `transaction`, or returns null if this process is sending the same bytes or has just sent them. Bytes that
+   * were filled twice may be signed again after any delay, so they succeed only once.
+   */
   async submitOnce(transaction: SignedTransaction): Promise<Submission | null> {
-    const { repeatDeadlines, costs } = this.#state;
+    const { repeatDeadlines, costs, fillCounts } = this.#state;
     if (performance.now() < (repeatDeadlines.get(transaction.hash) ?? 0)) return null;
     repeatDeadlines.set(transaction.hash, Infinity);
-    const { value = 0n, gas = 0n, gasPrice = 0n, maxFeePerGas = gasPrice } = parseTransaction(transaction.raw);
+    const fields = parseTransaction(transaction.raw);
+    const { value = 0n, gas = 0n, gasPrice = 0n, maxFeePerGas = gasPrice } = fields;
     const key = formatKey(transaction.sender, transaction.nonce);
     const [previousCost, cost] = [costs.get(key) ?? 0n, value + gas * maxFeePerGas];
     costs.set(key, cost);
     const submission = await this.submitTransaction(transaction, 2, true);
     // A refused replacement leaves the earlier transaction in the pools.
     costs.set(key, submission.isAdmitted ? cost : previousCost);
-    repeatDeadlines.set(transaction.hash, submission.isAdmitted ? performance.now() + REPEAT_WINDOW_MS : 0);
+    const fillCount = fillCounts.get(computeFillKey(transaction.sender, transaction.nonce, fields)) ?? 0;
+    const windowMs = fillCount > 1 ? Infinity : REPEAT_WINDOW_MS;
+    repeatDeadlines.set(transaction.hash, submission.isAdmitted ? performance.now() + windowMs : 0);
     return submission;
   }
 

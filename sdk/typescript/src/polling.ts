@@ -80,6 +80,11 @@ export async function enforceLimit<T>(promise: Promise<T>, limit: TimeLimit, mes
   throw new TimeoutError(message);
 }
 
+/** Returns the result of `promise`, or throws the reason of `signal` once it is aborted. */
+export function rejectOnAbort<T>(promise: Promise<T>, signal?: AbortSignal): Promise<T> {
+  return enforceLimit(promise, { deadlineMs: Infinity, signal }, "the operation has not ended");
+}
+
 export interface PollOptions {
   /** Names the awaited result in the timeout error. */
   subject: string;

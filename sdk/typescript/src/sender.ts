@@ -33,6 +33,7 @@ import {
   getTimeoutMs,
   limitTime,
   pollUntilFound,
+  rejectOnAbort,
   sleep,
   type TimeLimit,
   type WaitOptions,
@@ -149,13 +150,18 @@ export class PaymentSender {
     return { deadlineMs: performance.now() + timeoutMs, signal: options.signal };
   }
 
+  async #prepareAffordableCall(call: GatewayCall, { force }: SendOptions) {
+    const [prepared, account] = await Promise.all([this.prepareCall(call), this.#fetchAccount()]);
+    await this.#checkBalance(computeCost(prepared), account.balance);
+    if (force) await this.#createLedgerSender().#checkForcingBalance();
+    return { prepared, account };
+  }
+
   async #signAndSubmit(call: GatewayCall, options: SendOptions, limit: TimeLimit): Promise<Hash> {
     const { deadlineMs } = limit;
     for (let minNonce = 0; ;) {
       const readMs = performance.now();
-      const [prepared, account] = await Promise.all([this.prepareCall(call), this.#fetchAccount()]);
-      await this.#checkBalance(computeCost(prepared), account.balance);
-      if (options.force) await this.#createLedgerSender().#checkForcingBalance();
+      const { prepared, account } = await rejectOnAbort(this.#prepareAffordableCall(call, options), limit.signal);
       const payment = await this.#resolver.outbox.runInOrder(this.#address, limit, async () => {
         // A forced transaction cannot wait for the pooled ones, so it takes the nonce of the first of them.
         const nonce = options.force
@@ -165,7 +171,7 @@ export class PaymentSender {
               Math.max(minNonce, account.pendingNonce),
               readMs,
             );
-        await this.#checkRemainingBalance(computeCost(prepared), nonce, account, limit);
+        await rejectOnAbort(this.#checkRemainingBalance(computeCost(prepared), nonce, account, limit), limit.signal);
         options.signal?.throwIfAborted();
         return this.#signPayment(prepared, nonce, Number(account.blockNumber) + 1, options, limit);
       });
@@ -196,8 +202,8 @@ export class PaymentSender {
     if (transaction.chainId !== this.#chain.id) {
       throw new RangeError(`the transaction is signed for chain ${transaction.chainId}, expected ${this.#chain.id}`);
     }
-    await this.#waitForNonce(transaction);
-    await this.#createLedgerSender().#checkForcingBalance();
+    await this.#waitForNonce(transaction, options.signal);
+    await rejectOnAbort(this.#createLedgerSender().#checkForcingBalance(), options.signal);
     return this.#postOnLedger(raw, options).catch((error) => {
       // The gas estimate has shown the signed bytes to nodes.
       const { networkId } = this.interlane.lightClient;
@@ -211,7 +217,9 @@ export class PaymentSender {
       throw new RangeError(`the payment's sender is ${original.sender}, but the client's account is ${this.#address}`);
     }
     const limit = this.#createTimeLimit(options);
-    const payment = { ...original, ...(await this.#findWalletTransaction(original)) };
+    // After an abort, the next step throws `PaymentUnresolvedError`.
+    const found = await limitTime(this.#findWalletTransaction(original), Infinity, limit.signal);
+    const payment = { ...original, ...found };
     const { hash, transactions, firstUnusedNonce } = await this.#signCancellations(payment, limit).catch((error) => {
       throw new PaymentUnresolvedError(payment, error);
     });
@@ -367,19 +375,23 @@ export class PaymentSender {
   }
 
   /** A forced transaction with a nonce gap is skipped. Without any endpoint, that cannot be checked. */
-  async #waitForNonce({ sender, nonce }: SignedTransaction): Promise<void> {
+  async #waitForNonce({ sender, nonce }: SignedTransaction, signal?: AbortSignal): Promise<void> {
     let nextNonce = nonce;
     const readNonce = async () => {
       nextNonce = (await this.#fetchAccount(sender).catch(() => ({ nonce }))).nonce;
       return nextNonce >= nonce || null;
     };
     const timeoutMs = 2 * getRetryIntervalMs(this.interlane.network.genesis);
-    await pollUntilFound(readNonce, { subject: "nonce", intervalMs: timeoutMs / 20, timeoutMs }).catch((error) => {
-      if (!(error instanceof TimeoutError)) throw error;
-      throw new RangeError(
-        `the transaction has nonce ${nonce}, expected the finalized nonce ${nextNonce}; nothing was forced`,
-      );
-    });
+    await pollUntilFound(readNonce, { subject: "nonce", intervalMs: timeoutMs / 20, timeoutMs, signal }).catch(
+      (error) => {
+        if (!(error instanceof TimeoutError)) throw error;
+        // No read has ended.
+        if (nextNonce >= nonce) return;
+        throw new RangeError(
+          `the transaction has nonce ${nonce}, expected the finalized nonce ${nextNonce}; nothing was forced`,
+        );
+      },
+    );
   }
 
   /** Signs with a local account, or has a JSON-RPC account's wallet sign and submit. */
@@ -464,8 +476,10 @@ export class PaymentSender {
         isSubmitted: true,
       });
       if (typeof decision === "string") throw new PaymentReplacedError(payment, decision === "replaced");
-    } else if (!(await this.#resolver.outbox.submitTransaction({ ...payment, raw })).isAdmitted) {
-      await this.#resolver.resumePayment(payment, options);
+    } else {
+      const submission = this.#resolver.outbox.submitTransaction({ ...payment, raw });
+      if (!(await rejectOnAbort(submission, options.signal)).isAdmitted)
+        await this.#resolver.resumePayment(payment, options);
     }
     return hash;
   }

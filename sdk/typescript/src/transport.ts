@@ -39,7 +39,7 @@ async function sendRawTransaction(endpoints: Endpoints, raw: Hex): Promise<Hash>
   const [outbox, transaction] = [new TransactionOutbox(endpoints), await decodeTransaction(raw)];
   const submission = await outbox.submitOnce(transaction);
   if (!submission) {
-    const message = `repeated send: transaction ${transaction.hash} has just been sent, and executes only once; concurrent sends need viem's nonceManager`;
+    const message = `repeated send: transaction ${transaction.hash} has already been sent, and executes only once; concurrent sends need viem's nonceManager`;
     throw createRpcError(endpoints, "eth_sendRawTransaction", REPEATED_SEND_CODE, message, transaction.hash);
   }
   if (submission.isAdmitted) {
@@ -125,6 +125,7 @@ async function addMedianLimits(endpoints: Endpoints, request: any): Promise<obje
  */
 async function fillTransaction(endpoints: Endpoints, [fields, ...others]: any[]): Promise<unknown> {
   const request = { ...fields, nonce: fields.nonce ?? (await fetchPendingNonce(endpoints, fields.from)) };
+  if (!fields.nonce) new TransactionOutbox(endpoints).addFill(fields.from, Number(request.nonce), fields);
   const fillRequest = (request: object) => fetchAgreedResult(endpoints, "eth_fillTransaction", [request, ...others]);
   const [filled, balance] = await Promise.all([
     // Endpoints quote different fees while the price moves. After an error, viem would fill the transaction unsalted.

@@ -25,6 +25,7 @@ import {
   InterlaneClient,
   PaymentReplacedError,
   PaymentUnresolvedError,
+  type ClientOptions,
   type NetworkFile,
   type Payment,
 } from "../src/index.js";
@@ -39,6 +40,7 @@ import {
   startLyingEndpoint,
   type Answer,
 } from "./support/lying-endpoint.js";
+import { ENDLESS_TIMEOUT_MS } from "./support/mock-chain.js";
 import { getResult } from "./support/rpc.js";
 import { createWallet, waitForSuccess } from "./support/wallet.js";
 
@@ -57,7 +59,7 @@ const getNonce = async () => Number(await getResult(sourceUrl, "eth_getTransacti
 const refuseRequest: Answer = () => Promise.reject({ code: -32000, message: "insufficient funds" });
 
 /** Returns a client that shares nothing with the others, as in another process. */
-function createSender(networkFile: NetworkFile = network) {
+function createSender(networkFile: NetworkFile = network, options?: ClientOptions) {
   const copy = structuredClone(networkFile);
   return createWalletClient({
     account,
@@ -65,7 +67,7 @@ function createSender(networkFile: NetworkFile = network) {
     transport: createTransport(copy, source.name),
   })
     .extend(publicActions)
-    .extend(interlaneActions(copy));
+    .extend(interlaneActions(copy, options));
 }
 
 /** Returns the network with the source's first endpoint replaced by one that gives `answer`. */
@@ -679,6 +681,46 @@ test("an unanswered wallet prompt holds no call past its limit", { timeout: 120_
   controller.abort();
   await catchUnresolved(prompted);
   await sender.waitForMessageOutcome({ hash: await sender.sendMessage(createPayment()) });
+});
+
+test("an abort ends a wallet action while every endpoint hangs", { timeout: 120_000 }, async (context) => {
+  const payment = await losePayment(context, createPayment());
+  type Action = (sender: ReturnType<typeof createSender>, signal: AbortSignal) => Promise<unknown>;
+  const send: Action = (sender, signal) => sender.sendMessage({ ...createPayment(), signal });
+  const cases: [hungMethod: string, action: Action, isUnresolved: boolean][] = [
+    [
+      "interlane_getBalanceProof",
+      (sender, signal) => sender.sendMessage({ ...createPayment(), deadlineMs: undefined, signal }),
+      false,
+    ],
+    ["eth_estimateGas", send, false],
+    ["eth_sendRawTransaction", send, true],
+    [
+      "interlane_getBalanceProof",
+      (sender, signal) => sender.forceTransaction({ serializedTransaction: payment.raw!, signal }),
+      false,
+    ],
+    ["eth_getTransactionByHash", (sender, signal) => sender.cancelPayment({ ...payment, raw: null }, { signal }), true],
+  ];
+  for (const [hungMethod, action, isUnresolved] of cases) {
+    const controller = new AbortController();
+    const abortAndHang: Answer = (method, params) => (controller.abort(), neverAnswer(method, params));
+    const hungNetwork = await overrideSource(context, { [hungMethod]: abortAndHang });
+    const sender = createSender(hungNetwork, { requestTimeoutMs: ENDLESS_TIMEOUT_MS });
+    const name = isUnresolved ? "PaymentUnresolvedError" : "AbortError";
+    await assert.rejects(action(sender, controller.signal), { name }, hungMethod);
+  }
+});
+
+test("a transaction is forced although every endpoint of its rollup hangs", async (context) => {
+  const parameters = createPayment();
+  const { raw, hash } = await losePayment(context, parameters);
+  const hungNetwork = await overrideSource(context, { interlane_getBalanceProof: neverAnswer });
+  await createSender(hungNetwork, { requestTimeoutMs: ENDLESS_TIMEOUT_MS }).forceTransaction({
+    serializedTransaction: raw!,
+  });
+  await reader.waitForOutcomes({ chain: source.name, hash: hash! });
+  assert.equal(await getBalance(parameters), 1n);
 });
 
 test("a backfill that ends during a lookup does not make a payment count as replaced", async (context) => {

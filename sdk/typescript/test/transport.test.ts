@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { createWalletClient, keccak256, numberToHex, type Hex } from "viem";
+import { createWalletClient, keccak256, numberToHex, type Hex, type LocalAccount } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { Endpoint } from "../src/endpoint.js";
 import { createTransport, getChain, type NetworkFile } from "../src/index.js";
@@ -28,7 +28,7 @@ async function createTransfer(context: TestContext, answers: Answer[]) {
 function createNetworkTransfer(
   network: NetworkFile,
   account = privateKeyToAccount(generatePrivateKey()),
-  fields: { gas?: bigint; nonce?: number } = {},
+  fields: { gas?: bigint; nonce?: number; value?: bigint } = {},
 ) {
   const wallet = createWalletClient({
     account,
@@ -135,6 +135,20 @@ test(
   },
 );
 
+for (const [condition, randomStep, value] of [
+  ["that draw one salt", 4096, 1n],
+  ["whose balance covers no salt", 1, BALANCE - 21_000n],
+] as const) {
+  test(`equal transfers of two processes ${condition} have different hashes`, { todo: "PAY-43" }, async (context) => {
+    const { network } = await startEndpoints(context, [laggingAnswer, laggingAnswer]);
+    const account = privateKeyToAccount(generatePrivateKey());
+    let randomValue = 0;
+    context.mock.method(crypto, "getRandomValues", (array: Uint32Array) => array.fill((randomValue += randomStep)));
+    const sendTransfer = () => createNetworkTransfer(structuredClone(network), account, { value })();
+    assert.notEqual(await sendTransfer(), await sendTransfer());
+  });
+}
+
 test("a transfer goes to the first endpoint, however slow, and waits before the next if its nonce is taken", async (context) => {
   // Otherwise two processes could each take the nonce on one of the endpoints.
   const arrivals: { index: number; timeMs: number }[] = [];
@@ -182,4 +196,31 @@ test("concurrent equal transfers never report one transaction twice", async (con
   const hashes = results.flatMap((result) => (result.status === "fulfilled" ? result.value : []));
   assert.ok(hashes.length > 0);
   assert.deepEqual(hashes, [...new Set(hashes)]);
+});
+
+test("of equal transfers with one nonce only the first succeeds, however late the other is signed", async (context) => {
+  const { network } = await startEndpoints(context, [laggingAnswer, laggingAnswer]);
+  const wallet = createWalletClient({
+    chain: getChain(network, CHAIN_ID),
+    transport: createTransport(network, CHAIN_ID),
+  });
+  const signTransfer = async (account: LocalAccount, fields: object) => {
+    const request = await wallet.prepareTransactionRequest({ account, to: account.address, ...fields });
+    return { serializedTransaction: await account.signTransaction(request as any) };
+  };
+  const allLimits = { gas: 21_000n, maxFeePerGas: 1n, maxPriorityFeePerGas: 0n };
+  for (const fields of [{}, { value: 1n, data: "0xAB" }, allLimits]) {
+    const account = privateKeyToAccount(generatePrivateKey());
+    const [first, second] = [await signTransfer(account, fields), await signTransfer(account, fields)];
+    await wallet.sendRawTransaction(first);
+    await setTimeout(1100);
+    await assert.rejects(wallet.sendRawTransaction(second), /repeated send/);
+  }
+
+  // A transfer that was filled once can be retried, although another one was filled with its nonce.
+  const account = privateKeyToAccount(generatePrivateKey());
+  const [, transfer] = [await signTransfer(account, { data: "0x01" }), await signTransfer(account, { data: "0x02" })];
+  const hash = await wallet.sendRawTransaction(transfer);
+  await setTimeout(1100);
+  assert.equal(await wallet.sendRawTransaction(transfer), hash);
 });
