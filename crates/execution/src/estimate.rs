@@ -45,7 +45,7 @@ impl ChainState {
             error => error,
         })?;
         // The gas of a transfer, and of the gateway and the tokens, depends only on the input and the prices.
-        if request.to.is_none_or(|to| self.get_account(to).has_code) {
+        if request.to.is_none_or(|to| self.may_have_code(to)) {
             for scenario in LATER_SCENARIOS {
                 if estimator.simulated_gas < MAX_SIMULATED_GAS && estimator.run_scenario(scenario, estimate).is_err() {
                     // No gas limit helps a call that fails anyway, for example past its deadline.

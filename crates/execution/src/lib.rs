@@ -14,6 +14,7 @@ mod allocation;
 mod block;
 mod call;
 mod code_store;
+mod create2_deployer;
 mod delivery;
 mod emulation;
 mod error;

@@ -138,6 +138,9 @@ impl ChainState {
         if registry.is_precompile(address) {
             return get_precompile_code(address, registry.rules_version).1.original_bytes().0;
         }
+        if let Some((_, code)) = self.find_deployer_code(address, &registry) {
+            return code.original_bytes().0;
+        }
         let hash = self.0.trie.get(&layout::derive_code_hash_key(address));
         self.0.context.codes.get(&hash).map(|code| code.original_bytes().0).unwrap_or_default()
     }

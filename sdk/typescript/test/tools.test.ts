@@ -30,6 +30,4 @@ test("a forge script's deadline from block.timestamp holds on an idle rollup", {
   await checkScript("sendWithDeadline(uint64,uint64)", String(network.rollups[0].chainId), String(DEADLINE_SECONDS));
 });
 
-test("a forge script deploys with the default CREATE2 deployer", { todo: "STUCK-60" }, () =>
-  checkScript("deployWithSalt()"),
-);
+test("a forge script deploys with the default CREATE2 deployer", () => checkScript("deployWithSalt()"));

@@ -9,6 +9,7 @@ use revm::Database;
 use revm::state::{AccountInfo, Bytecode, EvmState};
 
 use super::block_hashes::BlockHashCache;
+use crate::create2_deployer::CREATE2_DEPLOYER_ADDRESS;
 use crate::emulation::get_precompile_code;
 use crate::layout::{self, Account, decode_balance};
 use crate::prefetch::KeyPredictor;
@@ -66,7 +67,9 @@ impl StateDatabase {
         }
         self.loaded_code_bytes = 0;
         for (&address, account) in accounts {
-            if !account.is_created() && !account.info.is_empty_code_hash() && !self.registry.is_precompile(address) {
+            // The code store lacks the constant code, so revm could not load it again.
+            let is_constant = self.registry.is_precompile(address) || address == CREATE2_DEPLOYER_ADDRESS;
+            if !account.is_created() && !account.info.is_empty_code_hash() && !is_constant {
                 account.info.code = None;
                 account.set_current_info_as_original();
             }
@@ -158,6 +161,8 @@ impl Database for StateDatabase {
             info.code_hash = self.parent.0.trie.get(&layout::derive_code_hash_key(address));
             // revm asks for the code if it needs it.
             info.code = None;
+        } else if let Some((hash, code)) = self.parent.find_deployer_code(address, &self.registry) {
+            (info.code_hash, info.code) = (*hash, Some(code.clone()));
         }
         Ok(Some(info))
     }

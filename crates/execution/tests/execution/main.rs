@@ -5,6 +5,7 @@ mod calls;
 mod code_memory;
 mod contracts;
 mod corrupt_peer;
+mod create2_deployer;
 mod deliveries;
 mod emulation;
 mod gas_costs;

@@ -114,7 +114,7 @@ impl Chain {
 fn is_cheap_call(state: &ChainState, call: &CallRequest) -> bool {
     call.input.len() <= MAX_CHEAP_INPUT_BYTES
         && call.access_list.is_empty()
-        && call.to.is_some_and(|to| to > LAST_ETHEREUM_PRECOMPILE && !state.get_account(to).has_code)
+        && call.to.is_some_and(|to| to > LAST_ETHEREUM_PRECOMPILE && !state.may_have_code(to))
 }
 
 fn is_newest_block(id: BlockId) -> bool {
