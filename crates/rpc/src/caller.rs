@@ -3,10 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
 use interlane_primitives::ChainId;
 use jsonrpsee::Extensions;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::Instant;
 
 use crate::client_head::ClientHead;
@@ -19,6 +22,9 @@ tokio::task_local! {
     /// The generated method traits have no parameter that could carry it.
     static CURRENT: Arc<Caller>;
 }
+
+/// Completes once an answer is written to its socket, and fails if it never will be.
+pub(crate) type SentSignal = Shared<oneshot::Receiver<()>>;
 
 /// What the calls of one WebSocket connection share.
 #[derive(Default)]
@@ -108,11 +114,16 @@ impl Caller {
         self.answer.lock().add_bytes(byte_count)
     }
 
-    /// The result completes once the answer is written to the socket, and fails if it never will be.
-    pub fn watch_answer(&self) -> oneshot::Receiver<()> {
+    /// Returns the signal of the answer that is being built.
+    pub fn watch_answer(&self) -> SentSignal {
         let (sender, receiver) = oneshot::channel();
         self.sent_signals.lock().push(sender);
-        receiver
+        receiver.shared()
+    }
+
+    /// Fails the last result of [`Self::watch_answer`], because an error replaces the response of its call.
+    pub fn fail_last_signal(&self) {
+        self.sent_signals.lock().pop();
     }
 
     /// Counts the finished answer of `byte_count` bytes as unsent.

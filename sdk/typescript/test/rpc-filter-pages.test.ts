@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { toHex } from "viem";
 import { repositoryRoot, startDevnet } from "./support/devnet.js";
 import { createRequest, getResult, postJson } from "./support/rpc.js";
@@ -14,28 +15,47 @@ const EMITTER_CREATION_CODE = "0x60128060095f395ff36109c45b6102005fa060019003806
 const settingsPath = join(repositoryRoot, "sdk/typescript/test/support/small-responses.toml");
 const { network } = await startDevnet("--settings", settingsPath);
 const { chainId, rpcUrls } = network.rollups[0];
-const wallet = createWallet(network, { ...network.rollups[0], rpcUrls: [rpcUrls[0]] });
+const wallet = createWallet(network, {
+  ...network.rollups[0],
+  rpcUrls: [rpcUrls[0]],
+});
 
-// Expected to fail: WRONG-50 in the README's known issues.
-test("a poll right after a refused page continues in order", { todo: "WRONG-50" }, async () => {
+test("a filter returns every log once and in order although pages are refused", async () => {
   const deployment = await waitForSuccess(wallet, await wallet.sendTransaction({ data: EMITTER_CREATION_CODE }));
-  const call = { chainId, to: deployment.contractAddress, gas: 12_000_000n, maxFeePerGas: 100n };
+  const call = {
+    chainId,
+    to: deployment.contractAddress,
+    gas: 12_000_000n,
+    maxFeePerGas: 100n,
+  };
   const createSend = async (nonce: number) =>
     createRequest("eth_sendRawTransaction", [await wallet.account.signTransaction({ ...call, nonce })], nonce);
   const answers = await postJson(rpcUrls[0], await Promise.all([1, 2, 3, 4, 5, 6].map(createSend)));
-  const [first] = await Promise.all(answers.map(({ result }: any) => waitForSuccess(wallet, result)));
+  const receipts = await Promise.all(answers.map(({ result }: any) => waitForSuccess(wallet, result)));
+  const [first] = receipts;
+  const formatPosition = ({ blockNumber, logIndex }: any) => `${Number(blockNumber)}/${Number(logIndex)}`;
+  const expected = receipts.flatMap(({ logs }) => logs.map(formatPosition));
+  assert.equal(expected.length, 15_000);
   const largeQuery = createRequest("eth_getTransactionReceipt", [first.transactionHash], 0);
-  // The cursor goes back on another thread, so a run can miss the race.
-  for (const endMs = Date.now() + 30_000; Date.now() < endMs;) {
-    const id = await getResult(rpcUrls[1], "eth_newFilter", { fromBlock: toHex(first.blockNumber) });
-    const poll = createRequest("eth_getFilterChanges", [id]);
-    for (let [index, previous] = [0, -1]; index < 100; index++) {
-      const { result, error } = (await postJson(rpcUrls[1], index % 2 ? [largeQuery, poll] : [poll])).at(-1);
-      if (error?.message === "filter not found" || result?.length === 0) break;
-      if (error) continue;
-      const position = Number(result[0].blockNumber) * 1e6 + Number(result[0].logIndex);
-      assert.ok(position > previous, `WRONG-50: the page at ${position} followed that at ${previous}`);
-      previous = position;
+  for (let round = 0; round < 10; round++) {
+    const id = await getResult(rpcUrls[0], "eth_newFilter", {
+      fromBlock: toHex(first.blockNumber),
+    });
+    const [poll, positions] = [createRequest("eth_getFilterChanges", [id]), [] as string[]];
+    let refusalCount = 0;
+    for (let index = round; positions.length < expected.length; index++) {
+      assert.ok(index < 1_000, `only ${positions.length} logs have arrived`);
+      const { result, error } = (await postJson(rpcUrls[0], index % 2 ? [largeQuery, poll] : [poll])).at(-1);
+      if (!error) positions.push(...result.map(formatPosition));
+      else if (error.code === -32011) refusalCount++;
+      else {
+        // Large answers count against the rate limits.
+        assert.equal(error.code, -32005, error.message);
+        await sleep(100);
+      }
     }
+    assert.ok(refusalCount > 0, "no page was refused");
+    assert.deepEqual(positions, expected);
+    assert.deepEqual(await getResult(rpcUrls[0], "eth_getFilterChanges", id), []);
   }
 });

@@ -56,7 +56,9 @@ test("while the memory is taken, small calls succeed, large ones are refused, an
   await once(incomplete, "pong");
 
   assert.equal((await postJson(url, largeRequest)).error.code, -32005);
-  await assertError(url, -32005, /max_buffered_bytes/, "eth_call", { data: REVERTING_CODE });
+  await assertError(url, -32005, /max_buffered_bytes/, "eth_call", {
+    data: REVERTING_CODE,
+  });
   const refused = await openSocket(context);
   refused.send(JSON.stringify(largeRequest));
   await waitUntil("the disconnection", () => refused.readyState === WebSocket.CLOSED);
@@ -64,10 +66,13 @@ test("while the memory is taken, small calls succeed, large ones are refused, an
   await wallet.sendTransaction({ data: LOGGING_CODE });
   await waitUntil("the block", async () => (await getResult(url, "eth_blockNumber")) === "0x1");
   await assertError(url, -32005, /max_buffered_bytes/, "eth_getFilterChanges", filterId);
-  await assertError(url, -32000, /filter not found/, "eth_getFilterChanges", filterId);
+  await assertError(url, -32005, /max_buffered_bytes/, "eth_getFilterChanges", filterId);
   assert.equal(items.length, 0);
 
   incomplete.terminate();
   assert.equal((await waitUntil("the log", () => items[0])).blockNumber, "0x1");
+  const pollFilter = async () => (await postJson(url, createRequest("eth_getFilterChanges", [filterId]))).result;
+  assert.deepEqual(await waitUntil("the filter's changes", pollFilter), items);
+  assert.deepEqual(await pollFilter(), []);
   assert.ok((await postJson(url, largeRequest)).result);
 });

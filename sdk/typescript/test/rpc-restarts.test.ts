@@ -21,10 +21,12 @@ const operator = network.nodes.find(({ name }) => name === "operator-0")!;
 const fetchReadiness = () => fetch(`${operator.metricsUrl}/ready`).catch(() => null);
 
 /** The devnet stops the new process too. */
-async function restartOperator() {
-  process.kill(operator.pid, "SIGKILL");
+async function restartOperator(signal: NodeJS.Signals = "SIGKILL") {
+  process.kill(operator.pid, signal);
   await waitUntil("the exit", async () => !(await fetchReadiness()));
-  const child = spawn(operator.command[0], operator.command.slice(1), { stdio: "ignore" });
+  const child = spawn(operator.command[0], operator.command.slice(1), {
+    stdio: "ignore",
+  });
   child.unref();
   operator.pid = child.pid!;
   await waitUntil("readiness", async () => (await fetchReadiness())?.ok);
@@ -33,7 +35,14 @@ async function restartOperator() {
 test("acknowledged transactions keep their nonces and execute", async (context) => {
   const account = privateKeyToAccount(network.accounts[0].privateKey);
   const signPayment = (nonce: number, value = 1n) =>
-    account.signTransaction({ chainId, nonce, value, to: account.address, gas: 21_000n, maxFeePerGas: 1n });
+    account.signTransaction({
+      chainId,
+      nonce,
+      value,
+      to: account.address,
+      gas: 21_000n,
+      maxFeePerGas: 1n,
+    });
   const [first, second, third, replaced, gapped] = await Promise.all([
     ...[0, 1, 2].map((nonce) => signPayment(nonce)),
     ...[1n, 2n].map((value) => signPayment(3, value)),
@@ -56,7 +65,13 @@ test("acknowledged transactions keep their nonces and execute", async (context) 
 // A reorg can drop its batch, and the node can crash before it submits the transaction again.
 test("a transaction of a batch is stored although it is ordered at once", async (context) => {
   const account = privateKeyToAccount(network.accounts[11].privateKey);
-  const raw = await account.signTransaction({ chainId, nonce: 0, to: account.address, gas: 21_000n, maxFeePerGas: 1n });
+  const raw = await account.signTransaction({
+    chainId,
+    nonce: 0,
+    to: account.address,
+    gas: 21_000n,
+    maxFeePerGas: 1n,
+  });
   signalRole("verifier", "SIGSTOP");
   context.after(() => signalRole("verifier", "SIGCONT"));
   const [{ result }] = await postJson(rpcUrls[0], [createRequest("eth_sendRawTransaction", [raw])]);
@@ -68,19 +83,36 @@ test("a transaction of a batch is stored although it is ordered at once", async 
 
 test("a filter continues after the blocks that it has polled, with or without logs", async () => {
   const [account, to] = [privateKeyToAccount(network.accounts[1].privateKey), network.assets[1].address];
-  const data = encodeFunctionData({ abi: erc20Abi, functionName: "transfer", args: [account.address, 1n] });
+  const data = encodeFunctionData({
+    abi: erc20Abi,
+    functionName: "transfer",
+    args: [account.address, 1n],
+  });
   const sendTransfer = async (nonce: number) => {
-    const raw = await account.signTransaction({ chainId, nonce, to, data, gas: 100_000n, maxFeePerGas: 1n });
+    const raw = await account.signTransaction({
+      chainId,
+      nonce,
+      to,
+      data,
+      gas: 100_000n,
+      maxFeePerGas: 1n,
+    });
     return (await call("eth_sendRawTransactionSync", raw)).logs;
   };
   const unmatchedId = await call("eth_newFilter", { address: account.address });
   const firstLogs = await sendTransfer(0);
   assert.deepEqual(await call("eth_getFilterChanges", unmatchedId), []);
-  const id = await call("eth_newFilter", { address: to, fromBlock: firstLogs[0].blockNumber });
+  const id = await call("eth_newFilter", {
+    address: to,
+    fromBlock: firstLogs[0].blockNumber,
+  });
   assert.deepEqual(await call("eth_getFilterChanges", id), firstLogs);
   const secondLogs = await sendTransfer(1);
   const unpolledId = await call("eth_newFilter", { address: account.address });
-  const readId = await call("eth_newFilter", { address: to, fromBlock: firstLogs[0].blockNumber });
+  const readId = await call("eth_newFilter", {
+    address: to,
+    fromBlock: firstLogs[0].blockNumber,
+  });
   assert.deepEqual(await call("eth_getFilterLogs", readId), [...firstLogs, ...secondLogs]);
   await restartOperator();
   assert.deepEqual(await call("eth_getFilterChanges", readId), []);
@@ -120,7 +152,12 @@ test("a nearly full pool is restored whole, also for a sender whose funding is n
   const hashes = [await sendTransaction(spender, {})];
   for (let nonce = 0; nonce < 4; nonce++) {
     for (const sender of senders)
-      hashes.push(await sendTransaction(sender, { nonce, data: `0x${"00".repeat(30_000)}` }));
+      hashes.push(
+        await sendTransaction(sender, {
+          nonce,
+          data: `0x${"00".repeat(30_000)}`,
+        }),
+      );
   }
   await restartOperator();
   for (const role of ["verifier", "sequencer"]) signalRole(role, "SIGCONT");
@@ -131,8 +168,14 @@ test("a nearly full pool is restored whole, also for a sender whose funding is n
 
 for (const fault of ["closed connection", "restart"]) {
   test(`a filter skips no logs whose answer is lost through a ${fault}`, async () => {
-    const id = await call("eth_newFilter", { address: network.assets[1].address, fromBlock: "0x1" });
-    const expected = await call("eth_getLogs", { address: network.assets[1].address, fromBlock: "0x1" });
+    const id = await call("eth_newFilter", {
+      address: network.assets[1].address,
+      fromBlock: "0x1",
+    });
+    const expected = await call("eth_getLogs", {
+      address: network.assets[1].address,
+      fromBlock: "0x1",
+    });
     assert.notDeepEqual(expected, []);
     // The second call holds the batch's answer back.
     const batch = [
@@ -141,7 +184,12 @@ for (const fault of ["closed connection", "restart"]) {
     ];
     const [controller, headers] = [new AbortController(), { "content-type": "application/json" }];
     const { signal } = controller;
-    fetch(rpcUrls[0], { method: "POST", headers, body: JSON.stringify(batch), signal }).catch(() => {});
+    fetch(rpcUrls[0], {
+      method: "POST",
+      headers,
+      body: JSON.stringify(batch),
+      signal,
+    }).catch(() => {});
     await sleep(1_000);
     await (fault === "restart" ? restartOperator() : controller.abort());
     const { result, error } = await waitUntil("the logs or an error", async () => {
@@ -153,7 +201,10 @@ for (const fault of ["closed connection", "restart"]) {
 }
 
 test("a filter whose file could not be written repeats no logs after a restart", async () => {
-  const id = await call("eth_newFilter", { address: network.assets[1].address, fromBlock: "0x1" });
+  const id = await call("eth_newFilter", {
+    address: network.assets[1].address,
+    fromBlock: "0x1",
+  });
   const filtersPath = join(directory, "data/operator-0/rpc/filters");
   const name = readdirSync(filtersPath).find((name) => name.includes(id.slice(2)))!;
   const [path, savedPath, targetPath] = [join(filtersPath, name), join(directory, "saved"), join(directory, "target")];
@@ -180,7 +231,10 @@ test("a poll during its uninstallation does not bring a filter back", async () =
 });
 
 test("a filter that is first read after a restart does not repeat those logs", async () => {
-  const id = await call("eth_newFilter", { address: network.assets[1].address, fromBlock: "0x1" });
+  const id = await call("eth_newFilter", {
+    address: network.assets[1].address,
+    fromBlock: "0x1",
+  });
   await restartOperator();
   assert.notDeepEqual(await call("eth_getFilterLogs", id), []);
   assert.deepEqual(await call("eth_getFilterChanges", id), []);
@@ -207,7 +261,10 @@ test("a filter repeats no logs after a crash right after its answer", { todo: "W
   for (let round = 0; round < 3; round++) {
     const requests = [];
     for (let index = 0; index < 100; index++) {
-      const id = await call("eth_newFilter", { address: network.assets[1].address, fromBlock: "0x1" });
+      const id = await call("eth_newFilter", {
+        address: network.assets[1].address,
+        fromBlock: "0x1",
+      });
       requests.push(createRequest("eth_getFilterChanges", [id], index));
     }
     const countPages = (replies: any[]) => replies.filter(({ result }) => result.length > 0).length;
@@ -217,32 +274,69 @@ test("a filter repeats no logs after a crash right after its answer", { todo: "W
   }
 });
 
-// Expected to fail: WRONG-49 in the README's known issues.
-test("a filter returns each log once although an earlier poll stalls", { todo: "WRONG-49" }, async () => {
-  const [account, to] = [privateKeyToAccount(network.accounts[12].privateKey), network.assets[1].address];
-  const data = encodeFunctionData({ abi: erc20Abi, functionName: "transfer", args: [account.address, 1n] });
-  const sendTransfer = async (nonce: number) => {
-    const raw = await account.signTransaction({ chainId, nonce, to, data, gas: 100_000n, maxFeePerGas: 1n });
-    return (await call("eth_sendRawTransactionSync", raw)).transactionHash;
-  };
-  const id = await call("eth_newFilter", { address: to });
-  const expected = [await sendTransfer(0)];
-  // The second call holds the batch's answer back.
+/** Polls the filter with `id` in a batch whose last call holds the answer back. `ending` resolves at its connection's end. */
+async function startStalledPoll(id: string) {
+  const markerId = await call("eth_newBlockFilter");
   const batch = [
     createRequest("eth_getFilterChanges", [id], 0),
-    createRequest("interlane_waitForOutcome", [zeroHash, { timeoutMs: 60_000 }], 1),
+    createRequest("eth_uninstallFilter", [markerId], 1),
+    createRequest("interlane_waitForOutcome", [zeroHash, { timeoutMs: 60_000 }], 2),
   ];
   const [controller, headers] = [new AbortController(), { "content-type": "application/json" }];
   const { signal } = controller;
-  fetch(rpcUrls[0], { method: "POST", headers, body: JSON.stringify(batch), signal }).catch(() => {});
-  await sleep(1_000);
-  expected.push(await sendTransfer(1));
-  const logs = await call("eth_getFilterChanges", id);
-  controller.abort();
-  const getHashes = (): string[] => logs.map(({ transactionHash }: any) => transactionHash);
-  await waitUntil("both transfers", async () => {
-    logs.push(...(await call("eth_getFilterChanges", id)));
-    return expected.every((hash) => getHashes().includes(hash));
+  const ending = fetch(rpcUrls[0], {
+    method: "POST",
+    headers,
+    body: JSON.stringify(batch),
+    signal,
+  }).catch(() => {});
+  const pollMarker = () => postJson(rpcUrls[0], createRequest("eth_getFilterChanges", [markerId]));
+  await waitUntil("the batch's poll", async () => /filter not found/.test((await pollMarker()).error?.message));
+  return { controller, ending };
+}
+
+for (const [index, fault] of ["closed connection", "restart"].entries()) {
+  test(`a filter returns each log once and in order although a poll stalls until a ${fault}`, async () => {
+    const [account, to] = [privateKeyToAccount(network.accounts[12 + index].privateKey), network.assets[1].address];
+    const data = encodeFunctionData({
+      abi: erc20Abi,
+      functionName: "transfer",
+      args: [account.address, 1n],
+    });
+    const sendTransfer = async (nonce: number) => {
+      const raw = await account.signTransaction({
+        chainId,
+        nonce,
+        to,
+        data,
+        gas: 100_000n,
+        maxFeePerGas: 1n,
+      });
+      return (await call("eth_sendRawTransactionSync", raw)).transactionHash;
+    };
+    const id = await call("eth_newFilter", { address: to });
+    const expected = [await sendTransfer(0)];
+    const { controller } = await startStalledPoll(id);
+    expected.push(await sendTransfer(1));
+    const logs = await call("eth_getFilterChanges", id);
+    await (fault === "restart" ? restartOperator() : controller.abort());
+    const getHashes = (): string[] => logs.map(({ transactionHash }: any) => transactionHash);
+    await waitUntil("both transfers", async () => {
+      logs.push(...(await call("eth_getFilterChanges", id)));
+      return expected.every((hash) => getHashes().includes(hash));
+    });
+    assert.deepEqual(getHashes(), expected);
+    assert.deepEqual(await call("eth_getFilterChanges", id), []);
   });
-  assert.deepEqual(getHashes().sort(), expected.sort(), "WRONG-49: a log was returned twice");
+}
+
+test("SIGTERM keeps the connection of a running poll open for a second", async () => {
+  const filter = { address: network.assets[1].address, fromBlock: "0x1" };
+  const id = await call("eth_newFilter", filter);
+  const { ending } = await startStalledPoll(id);
+  const startMs = performance.now();
+  const [durationMs] = await Promise.all([ending.then(() => performance.now() - startMs), restartOperator("SIGTERM")]);
+  // A lower bound holds on a machine of any speed.
+  assert.ok(durationMs >= 1_000, `the connection closed after ${durationMs} ms`);
+  assert.deepEqual(await call("eth_getFilterChanges", id), await call("eth_getLogs", filter));
 });

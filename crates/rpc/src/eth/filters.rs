@@ -11,11 +11,13 @@ use alloy_rpc_types_eth::{Filter, FilterChanges};
 use interlane_api::ErrorCode;
 use interlane_primitives::Hashable;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedRwLockReadGuard, oneshot};
+use tokio::sync::OwnedRwLockReadGuard;
+use tokio::time::timeout_at;
 
+use super::filter_cursor::FilterCursor;
 use super::filter_files::{FilterUsage, StoredFilter};
 use super::logs::{LogCursor, get_page_bytes, get_resume_number, scan_logs, validate_filter};
-use crate::caller::Caller;
+use crate::caller::{Caller, SentSignal};
 use crate::chain::{Chain, JobClass};
 use crate::error::{Result, RpcError};
 use crate::quota::{Permit, Quota, Resource};
@@ -25,6 +27,8 @@ use crate::view::View;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// ethers polls within 4 seconds of a block that it has noticed.
 const MAX_POLL_DELAY: Duration = Duration::from_secs(5);
+/// How long a poll waits for an earlier poll's answer to be written or lost. It then returns no changes.
+const UNSENT_PAGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Block hashes in one answer. The next poll continues after them.
 const MAX_HASHES: u64 = 10_000;
 
@@ -35,43 +39,40 @@ enum FilterEvent {
     Read { has_logs: bool },
 }
 
-#[derive(Clone, Copy)]
-struct UnsentPage {
-    start: LogCursor,
-    /// Whether an error has replaced it in its answer.
-    is_refused: bool,
+enum PollResult {
+    Changes(FilterChanges),
+    /// The answer of an earlier poll is neither written nor lost.
+    Blocked(SentSignal),
 }
 
 pub(super) struct InstalledFilter {
     /// Absent for a block filter.
     pub log_filter: Option<Filter>,
-    cursor: Mutex<LogCursor>,
+    cursor: Mutex<FilterCursor>,
     /// The first block that was finalized after the installation.
     first_new_number: u64,
-    /// The polls with logs whose answers are neither written nor lost. The file's cursor does not pass them.
-    unsent_pages: Mutex<Vec<UnsentPage>>,
     _permit: Permit,
 }
 
 impl InstalledFilter {
     fn new(log_filter: Option<Filter>, cursor: LogCursor, first_new_number: u64, _permit: Permit) -> Self {
-        Self { log_filter, cursor: cursor.into(), first_new_number, unsent_pages: Mutex::default(), _permit }
+        Self { log_filter, cursor: FilterCursor::new(cursor).into(), first_new_number, _permit }
     }
 
     /// Leaves the blocks from before the installation out of later polls, because the client has their logs.
     pub fn skip_old_blocks(&self, chain: &Chain, id: U128) {
         let mut cursor = self.cursor.lock();
-        let has_logs = cursor.block_number < self.first_new_number;
-        *cursor = LogCursor::at_block(self.first_new_number).max(*cursor);
-        self.write_cursor(chain, id, *cursor, FilterEvent::Read { has_logs });
+        let has_logs = cursor.get_position().block_number < self.first_new_number;
+        cursor.advance_to(LogCursor::at_block(self.first_new_number));
+        self.write_cursor(chain, id, &mut cursor, FilterEvent::Read { has_logs });
     }
 
-    fn write_cursor(&self, chain: &Chain, id: U128, cursor: LogCursor, event: FilterEvent) {
+    fn write_cursor(&self, chain: &Chain, id: U128, cursor: &mut FilterCursor, event: FilterEvent) {
         let is_installed = chain.filters().installed.lock().get(&id).is_some_and(|entry| !entry.is_discarded);
         let (Some(filter), true) = (&self.log_filter, is_installed) else { return };
         let (was_read, used_at_ms) = (event != FilterEvent::Installation, chain.node().runtime.get_unix_time_ms());
         let usage = FilterUsage { chain: chain.id(), was_read, used_at_ms };
-        let cursor = self.unsent_pages.lock().iter().map(|page| page.start).fold(cursor, Ord::min);
+        let cursor = cursor.get_position();
         let write_file = |json| {
             let stored = StoredFilter { usage, cursor, first_new_number: self.first_new_number, json };
             chain.node().filter_files.write_filter(id, &stored, event == FilterEvent::Read { has_logs: true })
@@ -83,46 +84,47 @@ impl InstalledFilter {
         }
     }
 
-    /// Returns what was finalized since the previous poll, and its estimated size.
-    pub fn poll_changes(
+    /// Returns a page of what was finalized since the last one that was sent.
+    fn poll_changes(
         self: &Arc<Self>,
         chain: &Chain,
         view: &View,
         caller: &Caller,
         id: U128,
         exit_guard: OwnedRwLockReadGuard<()>,
-    ) -> Result<(FilterChanges, usize)> {
+    ) -> Result<PollResult> {
         let mut cursor = self.cursor.lock();
+        let start = match cursor.get_page_start() {
+            Ok(start) => start,
+            Err(signal) => return Ok(PollResult::Blocked(signal)),
+        };
         let to_block = self.log_filter.as_ref().and_then(Filter::get_to_block);
-        let last_number = to_block.unwrap_or(u64::MAX).min(view.number());
-        if cursor.block_number > last_number {
-            self.write_cursor(chain, id, *cursor, FilterEvent::Read { has_logs: false });
-            return Ok((FilterChanges::Empty, 0));
+        let (last_number, max_bytes) = (to_block.unwrap_or(u64::MAX).min(view.number()), get_page_bytes(view.config()));
+        if start.block_number > last_number {
+            self.write_cursor(chain, id, &mut cursor, FilterEvent::Read { has_logs: false });
+            return Ok(PollResult::Changes(FilterChanges::Empty));
         } else if let Some(filter) = &self.log_filter {
-            let page = scan_logs(view, filter, *cursor, last_number, get_page_bytes(view.config()))?;
-            let start =
-                std::mem::replace(&mut *cursor, page.next_cursor.unwrap_or(LogCursor::at_block(last_number + 1)));
+            let page = scan_logs(view, filter, start, last_number, max_bytes)?;
+            let end = page.next_cursor.unwrap_or(LogCursor::at_block(last_number + 1));
             if page.logs.is_empty() {
-                self.write_cursor(chain, id, *cursor, FilterEvent::Read { has_logs: false });
+                cursor.advance_to(end);
+                self.write_cursor(chain, id, &mut cursor, FilterEvent::Read { has_logs: false });
             } else {
-                self.unsent_pages.lock().push(UnsentPage { start, is_refused: false });
-                chain.node().runtime.spawn(chain.clone().settle_page(
-                    id,
-                    self.clone(),
-                    start,
-                    caller.watch_answer(),
-                    exit_guard,
-                ));
+                caller.reserve_answer(page.byte_count)?;
+                let signal = caller.watch_answer();
+                cursor.advance_when_sent(end, signal.clone());
+                chain.node().runtime.spawn(chain.clone().store_sent_page(id, self.clone(), signal, exit_guard));
             }
-            return Ok((FilterChanges::Logs(page.logs), page.byte_count));
+            return Ok(PollResult::Changes(FilterChanges::Logs(page.logs)));
         }
-        let (mut hashes, last_number) = (Vec::new(), last_number.min(cursor.block_number + MAX_HASHES - 1));
-        for number in cursor.block_number..=last_number {
+        let max_hash_count = ((max_bytes / HASH_BYTES) as u64).clamp(1, MAX_HASHES);
+        let (mut hashes, last_number) = (Vec::new(), last_number.min(start.block_number + max_hash_count - 1));
+        for number in start.block_number..=last_number {
             hashes.extend(view.history.get_header(number)?.map(|stored| stored.header.compute_hash()));
         }
-        *cursor = LogCursor::at_block(last_number + 1);
-        let byte_count = HASH_BYTES * hashes.len();
-        Ok((FilterChanges::Hashes(hashes), byte_count))
+        caller.reserve_answer(HASH_BYTES * hashes.len())?;
+        cursor.advance_when_sent(LogCursor::at_block(last_number + 1), caller.watch_answer());
+        Ok(PollResult::Changes(FilterChanges::Hashes(hashes)))
     }
 }
 
@@ -139,6 +141,13 @@ struct Entry {
     has_missed_block: bool,
     /// Whether it only waits for the removal of its file.
     is_discarded: bool,
+}
+
+impl Entry {
+    /// Returns whether a call runs or a page is not stored yet. A filter that expired then would repeat that page.
+    fn is_in_use(&self) -> bool {
+        Arc::strong_count(&self.filter) > 1
+    }
 }
 
 /// One chain's filters.
@@ -181,7 +190,7 @@ impl Filters {
         let acquire_permit = || Caller::get_current().acquire_permit(&self.quota);
         acquire_permit().or_else(|_| {
             // An idle chain's abandoned filters do not expire.
-            self.installed.lock().retain(|_, entry| entry.last_use.elapsed() < IDLE_TIMEOUT);
+            self.installed.lock().retain(|_, entry| entry.last_use.elapsed() < IDLE_TIMEOUT || entry.is_in_use());
             acquire_permit()
         })
     }
@@ -217,7 +226,7 @@ impl Filters {
         let (mut missed_numbers, newest_number) = (BTreeSet::new(), *retained_numbers.end());
         self.installed.lock().retain(|_, entry| {
             // A poll that holds the cursor is reading the new blocks.
-            let next_number = entry.filter.cursor.try_lock().map(|cursor| cursor.block_number);
+            let next_number = entry.filter.cursor.try_lock().map(|mut cursor| cursor.get_position().block_number);
             let to_block = entry.filter.log_filter.as_ref().and_then(Filter::get_to_block).unwrap_or(u64::MAX);
             if let Some(number) = next_number.filter(|number| retained_numbers.contains(number) && *number <= to_block)
                 && now.duration_since(*entry.behind_since.get_or_insert(now)) > MAX_POLL_DELAY
@@ -227,6 +236,7 @@ impl Filters {
             }
             *entry.used_number.get_or_insert(newest_number) >= newest_number
                 || now.duration_since(*entry.first_change.get_or_insert(now)) < IDLE_TIMEOUT
+                || entry.is_in_use()
         });
         missed_numbers
     }
@@ -256,7 +266,7 @@ impl Chain {
     pub(super) async fn store_filter(&self, id: U128) -> Result<()> {
         let (chain, filter) = (self.clone(), self.filters().access(id)?);
         self.query(move |_| {
-            filter.write_cursor(&chain, id, *filter.cursor.lock(), FilterEvent::Installation);
+            filter.write_cursor(&chain, id, &mut filter.cursor.lock(), FilterEvent::Installation);
             Ok(())
         })
         .await
@@ -275,54 +285,44 @@ impl Chain {
         self.filters().access(id)
     }
 
-    /// Stores that the page at `start` was written to its socket. If it never is, the next poll returns it again.
-    async fn settle_page(
+    /// Answers `eth_getFilterChanges`.
+    pub(super) async fn poll_filter(&self, id: U128) -> Result<FilterChanges> {
+        let deadline = Caller::get_current().received_at + UNSENT_PAGE_TIMEOUT;
+        loop {
+            let (filter, chain, caller) = (self.access_filter(id).await?, self.clone(), Caller::get_current());
+            let exit_guard = self.node().exit_lock.clone().read_owned().await;
+            let signal =
+                match self.query(move |view| filter.poll_changes(&chain, view, &caller, id, exit_guard)).await? {
+                    PollResult::Changes(changes) => return Ok(changes),
+                    PollResult::Blocked(signal) => signal,
+                };
+            // An error would end an ethers listener.
+            if timeout_at(deadline, signal).await.is_err() {
+                return Ok(FilterChanges::Empty);
+            }
+        }
+    }
+
+    /// Stores the cursor of `filter` once the answer with `signal` is written to its socket.
+    async fn store_sent_page(
         self,
         id: U128,
         filter: Arc<InstalledFilter>,
-        start: LogCursor,
-        sent: oneshot::Receiver<()>,
+        signal: SentSignal,
         exit_guard: OwnedRwLockReadGuard<()>,
     ) {
-        let (is_sent, chain, owner) = (sent.await.is_ok(), self.clone(), filter.clone());
-        let store_cursor = move |has_logs| {
-            owner.write_cursor(&chain, id, *owner.cursor.lock(), FilterEvent::Read { has_logs });
-        };
-        let update_cursor = move || {
-            let (mut cursor, mut pages) = (filter.cursor.lock(), filter.unsent_pages.lock());
-            let page = pages.iter().position(|page| page.start == start).map(|index| pages.remove(index));
-            if !is_sent || page.is_some_and(|page| page.is_refused) {
-                *cursor = start.min(*cursor);
-            }
-            drop((cursor, pages));
-            store_cursor(false);
-            store_cursor
-        };
+        let (Ok(()), chain) = (signal.await, self.clone()) else { return };
+        let store_cursor =
+            move |has_logs| filter.write_cursor(&chain, id, &mut filter.cursor.lock(), FilterEvent::Read { has_logs });
         // A crash before this write repeats the page, so it does not wait for a query thread. The sync does.
-        let store_cursor = self.node().runtime.run_blocking(update_cursor).await;
+        let store_without_sync = store_cursor.clone();
+        self.node().runtime.run_blocking(move || store_without_sync(false)).await;
         drop(exit_guard);
         let sync_cursor = move || {
             store_cursor(true);
             Ok(())
         };
         self.run_job(JobClass::Query, sync_cursor).await.ok();
-    }
-
-    /// Makes every later poll of the filter with `id` fail, because an answer with its changes was refused.
-    ///
-    /// viem would then continue after the block of its last log. So a page from inside a block is returned again instead.
-    pub fn discard_filter(&self, id: U128) {
-        if let Some(entry) = self.filters().installed.lock().get_mut(&id) {
-            if let Some(page) = entry.filter.unsent_pages.lock().last_mut()
-                && page.start > LogCursor::at_block(page.start.block_number)
-            {
-                page.is_refused = true;
-                return;
-            }
-            entry.is_discarded = true;
-        }
-        let chain = self.clone();
-        self.node().runtime.spawn(async move { chain.remove_filter(id).await });
     }
 
     /// Returns whether there was a filter with `id`.
@@ -379,5 +379,17 @@ mod tests {
         assert!(filters.access(id).is_ok());
         remove_expired([(8, 4), (9, 5), (9, 6)]);
         assert!(filters.access(id).is_err());
+    }
+
+    #[test]
+    fn a_filter_does_not_expire_while_its_page_is_unsent() {
+        let (filters, start) = (Filters::new(1), Instant::now());
+        let (cursor, permit) = (LogCursor::at_block(8), filters.quota.acquire_permit(&Arc::default()).unwrap());
+        filters.insert_filter(U128::ONE, InstalledFilter::new(None, cursor, 8, permit));
+        let _polled_filter = filters.access(U128::ONE).unwrap();
+        for (number, timeout_count) in [(8, 0), (9, 1), (9, 3)] {
+            filters.remove_expired(1..=number, start + IDLE_TIMEOUT * timeout_count);
+        }
+        assert!(filters.access(U128::ONE).is_ok());
     }
 }

@@ -51,9 +51,9 @@ pub struct LogPage {
     pub byte_count: usize,
 }
 
-/// Returns the size of a page or of a filter's changes, which leaves room for the rest of a batch.
+/// Returns the size of a page or of a filter's changes, which leaves room for the rest of a batch and for other clients.
 pub(super) fn get_page_bytes(config: &Config) -> usize {
-    MAX_PAGE_BYTES.min(config.max_response_bytes as usize / 4)
+    MAX_PAGE_BYTES.min(config.max_response_bytes as usize / 4).min(config.max_buffered_bytes / 4)
 }
 
 /// Returns the block at which a filter or a subscription resumes. Libraries send block 0 if their caller names none.

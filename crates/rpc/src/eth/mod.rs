@@ -7,6 +7,7 @@ mod blocks;
 mod calls;
 mod fees;
 mod fill;
+mod filter_cursor;
 mod filter_files;
 mod filters;
 mod format;
@@ -286,16 +287,7 @@ impl EthApiServer for Chain {
     }
 
     async fn get_filter_changes(&self, id: U128) -> RpcResult<FilterChanges> {
-        let (installed, chain, caller) = (self.access_filter(id).await?, self.clone(), Caller::get_current());
-        let exit_guard = self.node().exit_lock.clone().read_owned().await;
-        let (changes, byte_count) =
-            self.query(move |view| installed.poll_changes(&chain, view, &caller, id, exit_guard)).await?;
-        if let Err(error) = Caller::get_current().reserve_answer(byte_count) {
-            // Its next poll would silently skip these changes.
-            self.discard_filter(id);
-            return Err(error.into());
-        }
-        Ok(changes)
+        Ok(self.poll_filter(id).await?)
     }
 
     async fn get_filter_logs(&self, id: U128) -> RpcResult<Vec<Log>> {

@@ -3,7 +3,7 @@
 //! A response that does not fit is replaced by itself, never with its whole batch, and never by an error that would
 //! deny an admitted transaction.
 
-use alloy_primitives::{Bytes, U128, keccak256};
+use alloy_primitives::{Bytes, keccak256};
 use jsonrpsee::core::server::MethodResponse;
 use jsonrpsee::types::error::{OVERSIZED_RESPONSE_CODE, reject_too_big_batch_response};
 use jsonrpsee::types::{ErrorObjectOwned, Params};
@@ -87,7 +87,8 @@ impl<'a> AnswerBudget<'a> {
     /// Returns `response`, that of `call`, or the error that replaces it.
     pub fn accept_response(&self, call: &Call, response: MethodResponse) -> MethodResponse {
         let is_oversized = response.as_error_code() == Some(OVERSIZED_RESPONSE_CODE);
-        let is_receipt = call.method == SYNC_SEND_METHOD && (is_oversized || response.is_success());
+        let has_result = is_oversized || response.is_success();
+        let is_receipt = call.method == SYNC_SEND_METHOD && has_result;
         let refusal = match self.add_response(&response) {
             Ok(()) if is_oversized => response,
             Ok(()) => return response,
@@ -98,9 +99,9 @@ impl<'a> AnswerBudget<'a> {
             let cause = "is finalized, but its receipt exceeds a size limit";
             return create_error_response(RpcError::describe_unconfirmed(keccak256(transaction), cause));
         }
-        // The filter's next poll would silently skip these changes.
-        if let Some(id) = call.parse_parameter::<U128>("eth_getFilterChanges") {
-            self.session.chain.discard_filter(id);
+        // The filter's next poll returns these changes again.
+        if call.method == "eth_getFilterChanges" && has_result {
+            Caller::get_current().fail_last_signal();
         }
         refusal
     }
