@@ -54,6 +54,10 @@ export function listSentMessages(source: number, receipt: Receipt): SentMessage[
   }));
 }
 
+function isPruningError(error: unknown): boolean {
+  return error instanceof RpcRequestError && error.code === PRUNED_HISTORY_CODE;
+}
+
 function describeUnknownNonce(payment: Payment): Error {
   const deadlineMs = getDeadlineMs(payment);
   const end = deadlineMs < Infinity ? `; cancelPayment can rule it out after its deadline, ${deadlineMs} ms` : "";
@@ -244,7 +248,9 @@ export class PaymentResolver {
   /** The nonce is read first: a node that has finalized its use has also finalized the transaction that used it. */
   async #fetchVerdict(connection: Connection, payment: Payment, cancellationHashes: Hash[]): Promise<Verdict> {
     if ((await this.fetchAccount(connection, payment.sender)).nonce <= payment.nonce) return "undecided";
-    const hasReceipt = payment.hash && (await this.#hasReceipt(connection, payment.hash, payment.firstBlock));
+    // A node that lacks the payment's blocks cannot deny its receipt, but can still prove another use of its nonce.
+    const lookup = payment.hash && this.#hasReceipt(connection, payment.hash, payment.firstBlock);
+    const hasReceipt = await lookup?.catch((error) => (isPruningError(error) ? false : Promise.reject(error)));
     if (hasReceipt) return this.#fetchReceipt(connection, payment.hash!);
 
     // This comes before the search, which then covers every block in which the payment can have been sent.
@@ -265,6 +271,8 @@ export class PaymentResolver {
       // Without the signed bytes, the wallet may have chosen another nonce, so the search goes on.
       if (payment.raw) return isPayment ? "replaced" : "displaced";
     }
+    // This rethrows a pruning error, so that other endpoints are asked.
+    await lookup;
     const isRuledOut = !payment.isWalletManaged || (search.isComplete && (payment.raw !== null || isExpired));
     return isRuledOut ? "absent" : "undecided";
   }
@@ -286,8 +294,8 @@ export class PaymentResolver {
       try {
         return (await request("eth_getTransactionReceipt", [hash])) !== null;
       } catch (error) {
-        const isPruned = error instanceof RpcRequestError && error.code === PRUNED_HISTORY_CODE;
-        if (!(isPruned && (await request("interlane_getNodeStatus")).earliestBlock <= firstBlock)) throw error;
+        if (!(isPruningError(error) && (await request("interlane_getNodeStatus")).earliestBlock <= firstBlock))
+          throw error;
       }
     }
     return false;

@@ -737,6 +737,37 @@ test("a backfill that ends during a lookup does not make a payment count as repl
   assert.equal((await new InterlaneClient(networkFile).resumePayment(payment)).length, 1);
 });
 
+test("pruned history hides no proved cancellation or rival, and rules out no payment", async (context) => {
+  const prunedHashes = new Set<Hash | null>();
+  const startPrunedNode = (url: string) => {
+    const proxy = createProxy(url);
+    const hideIfPruned: Answer = async (method, params) =>
+      (prunedHashes.has(params[0]) ? null : await proxy(method, params)) ??
+      Promise.reject({ code: 4444, message: "pruned" });
+    const overrides: Record<string, Answer> = {
+      eth_getTransactionReceipt: hideIfPruned,
+      interlane_getTransactionProof: hideIfPruned,
+    };
+    return startLyingEndpoint(context, createProxy(url, overrides));
+  };
+  const sender = createSender(
+    await replaceEndpoints(network, ({ rpcUrls }) => Promise.all(rpcUrls.map(startPrunedNode))),
+  );
+  // No node's `earliestBlock` covers block 0.
+  const loseOldPayment = async () => ({ ...(await losePayment(context, createPayment())), firstBlock: 0 });
+  const options = { timeoutMs: 60_000 };
+  assert.deepEqual(await sender.cancelPayment(await loseOldPayment(), options), { status: "cancelled" });
+
+  const replaced = await loseOldPayment();
+  await flushPayments();
+  await assert.rejects(sender.interlane.resumePayment(replaced, options), PaymentReplacedError);
+
+  const executed = await loseOldPayment();
+  await reader.resumePayment(executed);
+  prunedHashes.add(executed.hash);
+  await catchUnresolved(sender.cancelPayment(executed, { timeoutMs: 5000 }));
+});
+
 test("one endpoint denies no transaction that the others have pruned", async (context) => {
   const { transactionHash: hash } = await waitForSuccess(
     plainWallet,
