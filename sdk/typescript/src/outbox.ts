@@ -42,7 +42,7 @@ function createState() {
     /** The most that each payment or transport transaction can take from the native balance, by sender and nonce. */
     costs: new BoundedMap<string, bigint>(MAX_RESERVATIONS),
     payments: new BoundedMap<Hash, Payment>(MAX_PAYMENTS),
-    /** The transactions for which a transport has returned a hash, by sender and nonce. */
+    /** The transactions for which a transport has returned a hash, or a synchronous send's error 4, by sender and nonce. */
     acknowledged: new BoundedMap<string, SignedTransaction>(MAX_PAYMENTS),
     /** Until when a transport takes the same bytes for an equal transaction, and not for a retry. */
     repeatDeadlines: new BoundedMap<Hash, number>(MAX_PAYMENTS),

@@ -78,10 +78,12 @@ function fetchReceipt(endpoints: Endpoints, hash: Hash): Promise<RpcTransactionR
 }
 
 async function sendAndWait(endpoints: Endpoints, raw: Hex, timeout?: Hex | number): Promise<RpcTransactionReceipt> {
-  const [hash, finalityWaitMs] = [
-    await sendRawTransaction(endpoints, raw),
-    getFinalityWaitMs(endpoints.network.genesis),
-  ];
+  const hash = await sendRawTransaction(endpoints, raw).catch(async (error) => {
+    // After this code viem's `nonceManager` keeps the nonce, so only these bytes can fill it.
+    if (error.code === UNCONFIRMED_CODE) new TransactionOutbox(endpoints).addAcknowledged(await decodeTransaction(raw));
+    throw error;
+  });
+  const finalityWaitMs = getFinalityWaitMs(endpoints.network.genesis);
   const timeoutMs = getTimeoutMs(Number(timeout) > 0 ? { timeoutMs: Number(timeout) } : {}, finalityWaitMs);
   const options = { subject: `receipt of transaction ${hash}`, intervalMs: finalityWaitMs / 2, timeoutMs };
   return pollUntilFound(() => fetchReceipt(endpoints, hash), options).catch((error: TimeoutError) => {

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import {
+  createNonceManager,
   createWalletClient,
   custom,
   encodeFunctionData,
@@ -17,6 +18,7 @@ import {
   type Hash,
 } from "viem";
 import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
+import { jsonRpc } from "viem/nonce";
 import {
   createTransport,
   gatewayAbi,
@@ -268,6 +270,27 @@ test("a payment that the balance no longer covers after a pending plain transfer
     signalRole("sequencer", "SIGCONT");
   }
   await flushPayments();
+});
+
+test("a payment takes its nonce from the account's nonceManager, and returns it if nothing is sent", async () => {
+  await flushPayments();
+  const [copy, nonceManager] = [structuredClone(network), createNonceManager({ source: jsonRpc() })];
+  const sender = createWalletClient({
+    account: { ...account, nonceManager },
+    chain: getChain(copy, source.name),
+    transport: createTransport(copy, source.name),
+  }).extend(interlaneActions(copy));
+  const firstNonce = await getNonce();
+  const transfer = await sender.prepareTransactionRequest({ to: account.address, nonceManager });
+  await assert.rejects(
+    sender.sendMessage({ ...createPayment(), onSigned: () => assert.fail("disk full") }),
+    /disk full/,
+  );
+  const nonces = [transfer.nonce];
+  const hash = await sender.sendMessage({ ...createPayment(), onSigned: ({ nonce }) => void nonces.push(nonce) });
+  assert.deepEqual(nonces, [firstNonce, firstNonce + 1]);
+  await waitForSuccess(plainWallet, await sender.sendTransaction(transfer));
+  await sender.waitForMessageOutcome({ hash });
 });
 
 test("a browser wallet's payment is found if the wallet fails after sending it, or signs it again", async () => {

@@ -57,6 +57,25 @@ test("an acknowledged transfer keeps its nonce after the retry interval, and is 
   );
 });
 
+test("an unconfirmed synchronous send keeps its nonce, and is submitted again", async (context) => {
+  let isReady = false;
+  const admittedHashes = new Set<Hex>();
+  const answer: Answer = (method, params) => {
+    if (method !== "eth_sendRawTransaction") return laggingAnswer(method, params);
+    if (!isReady) return Promise.reject({ code: -32002, message: "not ready" });
+    admittedHashes.add(keccak256(params[0]));
+    return keccak256(params[0]);
+  };
+  const { network } = await startEndpoints(context, [answer, answer]);
+  const account = privateKeyToAccount(generatePrivateKey());
+  const serializedTransaction = await account.signTransaction({ chainId: CHAIN_ID, gasPrice: 1n });
+  const client = createWalletClient({ transport: createTransport(network, CHAIN_ID) });
+  await assert.rejects(client.sendRawTransactionSync({ serializedTransaction }), { code: 4 });
+  isReady = true;
+  const nonce = await client.request<any>({ method: "eth_getTransactionCount", params: [account.address, "pending"] });
+  assert.deepEqual([nonce, [...admittedHashes]], ["0x1", [keccak256(serializedTransaction)]]);
+});
+
 test("one fast refusal does not outweigh slow admissions", async (context) => {
   const refusal = { code: -32000, message: "insufficient funds" };
   const refusingAnswer: Answer = (method, params) =>
