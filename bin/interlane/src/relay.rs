@@ -14,7 +14,7 @@ use interlane_relayer::ClearingReport;
 use interlane_runtime::{ExitRequest, Runtime};
 
 use crate::network_path::NetworkPath;
-use crate::wallet::get_chain_name;
+use crate::wallet::{delete_sending_record, get_chain_name};
 
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -98,9 +98,10 @@ async fn clear_messages(network: &Network, client: &Client, hash: Hash) -> anyho
     for ((source, destination), last_nonce) in last_nonces {
         clear_channel(network, client.network(), source, destination, Some(last_nonce)).await?;
     }
-    for MessageStatus { source, id, .. } in messages {
+    for &MessageStatus { source, id, .. } in &messages {
         println!("Message {id}: {}.", client.wait_for_outcome(source, id).await?.status);
     }
+    delete_sending_record(client, &messages[0]).await;
     Ok(())
 }
 

@@ -17,6 +17,7 @@ use interlane_client::{Client, ClientOptions, parse};
 pub use self::format::{format_quantity, get_chain_name};
 pub use self::payment::UnresolvedPayment;
 use self::state::PersistentClient;
+pub use self::status::delete_sending_record;
 use crate::network_path::NetworkPath;
 use crate::output::{print_json, print_text};
 

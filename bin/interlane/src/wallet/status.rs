@@ -11,7 +11,7 @@ use super::account::resolve_address;
 use super::format::{format_quantity, format_table, format_time, get_chain_name, report_omissions};
 use super::payment::UnresolvedPayment;
 use super::resume::{REPLACEMENT_NOTE, is_replacement_final, warn_of_payments};
-use super::state::{PaymentRecord, PaymentStore, list_readable_records};
+use super::state::{PaymentStore, list_readable_records};
 use crate::output::print_diagnostic;
 
 #[derive(clap::Args)]
@@ -70,13 +70,14 @@ pub async fn show_status(args: Args) -> Result<()> {
     if let Some(transaction) = recorded {
         delete_record(&client, transaction.hash);
     } else if let Some(message) = messages.first().filter(|message| Some(message.id) == hash) {
-        delete_sending_record(&client, &records, message).await;
+        delete_sending_record(&client, message).await;
     }
     Ok(())
 }
 
 /// Deletes the record whose transaction has provably sent `message`.
-async fn delete_sending_record(client: &Client, records: &[PaymentRecord], message: &MessageStatus) {
+pub async fn delete_sending_record(client: &Client, message: &MessageStatus) {
+    let records = list_readable_records(&PaymentStore::open(client));
     let transactions = records.iter().map(|record| &record.transaction);
     for &SignedTransaction { chain, hash, .. } in transactions.filter(|transaction| transaction.chain == message.source)
     {

@@ -141,6 +141,16 @@ async fn the_status_of_a_message_id_ends_only_the_record_of_its_payment() {
 }
 
 #[tokio::test]
+async fn relaying_a_message_ends_only_the_record_of_its_payment() {
+    let devnet = TestDevnet::start().await;
+    let shown = execute_unobserved(&devnet, &format_send(1, "")).await;
+    let other = execute_unobserved(&devnet, &format_send(10, "")).await;
+    expect_success(devnet.run_command(&format!("relay --message {shown}")).await);
+    let listed: Vec<Value> = devnet.run_json("resume").await;
+    assert_eq!(Vec::from_iter(listed.iter().map(|record| &record["transactionHash"])), [&json!(other)]);
+}
+
+#[tokio::test]
 async fn a_repeated_token_payment_finds_its_record_without_the_ledger() {
     let devnet = TestDevnet::start().await;
     let send = "send --from rollup-0 --to rollup-1 --amount 5 --asset usdc";
