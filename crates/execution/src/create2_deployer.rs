@@ -12,7 +12,8 @@ use revm::state::Bytecode;
 use crate::ChainState;
 use crate::registry_view::RegistryView;
 
-pub(crate) const CREATE2_DEPLOYER_ADDRESS: Address = address!("0x4e59b44847b379578588920cA78FbF26c0B4956C");
+/// The same on every rollup.
+pub const CREATE2_DEPLOYER_ADDRESS: Address = address!("0x4e59b44847b379578588920cA78FbF26c0B4956C");
 
 /// Takes a salt of 32 bytes and the init code, and returns the 20 bytes of the new address.
 const CODE: [u8; 69] = hex!(

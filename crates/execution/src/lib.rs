@@ -42,6 +42,7 @@ mod wallet;
 pub use allocation::*;
 pub use block::*;
 pub use call::*;
+pub use create2_deployer::CREATE2_DEPLOYER_ADDRESS;
 pub use error::*;
 pub use executor::{BaseView, ExecutedBlock};
 pub use forced::*;

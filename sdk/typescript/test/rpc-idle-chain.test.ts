@@ -15,7 +15,7 @@ const TIMEOUT_MS = 30_000;
 /** Creation code of a contract that returns `block.timestamp`. */
 const CLOCK_CODE = "0x66425f5260205ff35f5260076019f3";
 
-const { network } = await startDevnet("--rollups", "8");
+const { network } = await startDevnet("--rollups", "9");
 const account = privateKeyToAccount(network.accounts[0].privateKey);
 type Chain = typeof network.base;
 
@@ -120,6 +120,19 @@ describe("on an idle chain", { concurrency: true }, () => {
     const fromBlock = await call("eth_blockNumber");
     await call("eth_newFilter", { fromBlock });
     for (let index = 0; index < 20; index++, await sleep(500)) assert.equal(await call("eth_blockNumber"), fromBlock);
+  });
+
+  test("a read of code gets a new block only for the CREATE2 deployer at latest", async () => {
+    const call = getResult.bind(null, network.rollups[8].rpcUrls[0]);
+    const deployer = "0x4e59b44847b379578588920ca78fbf26c0b4956c";
+    const readNumber = async () => Number((await call("eth_getBlockByNumber", "latest", false)).number);
+    await call("eth_getCode", network.gateway, "latest");
+    const code = await call("eth_getCode", deployer, "0x0");
+    assert.equal(await readNumber(), 0);
+    await waitUntil("an empty block", async () => {
+      assert.equal(await call("eth_getCode", deployer, "latest"), code);
+      return readNumber();
+    });
   });
 
   test("a client that only polls the block number causes no block", async () => {

@@ -7,7 +7,7 @@ use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, Bytes, U64, address};
 use alloy_rpc_types_eth::TransactionRequest;
 use interlane_api::ErrorCode;
-use interlane_execution::{CallBlock, CallError, CallRequest, ChainState, TransactionError};
+use interlane_execution::{CREATE2_DEPLOYER_ADDRESS, CallBlock, CallError, CallRequest, ChainState, TransactionError};
 use interlane_primitives::{ChainId, GATEWAY_ADDRESS, Registry};
 
 use super::api::Overrides;
@@ -16,7 +16,9 @@ use crate::error::{Result, RpcError};
 
 /// A call at an older `latest` block gets a new one, if its result depends on the time. It is Ethereum's block interval.
 const MAX_LATEST_BLOCK_AGE_MS: u64 = 12_000;
-/// The wait for that block, beside the wait for finality.
+/// A script that would start from an older `latest` block gets a new one (`journal/STUCK-56-forge-deadline.md`).
+const MAX_SCRIPT_BLOCK_AGE_MS: u64 = 2_000;
+/// The wait for such a block, beside the wait for finality.
 const EMPTY_BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CHEAP_INPUT_BYTES: usize = 2048;
 /// `P256VERIFY`.
@@ -46,13 +48,33 @@ impl Chain {
             _ => true,
         };
         if is_outdated && is_changed(self.run_simulation(state, call, ChainState::call).await) {
-            self.get_handle()?.request_empty_block();
-            let timeout = EMPTY_BLOCK_TIMEOUT + self.node().rollup.genesis().parameters.finality_wait();
-            tokio::time::timeout(timeout, self.wait_for_block(number + 1)).await.ok();
+            self.wait_for_empty_block(number + 1).await?;
             let (state, call) = self.prepare_call(request, block, [None, None]).await?;
             result = self.run_simulation(state, call, ChainState::call).await;
         }
         Ok(result?.into())
+    }
+
+    /// Answers `eth_getCode`.
+    pub(super) async fn read_code(&self, address: Address, block: Option<BlockId>) -> Result<Bytes> {
+        let mut state = self.find_state(block).await?;
+        // No wallet makes this request. `forge script` makes it just before it takes its time from the latest block.
+        if address == CREATE2_DEPLOYER_ADDRESS && block.is_none_or(is_newest_block) {
+            let base_time_ms = self.node().get_base_progress().head_timestamp_ms;
+            if base_time_ms.saturating_sub(state.header().timestamp_ms) > MAX_SCRIPT_BLOCK_AGE_MS {
+                self.wait_for_empty_block(state.header().number + 1).await?;
+                state = self.find_state(block).await?;
+            }
+        }
+        Ok(state.get_code(address, &self.get_handle()?.get_node().get_registry()).into())
+    }
+
+    /// Asks an idle chain for block `number`, and waits for it or the timeout.
+    async fn wait_for_empty_block(&self, number: u64) -> Result<()> {
+        self.get_handle()?.request_empty_block();
+        let timeout = EMPTY_BLOCK_TIMEOUT + self.node().rollup.genesis().parameters.finality_wait();
+        tokio::time::timeout(timeout, self.wait_for_block(number)).await.ok();
+        Ok(())
     }
 
     /// Answers `eth_estimateGas`. By default the transaction runs after the speculative blocks.

@@ -202,7 +202,7 @@ impl EthApiServer for Chain {
     }
 
     async fn get_code(&self, address: Address, block: Option<BlockId>) -> RpcResult<Bytes> {
-        Ok(self.find_state(block).await?.get_code(address, &self.get_handle()?.get_node().get_registry()).into())
+        Ok(self.read_code(address, block).await?)
     }
 
     async fn get_storage(&self, address: Address, slot: U256, block: Option<BlockId>) -> RpcResult<B256> {
