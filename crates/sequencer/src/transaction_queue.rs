@@ -11,6 +11,9 @@ use crate::fair_shares::compute_cost;
 
 /// A node with more queued transactions than this for one chain submits no more. It also bounds the bytes of one call.
 pub(crate) const MAX_QUEUED: Usage = Usage { bytes: 2 * MAX_BATCH_BYTES as u64, gas: 2 * MAX_BATCH_GAS };
+/// Ethereum's intrinsic gas. An invalid item takes as much of its batch's declared gas, so one that declared less would
+/// take the gas of other nodes' transactions.
+const MIN_TRANSACTION_GAS: u64 = 21_000;
 
 struct QueuedTransaction {
     sequence: u64,
@@ -43,7 +46,8 @@ impl TransactionQueue {
 
     /// Queues a transaction from `node`, unless no block could execute it.
     pub fn push_transaction(&mut self, node: NodeId, AdmittedTransaction { raw, signer_hint }: AdmittedTransaction) {
-        let is_executable = |&gas: &u64| gas <= MAX_TRANSACTION_GAS && raw.len() <= MAX_TRANSACTION_BYTES;
+        let is_executable =
+            |gas: &u64| (MIN_TRANSACTION_GAS..=MAX_TRANSACTION_GAS).contains(gas) && raw.len() <= MAX_TRANSACTION_BYTES;
         let Some(gas) = read_gas_limit(&raw).filter(is_executable) else { return };
         let (item, queue) = (Item::Transaction(raw), self.nodes.entry(node).or_default());
         let usage = Usage { bytes: codec::get_encoded_length(&item) as u64, gas };
@@ -87,4 +91,22 @@ fn read_gas_limit(raw: &[u8]) -> Option<u64> {
         alloy_rlp::Header::decode_bytes(&mut fields, false).ok()?;
     }
     u64::decode(&mut fields).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use interlane_primitives::Bytes;
+
+    use super::*;
+
+    #[test]
+    fn a_batch_declares_at_least_the_gas_of_an_invalid_item_for_each_transaction() {
+        let mut queue = TransactionQueue::default();
+        for gas_limit in [0, 20_999, 21_000, MAX_TRANSACTION_GAS, MAX_TRANSACTION_GAS + 1] {
+            let unsigned = Bytes::from(alloy_rlp::encode(vec![0, 0, gas_limit]));
+            queue.push_transaction(NodeId::default(), unsigned.into());
+        }
+        let (items, _, usage) = queue.take_transactions(MAX_QUEUED);
+        assert_eq!((items.len(), usage.gas), (2, 21_000 + MAX_TRANSACTION_GAS));
+    }
 }
