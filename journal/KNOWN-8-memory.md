@@ -22,3 +22,6 @@ anonymous memory. One run:
 So what stays does not follow the amount of code. It is about the size of the store's 32 MiB memtable, which the journal's replay fills, and its block cache. The cache takes 4 MiB for
 each core, and cannot be smaller because of fjall's shards. Both are outside `rollup.state_memory_bytes`. We did not profile it. The test
 `a restarted node stays near its memory limit with three times as much code` is still expected to fail.
+
+Counting those two against the limit was considered, and not built. They are at least 48 MiB, and 160 MiB on 32 cores, so a limit of 16 MiB would still be exceeded, with nothing left for
+the state. fjall also keeps the memtable size with which a keyspace was created, so a smaller one would not reach existing nodes.
