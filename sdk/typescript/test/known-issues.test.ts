@@ -6,6 +6,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { FallbackProvider, JsonRpcProvider, Wallet } from "ethers";
 import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
 import { getResult } from "./support/rpc.js";
 import { createWallet } from "./support/wallet.js";
@@ -34,6 +35,16 @@ async function restartNodes(nodes: (typeof operator)[]) {
   }
   for (const node of nodes) await waitUntil("readiness", async () => (await fetchReadiness(node))?.ok);
 }
+
+test("of equal payments through ethers' FallbackProvider, only one succeeds", { todo: "PAY-47" }, async (context) => {
+  const provider = new FallbackProvider(network.rollups[0].rpcUrls.map((url) => new JsonRpcProvider(url)));
+  context.after(() => provider.destroy());
+  const sender = new Wallet(network.accounts[1].privateKey, provider);
+  // Within 250 ms, ethers signs both payments with its cached nonce.
+  const raw = await sender.signTransaction(await sender.populateTransaction({ to: sender.address, value: 1n }));
+  await provider.broadcastTransaction(raw);
+  await assert.rejects(provider.broadcastTransaction(raw));
+});
 
 test("a restarted node stays near its memory limit with three times as much code", { todo: "KNOWN-8" }, async () => {
   const readMemoryMib = () =>
