@@ -7,6 +7,7 @@ The idle rollup's block number, read every 20 s, was 336, 339, 341 and 344.
 
 **Fix.** A filter misses only blocks that the node has. The same script then read one number four times.
 
-**Test.** `a_filter_misses_no_block_that_is_pruned_or_after_its_to_block`. It takes the new parameter, so only the script was seen to fail without the fix.
+**Tests.** `a_filter_misses_no_block_that_is_pruned_or_after_its_to_block`, and `only_a_missed_block_that_the_node_has_requests_an_empty_block` on a simulated node that was
+rebuilt without its old blocks. Both were seen to fail with the check of the earliest block removed.
 
 **Cost.** None.

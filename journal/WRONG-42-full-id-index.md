@@ -7,7 +7,8 @@ Found by a model tester of large networks, with the case `2-resolved-entries-fil
 **Fix.** It finds where each queue's entries without blocks end, and takes the newest of them. Unresolved ones come first, by the retention's last sample, and queues share each part equally.
 That does not depend on whether pruning or a snapshot removed the blocks.
 
-**Test.** `unresolved_entries_come_first_and_then_the_newest_of_each_queue`. It tests the new selection, so only the case was seen to fail without the fix.
+**Tests.** `unresolved_entries_come_first_and_then_the_newest_of_each_queue`, and `resolved_entries_do_not_displace_an_unresolved_one_from_a_full_index`, which builds an index of
+10 entries on a simulated node. Both were seen to fail with the old selection, from each queue's oldest entry, put back into `select_nonces`.
 
 **Case.** The tester's case exits 0.
 

@@ -21,6 +21,7 @@ Block filters use the same cursor, so they no longer skip an unwritten answer. A
 
 **Tests.** "A filter returns each log once and in order although a poll stalls", until a closed connection and until a restart, in `rpc-restarts.test.ts`. Both were seen to fail without the fix.
 `each_log_arrives_once_and_in_order_despite_stalls_losses_refusals_and_restarts` runs 200 seeded sequences against the cursor, and `a_filter_does_not_expire_while_its_page_is_unsent` covers the expiry.
+The first failed with a cursor that passes a lost page, and the second without its check.
 
 **Case.** The tester's script no longer exists. The first test has its steps, with a held batch for the stall.
 

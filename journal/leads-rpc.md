@@ -14,4 +14,5 @@ Settled by a model developer.
 | The cost of `get_emulated_storage` | A matter of speed, and fixed: `search-rpc-limits.md` |
 | A batch that is acknowledged as ordered is not stored | PAY-42 |
 | The index of ids may fill without a snapshot | The fix of WRONG-42 does not depend on a snapshot. Not run separately |
+| The index of ids may be stale on a node that copies entries without their blocks | Not reproduced. Each copied page changes the backfill version, which updates the index. `entries_that_are_copied_without_their_blocks_are_found_by_id` looks up ids before and after a copy in simulation, and was seen to fail with that version ignored. Such a message gets error 4444, with its known steps once its entry is there |
 | Once, after all verifiers were paused for 120 s, a transfer was not finalized within 60 s | Unexplained; the logs were not kept, and the machine was heavily loaded. In 11 further pauses of that length on real processes, the next transfer took at most 3.6 s |

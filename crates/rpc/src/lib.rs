@@ -26,6 +26,8 @@ mod recent_index;
 mod server;
 mod size;
 mod subscription;
+#[cfg(test)]
+mod test_node;
 mod transaction_log;
 mod view;
 mod waiters;

@@ -15,19 +15,11 @@ const EMITTER_CREATION_CODE = "0x60128060095f395ff36109c45b6102005fa060019003806
 const settingsPath = join(repositoryRoot, "sdk/typescript/test/support/small-responses.toml");
 const { network } = await startDevnet("--settings", settingsPath);
 const { chainId, rpcUrls } = network.rollups[0];
-const wallet = createWallet(network, {
-  ...network.rollups[0],
-  rpcUrls: [rpcUrls[0]],
-});
+const wallet = createWallet(network, { ...network.rollups[0], rpcUrls: [rpcUrls[0]] });
 
 test("a filter returns every log once and in order although pages are refused", async () => {
   const deployment = await waitForSuccess(wallet, await wallet.sendTransaction({ data: EMITTER_CREATION_CODE }));
-  const call = {
-    chainId,
-    to: deployment.contractAddress,
-    gas: 12_000_000n,
-    maxFeePerGas: 100n,
-  };
+  const call = { chainId, to: deployment.contractAddress, gas: 12_000_000n, maxFeePerGas: 100n };
   const createSend = async (nonce: number) =>
     createRequest("eth_sendRawTransaction", [await wallet.account.signTransaction({ ...call, nonce })], nonce);
   const answers = await postJson(rpcUrls[0], await Promise.all([1, 2, 3, 4, 5, 6].map(createSend)));
@@ -38,9 +30,7 @@ test("a filter returns every log once and in order although pages are refused", 
   assert.equal(expected.length, 15_000);
   const largeQuery = createRequest("eth_getTransactionReceipt", [first.transactionHash], 0);
   for (let round = 0; round < 10; round++) {
-    const id = await getResult(rpcUrls[0], "eth_newFilter", {
-      fromBlock: toHex(first.blockNumber),
-    });
+    const id = await getResult(rpcUrls[0], "eth_newFilter", { fromBlock: toHex(first.blockNumber) });
     const [poll, positions] = [createRequest("eth_getFilterChanges", [id]), [] as string[]];
     let refusalCount = 0;
     for (let index = round; positions.length < expected.length; index++) {

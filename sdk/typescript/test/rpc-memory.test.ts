@@ -56,9 +56,7 @@ test("while the memory is taken, small calls succeed, large ones are refused, an
   await once(incomplete, "pong");
 
   assert.equal((await postJson(url, largeRequest)).error.code, -32005);
-  await assertError(url, -32005, /max_buffered_bytes/, "eth_call", {
-    data: REVERTING_CODE,
-  });
+  await assertError(url, -32005, /max_buffered_bytes/, "eth_call", { data: REVERTING_CODE });
   const refused = await openSocket(context);
   refused.send(JSON.stringify(largeRequest));
   await waitUntil("the disconnection", () => refused.readyState === WebSocket.CLOSED);

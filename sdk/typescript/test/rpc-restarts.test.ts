@@ -2,7 +2,16 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { lstatSync, mkdirSync, readdirSync, readFileSync, renameSync, rmdirSync, symlinkSync } from "node:fs";
+import {
+  existsSync,
+  lstatSync,
+  mkdirSync,
+  readdirSync,
+  readFileSync,
+  renameSync,
+  rmdirSync,
+  symlinkSync,
+} from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -23,10 +32,8 @@ const fetchReadiness = () => fetch(`${operator.metricsUrl}/ready`).catch(() => n
 /** The devnet stops the new process too. */
 async function restartOperator(signal: NodeJS.Signals = "SIGKILL") {
   process.kill(operator.pid, signal);
-  await waitUntil("the exit", async () => !(await fetchReadiness()));
-  const child = spawn(operator.command[0], operator.command.slice(1), {
-    stdio: "ignore",
-  });
+  await waitUntil("the exit", () => !existsSync(`/proc/${operator.pid}`));
+  const child = spawn(operator.command[0], operator.command.slice(1), { stdio: "ignore" });
   child.unref();
   operator.pid = child.pid!;
   await waitUntil("readiness", async () => (await fetchReadiness())?.ok);
@@ -35,14 +42,7 @@ async function restartOperator(signal: NodeJS.Signals = "SIGKILL") {
 test("acknowledged transactions keep their nonces and execute", async (context) => {
   const account = privateKeyToAccount(network.accounts[0].privateKey);
   const signPayment = (nonce: number, value = 1n) =>
-    account.signTransaction({
-      chainId,
-      nonce,
-      value,
-      to: account.address,
-      gas: 21_000n,
-      maxFeePerGas: 1n,
-    });
+    account.signTransaction({ chainId, nonce, value, to: account.address, gas: 21_000n, maxFeePerGas: 1n });
   const [first, second, third, replaced, gapped] = await Promise.all([
     ...[0, 1, 2].map((nonce) => signPayment(nonce)),
     ...[1n, 2n].map((value) => signPayment(3, value)),
@@ -65,13 +65,7 @@ test("acknowledged transactions keep their nonces and execute", async (context) 
 // A reorg can drop its batch, and the node can crash before it submits the transaction again.
 test("a transaction of a batch is stored although it is ordered at once", async (context) => {
   const account = privateKeyToAccount(network.accounts[11].privateKey);
-  const raw = await account.signTransaction({
-    chainId,
-    nonce: 0,
-    to: account.address,
-    gas: 21_000n,
-    maxFeePerGas: 1n,
-  });
+  const raw = await account.signTransaction({ chainId, nonce: 0, to: account.address, gas: 21_000n, maxFeePerGas: 1n });
   signalRole("verifier", "SIGSTOP");
   context.after(() => signalRole("verifier", "SIGCONT"));
   const [{ result }] = await postJson(rpcUrls[0], [createRequest("eth_sendRawTransaction", [raw])]);
@@ -83,36 +77,19 @@ test("a transaction of a batch is stored although it is ordered at once", async 
 
 test("a filter continues after the blocks that it has polled, with or without logs", async () => {
   const [account, to] = [privateKeyToAccount(network.accounts[1].privateKey), network.assets[1].address];
-  const data = encodeFunctionData({
-    abi: erc20Abi,
-    functionName: "transfer",
-    args: [account.address, 1n],
-  });
+  const data = encodeFunctionData({ abi: erc20Abi, functionName: "transfer", args: [account.address, 1n] });
   const sendTransfer = async (nonce: number) => {
-    const raw = await account.signTransaction({
-      chainId,
-      nonce,
-      to,
-      data,
-      gas: 100_000n,
-      maxFeePerGas: 1n,
-    });
+    const raw = await account.signTransaction({ chainId, nonce, to, data, gas: 100_000n, maxFeePerGas: 1n });
     return (await call("eth_sendRawTransactionSync", raw)).logs;
   };
   const unmatchedId = await call("eth_newFilter", { address: account.address });
   const firstLogs = await sendTransfer(0);
   assert.deepEqual(await call("eth_getFilterChanges", unmatchedId), []);
-  const id = await call("eth_newFilter", {
-    address: to,
-    fromBlock: firstLogs[0].blockNumber,
-  });
+  const id = await call("eth_newFilter", { address: to, fromBlock: firstLogs[0].blockNumber });
   assert.deepEqual(await call("eth_getFilterChanges", id), firstLogs);
   const secondLogs = await sendTransfer(1);
   const unpolledId = await call("eth_newFilter", { address: account.address });
-  const readId = await call("eth_newFilter", {
-    address: to,
-    fromBlock: firstLogs[0].blockNumber,
-  });
+  const readId = await call("eth_newFilter", { address: to, fromBlock: firstLogs[0].blockNumber });
   assert.deepEqual(await call("eth_getFilterLogs", readId), [...firstLogs, ...secondLogs]);
   await restartOperator();
   assert.deepEqual(await call("eth_getFilterChanges", readId), []);
@@ -152,12 +129,7 @@ test("a nearly full pool is restored whole, also for a sender whose funding is n
   const hashes = [await sendTransaction(spender, {})];
   for (let nonce = 0; nonce < 4; nonce++) {
     for (const sender of senders)
-      hashes.push(
-        await sendTransaction(sender, {
-          nonce,
-          data: `0x${"00".repeat(30_000)}`,
-        }),
-      );
+      hashes.push(await sendTransaction(sender, { nonce, data: `0x${"00".repeat(30_000)}` }));
   }
   await restartOperator();
   for (const role of ["verifier", "sequencer"]) signalRole(role, "SIGCONT");
@@ -168,14 +140,8 @@ test("a nearly full pool is restored whole, also for a sender whose funding is n
 
 for (const fault of ["closed connection", "restart"]) {
   test(`a filter skips no logs whose answer is lost through a ${fault}`, async () => {
-    const id = await call("eth_newFilter", {
-      address: network.assets[1].address,
-      fromBlock: "0x1",
-    });
-    const expected = await call("eth_getLogs", {
-      address: network.assets[1].address,
-      fromBlock: "0x1",
-    });
+    const id = await call("eth_newFilter", { address: network.assets[1].address, fromBlock: "0x1" });
+    const expected = await call("eth_getLogs", { address: network.assets[1].address, fromBlock: "0x1" });
     assert.notDeepEqual(expected, []);
     // The second call holds the batch's answer back.
     const batch = [
@@ -184,12 +150,7 @@ for (const fault of ["closed connection", "restart"]) {
     ];
     const [controller, headers] = [new AbortController(), { "content-type": "application/json" }];
     const { signal } = controller;
-    fetch(rpcUrls[0], {
-      method: "POST",
-      headers,
-      body: JSON.stringify(batch),
-      signal,
-    }).catch(() => {});
+    fetch(rpcUrls[0], { method: "POST", headers, body: JSON.stringify(batch), signal }).catch(() => {});
     await sleep(1_000);
     await (fault === "restart" ? restartOperator() : controller.abort());
     const { result, error } = await waitUntil("the logs or an error", async () => {
@@ -201,10 +162,7 @@ for (const fault of ["closed connection", "restart"]) {
 }
 
 test("a filter whose file could not be written repeats no logs after a restart", async () => {
-  const id = await call("eth_newFilter", {
-    address: network.assets[1].address,
-    fromBlock: "0x1",
-  });
+  const id = await call("eth_newFilter", { address: network.assets[1].address, fromBlock: "0x1" });
   const filtersPath = join(directory, "data/operator-0/rpc/filters");
   const name = readdirSync(filtersPath).find((name) => name.includes(id.slice(2)))!;
   const [path, savedPath, targetPath] = [join(filtersPath, name), join(directory, "saved"), join(directory, "target")];
@@ -231,10 +189,7 @@ test("a poll during its uninstallation does not bring a filter back", async () =
 });
 
 test("a filter that is first read after a restart does not repeat those logs", async () => {
-  const id = await call("eth_newFilter", {
-    address: network.assets[1].address,
-    fromBlock: "0x1",
-  });
+  const id = await call("eth_newFilter", { address: network.assets[1].address, fromBlock: "0x1" });
   await restartOperator();
   assert.notDeepEqual(await call("eth_getFilterLogs", id), []);
   assert.deepEqual(await call("eth_getFilterChanges", id), []);
@@ -261,10 +216,7 @@ test("a filter repeats no logs after a crash right after its answer", { todo: "W
   for (let round = 0; round < 3; round++) {
     const requests = [];
     for (let index = 0; index < 100; index++) {
-      const id = await call("eth_newFilter", {
-        address: network.assets[1].address,
-        fromBlock: "0x1",
-      });
+      const id = await call("eth_newFilter", { address: network.assets[1].address, fromBlock: "0x1" });
       requests.push(createRequest("eth_getFilterChanges", [id], index));
     }
     const countPages = (replies: any[]) => replies.filter(({ result }) => result.length > 0).length;
@@ -284,12 +236,7 @@ async function startStalledPoll(id: string) {
   ];
   const [controller, headers] = [new AbortController(), { "content-type": "application/json" }];
   const { signal } = controller;
-  const ending = fetch(rpcUrls[0], {
-    method: "POST",
-    headers,
-    body: JSON.stringify(batch),
-    signal,
-  }).catch(() => {});
+  const ending = fetch(rpcUrls[0], { method: "POST", headers, body: JSON.stringify(batch), signal }).catch(() => {});
   const pollMarker = () => postJson(rpcUrls[0], createRequest("eth_getFilterChanges", [markerId]));
   await waitUntil("the batch's poll", async () => /filter not found/.test((await pollMarker()).error?.message));
   return { controller, ending };
@@ -298,20 +245,9 @@ async function startStalledPoll(id: string) {
 for (const [index, fault] of ["closed connection", "restart"].entries()) {
   test(`a filter returns each log once and in order although a poll stalls until a ${fault}`, async () => {
     const [account, to] = [privateKeyToAccount(network.accounts[12 + index].privateKey), network.assets[1].address];
-    const data = encodeFunctionData({
-      abi: erc20Abi,
-      functionName: "transfer",
-      args: [account.address, 1n],
-    });
+    const data = encodeFunctionData({ abi: erc20Abi, functionName: "transfer", args: [account.address, 1n] });
     const sendTransfer = async (nonce: number) => {
-      const raw = await account.signTransaction({
-        chainId,
-        nonce,
-        to,
-        data,
-        gas: 100_000n,
-        maxFeePerGas: 1n,
-      });
+      const raw = await account.signTransaction({ chainId, nonce, to, data, gas: 100_000n, maxFeePerGas: 1n });
       return (await call("eth_sendRawTransactionSync", raw)).transactionHash;
     };
     const id = await call("eth_newFilter", { address: to });

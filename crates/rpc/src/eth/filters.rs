@@ -348,6 +348,30 @@ impl Chain {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::harness::{OPERATOR, SOURCE, run_configured_cluster};
+    use crate::test_node::TestNode;
+
+    #[test]
+    fn only_a_missed_block_that_the_node_has_requests_an_empty_block() {
+        let configure = |config: &mut interlane_rollup::Config| config.max_replay_duration = Duration::ZERO;
+        run_configured_cluster(configure, async |mut cluster| {
+            cluster.send_payments(OPERATOR, SOURCE, SOURCE, 40).await;
+            let operator = TestNode::rebuild_without_blocks(&mut cluster).await;
+            cluster.send_payments(OPERATOR, SOURCE, SOURCE, 1).await;
+            cluster.wait_for_balance(&[OPERATOR], SOURCE, 41).await;
+            let chain = operator.node.find_chain(SOURCE).unwrap();
+            let (filters, view) = (chain.filters(), chain.get_view().unwrap());
+            let earliest_number = view.history.get_earliest_number();
+            assert!(earliest_number > 1, "expected a snapshot");
+            for (number, expected) in [(earliest_number - 1, false), (earliest_number, true)] {
+                let (id, permit) = (U128::from(number), filters.quota.acquire_permit(&Arc::default()).unwrap());
+                filters.insert_filter(id, InstalledFilter::new(None, LogCursor::at_block(number), number, permit));
+                filters.installed.lock().get_mut(&id).unwrap().behind_since = Some(Instant::now() - 2 * MAX_POLL_DELAY);
+                chain.review_filters();
+                assert_eq!(filters.awaits_block(view.number() + 1), expected, "a filter at block {number}");
+            }
+        });
+    }
 
     #[test]
     fn a_filter_misses_no_block_that_is_pruned_or_after_its_to_block() {

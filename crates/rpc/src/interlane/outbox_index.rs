@@ -119,7 +119,7 @@ pub(crate) struct OutboxIndex {
 }
 
 impl OutboxIndex {
-    fn update_queues(&mut self, view: &View) -> Result<()> {
+    fn update_queues(&mut self, view: &View, capacity: u64) -> Result<()> {
         let resolved_counts = view.history.read_expired_counts(u64::MAX)?;
         let has_older_blocks = view.history.get_earliest_number() < self.version.0;
         for (_, record) in view.state.channels().iter_records() {
@@ -134,7 +134,7 @@ impl OutboxIndex {
             let end = find_blockless_end(view, queue, known_end.clamp(start, end)..end)?;
             demands.push((start..end, resolved_counts.get(&queue).copied().unwrap_or(0)));
         }
-        let mut selections = self.queues.iter_mut().zip(select_nonces(&demands, MAX_INDEXED_MESSAGES));
+        let mut selections = self.queues.iter_mut().zip(select_nonces(&demands, capacity));
         selections.try_for_each(|((&queue, index), nonces)| index.set_nonces(view, queue, nonces))
     }
 }
@@ -145,7 +145,7 @@ impl View {
         let mut outbox = self.indexes.outbox.lock();
         let version = (self.history.get_earliest_number(), self.history.get_backfill_version());
         if outbox.version != version {
-            outbox.update_queues(self)?;
+            outbox.update_queues(self, MAX_INDEXED_MESSAGES)?;
             outbox.version = version;
         }
         let expected = compute_fingerprint(id);
@@ -160,7 +160,77 @@ impl View {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicBool, Ordering};
+    use std::time::Duration;
+
+    use interlane_api::MessageStatus;
+    use interlane_network::Direction;
+    use interlane_wire::rollup::{GetDeliveries, GetOlderEntries, QueueRange};
+
     use super::*;
+    use crate::harness::*;
+    use crate::test_node::TestNode;
+
+    const QUEUE: QueueId = QueueId { producer: SOURCE, consumer: DESTINATION, kind: QueueKind::Messages };
+
+    /// Calls `check` with the ids of 40 resolved messages and an unresolved one, once the operator has copied their
+    /// entries without their blocks. Its index was built before that copy.
+    fn run_with_copied_entries(check: impl FnOnce(&View, Vec<MessageId>)) {
+        let configure = |config: &mut interlane_rollup::Config| config.max_replay_duration = Duration::ZERO;
+        run_configured_cluster(configure, async |mut cluster| {
+            cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 41).await;
+            cluster.sleep_ms(1_000).await;
+            let ids =
+                read_ids(&TestNode::new(&cluster).node.find_view(SOURCE).unwrap().unwrap(), QUEUE, 0..41).unwrap();
+            let request = GetDeliveries { header: None, ranges: vec![QueueRange { queue: QUEUE, start: 0, end: 40 }] };
+            let mut deliveries = cluster.client.call(cluster.get_node_id(OPERATOR), &request, TIMEOUT).await.unwrap();
+            cluster.get_chain(OPERATOR, DESTINATION).submit_delivery(deliveries.remove(0).unwrap()).await.unwrap();
+            cluster.wait_for_balance(&ROLLUP_HOSTS, DESTINATION, 40).await;
+
+            let allows_copy = Arc::new(AtomicBool::new(false));
+            for host in VERIFIERS {
+                let allows_copy = allows_copy.clone();
+                cluster.networks[host].intercept_responses::<GetOlderEntries>(Direction::Outgoing, move |_, page| {
+                    allows_copy.load(Ordering::Relaxed).then_some(page)
+                });
+            }
+            let operator = TestNode::rebuild_without_blocks(&mut cluster).await;
+            let get_view = || operator.node.find_view(SOURCE).unwrap().unwrap();
+            let history = get_view().history;
+            assert_eq!(history.get_queue_indexes(QUEUE), 40..41);
+            assert_eq!([0, 40].map(|nonce| find_known_nonce(&get_view(), ids[nonce])), [None, Some(40)]);
+            allows_copy.store(true, Ordering::Relaxed);
+            cluster.simulation.wait_until(TIMEOUT, || history.get_queue_indexes(QUEUE).start == 0).await;
+            check(&get_view(), ids);
+        });
+    }
+
+    /// Returns the nonce in the known steps of the message with `id`, whose block the node lacks.
+    fn find_known_nonce(view: &View, id: MessageId) -> Option<u64> {
+        let RpcError(error) = view.get_message_status(id).unwrap_err();
+        assert_eq!(error.code(), ErrorCode::PrunedHistory as i32, "{error}");
+        Some(serde_json::from_str::<MessageStatus>(error.data()?.get()).unwrap().nonce)
+    }
+
+    #[test]
+    fn entries_that_are_copied_without_their_blocks_are_found_by_id() {
+        run_with_copied_entries(|view, ids| {
+            let nonces = Vec::from_iter(ids.into_iter().map(|id| find_known_nonce(view, id)));
+            assert_eq!(nonces, Vec::from_iter((0..41).map(Some)));
+        });
+    }
+
+    #[test]
+    fn resolved_entries_do_not_displace_an_unresolved_one_from_a_full_index() {
+        run_with_copied_entries(|view, ids| {
+            let mut index = OutboxIndex::default();
+            index.update_queues(view, 10).unwrap();
+            let QueueIndex { first_nonce, fingerprints } = &index.queues[&QUEUE];
+            assert_eq!(*first_nonce, 31);
+            assert_eq!(*fingerprints, Vec::from_iter(ids[31..].iter().copied().map(compute_fingerprint)));
+        });
+    }
 
     #[test]
     fn unresolved_entries_come_first_and_then_the_newest_of_each_queue() {

@@ -296,31 +296,20 @@ impl View {
 
 #[cfg(test)]
 mod tests {
-    use interlane_runtime::{Directory, Runtime};
-
     use super::*;
-    use crate::chain::Node;
     use crate::harness::*;
-    use crate::transaction_log::open_log;
+    use crate::test_node::TestNode;
 
     #[test]
     fn a_message_that_is_finalized_during_a_query_is_found() {
         run_cluster(async |mut cluster| {
-            // Nothing drives this executor, so the announcer indexes no block.
-            let executor = tokio::runtime::Builder::new_current_thread().build().unwrap();
-            let directory = tempfile::tempdir().unwrap();
-            let files = Directory::open(directory.path()).unwrap();
-            let ((log, _writer), filters) = (open_log(files.clone()).unwrap(), crate::eth::FilterFiles::new(files));
-            let runtime = executor.block_on(async { Runtime::without_storage() });
-            let node = Arc::new(
-                Node::new(runtime, cluster.nodes[OPERATOR].clone(), log, filters, Default::default()).unwrap(),
-            );
+            let operator = TestNode::new(&cluster);
             cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
             cluster
                 .simulation
                 .wait_until(TIMEOUT, || !cluster.get_chain(OPERATOR, SOURCE).list_pending_blocks().is_empty())
                 .await;
-            let view = node.find_view(SOURCE).unwrap().unwrap();
+            let view = operator.node.find_view(SOURCE).unwrap().unwrap();
             let id = view.handle.list_pending_blocks()[0].receipts[0].sent_messages[0].id;
             cluster.sleep_ms(1_000).await;
             assert_eq!(view.get_message_status(id).unwrap().map(|message| message.status), Some(Status::Sent));
