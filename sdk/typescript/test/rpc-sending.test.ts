@@ -171,6 +171,29 @@ test("a synchronous send can be repeated at once after its timeout", async (cont
   assert.equal((await reply).status, "0x1");
 });
 
+test("equal payments with the `latest` nonce are refused for as long as the first is not finalized", async (context) => {
+  const signWithLatestNonce = async () =>
+    signPayment(17, Number(await call("eth_getTransactionCount", network.accounts[17].address, "latest")));
+  context.after(() => signalRole("sequencer", "SIGCONT"));
+  signalRole("sequencer", "SIGSTOP");
+  const hash = await call("eth_sendRawTransaction", await signWithLatestNonce());
+  for (const _ of [0, 1]) {
+    await sleep(1_200);
+    const error = await assertError(
+      url,
+      -32003,
+      /repeated send/,
+      "eth_sendRawTransaction",
+      await signWithLatestNonce(),
+    );
+    assert.equal(error.data, hash);
+  }
+  signalRole("sequencer", "SIGCONT");
+  await waitUntil("the receipt", () => call("eth_getTransactionReceipt", hash));
+  const receipt = await call("eth_sendRawTransactionSync", await signWithLatestNonce());
+  assert.notEqual(receipt.transactionHash, hash);
+});
+
 test("an equal payment after a failover is refused or takes the next nonce", { todo: "PAY-25" }, async (context) => {
   const [account, chain] = [privateKeyToAccount(network.accounts[18].privateKey), getChain(network, rollup.name)];
   const sendPayment = (nodeUrl: string) =>

@@ -44,7 +44,7 @@ impl Chain {
         if request.nonce.is_none() {
             let sender = request.from.unwrap_or_default();
             let nonce = *request.nonce.insert(self.get_handle()?.wait_for_pending_nonce(sender).await?);
-            self.node().nonce_reads.record_read((self.id(), sender, nonce));
+            self.node().nonce_reads.record_read((self.id(), sender, nonce), true);
         }
         request.chain_id = Some(self.id().0);
         request.to.get_or_insert(TxKind::Create);

@@ -197,7 +197,7 @@ impl EthApiServer for Chain {
             }
             _ => self.find_state(block).await?.get_account(address).nonce,
         };
-        self.node().nonce_reads.record_read((self.id(), address, nonce));
+        self.node().nonce_reads.record_read((self.id(), address, nonce), block.is_some_and(|id| id.is_pending()));
         Ok(U64::from(nonce))
     }
 

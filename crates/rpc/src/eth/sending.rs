@@ -174,17 +174,22 @@ impl Chain {
         handle: &ChainHandle,
         Acceptance { hash, sender_and_nonce }: Acceptance,
     ) -> Result<ActiveSend<'_>> {
-        let send = self.acknowledgements().start_send(hash);
-        if !send.is_repeat {
-            return Ok(send);
-        }
+        let (send, caller) = (self.acknowledgements().start_send(hash), Caller::get_current());
         let find_pooled = || handle.get_pool_transaction(&hash).map(|pooled| (pooled.sender, pooled.nonce));
         // It can have been finalized since its admission.
         let find_finalized = || self.get_view().ok()?.find_recent(hash).0.receipt?.sender_and_nonce;
-        let caller = Caller::get_current();
-        let is_retry = sender_and_nonce.or_else(find_pooled).or_else(find_finalized).is_some_and(|(sender, nonce)| {
+        // That search starts the recent index, which a sender of batches may not need.
+        let needs_search = send.is_repeat || !caller.has_sent_batch.load(Ordering::Relaxed);
+        let key = sender_and_nonce.or_else(find_pooled).or_else(|| needs_search.then(find_finalized)?);
+        let key = key.map(|(sender, nonce)| (self.id(), sender, nonce));
+        if key.is_some_and(|key| self.node().nonce_reads.record_send(key, hash, caller.received_at)) {
+            return Err(RpcError::describe_repeat(hash));
+        } else if !send.is_repeat {
+            return Ok(send);
+        }
+        let is_retry = key.is_some_and(|key| {
             // ethers caches its reads, and reads the block number with each send.
-            match self.node().nonce_reads.count_reads((self.id(), sender, nonce), caller.received_at) {
+            match self.node().nonce_reads.count_reads(key, caller.received_at) {
                 _ if caller.has_head_query.load(Ordering::Relaxed) => false,
                 0 => true,
                 1 => !caller.get_head(self.id()).is_cached_since(caller.received_at - REPEAT_WINDOW),
