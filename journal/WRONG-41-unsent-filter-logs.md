@@ -10,11 +10,11 @@ Found by a model tester of the clients, with the case `4-restart-skips-filter-lo
 | Mark the file until the answer is written, and give "filter not found" for a marked one | Built first, and removed: it caused WRONG-44 and STUCK-62 |
 | **Store the cursor right after the answer is written to its socket, and let an exit wait for that** | Built |
 
-**Fix.** The file never passes a page whose answer is unwritten. If the connection closes before, the cursor goes back. On SIGTERM, and before it restarts itself, a node holds further polls and
+**Fix.** The file never passes a page whose answer is unwritten. If the connection closes before, the next poll returns that page (WRONG-49). On SIGTERM, and before it restarts itself, a node holds further polls and
 waits up to a second for the running ones.
 
-**Tests.** "A filter skips no logs whose answer is lost", through a closed connection and through a restart, in `rpc-restarts.test.ts`. Both were seen to fail without the fix. Only the
-testers' cases cover the wait at an exit.
+**Tests.** "A filter skips no logs whose answer is lost", through a closed connection and through a restart, in `rpc-restarts.test.ts`. Both were seen to fail without the fix. "SIGTERM keeps the
+connection of a running poll open for a second" covers the wait at an exit.
 
 **Case.** The tester's case exits 0, and so do those of WRONG-29 and WRONG-36.
 

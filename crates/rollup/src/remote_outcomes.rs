@@ -63,6 +63,11 @@ impl RollupHandle {
             ChannelOutcomes::NoReturns(proofs) => proofs.header.height,
             ChannelOutcomes::Returns(delivery) => delivery.header.height,
         };
+        // A correct peer's header is at most half as old. An older one would show a decided message as undecided.
+        let max_age = node.parameters.get_effective(&node.base.get_finalized().header).max_anchor_lag;
+        if header.height.saturating_sub(height) > max_age {
+            return None;
+        }
         // The peer's finalized header can be newer than this node's. An older one is not fetched.
         node.runtime.timeout(CALL_TIMEOUT, self.wait_for_finality(height)).await.ok()?;
         let (hash, header) = node.headers.get_header(height)?;

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use alloy_rpc_types_eth::Header;
 use interlane_api::{BaseProgress, ErrorCode};
+use interlane_client::Verifier;
 use interlane_primitives::{Address, ChainId, Hash, MessageId, Registry};
 use interlane_rollup::{ChainHandle, RollupHandle};
 use interlane_runtime::Runtime;
@@ -30,6 +31,8 @@ pub(crate) struct Node {
     pub runtime: Runtime,
     pub rollup: RollupHandle,
     pub config: Config,
+    /// Checks the proofs that other nodes supply for clients.
+    pub verifier: Verifier,
     pub searches: SearchCache,
     pub nonce_reads: NonceReads,
     pub transaction_log: TransactionLog,
@@ -57,6 +60,7 @@ impl Node {
     ) -> std::io::Result<Self> {
         Ok(Self {
             query_runtime: start_query_threads(&config)?,
+            verifier: Verifier::new(rollup.genesis()).map_err(std::io::Error::other)?,
             runtime,
             rollup,
             threads: ThreadPermits::for_node(&config),

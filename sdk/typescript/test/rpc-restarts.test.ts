@@ -276,3 +276,17 @@ test("SIGTERM keeps the connection of a running poll open for a second", async (
   assert.ok(durationMs >= 1_000, `the connection closed after ${durationMs} ms`);
   assert.deepEqual(await call("eth_getFilterChanges", id), await call("eth_getLogs", filter));
 });
+
+// Expected to fail: STUCK-70 in the README's known issues. Like viem, it reads the receipt only once.
+test("a wait for a confirmation on an idle chain outlives a restart", { todo: "STUCK-70" }, async () => {
+  const account = privateKeyToAccount(network.accounts[14].privateKey);
+  const raw = await account.signTransaction({ chainId, nonce: 0, to: account.address, gas: 21_000n, maxFeePerGas: 1n });
+  const { transactionHash } = await call("eth_sendRawTransactionSync", raw);
+  await call("eth_getTransactionReceipt", transactionHash);
+  await restartOperator();
+  const [firstNumber, deadline] = [await call("eth_blockNumber"), Date.now() + 10_000];
+  while ((await call("eth_blockNumber")) === firstNumber) {
+    assert.ok(Date.now() < deadline, "STUCK-70: the chain made no further block");
+    await sleep(500);
+  }
+});

@@ -14,7 +14,7 @@ use interlane_rollup::RemoteOutcomes;
 use interlane_wire::Refusal;
 use interlane_wire::rollup::GetOutcomeProof;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::status::{create_status, find_channel};
 use crate::chain::{Chain, Node};
@@ -138,12 +138,16 @@ impl Chain {
         }
     }
 
-    /// Returns the proof of a node of `destination` unchecked, because the client that has asked for it checks it.
+    /// Returns the first proof from a node of `destination` that decides the outcome of `nonce`.
     pub(super) async fn fetch_outcome_proof(&self, destination: ChainId, nonce: u64) -> Result<OutcomeProof> {
         let (rollup, request) = (&self.node().rollup, GetOutcomeProof { destination, source: self.id(), nonce });
+        let runtime = rollup.network().runtime();
         let fetch_proof = |peer| async move {
             let bytes = rollup.network().call(peer, &request, PROOF_TIMEOUT).await.map_err(drop)?;
-            codec::decode(&bytes).map_err(drop)
+            let (proof, node): (OutcomeProof, _) = (codec::decode(&bytes).map_err(drop)?, self.node().clone());
+            let verify_proof =
+                move || node.verifier.verify_outcome(request.source, destination, nonce, proof.clone()).map(|_| proof);
+            runtime.compute(verify_proof).await.map_err(drop)
         };
         for _ in 0..PROOF_ROUND_COUNT {
             let peers = rollup.shuffle_chain_nodes(destination);
@@ -153,7 +157,7 @@ impl Chain {
             if let Ok(proof) = result.await {
                 return Ok(proof);
             }
-            sleep(PROOF_RETRY_DELAY).await;
+            runtime.sleep(PROOF_RETRY_DELAY).await;
         }
         Err(RpcError::new(
             ErrorCode::NotReady,
@@ -178,7 +182,69 @@ pub(crate) fn serve_outcome_proofs(node: &Arc<Node>) {
 
 #[cfg(test)]
 mod tests {
+    use interlane_api::{ChainProof, ChannelProof};
+    use interlane_network::Direction;
+    use interlane_primitives::{QueueId, QueueKind};
+    use interlane_rollup::HeaderAge;
+    use interlane_wire::rollup::{GetDeliveries, GetOutcomes, QueueRange};
+
     use super::*;
+    use crate::harness::*;
+    use crate::test_node::TestNode;
+
+    /// Sends and delivers the message at `nonce`, and returns the proof of its outcome.
+    async fn execute_message(cluster: &mut Cluster, nonce: u64) -> OutcomeProof {
+        cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
+        cluster.sleep_ms(1_000).await;
+        let queue = QueueId { producer: SOURCE, consumer: DESTINATION, kind: QueueKind::Messages };
+        let request = GetDeliveries { header: None, ranges: vec![QueueRange { queue, start: nonce, end: nonce + 1 }] };
+        let mut deliveries = cluster.client.call(cluster.get_node_id(OPERATOR), &request, TIMEOUT).await.unwrap();
+        let destination = cluster.get_chain(OPERATOR, DESTINATION);
+        destination.submit_delivery(deliveries.remove(0).unwrap()).await.unwrap();
+        cluster.wait_for_balance(&ROLLUP_HOSTS, DESTINATION, u128::from(nonce) + 1).await;
+        let proved = destination.get_proved_state(HeaderAge::Newest).await.unwrap();
+        let channel = proved.state.channels().prove_record(cluster.get_chain(OPERATOR, SOURCE).index()).unwrap();
+        let chain = ChainProof { finality: (*proved.finality).clone(), chain: proved.chain };
+        OutcomeProof::NoReturns(Box::new(ChannelProof { chain, channel }))
+    }
+
+    #[test]
+    fn replayed_outcomes_are_ignored_once_they_are_old() {
+        run_cluster(async |mut cluster| {
+            let first_answer = Mutex::new(None);
+            cluster.networks[VERIFIERS[0]].intercept_responses::<GetOutcomes>(Direction::Outgoing, move |_, answer| {
+                Some(first_answer.lock().get_or_insert(answer).clone())
+            });
+            for (nonce, expected) in [(0, [Some(1), Some(1)]), (1, [None, Some(2)])] {
+                execute_message(&mut cluster, nonce).await;
+                cluster.sleep_ms(2_000).await;
+                let rollup = &cluster.nodes[OPERATOR];
+                for (host, expected) in VERIFIERS.into_iter().zip(expected) {
+                    let (peer, header) = (cluster.get_node_id(host), rollup.get_base_finalized().to_ref());
+                    let outcomes = rollup.fetch_outcomes(peer, header, SOURCE, DESTINATION, 0).await;
+                    assert_eq!(outcomes.map(|outcomes| outcomes.decided_count), expected, "{host}, nonce {nonce}");
+                }
+            }
+        });
+    }
+
+    #[test]
+    fn the_outcome_proof_of_an_earlier_message_is_not_passed_on() {
+        run_cluster(async |mut cluster| {
+            let (old_proof, expected) =
+                (execute_message(&mut cluster, 0).await, execute_message(&mut cluster, 1).await);
+            for host in ROLLUP_HOSTS {
+                let bytes = codec::encode(if host == VERIFIERS[0] { &old_proof } else { &expected });
+                cluster.networks[host]
+                    .serve_calls(move |_, _: GetOutcomeProof| std::future::ready(Ok(bytes.clone().into())));
+            }
+            let operator = TestNode::new(&cluster);
+            let source = operator.node.find_chain(SOURCE).unwrap();
+            for _ in 0..30 {
+                assert!(source.fetch_outcome_proof(DESTINATION, 1).await.unwrap() == expected, "got the old proof");
+            }
+        });
+    }
 
     #[tokio::test]
     async fn a_corrupt_counter_is_published_in_bounded_time() {
