@@ -2,7 +2,7 @@
 //!
 //! A header does not commit to the whole settlement state, so a snapshot is trusted when f+1 validators list its hash,
 //! or when replaying the log from it leads to such a snapshot. The validator starts no later than a correct one has
-//! pruned, so it holds every block that a chain still needs.
+//! pruned, so it holds every block that a chain still needs. After a forced rejoin, one survivor's snapshot can suffice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use interlane_log::MAX_CERTIFICATE_DISTANCE;
-use interlane_primitives::{Hashable, NodeId, get_fault_tolerance};
+use interlane_primitives::{Hashable, Height, NodeId, get_fault_tolerance};
 use interlane_runtime::catch_panic;
 use interlane_settlement::{Settlement, SettlementError};
 use interlane_wire::Refusal;
@@ -98,6 +98,20 @@ impl Validator {
                 holders.entry(*info).or_default().insert(peer);
             }
         }
+        let is_stuck = wait_duration >= FULL_HISTORY_TIMEOUT && self.progress.lock().live_entry_count == 0;
+        // The operator trusts the survivors, of which fewer than f+1 may be within the retention.
+        if is_stuck
+            && self.log.has_forced_rejoin()
+            && let Some(&height) = pruned_heights.iter().max()
+            && let Some((info, peers)) = self.find_uncontradicted_snapshot(&holders, height)
+            && peers.len() < threshold
+        {
+            for &peer in peers {
+                if self.import_snapshot(peer, info, info).await {
+                    return;
+                }
+            }
+        }
         let may_get_full_history = pruned_heights.len() < peers.len() && wait_duration < FULL_HISTORY_TIMEOUT;
         if pruned_heights.len() < threshold || (self.config.retention_ms.is_none() && may_get_full_history) {
             return;
@@ -121,12 +135,34 @@ impl Validator {
                 if *replay_count > MAX_REPLAYS_PER_PEER {
                     continue;
                 }
-                match self.download_snapshot(peer, info, target).await {
-                    Ok((settlement, log_floor)) => return self.install_snapshot(settlement, log_floor).await,
-                    Err(cause) => tracing::warn!(%peer, height = info.height, cause, "cannot download a snapshot"),
+                if self.import_snapshot(peer, info, target).await {
+                    return;
                 }
             }
         }
+    }
+
+    /// Returns the snapshot at `height` with its holders, if every peer that has reached `height` or the log's tip lists it.
+    fn find_uncontradicted_snapshot<'a>(
+        &self,
+        holders: &'a BTreeMap<SnapshotInfo, BTreeSet<NodeId>>,
+        height: Height,
+    ) -> Option<(SnapshotInfo, &'a BTreeSet<NodeId>)> {
+        let max_snapshot_lag = SNAPSHOT_INTERVAL + self.genesis.parameters.max_unfinalized_blocks;
+        let recent_index = self.log.get_tip_index().saturating_sub(max_snapshot_lag);
+        let (&info, peers) = holders.iter().find(|(info, _)| info.height == height)?;
+        let mut later = holders.iter().filter(|(other, _)| other.height >= height || other.log_index >= recent_index);
+        later.all(|(_, other_peers)| other_peers.is_subset(peers)).then_some((info, peers))
+    }
+
+    /// Installs the result of [`Self::download_snapshot`], and returns whether there was one.
+    async fn import_snapshot(&self, peer: NodeId, info: SnapshotInfo, target: SnapshotInfo) -> bool {
+        let download = self.download_snapshot(peer, info, target).await;
+        let log_error =
+            |cause: &String| tracing::warn!(%peer, height = info.height, cause, "cannot download a snapshot");
+        let Ok((settlement, log_floor)) = download.inspect_err(log_error) else { return false };
+        self.install_snapshot(settlement, log_floor).await;
+        true
     }
 
     /// Succeeds if the entries that `peer` sends lead from `settlement` to the trusted snapshot `target`.

@@ -246,6 +246,11 @@ impl Log {
         self.progress.is_voting.load(Ordering::Relaxed)
     }
 
+    /// Returns whether the operator has forced a rejoin at this start, and the node has accepted that.
+    pub fn has_forced_rejoin(&self) -> bool {
+        self.is_voting() && self.progress.is_forced.load(Ordering::Relaxed)
+    }
+
     /// Continues from `header`, which `certificate` commits, without the entries below it.
     pub fn skip_to_entry(&self, header: &Header, certificate: &[u8]) -> Result<(), CertificateError> {
         let header_hash = header.compute_hash();

@@ -29,8 +29,12 @@ pub(crate) struct Progress {
     pub tip_index: watch::Sender<u64>,
     /// Marshal has been told that the entries up to this index are processed, and prunes none above it.
     pub acknowledged_index: AtomicU64,
+    /// The view of the newest finalization that marshal has reported as the tip.
+    pub finalized_view: watch::Sender<u64>,
     pub highest_certificate: Mutex<Option<Certificate>>,
     pub is_voting: AtomicBool,
+    /// Whether the operator has forced a rejoin at this start.
+    pub is_forced: AtomicBool,
     acknowledgements: Mutex<Vec<Exact>>,
 }
 
@@ -59,7 +63,10 @@ impl Reporter for EntryReporter {
 
     fn report(&mut self, update: Update<Entry>) -> Feedback {
         let index = match update {
-            Update::Tip(_, index, _) => index.get(),
+            Update::Tip(round, index, _) => {
+                self.0.finalized_view.send_replace(round.view().get());
+                index.get()
+            }
             Update::Block(entry, acknowledgement) => {
                 self.1.raise_synced_index(entry.height().get());
                 let mut acknowledgements = self.0.acknowledgements.lock();

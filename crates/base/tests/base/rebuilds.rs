@@ -189,6 +189,64 @@ fn forced_rejoin_resumes_a_pruned_log_whose_highest_certificate_is_a_notarizatio
     });
 }
 
+/// Restarts a pruned cluster in which validators 0 and 1 have lost their data, and only validator 2 has recent blocks.
+async fn force_rejoin_with_one_current_survivor(simulation: &Simulation, stop_height: Height) -> Cluster {
+    let mut cluster = start_cluster(simulation.clone(), [Some(1); 4]).await;
+    (0..4).for_each(|index| serve_rebuild_height(&cluster, index, Height::MAX));
+    cluster.finalize_blocks(stop_height).await;
+    simulation.kill_process(HOSTS[3]);
+    // The log is pruned in whole sections.
+    while cluster.call(2, &GetBaseStatus).await.unwrap().earliest_height < stop_height + 1500 {
+        cluster.finalize_blocks(256).await;
+    }
+    HOSTS.iter().for_each(|host| simulation.kill_process(host));
+    for host in &HOSTS[..2] {
+        simulation.wipe_disk(host);
+        simulation.start_process(host).open_key_directory().unwrap().write_file("force-rejoin", b"").unwrap();
+    }
+    for index in 0..HOSTS.len() {
+        cluster.start_validator(index).await;
+    }
+    cluster
+}
+
+#[test]
+fn forced_rejoin_resumes_a_pruned_log_although_one_survivor_is_older_than_the_retention() {
+    // The stale survivor has pruned blocks itself only in the second run.
+    for stop_height in [100, 1500] {
+        Simulation::run(16, |simulation| async move {
+            let mut cluster = force_rejoin_with_one_current_survivor(&simulation, stop_height).await;
+            let expected_height = cluster.call(2, &GetBaseStatus).await.unwrap().earliest_height;
+            cluster.wait_until_ready().await;
+            for index in 0..HOSTS.len() {
+                assert_holds_blocks_from(&cluster, index, expected_height).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn forced_rejoin_refuses_a_survivors_snapshot_that_another_peer_contradicts() {
+    Simulation::run(17, |simulation| async move {
+        let cluster = force_rejoin_with_one_current_survivor(&simulation, 100).await;
+        let height = cluster.call(2, &GetBaseStatus).await.unwrap().earliest_height - 1;
+        cluster.validators[&0].1.intercept_requests(Direction::Outgoing, |_, request: GetSettlementSnapshot| {
+            panic!("validator 0 requests the contradicted snapshot at height {}", request.height)
+        });
+        let false_height = Arc::new(Mutex::new(height));
+        let shared = false_height.clone();
+        cluster.validators[&3].1.intercept_responses::<ListSettlementSnapshots>(Direction::Outgoing, move |_, _| {
+            let height = *shared.lock();
+            Some(vec![SnapshotInfo { height, log_index: height, hash: SnapshotInfo::hash_state(b"false") }])
+        });
+        simulation.sleep(Duration::from_secs(60)).await;
+        // No correct peer has reached this height.
+        *false_height.lock() = cluster.validators[&2].0.get_head().height.next_multiple_of(256);
+        simulation.sleep(Duration::from_secs(10)).await;
+        assert!(cluster.validators[&0].0.get_head().height < height);
+    });
+}
+
 #[test]
 fn altered_snapshot_that_only_one_peer_lists_is_refused() {
     Simulation::run(6, |simulation| async move {

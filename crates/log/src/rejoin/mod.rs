@@ -38,7 +38,7 @@ use crate::vote_mark::{VoteId, VoteKind, VoteMark};
 /// holds a certificate for v-2. One of that certificate's honest signers is in the quorum, and holds one for v-4.
 const VIEW_MARGIN: u64 = 4;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// An operator creates this file beside the key after more than f validators have lost their journals.
+/// An operator creates this file beside the key after more than f validators have lost their journals or vote marks.
 const FORCE_REJOIN_FILE: &str = "force-rejoin";
 
 /// Where simplex starts to vote.
@@ -90,20 +90,24 @@ impl RejoinGuard {
         certificates: &mut Inbound,
         marshal: &mut Marshal,
     ) -> VotingStart {
-        let is_forced = self.take_force_request().unwrap_or_else(|error| {
-            tracing::error!(%error, "cannot remove the request to force a rejoin, so it is ignored");
+        let is_forced = self.has_force_request().unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot read the request to force a rejoin, so it is ignored");
             false
         });
+        self.progress.is_forced.store(is_forced, Ordering::Relaxed);
         let marked_votes = self.vote_mark.get_votes();
         let mut known_votes = Vec::from_iter(marked_votes.into_iter().flatten());
-        let is_current =
-            |votes: &[VoteId]| marked_votes.is_some() && votes.iter().all(|vote| journal.covers_vote(vote));
-        if is_current(&known_votes) {
+        let is_covered = |votes: &[VoteId]| votes.iter().all(|vote| journal.covers_vote(vote));
+        let mut has_vote_record = marked_votes.is_some();
+        if (has_vote_record || (is_forced && journal.has_votes())) && is_covered(&known_votes) {
             // The mark may have been restored together with the journal.
-            known_votes.extend(self.fetch_sent_votes(is_forced).await);
+            let (votes, answer_count) = self.fetch_sent_votes(is_forced).await;
+            known_votes.extend(votes);
+            // In a forced rejoin, the records of a quorum of peers replace a missing mark, as they do a copied one.
+            has_vote_record |= answer_count >= self.get_quorum();
         }
         let last_voted_view = known_votes.iter().map(|vote| vote.view).max().unwrap_or(0);
-        let start = if is_current(&known_votes) {
+        let start = if has_vote_record && is_covered(&known_votes) {
             self.serve_peers(JournalStatus::Current);
             VotingStart::FromJournal
         } else if is_forced {
@@ -117,17 +121,31 @@ impl RejoinGuard {
         if let Err(error) = self.vote_mark.accept_copy() {
             tracing::warn!(%error, "cannot record the origin of the vote mark, so the next start takes it for a copy");
         }
+        if is_forced {
+            self.schedule_force_request_removal();
+        }
         start
     }
 
-    /// Returns whether [`FORCE_REJOIN_FILE`] existed. It applies to one start only.
-    fn take_force_request(&self) -> std::io::Result<bool> {
-        let directory = self.context.runtime().open_key_directory()?;
-        let is_requested = directory.read_file(FORCE_REJOIN_FILE)?.is_some();
-        if is_requested {
-            directory.remove_file(FORCE_REJOIN_FILE)?;
-        }
-        Ok(is_requested)
+    fn has_force_request(&self) -> std::io::Result<bool> {
+        self.context.runtime().open_key_directory()?.contains_entry(FORCE_REJOIN_FILE)
+    }
+
+    /// Removes [`FORCE_REJOIN_FILE`] once a finalization covers every vote that the key can have lost. Until then the
+    /// next start needs it too, and the node can restart by itself to rebuild its data.
+    fn schedule_force_request_removal(&self) {
+        let last_unsafe_view = self.get_certified_view().unwrap_or(0) + VIEW_MARGIN;
+        let (runtime, mut finalized_view) = (self.context.runtime().clone(), self.progress.finalized_view.subscribe());
+        self.context.runtime().spawn(async move {
+            if finalized_view.wait_for(|&view| view >= last_unsafe_view).await.is_err() {
+                return;
+            }
+            let remove_request = || runtime.open_key_directory()?.remove_file(FORCE_REJOIN_FILE);
+            while let Err(error) = runtime.block_in_place(remove_request) {
+                tracing::error!(%error, "cannot remove the request to force a rejoin");
+                runtime.sleep(REQUEST_TIMEOUT).await;
+            }
+        });
     }
 
     /// Answers other validators' guards. A node that may have lost votes knows too little until it has rejoined, and a

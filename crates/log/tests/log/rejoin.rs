@@ -60,6 +60,83 @@ fn a_replica_with_an_empty_disk_does_not_count_as_a_survivor() {
     });
 }
 
+#[test]
+fn a_forced_rejoin_outlasts_restarts_and_ends_once_the_log_has_resumed() {
+    Simulation::run(22, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        for delay_ms in [1, 20, 100, 200, 300, 500, 1_000] {
+            let committed = read_tip_within_view(&simulation, &cluster, 0).await;
+            HOSTS.iter().for_each(|host| simulation.kill_process(host));
+            for index in [0, 1] {
+                simulation.wipe_disk(HOSTS[index]);
+                request_forced_rejoin(&simulation, index);
+            }
+            cluster.forget_votes();
+            for index in 0..HOSTS.len() {
+                cluster.start_replica(index).await;
+            }
+            simulation.sleep(Duration::from_millis(delay_ms)).await;
+            assert_survives_restart(&mut cluster, &committed).await;
+            cluster.wait_for_agreement().await;
+            for network in cluster.networks.values() {
+                assert!(!network.runtime().open_key_directory().unwrap().contains_entry("force-rejoin").unwrap());
+            }
+        }
+    });
+}
+
+/// Leaves replica `index` as a restore of only its key and its data directory does, and requests a forced rejoin.
+fn force_rejoin_without_vote_mark(simulation: &Simulation, index: usize) {
+    let directory = simulation.start_process(HOSTS[index]).open_key_directory().unwrap();
+    directory.list_files().unwrap().iter().for_each(|name| directory.remove_file(name).unwrap());
+    request_forced_rejoin(simulation, index);
+}
+
+#[test]
+fn replicas_with_current_journals_and_no_vote_marks_resume_when_forced() {
+    Simulation::run(20, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        for step in 0..15 {
+            let committed = read_tip_within_view(&simulation, &cluster, 2 * step).await;
+            cluster.start_follower(0).await;
+            HOSTS.iter().for_each(|host| simulation.kill_process(host));
+            (step as usize % 2..HOSTS.len()).for_each(|index| force_rejoin_without_vote_mark(&simulation, index));
+            assert_survives_restart(&mut cluster, &committed).await;
+        }
+    });
+}
+
+#[test]
+fn an_old_journal_without_a_vote_mark_does_not_count_as_a_survivor() {
+    for is_informed_peer_running in [false, true] {
+        Simulation::run(21, |simulation| async move {
+            let mut cluster = Cluster::start(simulation.clone()).await;
+            // Only replica 2 keeps a record of what follows.
+            HOSTS.iter().for_each(|host| simulation.kill_process(host));
+            let images = HOSTS.map(|host| simulation.copy_disk(host));
+            for index in 0..3 {
+                cluster.start_replica(index).await;
+            }
+            let committed = cluster.read_header(2, cluster.logs[&2].get_tip_index() + 20).await;
+            HOSTS.iter().for_each(|host| simulation.kill_process(host));
+            for index in [0, 1] {
+                simulation.restore_machine(HOSTS[index], &images[index]);
+                force_rejoin_without_vote_mark(&simulation, index);
+            }
+            cluster.forget_votes();
+            if !is_informed_peer_running {
+                for index in [0, 1, 3] {
+                    cluster.start_replica(index).await;
+                }
+                simulation.sleep(TIMEOUT).await;
+                assert!(!cluster.logs[&0].is_voting() && !cluster.logs[&1].is_voting());
+                [0, 1].into_iter().for_each(|index| request_forced_rejoin(&simulation, index));
+            }
+            assert_survives_restart(&mut cluster, &committed).await;
+        });
+    }
+}
+
 /// Empties the first `empty_count` replicas, restores the others from disk images, and starts all beside a follower.
 fn restore_all_replicas(empty_count: usize) {
     Simulation::run(16, |simulation| async move {
