@@ -10,6 +10,7 @@ Found by a model tester of the fixes (operations). The fix of LOSS-5 introduced 
 to have merged every snapshot that a quorum of the storage group lists.
 
 **Test.** `rollups_are_rebuilt_from_fewer_stored_snapshots_than_their_raised_threshold` fails without the fix. The tester's script passes.
+`the_only_newer_stored_snapshot_cannot_omit_a_message_while_a_threshold_of_verifiers_have_older_ones` fails without the condition on the current verifiers.
 
 **Cost.** If no correct verifier has ever uploaded a snapshot of a rollup, and its replay fails twice while a consumer is down, the others' omissions are believed. A storage node that lists
 invented signers can still hold up such a rebuild.

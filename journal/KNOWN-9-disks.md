@@ -9,9 +9,31 @@ Admitted in `sequencer-fair-shares.md`, `state-on-disk.md` and `audit.md`.
 | A failed read of the scratch file panics | Reproduced on a devnet by truncating the file, and fixed. The node restarts under the same process id, which rebuilds the file | `scratch-file.test.ts` |
 | Unordered batches are never deleted | By design without `retention_ms`, which keeps everything; a sequencer's quota bounds them at 256 kB/s. With it they go with their segment | |
 | A state over 8 GiB stops pruning | A stated limit. No node could load its snapshot, so pruning would lose the rollup | |
-| A frozen rollup stops pruning | Fixed if its input is committed (STUCK-34). **Open** otherwise: the log is pruned only from its start, and is the only copy of that input. On real processes, a rollup was frozen with such input at height 75, and nothing was pruned at 4,491. Pruning began 4 s after its resumption, and no payment was lost. Pruning earlier would be LOSS-11, so a fix needs another store for inputs and the headers that they cite; it was not attempted | `validators_prune_past_the_uncommitted_input_of_a_frozen_rollup`, expected to fail |
+| A frozen rollup stops pruning | Fixed if its input is committed (STUCK-34). **Open** otherwise: the log is pruned only from its start, and is the only copy of that input. On real processes, a rollup was frozen with such input at height 75, and nothing was pruned at 4,491. Pruning began 4 s after its resumption, and no payment was lost. Two [attempts](#pruning-past-a-frozen-rollups-uncommitted-input) failed | `validators_prune_past_the_uncommitted_input_of_a_frozen_rollup`, expected to fail |
 | A pruned network cannot be audited | A feature that nothing promises | |
 
 The three tests of the fixes fail without them. So does `pruning_passes_a_corrupt_segment`, the test that KNOWN-6 lists as missing.
 
 **Cost.** A verifier whose snapshot is refused uploads its whole state at the next interval. New verifiers of a large rollup can need one interval more.
+
+## Pruning past a frozen rollup's uncommitted input
+
+Two small fixes were built, and run against `a_frozen_rollups_uncommitted_input_outlasts_the_retention_and_a_rebuild_of_every_node`. That simulation freezes a rollup with one ordered, uncommitted payment for 40 times
+the retention, rebuilds the validators in turn, wipes the rollup's nodes, and resumes it. It passes on the current code.
+
+| Attempt | Result |
+|---|---|
+| A frozen rollup does not bound the validators' pruning. Storage still keeps its batches | The input is lost, and the rollup never resumes: "the input of block 4 is below the state's resume height" |
+| Validators keep their archive of blocks, but prune the consensus entries behind it | A rebuilt validator recomputes its archive from those entries, so it cannot join: "no entry shortly below 768 has a certificate". The rollup never resumes. The archive would also still grow |
+
+Both were discarded. By reading, no existing store can take the log's place:
+
+| Other store | Why not |
+|---|---|
+| The storage group's batches | They hold neither their order and anchors, nor forced items such as deposits, nor the headers that deliveries cite |
+| A verifier's snapshot after that input | Only a commitment proves a state. Committing during a freeze, or trusting the snapshot, hands the rollup to the stolen keys (LOSS-11) |
+| The rollup's nodes | They keep inputs in memory, and the base layer alone must be able to rebuild a rollup |
+| None: drop the input at the freeze | It is finalized, and can hold paid forced items and deposits |
+
+So the validators' log is the only copy that exists, though not the only possible one. They could keep the old range and prune a gap behind it. That needs a replay that crosses the gap, and a new method by which a rebuilt validator copies the range,
+which nodes of `8b6a3d3` lack. A mistake in either loses the rollup, while the bug costs only the disk that a network without retention uses, until governors end the freeze. It was not built.

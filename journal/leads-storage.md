@@ -18,7 +18,7 @@ Model testers raised these from reading.
 | `UploadSnapshotChunk` has no limit for each peer | Reproduced in simulation, and fixed as SEC-36 was. `one_peers_backlog_of_chunks_does_not_delay_an_upload` fails without that |
 | A correct leader gets `censorship`, `silence` or `slowness` votes over slow links | Reproduced, and only speed. With 100 ms each way and a full cap, four runs of 70 s had 0, 0, 3 and 3 leader changes. The default timeouts of 150 and 300 ms are then near the round trip. With 1,000 and 1,500 ms, one run had none, and no such vote. Every run kept finalizing |
 | A corrupt rollup fills a correct chain's queue of returns with large expired messages | Not tried. By reading, a return has no payload |
-| A liar with the only newer snapshot satisfies HALT-18's rule alone | That rule now applies only while too few current verifiers have a stored snapshot. Not tried, and no test |
+| A liar with the only newer snapshot satisfies HALT-18's rule alone | That rule now applies only while too few current verifiers have a stored snapshot. Reproduced in simulation without that condition; [HALT-18](HALT-18-raised-threshold.md) names the test |
 | Pruning visits every segment; a backfill's retry delay is never reset | Not tried. By reading only speed: the write lock is taken for each segment by itself |
 | Below a gap, a node answers 4444 for the messages and proof of a transaction whose receipt it serves | Not tried |
 

@@ -187,7 +187,7 @@ The first row follows up a weakening of the previous section.
 | Test | Change | Verdict |
 |---|---|---|
 | SDK `rpc-sending.test.ts`, a gapped transaction (STUCK-29) | The lookup under 100 ms is replaced by two tests: a null within 120 s on a node whose hold is ten minutes, and viem's report of a real replacement | Restored: every hold starts with `receipt_wait_ms`, so it outlasts the timeout, and there is one attempt. The second test replaces only after viem's first search, so only the first shows the fix |
-| node `identity.rs`, `the_previous_release_refuses_a_directory_once_this_one_has_checked_it` (LOSS-17) | The test now calls `claim_before_start` itself | **Weaker**: its assertion is unchanged, but the claim has moved from `check_directory` to `start_node`, and no test requires that call. By reading, the new test of a full disk passes without it, through the later claim. Make a service's start fail on an old directory, and require the suffix |
+| node `identity.rs`, `the_previous_release_refuses_a_directory_once_this_one_has_checked_it` (LOSS-17) | The test now calls `claim_before_start` itself | **Weaker**: its assertion is unchanged, but the claim has moved from `check_directory` to `start_node`, and no test requires that call. By reading, the new test of a full disk passes without it, through the later claim. Make a service's start fail on an old directory, and require the suffix. Since added: `a_node_claims_a_directory_of_the_previous_release_before_its_services_start` |
 | node `replicas.rs`, `one_peers_backlog_of_requests_for_batches_does_not_precede_anothers` | The other peer asks once an empty request behind the backlog is answered | Stricter: the backlog has arrived, earlier answers count, and each must succeed. The limit is unchanged. It still runs in real time, and its margin of 2,000 answers now includes the backlog's arrival |
 | SDK `transport.test.ts`, a taken nonce (WRONG-48) | At least 400 ms, not 140 ms | Stricter. A slow machine cannot fail a lower bound |
 | SDK `transport.test.ts`, two processes | Adds a chosen nonce. The mock's balance is 10^18, not 0 | Stricter. The balance is needed, because the salt must now be affordable (WRONG-47) |

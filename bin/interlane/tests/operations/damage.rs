@@ -9,6 +9,7 @@ use std::{
 use interlane_api::{NodeEntry, Role};
 use interlane_client::Client;
 use interlane_node::monitoring::fetch_metrics;
+use interlane_runtime::Directory;
 use jsonrpsee::{core::client::ClientT, http_client::HttpClient, rpc_params};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, prlimit};
 use serde_json::Value;
@@ -197,6 +198,26 @@ async fn a_node_outlasts_a_full_disk_while_it_rewrites_its_identity() {
         wait_for_metric(node, "interlane_node_ready 1").await;
         assert!(path.is_file() && !link_path.is_symlink());
     }
+}
+
+#[tokio::test]
+async fn a_node_claims_a_directory_of_the_previous_release_before_its_services_start() {
+    let workspace = Workspace::new().await;
+    let (mut devnet, _, _) = start_devnet(&workspace, "--rollups 2").await;
+    devnet.terminate();
+    let (own_path, other_path) = (workspace.get_path("devnet/data/base-0"), workspace.get_path("devnet/data/base-1"));
+    let read_identity = || Directory::open(&own_path).unwrap().read_manifest::<[String; 3]>("identity.v1").unwrap();
+    let claimed = read_identity().unwrap();
+    // The previous release accepts only a manifest whose first field equals the file `identity`.
+    let mut previous = claimed.clone();
+    previous[0] = fs::read_to_string(own_path.join("identity")).unwrap();
+    assert_ne!(previous, claimed);
+    // Another validator's votes make the start fail, but only once the services have opened the data.
+    fs::remove_dir_all(&own_path).unwrap();
+    fs::rename(other_path, &own_path).unwrap();
+    Directory::open(&own_path).unwrap().write_manifest("identity.v1", &previous).unwrap();
+    workspace.assert_failure("node --config devnet/config/base-0.toml", "holds the votes of validator").await;
+    assert_eq!(read_identity(), Some(claimed));
 }
 
 #[tokio::test]

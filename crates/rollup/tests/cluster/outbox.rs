@@ -72,7 +72,7 @@ fn shorten_change_delay(config: &mut interlane_rollup::Config) {
     Arc::make_mut(&mut config.genesis).parameters.verifier_change_delay = 10;
 }
 
-fn post_change(cluster: &Cluster, change: RegistryChange) {
+pub fn post_change(cluster: &Cluster, change: RegistryChange) {
     let signatures =
         cluster.keys.governors.iter().map(|key| key.sign_hash(cluster.keys.id(), change.compute_hash())).collect();
     cluster.client.broadcast(&cluster.keys.genesis.validators, &PostChange(ApprovedChange { change, signatures }));

@@ -9,7 +9,9 @@ use borsh::BorshDeserialize;
 use interlane_network::{Direction, Network};
 use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Inclusion, NodeId, QueueId, QueueKind, codec};
 use interlane_wire::rollup::{GetChannels, GetDeliveries, SubscribeSnapshot};
-use interlane_wire::storage::{GetBatches, GetStoredSnapshotChunk, ListStoredSnapshots, SnapshotDescriptor};
+use interlane_wire::storage::{
+    GetBatches, GetStoredSnapshotChunk, ListStoredSnapshots, OfferSnapshot, SnapshotDescriptor,
+};
 
 use crate::harness::*;
 use crate::traffic::count_requests;
@@ -35,6 +37,15 @@ impl FaultyVerifier {
         let (_, _, _, block_number, _) =
             <(u8, FinalityProof, Inclusion<ChainRecord>, u64, u64)>::deserialize(&mut remaining).unwrap();
         Self { network, block_number, resume_height_offset: snapshot.len() - remaining.len(), snapshot }
+    }
+
+    /// Returns the snapshot without the only message to [`DESTINATION`].
+    fn omit_first_message(&self, cluster: &Cluster) -> Bytes {
+        let history = cluster.get_chain(VERIFIERS[0], SOURCE).get_history().unwrap().clone();
+        let queue = QueueId { producer: SOURCE, consumer: DESTINATION, kind: QueueKind::Messages };
+        let [complete, empty] = [0, 1].map(|start| codec::encode(&history.export_queue(queue, start..1).unwrap()));
+        let offset = self.snapshot.windows(complete.len()).position(|bytes| bytes == complete).unwrap();
+        [&self.snapshot[..offset], &empty, &self.snapshot[offset + complete.len()..]].concat().into()
     }
 
     async fn upload_snapshot(&self, members: &[NodeId], chunks: Vec<Bytes>) {
@@ -76,12 +87,7 @@ fn one_verifier_cannot_omit_an_undelivered_message_while_consumers_are_unreachab
             cluster.send_payments(OPERATOR, SOURCE, LEDGER, 5).await;
             cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
             let faulty = FaultyVerifier::start(&cluster).await;
-            let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
-            let queue = QueueId { producer: SOURCE, consumer: DESTINATION, kind: QueueKind::Messages };
-            let [complete, empty] = [0, 1].map(|start| codec::encode(&history.export_queue(queue, start..1).unwrap()));
-            let offset = faulty.snapshot.windows(complete.len()).position(|bytes| bytes == complete).unwrap();
-            let altered =
-                Bytes::from([&faulty.snapshot[..offset], &empty, &faulty.snapshot[offset + complete.len()..]].concat());
+            let altered = faulty.omit_first_message(&cluster);
             faulty.upload_snapshot(&cluster.keys.genesis.validators, vec![altered.clone()]).await;
             // As the only running peer, it is the first source.
             faulty.network.serve_calls(|_, GetDeliveries { .. }| std::future::ready(Ok(Vec::new())));
@@ -110,6 +116,41 @@ fn one_verifier_cannot_omit_an_undelivered_message_while_consumers_are_unreachab
             let delivery = cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
             cluster.get_chain(OPERATOR, DESTINATION).submit_delivery(delivery).await.unwrap();
             cluster.wait_for_balance(hosts, DESTINATION, 1).await;
+        },
+    );
+}
+
+#[test]
+fn the_only_newer_stored_snapshot_cannot_omit_a_message_while_a_threshold_of_verifiers_have_older_ones() {
+    run_configured_cluster(
+        |config| config.retention = Some(Duration::from_secs(2)),
+        async |mut cluster| {
+            cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
+            cluster.sleep_ms(5_000).await;
+            // The correct verifiers' stored snapshots stay at the operator's last block.
+            cluster.simulation.kill_process(OPERATOR);
+            for host in VERIFIERS {
+                cluster.networks[host].intercept_requests::<OfferSnapshot>(Direction::Outgoing, |_, _| None);
+            }
+            cluster.send_payments(VERIFIERS[0], SOURCE, DESTINATION, 1).await;
+            let faulty = FaultyVerifier::start(&cluster).await;
+            faulty.upload_snapshot(&cluster.keys.genesis.validators, vec![faulty.omit_first_message(&cluster)]).await;
+            VERIFIERS.iter().for_each(|host| cluster.simulation.kill_process(host));
+            cluster.sleep_ms(10_000).await;
+
+            cluster.start_host(OPERATOR).await;
+            let network = &cluster.networks[OPERATOR];
+            network
+                .intercept_responses::<GetBatches>(Direction::Incoming, |_, batches| Some(vec![None; batches.len()]));
+            let download_count = count_requests::<GetStoredSnapshotChunk>(network);
+            // The second download is the last resort, and a third shows that it was refused.
+            let has_loaded_snapshot = || cluster.get_balance(OPERATOR, SOURCE).is_some();
+            cluster.simulation.wait_until(TIMEOUT, || download_count.load(Relaxed) >= 3 || has_loaded_snapshot()).await;
+            assert!(!has_loaded_snapshot(), "one verifier's omission was accepted");
+
+            cluster.start_host(OPERATOR).await;
+            cluster.assert_first_balance(OPERATOR, 5).await;
+            cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
         },
     );
 }

@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use interlane_execution::UnsignedTransaction;
 use interlane_network::{Direction, Network};
-use interlane_primitives::Hash;
 use interlane_primitives::limits::MAX_BATCH_GAS;
-use interlane_wire::base::{GetBaseStatus, GetHeaders};
+use interlane_primitives::{Hash, RegistryChange, RegistryOperation};
+use interlane_wire::base::{GetBaseStatus, GetHeaders, PostAttestation};
 use interlane_wire::sequencer::SubmitTransactions;
 use interlane_wire::storage::{GetBatches, ListPruningNodes, UploadBatches};
 use parking_lot::Mutex;
 
 use crate::harness::*;
+use crate::outbox::post_change;
 use crate::traffic::count_requests;
 
 #[test]
@@ -40,6 +41,41 @@ fn idle_rollup_resumes_after_the_validators_have_pruned_its_resume_height() {
                 cluster.start_host(host).await;
             }
             cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 2).await;
+        },
+    );
+}
+
+#[test]
+fn a_frozen_rollups_uncommitted_input_outlasts_the_retention_and_a_rebuild_of_every_node() {
+    run_configured_cluster(
+        |config| config.retention = Some(Duration::from_secs(2)),
+        async |mut cluster| {
+            cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
+            // The validators prune meanwhile.
+            cluster.sleep_ms(55_000).await;
+            for host in VERIFIERS {
+                cluster.networks[host].intercept_requests::<PostAttestation>(Direction::Outgoing, |_, _| None);
+            }
+            cluster.send_payments(OPERATOR, SOURCE, SOURCE, 1).await;
+            cluster.sleep_ms(1_000).await;
+            let operations = vec![RegistryOperation::FreezeChain(SOURCE)];
+            post_change(&cluster, RegistryChange { sequence: 0, operations });
+            cluster.sleep_ms(80_000).await;
+            assert!(cluster.nodes[OPERATOR].get_registry().rules.find_freeze(SOURCE).is_some());
+            assert_eq!(cluster.get_balance(OPERATOR, SOURCE), Some(5));
+
+            for host in VALIDATORS {
+                cluster.simulation.wipe_disk(host);
+                cluster.start_host(host).await;
+                cluster.sleep_ms(15_000).await;
+            }
+            ROLLUP_HOSTS.iter().for_each(|host| cluster.simulation.wipe_disk(host));
+            for host in ROLLUP_HOSTS {
+                cluster.start_host(host).await;
+            }
+            let operations = vec![RegistryOperation::ResumeChain(SOURCE)];
+            post_change(&cluster, RegistryChange { sequence: 1, operations });
+            cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 6).await;
         },
     );
 }
