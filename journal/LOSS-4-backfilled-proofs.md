@@ -64,11 +64,7 @@ The tests of a node that lacks blocks relied on the bug for their setup. Those o
 **Cost.** `/ready` waits for the copy, in which every verifier sends the whole retained history: about 24 GiB for each hour of retention on a verifier of all 40 rollups. That size was
 not measured. Queries and attestations do not wait.
 
-## Still open
+## The loss of most nodes together
 
-A node copies no block that fewer than a threshold of the other verifiers hold, so none if two of three are rebuilt together.
-
-If all nodes of a rollup lose their disks together, its blocks and the resolved entries beyond those 16 MiB are lost. No funds depend on
-them. Every copy is gone then, so a fix needs another one. Snapshots cannot hold it: at 60 messages a second of about 150 bytes, two weeks exceed their limit of 8 GiB, and the blocks are over ten times
-that. Storage nodes would have to keep a snapshot as old as the retention, and all later batches. That changes their format and what validators prune, and was not attempted.
-`a_large_history_of_resolved_messages_survives_the_loss_of_every_rollup_node` is expected to fail.
+A node copies no block that fewer than a threshold of the other verifiers hold. Snapshots cannot hold the history either: at 60 messages a second of about 150 bytes, two weeks exceed their
+limit of 8 GiB, and the blocks are over ten times that. A node [replays it from an older snapshot](LOSS-4-replay-from-older-snapshots.md).

@@ -5,17 +5,18 @@ use std::sync::Arc;
 
 use interlane_primitives::{ChainIndex, Height, Registry};
 use interlane_settlement::Settlement;
-use interlane_storage::fetch_rebuild_height;
+use interlane_storage::{count_replayable_blocks, fetch_rebuild_height};
 
 use crate::archiver::ArchiveWrite;
 use crate::chain::SNAPSHOT_INTERVAL;
 use crate::validator::Validator;
 
-/// Prunes the blocks that are older than `retention_ms` and that no chain needs to be rebuilt.
+/// Prunes the blocks that no replay of the last `retention_ms` needs, and that no chain needs to be rebuilt.
 pub(crate) async fn enforce_retention(validator: Arc<Validator>, retention_ms: u64) {
     let parameters = validator.genesis.parameters;
     // A joining validator needs a snapshot that f+1 others hold, although each of them prunes at another time.
-    let retained_count = retention_ms.div_ceil(parameters.block_time_ms).max(2 * SNAPSHOT_INTERVAL);
+    let min_retained_count = 2 * SNAPSHOT_INTERVAL;
+    let replayable_count = count_replayable_blocks(retention_ms, parameters.block_time_ms);
     loop {
         validator.runtime().sleep(parameters.block_time() * SNAPSHOT_INTERVAL as u32).await;
         let registry = validator.chain.read().finalized.registry.clone();
@@ -24,19 +25,21 @@ pub(crate) async fn enforce_retention(validator: Arc<Validator>, retention_ms: u
                 tracing::warn!(%error, "cannot read a snapshot, so nothing is pruned");
                 0
             });
-        let height = (validator.fetch_prunable_height(&registry, ledger_height).await)
-            .min(validator.archive.get_archived_height().saturating_sub(retained_count));
+        let archived_height = validator.archive.get_archived_height();
+        let replay_height = ledger_height.min(archived_height.saturating_sub(replayable_count));
+        let height = (validator.fetch_prunable_height(&registry, replay_height).await)
+            .min(archived_height.saturating_sub(min_retained_count));
         validator.archive_writes.send(ArchiveWrite::Prune(height - height % SNAPSHOT_INTERVAL)).await.ok();
     }
 }
 
 impl Validator {
-    /// Returns the height up to which no rollup needs blocks, nor a ledger that is rebuilt from `ledger_height`.
-    async fn fetch_prunable_height(&self, registry: &Registry, ledger_height: Height) -> Height {
+    /// Returns the height up to which no rollup needs blocks, nor a replay from `replay_height`.
+    async fn fetch_prunable_height(&self, registry: &Registry, replay_height: Height) -> Height {
         let parameters = *self.get_head().settlement.parameters();
         // Executing an input needs the headers that its proofs may cite.
         let header_count = parameters.max_unfinalized_blocks + parameters.max_anchor_lag + parameters.proof_window;
-        fetch_rebuild_height(&self.network, registry).await.min(ledger_height).saturating_sub(header_count)
+        fetch_rebuild_height(&self.network, registry).await.min(replay_height).saturating_sub(header_count)
     }
 
     /// Returns the newest snapshot's height if the ledger has committed all of its input up to there, and otherwise 0.

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 
 use interlane_channel::QueueAppend;
 use interlane_execution::ChainBlock;
+use interlane_primitives::codec;
 use interlane_runtime::WriteBatch;
 
 use crate::block_codec::encode_receipts;
@@ -13,8 +14,8 @@ use crate::chain::{BlockRange, HeaderRow};
 use crate::error::Result;
 use crate::index::list_postings;
 use crate::retention::SegmentUse;
-use crate::tables::{build_block_key, encode_value, read_value};
-use crate::{BlockCommitment, ChainHistory, FinalizedHeader};
+use crate::tables::{Metadata, build_block_key, encode_value, read_value};
+use crate::{BlockCommitment, ChainHistory, FinalizedHeader, QueueSnapshot, ReleaseNodes};
 
 /// A finalized block that a backfill has executed again.
 pub struct SkippedBlock {
@@ -34,9 +35,68 @@ impl ChainHistory {
     /// The caller passes blocks in order, from one below which none is missing. It continues until
     /// [`Self::is_complete`].
     pub fn insert_skipped_blocks(&self, blocks: &[SkippedBlock]) -> Result<()> {
+        let Some(last_header) = blocks.last().map(|last| last.block.header) else { return Ok(()) };
+        self.run_insertion(|| {
+            self.write_skipped_blocks(blocks, 0, last_header.timestamp_ms)?;
+            if last_header.number + 1 >= self.get_earliest_number() {
+                let (tables, mut batch) = (&self.0.storage.tables, WriteBatch::new());
+                let range = BlockRange { earliest: 1, ..BlockRange::read(tables, self.chain_id())? };
+                range.write(tables, self.chain_id(), &mut batch);
+                tables.store.commit(batch)?;
+                self.set_earliest_number(1);
+            }
+            Ok(())
+        })
+    }
+
+    /// Stores what is missing of the verified `queues` and authentic `release_nodes` of an older snapshot. They are
+    /// served once [`Self::insert_retained_blocks`] has joined them to the retained entries. Their retention starts at
+    /// `timestamp_ms`.
+    pub fn insert_older_queues(
+        &self,
+        queues: Vec<QueueSnapshot>,
+        release_nodes: &ReleaseNodes,
+        timestamp_ms: u64,
+    ) -> Result<()> {
+        self.run_insertion(|| self.0.outbox.insert_older_queues(self.chain_id(), queues, release_nodes, timestamp_ms))
+    }
+
+    /// Like [`Self::insert_skipped_blocks`], for a replay that can start at an older snapshot. Of the blocks from before
+    /// `min_timestamp_ms` it stores only the outbox entries. The retention of all entries starts at `timestamp_ms`.
+    pub fn insert_retained_blocks(
+        &self,
+        blocks: &[SkippedBlock],
+        min_timestamp_ms: u64,
+        timestamp_ms: u64,
+    ) -> Result<()> {
+        self.run_insertion(|| self.write_skipped_blocks(blocks, min_timestamp_ms, timestamp_ms))?;
+        self.include_stored_blocks().map(drop)
+    }
+
+    pub(crate) fn build_pending_replay_key(&self) -> Vec<u8> {
+        Metadata::PendingReplay.build_key(&codec::encode(&self.chain_id()))
+    }
+
+    /// Returns whether a snapshot has been imported since the last [`Self::finish_replay`].
+    pub fn has_pending_replay(&self) -> Result<bool> {
+        Ok(self.0.storage.tables.metadata.get(self.build_pending_replay_key())?.is_some())
+    }
+
+    /// Records that no replay can restore more, unless [`Self::get_import_count`] has passed `import_count`.
+    pub fn finish_replay(&self, import_count: u64) -> Result<()> {
+        let (_guard, tables, mut batch) = (self.lock_writes(), &self.0.storage.tables, WriteBatch::new());
+        if self.get_import_count() == import_count && self.has_pending_replay()? {
+            batch.remove(&tables.metadata, self.build_pending_replay_key());
+            tables.store.commit(batch)?;
+            tables.store.sync()?;
+        }
+        Ok(())
+    }
+
+    fn run_insertion(&self, insert: impl FnOnce() -> Result<()>) -> Result<()> {
         let _guard = self.lock_writes();
         self.0.backfill_sequence.fetch_add(1, Ordering::SeqCst);
-        let result = self.write_skipped_blocks(blocks);
+        let result = insert().and_then(|()| Ok(self.0.storage.tables.store.sync()?));
         self.0.backfill_sequence.fetch_add(1, Ordering::SeqCst);
         result
     }
@@ -47,16 +107,16 @@ impl ChainHistory {
         Some(self.0.backfill_sequence.load(Ordering::SeqCst)).filter(|sequence| sequence.is_multiple_of(2))
     }
 
-    fn write_skipped_blocks(&self, blocks: &[SkippedBlock]) -> Result<()> {
-        let Some(last_header) = blocks.last().map(|last| last.block.header) else { return Ok(()) };
+    fn write_skipped_blocks(&self, blocks: &[SkippedBlock], min_timestamp_ms: u64, timestamp_ms: u64) -> Result<()> {
         let appends = blocks.iter().flat_map(|skipped| &skipped.outbox);
-        self.0.outbox.insert_skipped_appends(appends, last_header.timestamp_ms)?;
+        self.0.outbox.insert_skipped_appends(appends, timestamp_ms)?;
         let (storage, earliest) = (&self.0.storage, self.get_earliest_number());
         let (tables, segments) = (&storage.tables, BTreeSet::from_iter(storage.log.list_segments()));
         let (mut batch, mut postings, mut last_record) = (WriteBatch::new(), Vec::new(), None);
-        for SkippedBlock { block, commitment, .. } in
-            blocks.iter().filter(|skipped| skipped.block.header.number < earliest)
-        {
+        for SkippedBlock { block, commitment, .. } in blocks {
+            if block.header.number >= earliest || block.header.timestamp_ms < min_timestamp_ms {
+                continue;
+            }
             let key = build_block_key(self.chain_id(), block.header.number);
             let known: Option<HeaderRow> = read_value(&tables.headers, key)?;
             // Pruning leaves the row of a chain's newest block, and rows from before a snapshot.
@@ -75,16 +135,6 @@ impl ChainHistory {
             storage.log.sync()?;
             storage.commit_postings(postings, last_record, batch)?;
         }
-        if last_header.number + 1 >= earliest {
-            let mut batch = WriteBatch::new();
-            BlockRange { earliest: 1, ..BlockRange::read(tables, self.chain_id())? }.write(
-                tables,
-                self.chain_id(),
-                &mut batch,
-            );
-            tables.store.commit(batch)?;
-            self.set_earliest_number(1);
-        }
-        Ok(tables.store.sync()?)
+        Ok(())
     }
 }

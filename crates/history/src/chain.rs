@@ -220,6 +220,7 @@ impl ChainHistory {
             batch.insert(&storage.tables.headers, build_block_key(header.chain, header.number), encode_value(&row));
             range.write(&storage.tables, header.chain, &mut batch);
             receipts.write(&storage.tables, header.chain, header.number, &mut batch);
+            batch.insert(&storage.tables.metadata, self.build_pending_replay_key(), encode_value(&()));
             self.0.outbox.import(queues, release_nodes, header.timestamp_ms, batch)?;
             self.0.blocks.write().range = range;
         }

@@ -14,8 +14,9 @@ use interlane_primitives::{
     Signed, get_fault_tolerance, get_quorum,
 };
 use interlane_wire::storage::{
-    GetBatches, GetRebuildHeight, GetStoredSnapshotChunk, ListStoredSnapshots, MAX_REQUESTED_BATCHES,
-    MAX_SNAPSHOT_CHUNK_BYTES, OfferSnapshot, SnapshotDescriptor, UploadBatches, UploadSnapshotChunk,
+    GetBatches, GetRebuildHeight, GetStoredSnapshotChunk, ListOlderSnapshots, ListStoredSnapshots,
+    MAX_REQUESTED_BATCHES, MAX_SNAPSHOT_CHUNK_BYTES, OfferSnapshot, SnapshotDescriptor, UploadBatches,
+    UploadSnapshotChunk,
 };
 use interlane_wire::{Method, Refusal};
 use parking_lot::Mutex;
@@ -199,7 +200,21 @@ pub struct ListedSnapshot {
 
 /// Asks every member of `group` for its snapshots of `chain`. The caller checks their content.
 pub async fn fetch_snapshot_listing(network: &Network, group: &[NodeId], chain: ChainId) -> SnapshotListing {
-    let calls = group.iter().map(|&member| network.call(member, &ListStoredSnapshots(chain), QUERY_TIMEOUT));
+    fetch_listing(network, group, chain, ListStoredSnapshots(chain)).await
+}
+
+/// Like [`fetch_snapshot_listing`], for the snapshots that members keep as starts of a replay.
+pub async fn fetch_older_snapshot_listing(network: &Network, group: &[NodeId], chain: ChainId) -> SnapshotListing {
+    fetch_listing(network, group, chain, ListOlderSnapshots(chain)).await
+}
+
+async fn fetch_listing(
+    network: &Network,
+    group: &[NodeId],
+    chain: ChainId,
+    request: impl Method<Response = Vec<Signed<SnapshotDescriptor>>>,
+) -> SnapshotListing {
+    let calls = group.iter().map(|&member| network.call(member, &request, QUERY_TIMEOUT));
     let mut lists = Vec::from_iter(join_all(calls).await.into_iter().flatten());
     lists.iter_mut().for_each(|list| list.truncate(MAX_LISTED_SNAPSHOTS));
     let mut snapshots = Vec::<ListedSnapshot>::new();

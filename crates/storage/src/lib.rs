@@ -9,6 +9,7 @@ mod client;
 mod corruption;
 mod gap;
 mod node;
+mod older_snapshots;
 mod repair;
 mod retention;
 mod server;
@@ -21,13 +22,15 @@ mod uploads;
 use std::sync::Arc;
 
 pub use client::{
-    FetchError, ListedSnapshot, QuorumError, SnapshotListing, certify_batches, fetch_batches, fetch_rebuild_height,
-    fetch_snapshot_chunk, fetch_snapshot_listing, list_snapshots, upload_snapshot,
+    FetchError, ListedSnapshot, QuorumError, SnapshotListing, certify_batches, fetch_batches,
+    fetch_older_snapshot_listing, fetch_rebuild_height, fetch_snapshot_chunk, fetch_snapshot_listing, list_snapshots,
+    upload_snapshot,
 };
 use interlane_network::Network;
 use interlane_primitives::Genesis;
 use interlane_runtime::SCAN_INTERVAL;
 use interlane_settlement::ConfigurationError;
+pub use older_snapshots::count_replayable_blocks;
 use serde::{Deserialize, Serialize};
 pub use snapshot_store::{EXTRA_CHUNK_COUNT, count_distinct_chunks, find_max_chunk_count, find_threshold_value};
 use tokio::sync::mpsc;
@@ -38,8 +41,8 @@ use crate::node::StorageNode;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// How long batches are kept. Batches after a rollup's snapshot are kept regardless. The default keeps everything,
-    /// which an audit from the genesis needs.
+    /// How long batches stay replayable; see [`count_replayable_blocks`]. Batches after a rollup's newest snapshot are kept
+    /// regardless. The default keeps everything, which an audit from the genesis needs.
     pub retention_ms: Option<u64>,
     /// Size of one file of batches, which is the unit of deletion.
     pub segment_size_bytes: u32,

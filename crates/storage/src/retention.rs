@@ -13,6 +13,7 @@ use tracing::warn;
 use crate::batch_store::UNKNOWN_CHAIN;
 use crate::gap::Gap;
 use crate::node::StorageNode;
+use crate::older_snapshots::count_replayable_blocks;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -96,7 +97,8 @@ pub(crate) async fn maintain_segments(node: Arc<StorageNode>) {
 
 fn prune_segments(node: &StorageNode, finalized_height: Height) -> io::Result<()> {
     let Some(retention_ms) = node.config.retention_ms else { return Ok(()) };
-    let retained_height = finalized_height.saturating_sub(retention_ms.div_ceil(node.parameters().block_time_ms));
+    let retained_height =
+        finalized_height.saturating_sub(count_replayable_blocks(retention_ms, node.parameters().block_time_ms));
     let mut rebuild_heights = list_rebuild_heights(node);
     rebuild_heights.insert(UNKNOWN_CHAIN, rebuild_heights.values().copied().min().unwrap_or(0));
     let is_obsolete = |(chain, &last_height): (&ChainId, &Height)| {

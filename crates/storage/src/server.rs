@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use interlane_primitives::{Batch, Bytes, ChainSpec, Hash, Hashable, NetworkId, NodeId, SignatureVerifier, Signed};
 use interlane_wire::storage::{
-    BatchList, GetBatches, GetRebuildHeight, GetStoredSnapshotChunk, ListPruningNodes, ListStoredSnapshots,
-    ListUnexpiredBatches, MAX_REQUESTED_BATCHES, MAX_SNAPSHOT_CHUNK_BYTES, MAX_SNAPSHOT_CHUNKS, OfferSnapshot,
-    SnapshotDescriptor, UploadSnapshotChunk,
+    BatchList, GetBatches, GetRebuildHeight, GetStoredSnapshotChunk, ListOlderSnapshots, ListPruningNodes,
+    ListStoredSnapshots, ListUnexpiredBatches, MAX_REQUESTED_BATCHES, MAX_SNAPSHOT_CHUNK_BYTES, MAX_SNAPSHOT_CHUNKS,
+    OfferSnapshot, SnapshotDescriptor, UploadSnapshotChunk,
 };
 use interlane_wire::{Method, Refusal};
 
@@ -35,6 +35,9 @@ pub(crate) fn register_handlers(node: &Arc<StorageNode>) {
         node,
         |node, _, ListStoredSnapshots(chain)| async move { Ok(node.snapshots.list_descriptors(chain)) },
     );
+    register_handler(node, |node, _, ListOlderSnapshots(chain)| async move {
+        Ok(node.snapshots.older.list_descriptors(chain))
+    });
     register_handler(node, |node, _, GetRebuildHeight| async move {
         node.require_registry()?;
         Ok(retention::list_rebuild_heights(&node).into_values().min().unwrap_or(0))

@@ -14,6 +14,7 @@ use tracing::warn;
 
 use crate::batch_store::{decode_stored, encode_stored};
 use crate::corruption::{Corruption, count_corrupt_read};
+use crate::older_snapshots::{OlderSnapshots, ReplayWindow};
 
 /// Lists the chain and the signer of each descriptor.
 const MANIFEST_NAME: &str = "descriptors.v1";
@@ -85,6 +86,9 @@ pub(crate) enum Acceptance {
 
 pub(crate) struct SnapshotStore {
     directory: Directory,
+    pub older: OlderSnapshots,
+    retention_ms: Option<u64>,
+    block_time_ms: u64,
     complete: Mutex<Descriptors>,
     /// Each verifier's upload that has not taken effect. The lock also serializes all changes to the files.
     offered: Mutex<Descriptors>,
@@ -96,18 +100,19 @@ pub(crate) struct SnapshotStore {
 
 impl SnapshotStore {
     /// Loads the descriptors. A corrupt one counts as absent, so that repair copies it from the rest of the group.
-    pub fn open(directory: Directory, network_id: NetworkId) -> io::Result<Self> {
+    pub fn open(
+        directory: Directory,
+        network_id: NetworkId,
+        retention_ms: Option<u64>,
+        block_time_ms: u64,
+    ) -> io::Result<Self> {
         let (complete, offered, proposed, retirement_heights) = Default::default();
-        let store = Self { directory, complete, offered, proposed, retirement_heights };
+        let older = OlderSnapshots::open(directory.clone(), network_id)?;
+        let store =
+            Self { directory, older, retention_ms, block_time_ms, complete, offered, proposed, retirement_heights };
         for name in store.directory.list_files()? {
-            match decode_stored::<Signed<SnapshotDescriptor>>(
-                &read_intact_file(&store.directory, &name)?.unwrap_or_default(),
-            ) {
-                Ok(descriptor) if descriptor.verify(&network_id).is_ok() => store.insert_complete(descriptor),
-                _ => {
-                    warn!(name, "ignoring a corrupt snapshot descriptor");
-                    count_corrupt_read();
-                }
+            if let Some(descriptor) = read_descriptor(&store.directory, &name, network_id)? {
+                store.insert_complete(descriptor);
             }
         }
         Ok(store)
@@ -205,6 +210,10 @@ impl SnapshotStore {
         if self.is_superseded(&descriptor) {
             return Ok(Vec::new());
         }
+        let create_window =
+            |retention_ms| ReplayWindow::new(retention_ms, self.block_time_ms, head_height.unwrap_or(0));
+        let window = self.retention_ms.map(create_window);
+        self.older.remove_expired(chain, window)?;
         let chunk_directory = self.open_chunk_directory(chain)?;
         let mut stored = self.list_stored_chunks(chain)?;
         let missing: Vec<_> =
@@ -219,6 +228,7 @@ impl SnapshotStore {
             let previous_keys = self.list_descriptor_keys();
             for descriptor in accepted {
                 let signer = descriptor.signature.signer;
+                window.map(|window| self.older.add_descriptor(&descriptor, window)).transpose()?;
                 self.directory.write_file(&format_descriptor_name(chain, signer), &encode_stored(&descriptor))?;
                 self.insert_complete(descriptor);
                 offers.remove(&signer);
@@ -236,7 +246,7 @@ impl SnapshotStore {
             }
         }
 
-        let complete = self.list_descriptors(chain);
+        let complete = [self.list_descriptors(chain), self.older.list_descriptors(chain)].concat();
         for hash in complete.iter().chain(offers.values()).flat_map(|descriptor| &descriptor.value.chunk_hashes) {
             stored.remove(hash);
         }
@@ -325,6 +335,22 @@ impl SnapshotStore {
 
 fn format_descriptor_name(chain: ChainId, signer: NodeId) -> String {
     format!("{chain}-{signer}")
+}
+
+/// Returns the descriptor in the file `name`, unless it is corrupt.
+pub(crate) fn read_descriptor(
+    directory: &Directory,
+    name: &str,
+    network_id: NetworkId,
+) -> io::Result<Option<Signed<SnapshotDescriptor>>> {
+    match decode_stored::<Signed<SnapshotDescriptor>>(&read_intact_file(directory, name)?.unwrap_or_default()) {
+        Ok(descriptor) if descriptor.verify(&network_id).is_ok() => Ok(Some(descriptor)),
+        _ => {
+            warn!(name, "ignoring a corrupt snapshot descriptor");
+            count_corrupt_read();
+            Ok(None)
+        }
+    }
 }
 
 /// A file that the device cannot read counts as absent.

@@ -15,6 +15,7 @@ crate::define_methods! {
     212: ListStoredSnapshots => Vec<Signed<SnapshotDescriptor>>,
     213: GetStoredSnapshotChunk => Bytes,
     214: GetRebuildHeight => Height,
+    215: ListOlderSnapshots => Vec<Signed<SnapshotDescriptor>>,
 }
 
 /// Digests in one [`GetBatches`].
@@ -104,6 +105,10 @@ pub struct UploadSnapshotChunk {
 /// Call: the newest complete snapshot of a chain from each verifier.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ListStoredSnapshots(pub ChainId);
+
+/// Call: the snapshots of a chain that a node with a retention keeps as starts of a replay, oldest first.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ListOlderSnapshots(pub ChainId);
 
 /// Call: one chunk of a listed snapshot.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

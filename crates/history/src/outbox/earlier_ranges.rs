@@ -16,7 +16,7 @@ use interlane_primitives::{
 use interlane_runtime::WriteBatch;
 
 use super::rows::{EntryCollector, QueueRecord, slice_append};
-use super::{Outbox, UnsyncedQueue};
+use super::{Outbox, QueueSnapshot, ReleaseNodes, UnsyncedQueue};
 use crate::ChainHistory;
 use crate::error::{HistoryError, Result};
 use crate::tables::{Metadata, build_queue_key, encode_value, read_value};
@@ -30,10 +30,10 @@ pub struct OutboxProof {
 }
 
 /// Stored entries that a gap follows.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct EarlierRange {
     pub indexes: Range<u64>,
-    /// That of the snapshot which left the gap.
+    /// That of the snapshot which left the gap, or of the last extension.
     timestamp_ms: u64,
     /// It has only the queue's channel, whose head is at most `indexes.end`.
     proof: Option<OutboxProof>,
@@ -134,52 +134,97 @@ impl Outbox {
     ) -> Result<()> {
         let mut appends_by_queue = BTreeMap::<QueueId, Vec<&QueueAppend>>::new();
         appends.for_each(|append| appends_by_queue.entry(append.queue).or_default().push(append));
-        let (mut batch, mut completed_queues) = (WriteBatch::new(), Vec::new());
+        let (mut batch, mut first_indexes) = (WriteBatch::new(), Vec::new());
         for (queue, appends) in appends_by_queue {
-            let Some(QueueRecord { indexes, .. }) = QueueRecord::read(&self.tables, queue)? else { continue };
-            if queue.is_release_log() {
-                self.write_missing_release_nodes(queue, &appends, indexes.end, timestamp_ms, &mut batch)?;
-            } else if indexes.start > 0 && self.fill_gaps(queue, &appends, indexes.start, timestamp_ms, &mut batch)? {
-                QueueRecord { queue, indexes: 0..indexes.end }.write(&self.tables, &mut batch);
-                completed_queues.push(queue);
+            if !queue.is_release_log() {
+                // Only the first entry needs no peaks.
+                let peaks = (appends[0].start == 0).then_some(&[][..]);
+                first_indexes.extend(self.fill_gaps(queue, &appends, peaks, timestamp_ms, &mut batch)?);
+            } else if let Some(record) = QueueRecord::read(&self.tables, queue)? {
+                self.write_missing_release_nodes(queue, &appends, record.indexes.end, timestamp_ms, &mut batch)?;
             }
         }
+        self.commit_first_indexes(batch, first_indexes)
+    }
+
+    /// See [`ChainHistory::insert_older_queues`]. The caller holds the write lock.
+    pub fn insert_older_queues(
+        &self,
+        chain: ChainId,
+        snapshots: Vec<QueueSnapshot>,
+        release_nodes: &ReleaseNodes,
+        timestamp_ms: u64,
+    ) -> Result<()> {
+        let (mut batch, mut first_indexes) = (WriteBatch::new(), Vec::new());
+        self.write_absent_release_nodes(QueueId::for_release_log(chain), release_nodes, timestamp_ms, &mut batch)?;
+        for snapshot in snapshots {
+            let nodes = snapshot.compute_nodes(self.network_id)?.1;
+            let QueueSnapshot { queue, start, peaks, entries } = snapshot;
+            let append = QueueAppend { queue, start, entries, nodes };
+            first_indexes.extend(self.fill_gaps(queue, &[&append], Some(&peaks), timestamp_ms, &mut batch)?);
+        }
+        self.commit_first_indexes(batch, first_indexes)
+    }
+
+    fn commit_first_indexes(&self, batch: WriteBatch, first_indexes: Vec<(QueueId, u64)>) -> Result<()> {
         self.tables.store.commit(batch)?;
         let mut queues = self.queues.write();
-        completed_queues.into_iter().for_each(|queue| queues.entry(queue).or_default().indexes.start = 0);
+        first_indexes.into_iter().for_each(|(queue, index)| queues.entry(queue).or_default().indexes.start = index);
         Ok(())
     }
 
-    /// Extends the range from index 0 by `appends`, and over the ranges that it meets. Returns whether it has reached
-    /// `first_retained_index`.
+    /// Extends the earlier ranges that end within the consecutive `appends`, and joins those that meet. With the `peaks` that
+    /// precede `appends`, it can also start a range. Returns the queue's new first index if a range joins the retained entries.
     fn fill_gaps(
         &self,
         queue: QueueId,
         appends: &[&QueueAppend],
-        first_retained_index: u64,
+        peaks: Option<&[Hash]>,
         timestamp_ms: u64,
         batch: &mut WriteBatch,
-    ) -> Result<bool> {
-        let mut ranges = self.read_earlier_ranges(queue)?;
-        if ranges.first().is_none_or(|range| range.indexes.start > 0) {
-            ranges.insert(0, EarlierRange::default());
-        }
-        // An earlier gap needs a backfill from the genesis, and must not hold up that of the blocks.
+    ) -> Result<Option<(QueueId, u64)>> {
         let appended = appends[0].start..appends[appends.len() - 1].get_end();
-        while let Some(start) = ranges.first().map(|range| range.indexes.end).filter(|end| appended.contains(end)) {
-            let gap_end = ranges.get(1).map_or(first_retained_index, |next| next.indexes.start);
+        let retained = QueueRecord::read(&self.tables, queue)?.map_or(0..0, |record| record.indexes);
+        if appended.start >= retained.start {
+            return Ok(None);
+        }
+        let mut ranges = self.read_earlier_ranges(queue)?;
+        let index = ranges.partition_point(|range| range.indexes.end < appended.start);
+        if let Some(peaks) = peaks
+            && ranges.get(index).is_none_or(|range| range.indexes.start > appended.start)
+        {
+            for (position, peak) in list_peak_positions(appended.start).zip(peaks) {
+                batch.insert(&self.tables.nodes, build_queue_key(queue, position), encode_value(peak));
+            }
+            ranges.insert(index, EarlierRange { indexes: appended.start..appended.start, timestamp_ms, proof: None });
+        }
+        let mut first_index = None;
+        while let Some(stored) = ranges.get(index).map(|range| range.indexes.clone())
+            && stored.end < appended.end
+        {
+            let gap_end = ranges.get(index + 1).map_or(retained.start, |next| next.indexes.start);
             let end = gap_end.min(appended.end);
-            let appends = appends.iter().filter_map(|append| slice_append(append, start..end)).map(Arc::new).collect();
-            let record = QueueRecord { queue, indexes: 0..end };
+            let appends =
+                appends.iter().filter_map(|append| slice_append(append, stored.end..end)).map(Arc::new).collect();
+            let record = QueueRecord { queue, indexes: stored.start..end };
             UnsyncedQueue { record, appends }.write_appends(&self.tables, timestamp_ms, batch);
-            ranges[0].indexes.end = end;
-            if end == gap_end {
-                ranges.remove(0);
-                ranges.iter_mut().take(1).for_each(|next| next.indexes.start = 0);
+            ranges[index].indexes.end = end;
+            ranges[index].timestamp_ms = timestamp_ms.max(ranges[index].timestamp_ms);
+            if end < gap_end {
+                break;
+            }
+            let joined = ranges.remove(index);
+            if let Some(next) = ranges.get_mut(index) {
+                next.indexes.start = stored.start;
+                next.timestamp_ms = next.timestamp_ms.max(joined.timestamp_ms);
+                next.proof = next.proof.take().or(joined.proof);
+            } else {
+                QueueRecord { queue, indexes: stored.start..retained.end }.write(&self.tables, batch);
+                first_index = Some((queue, stored.start));
             }
         }
         self.write_earlier_ranges(queue, &ranges, batch);
-        Ok(ranges.is_empty())
+        Ok(first_index)
     }
 
     /// Deletes the earlier ranges of `queue` that have expired, apart from the nodes that prove the entries from

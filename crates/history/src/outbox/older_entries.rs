@@ -9,11 +9,10 @@ use std::sync::atomic::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_channel::{OutboxStore, QueueAppend};
-use interlane_merkle::{MountainRange, count_nodes, list_peak_positions, select_authentic_nodes};
+use interlane_merkle::{MountainRange, list_peak_positions, select_authentic_nodes};
 use interlane_primitives::{QueueId, QueueKind, codec};
 use interlane_runtime::WriteBatch;
 
-use super::releases::write_nodes;
 use super::rows::{QueueRecord, slice_append};
 use super::{QueueSnapshot, ReleaseNodes, UnsyncedQueue};
 use crate::ChainHistory;
@@ -149,11 +148,8 @@ impl ChainHistory {
             return Err(HistoryError::EntryGap { queue, expected: indexes.start, actual: end });
         }
 
-        let (log, mut missing_nodes) = (QueueId::for_release_log(self.chain_id()), Vec::new());
-        for (&position, &node) in release_nodes.range(..count_nodes(self.read_stored_release_count()?)) {
-            missing_nodes.extend(outbox.read_release_node(log, position)?.is_none().then_some((position, node)));
-        }
-        write_nodes(tables, log, missing_nodes, COPY_TIMESTAMP_MS, &mut batch);
+        let log = QueueId::for_release_log(self.chain_id());
+        outbox.write_absent_release_nodes(log, &release_nodes, COPY_TIMESTAMP_MS, &mut batch)?;
         // A page that reaches an earlier range joins it.
         let mut ranges = outbox.read_earlier_ranges(queue)?;
         let joined = ranges.pop_if(|range| start <= range.indexes.end).map(|range| range.indexes);

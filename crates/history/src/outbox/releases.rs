@@ -96,6 +96,23 @@ impl Outbox {
         Ok(())
     }
 
+    /// Writes those of the authentic `nodes` that belong to the stored leaves and have no row.
+    pub(super) fn write_absent_release_nodes(
+        &self,
+        log: QueueId,
+        nodes: &ReleaseNodes,
+        timestamp_ms: u64,
+        batch: &mut WriteBatch,
+    ) -> Result<()> {
+        let leaf_count = QueueRecord::read(&self.tables, log)?.map_or(0, |record| record.indexes.end);
+        let mut absent_nodes = Vec::new();
+        for (&position, &node) in nodes.range(..count_nodes(leaf_count)) {
+            absent_nodes.extend(self.read_release_node(log, position)?.is_none().then_some((position, node)));
+        }
+        write_nodes(&self.tables, log, absent_nodes, timestamp_ms, batch);
+        Ok(())
+    }
+
     /// Extends the fully synced `log` to `leaf_count` leaves. Returns its new state, unless it is that long already.
     pub(super) fn import_release_nodes(
         &self,

@@ -110,9 +110,12 @@ impl TestChain {
 
     /// Passes the blocks with `numbers` to `chain` in one write of a backfill.
     pub fn backfill_blocks(&self, chain: &ChainHistory, numbers: Range<usize>) {
+        chain.insert_skipped_blocks(&self.list_skipped_blocks(numbers)).unwrap();
+    }
+
+    pub fn list_skipped_blocks(&self, numbers: Range<usize>) -> Vec<SkippedBlock> {
         let blocks = self.blocks[numbers.start - 1..numbers.end - 1].iter().cloned();
-        let blocks = blocks.map(|(block, outbox)| SkippedBlock { block, outbox, commitment: None });
-        chain.insert_skipped_blocks(&Vec::from_iter(blocks)).unwrap();
+        blocks.map(|(block, outbox)| SkippedBlock { block, outbox, commitment: None }).collect()
     }
 
     /// Asserts that `chain` serves each block from `first_number` on, by number and by each of its hashes.

@@ -196,6 +196,53 @@ fn a_backfill_restores_every_proof_under_random_snapshots_restarts_and_pruning()
 }
 
 #[test]
+fn a_replay_from_an_older_snapshot_restores_every_later_proof_after_random_interruptions() {
+    for seed in 0..40 {
+        Simulation::run(seed, |simulation| async move {
+            let mut rng = simulation.runtime().create_rng();
+            let (_full_history, full_chain) = open_history(&simulation.start_process("full"));
+            let (mut history, mut chain) = open_history(&simulation.start_process("node"));
+            let (mut source, mut leaf_counts, (receipts, nodes)) = (TestChain::new(), vec![0], Default::default());
+            for _ in 0..16 {
+                source.add_block(rng.random_range(1..25), 2);
+                source.append_all(&full_chain);
+                let leaf_count = source.get_head().leaf_count;
+                leaf_counts.push(leaf_count);
+                if rng.random_ratio(1, 4) {
+                    let queue =
+                        full_chain.export_queue(QUEUE, leaf_count - rng.random_range(0..2)..leaf_count).unwrap();
+                    chain.import_snapshot(source.get_header(), Hash::ZERO, &receipts, vec![queue], &nodes).unwrap();
+                }
+                source.append_all(&chain);
+            }
+            for is_complete in [false, false, false, true] {
+                history.sync().unwrap();
+                chain.prune_queue(QUEUE, u64::MAX, rng.random_range(0..25_000)).unwrap();
+                let number = rng.random_range(1..12);
+                let first_index = leaf_counts[number].saturating_sub(rng.random_range(0..40));
+                let queue = full_chain.export_queue(QUEUE, first_index..leaf_counts[number]).unwrap();
+                chain.insert_older_queues(vec![queue], &nodes, 20_000).unwrap();
+                let last_number = if is_complete { 16 } else { rng.random_range(number..16) };
+                for blocks in source.list_skipped_blocks(number + 1..last_number + 1).chunks(rng.random_range(1..4)) {
+                    chain.prune_queue(QUEUE, first_index, 20_000).unwrap();
+                    chain.insert_retained_blocks(blocks, 1_000 * (number as u64 + 2), 20_000).unwrap();
+                }
+                simulation.cut_power("node");
+                (history, chain) = open_history(&simulation.start_process("node"));
+                source.assert_all_proofs(&chain, chain.get_queue_indexes(QUEUE).start);
+                if chain.get_earliest_number() <= 16 {
+                    source.assert_blocks(&chain, chain.get_earliest_number());
+                }
+                if is_complete {
+                    assert!(chain.get_queue_indexes(QUEUE).start <= first_index, "seed {seed}");
+                    assert!(chain.get_earliest_number() <= number as u64 + 2, "seed {seed}");
+                }
+            }
+        });
+    }
+}
+
+#[test]
 fn an_import_keeps_a_pruned_queue_until_its_retention_ends() {
     for is_within_retention in [true, false] {
         Simulation::run(1, |simulation| async move {

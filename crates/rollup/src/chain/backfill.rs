@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_history::{BlockCommitment, SkippedBlock};
+use interlane_history::{BlockCommitment, HistoryError, SkippedBlock};
 use tracing::{info, warn};
 
 use super::replay::{FeedPosition, Replay, ReplayError};
@@ -17,9 +17,9 @@ const PAUSE_PER_RECEIPT: Duration = Duration::from_micros(200);
 /// Checked blocks are written once there are this many.
 const BLOCKS_PER_WRITE: usize = 128;
 /// The pause after a failed backfill doubles from the first value to the second.
-const RETRY_DELAYS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3600));
+pub(super) const RETRY_DELAYS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3600));
 /// No client waits for a backfill, so it waits long for a slow storage node.
-const PEER_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl ChainDriver {
     /// Completes the history whenever it has a gap. The chains of a process take turns.
@@ -67,14 +67,31 @@ impl ChainDriver {
             1 => latest_number,
             earliest => earliest - 1,
         };
+        let writer = history.clone();
+        let write_blocks = move |blocks: &[SkippedBlock]| writer.insert_skipped_blocks(blocks);
+        self.write_replayed_blocks(&mut replay, get_last_number, |_| history.is_complete(), write_blocks).await?;
+        info!(chain = %self.chain.id(), "backfilled the history");
+        Ok(())
+    }
+
+    /// Passes the blocks of `replay` to `write_blocks` once a commitment has confirmed them, until `is_done` accepts the
+    /// number of the last written one. The feed is read up to the commitment of `get_last_number`.
+    pub(super) async fn write_replayed_blocks(
+        &self,
+        replay: &mut Replay,
+        get_last_number: impl Fn() -> u64,
+        is_done: impl Fn(u64) -> bool,
+        write_blocks: impl Fn(&[SkippedBlock]) -> Result<(), HistoryError> + Clone + Send + 'static,
+    ) -> Result<(), ReplayError> {
         let is_end = |position: FeedPosition| position.committed_number >= get_last_number();
-        let (mut blocks, mut checked_count) = (Vec::new(), 0);
-        while !history.is_complete() {
+        let (jobs, mut blocks, mut checked_count) = (self.create_bulk_jobs(None), Vec::new(), 0);
+        let mut written_number = replay.state.header().number;
+        while !is_done(written_number) {
             while self.limits.is_recovering() {
                 self.node.runtime.sleep(RETRY_DELAY).await;
             }
             let missing = ReplayError::MissingInput { number: replay.state.header().number + 1 };
-            let span = replay.execute_next_blocks(&jobs, is_end).await?.ok_or(missing)?;
+            let span = replay.execute_next_blocks(&jobs, &is_end).await?.ok_or(missing)?;
             let receipt_count: u32 = span.blocks.iter().map(|block| block.executed.block.header.receipt_count).sum();
             blocks.extend(span.blocks.iter().map(|pending| SkippedBlock {
                 block: pending.executed.block.clone(),
@@ -97,13 +114,12 @@ impl ChainDriver {
             }
             let Some(last) = blocks[..checked_count].last() else { continue };
             if checked_count >= BLOCKS_PER_WRITE || last.block.header.number >= get_last_number() {
-                let (history, checked) =
-                    (history.clone(), Vec::from_iter(blocks.drain(..std::mem::take(&mut checked_count))));
-                let write_blocks = move || history.insert_skipped_blocks(&checked);
-                self.node.runtime.run_blocking(write_blocks).await.map_err(Halt::from)?;
+                written_number = last.block.header.number;
+                let (write_blocks, checked) =
+                    (write_blocks.clone(), Vec::from_iter(blocks.drain(..std::mem::take(&mut checked_count))));
+                self.node.runtime.run_blocking(move || write_blocks(&checked)).await.map_err(Halt::from)?;
             }
         }
-        info!(chain = %self.chain.id(), "backfilled the history");
         Ok(())
     }
 }

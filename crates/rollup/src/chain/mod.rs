@@ -13,6 +13,7 @@ mod job;
 mod progress;
 mod recovery;
 mod replay;
+mod retained_history;
 mod sync;
 mod tracker;
 
@@ -21,12 +22,12 @@ use std::time::Duration;
 
 use interlane_execution::{ExecutionError, GenesisError};
 use interlane_history::{History, HistoryError};
-use interlane_primitives::Commitment;
+use interlane_primitives::{ChainIndex, Commitment};
 use tokio::sync::Notify;
 use tracing::error;
 
 pub(crate) use self::progress::{BaseRecord, FinalizedBlock, PendingBlock, Progress};
-pub(crate) use self::recovery::{Recovery, RecoveryLimits};
+pub(crate) use self::recovery::{BulkJobs, Recovery, RecoveryLimits};
 pub(crate) use self::tracker::ChainTracker;
 use crate::admission::Admission;
 use crate::attestation::ReportQueue;
@@ -114,9 +115,13 @@ impl ChainDriver {
         let _admission = self.node.runtime.spawn(self.admission.clone().run_jobs()).abort_on_drop();
         let copy = (!self.node.is_replica()).then(|| self.snapshots.clone().restore_missing_history());
         let _copy = copy.map(|copy| self.node.runtime.spawn(copy).abort_on_drop());
-        // With retention the old batches are pruned.
+        // With retention the first batches are pruned.
         let backfill = self.node.config.retention.is_none().then(|| self.clone().backfill_history());
         let _backfill = backfill.map(|backfill| self.node.runtime.spawn(backfill).abort_on_drop());
+        // Storage nodes hold no snapshots of the ledger.
+        let restoration = (!self.node.is_replica() && self.chain.index() != ChainIndex::LEDGER)
+            .then(|| self.node.runtime.spawn(self.clone().restore_retained_history()));
+        let _restoration = restoration.map(|task| task.abort_on_drop());
         let reason = tokio::select! {
             biased;
             () = self.removal.notified() => "the registry no longer assigns it to this node".to_owned(),

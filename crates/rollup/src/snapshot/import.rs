@@ -172,7 +172,7 @@ impl SnapshotService {
     }
 
     /// Restores the state of `snapshot`, and checks it and the queues against the snapshot's verified record.
-    fn verify_snapshot(
+    pub(super) fn verify_snapshot(
         &self,
         snapshot: Snapshot,
         entries: SnapshotEntries,

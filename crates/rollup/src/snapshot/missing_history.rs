@@ -134,6 +134,7 @@ impl SnapshotService {
         let timestamp_ms = self.node.base.get_finalized().header.timestamp_ms;
         let min_timestamp_ms = timestamp_ms.saturating_sub(retention.as_millis().try_into().unwrap_or(u64::MAX));
         let client = &PageClient { network: self.node.network.clone(), responsive_peers: Mutex::default() };
+        let earliest = history.get_earliest_number();
         let (entries, blocks) = join(
             async {
                 Ok::<_, HistoryError>(*has_entries || self.copy_entries(client, history, min_timestamp_ms).await?)
@@ -141,7 +142,8 @@ impl SnapshotService {
             self.copy_blocks(client, history, min_timestamp_ms),
         )
         .await;
-        *has_entries = entries?;
+        // Peers that have gained blocks by a replay have gained their entries too.
+        *has_entries = entries? && history.get_earliest_number() >= earliest;
         blocks
     }
 }

@@ -13,6 +13,7 @@ mod merge;
 mod missing_history;
 mod older_blocks;
 mod older_entries;
+mod older_snapshots;
 mod sources;
 mod upload;
 

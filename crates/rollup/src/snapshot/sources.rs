@@ -49,6 +49,18 @@ fn append_chunk(bytes: &mut Vec<u8>, chunk: &[u8]) -> Result<(), SnapshotError> 
     Ok(())
 }
 
+/// Returns whether a verifier of `spec` has signed `listed`, and it has at most `max_chunk_count` chunks.
+pub(super) fn has_expected_size(listed: &ListedSnapshot, spec: &ChainSpec, max_chunk_count: u64) -> bool {
+    spec.verifiers.contains(&listed.descriptor.signature.signer)
+        && listed.descriptor.value.chunk_hashes.len() as u64 <= max_chunk_count
+}
+
+/// A correct storage node has checked the signer and the size of a confirmed snapshot, but counts a repeated chunk once.
+pub(super) fn has_confirmed_size(ListedSnapshot { descriptor, is_confirmed }: &ListedSnapshot) -> bool {
+    let repeat_count = descriptor.value.chunk_hashes.len() as u64 - count_distinct_chunks(&descriptor.value);
+    *is_confirmed && repeat_count <= EXTRA_CHUNK_COUNT
+}
+
 impl SnapshotService {
     /// Only a whole snapshot can be checked. So an unexpectedly large one, or one of a former verifier, is a last resort.
     pub(super) async fn list_sources(&self, spec: &ChainSpec, import: &SnapshotImport<'_>) -> Sources {
@@ -68,19 +80,12 @@ impl SnapshotService {
             verifier: spec.verifiers.contains(&peer).then_some(peer),
             location: Location::Peer { peer, max_chunk_count },
         }));
-        let is_expected = |ListedSnapshot { descriptor, .. }: &ListedSnapshot| {
-            spec.verifiers.contains(&descriptor.signature.signer)
-                && descriptor.value.chunk_hashes.len() as u64 <= expected_chunk_count
-        };
+        let is_expected = |listed: &ListedSnapshot| has_expected_size(listed, spec, expected_chunk_count);
         let newer = snapshots.into_iter().filter(|listed| listed.descriptor.value.block_number > import.number);
         let (expected, mut unexpected): (Vec<_>, Vec<_>) = newer.partition(is_expected);
         let stored_signers = has_quorum
             .then(|| expected.iter().chain(&unexpected).map(|listed| listed.descriptor.signature.signer).collect());
-        // A correct storage node has checked the signer and the size of a confirmed one, but counts a repeated chunk once.
-        unexpected.retain(|ListedSnapshot { descriptor, is_confirmed }| {
-            let repeat_count = descriptor.value.chunk_hashes.len() as u64 - count_distinct_chunks(&descriptor.value);
-            import.is_last_resort && *is_confirmed && repeat_count <= EXTRA_CHUNK_COUNT
-        });
+        unexpected.retain(|listed| import.is_last_resort && has_confirmed_size(listed));
         unexpected.sort_by_key(|listed| listed.descriptor.value.chunk_hashes.len());
         sources.extend(expected.into_iter().chain(unexpected).map(|ListedSnapshot { descriptor, .. }| Source {
             verifier: Some(descriptor.signature.signer),

@@ -16,6 +16,7 @@ mod recovery;
 mod relaying;
 mod resolved_proofs;
 mod restarts;
+mod retained_history;
 mod slow_node;
 mod slow_peers;
 mod snapshot_sources;

@@ -3,20 +3,16 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use alloy_primitives::U256;
-use alloy_sol_types::SolCall;
-use interlane_execution::abi::IGateway;
 use interlane_execution::{Receipt, UnsignedTransaction};
 use interlane_history::{EncodedBlock, FinalizedHeader};
 use interlane_network::Direction;
-use interlane_primitives::limits::MAX_PAYLOAD_BYTES;
-use interlane_primitives::{Address, GATEWAY_ADDRESS, QueueId, QueueKind, codec};
+use interlane_primitives::{QueueId, QueueKind, codec};
 use interlane_wire::rollup::{GetOlderBlocks, GetOlderEntries};
 use interlane_wire::storage::{GetBatches, ListPruningNodes};
 
 use crate::harness::*;
 
-const QUEUE: QueueId = QueueId { producer: SOURCE, consumer: DESTINATION, kind: QueueKind::Messages };
+pub const QUEUE: QueueId = QueueId { producer: SOURCE, consumer: DESTINATION, kind: QueueKind::Messages };
 
 /// Resolves 40 messages, and lets the stored snapshots pass them.
 async fn resolve_messages(cluster: &mut Cluster) {
@@ -26,7 +22,16 @@ async fn resolve_messages(cluster: &mut Cluster) {
     cluster.sleep_ms(20_000).await;
 }
 
-async fn rebuild_hosts(cluster: &mut Cluster, hosts: &[&'static str]) {
+/// Like [`resolve_messages`], and then withholds all batches, so that only a copy from the peers restores the history.
+async fn resolve_messages_without_replay(cluster: &mut Cluster) {
+    resolve_messages(cluster).await;
+    for host in VALIDATORS {
+        cluster.networks[host]
+            .intercept_responses::<GetBatches>(Direction::Outgoing, |_, batches| Some(vec![None; batches.len()]));
+    }
+}
+
+pub async fn rebuild_hosts(cluster: &mut Cluster, hosts: &[&'static str]) {
     hosts.iter().for_each(|host| cluster.simulation.wipe_disk(host));
     for host in hosts {
         cluster.start_host(host).await;
@@ -39,7 +44,7 @@ fn upload_often_with_retention(config: &mut interlane_rollup::Config) {
     config.retention = Some(Duration::from_secs(3_600));
 }
 
-fn get_first_index(cluster: &Cluster, host: &str) -> u64 {
+pub fn get_first_index(cluster: &Cluster, host: &str) -> u64 {
     let history = cluster.get_chain(host, SOURCE).get_history().unwrap().clone();
     assert!(history.get_import_count() > 0 || !history.is_complete(), "{host} has loaded no snapshot");
     history.get_queue_indexes(QUEUE).start
@@ -48,7 +53,7 @@ fn get_first_index(cluster: &Cluster, host: &str) -> u64 {
 #[test]
 fn resolved_messages_stay_provable_after_the_loss_of_every_rollup_node() {
     run_configured_cluster(upload_often_with_retention, async |mut cluster| {
-        resolve_messages(&mut cluster).await;
+        resolve_messages_without_replay(&mut cluster).await;
         rebuild_hosts(&mut cluster, &ROLLUP_HOSTS).await;
         assert_eq!(get_first_index(&cluster, OPERATOR), 0);
         assert_eq!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap().entries.len(), 40);
@@ -61,7 +66,7 @@ fn a_rebuilt_node_copies_the_resolved_messages_that_its_snapshot_omits() {
     run_configured_cluster(
         |config| config.max_replay_duration = Duration::ZERO,
         async |mut cluster| {
-            resolve_messages(&mut cluster).await;
+            resolve_messages_without_replay(&mut cluster).await;
             cluster.config.retention = Some(Duration::from_secs(3_600));
             rebuild_hosts(&mut cluster, &[OPERATOR]).await;
             assert_eq!(get_first_index(&cluster, OPERATOR), 0);
@@ -80,43 +85,6 @@ fn a_rebuilt_node_copies_the_resolved_messages_that_its_snapshot_omits() {
             cluster.simulation.wait_until(TIMEOUT, || get_first_index(&cluster, OPERATOR) == 0).await;
         },
     );
-}
-
-// Expected to fail: LOSS-4 in the README's known issues.
-#[test]
-#[should_panic(expected = "LOSS-4")]
-fn a_large_history_of_resolved_messages_survives_the_loss_of_every_rollup_node() {
-    run_configured_cluster(upload_often_with_retention, async |mut cluster| {
-        cluster.start_default_relayer();
-        let (value, payload) = (U256::from(1), vec![0; MAX_PAYLOAD_BYTES].into());
-        let call = IGateway::sendCall::from((DESTINATION.0, RECIPIENT, Address::ZERO, value, 0, 2_000_000, payload));
-        let (message_count, input) = ((17 << 20) / MAX_PAYLOAD_BYTES as u64, call.abi_encode().into());
-        let (to, gas_limit) = (Some(GATEWAY_ADDRESS), 16_000_000);
-        let template = UnsignedTransaction {
-            chain: SOURCE,
-            gas_limit,
-            fee_cap: 1_000_000,
-            to,
-            value,
-            input,
-            ..Default::default()
-        };
-        for nonce in 0..message_count {
-            let transaction = cluster.wallet.sign_transaction(UnsignedTransaction { nonce, ..template.clone() });
-            cluster.get_chain(OPERATOR, SOURCE).submit_transactions(vec![transaction]).await.remove(0).unwrap();
-            cluster.sleep_ms(50).await;
-        }
-        cluster.sleep_ms(30_000).await;
-        let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
-        assert_eq!(history.get_queue_indexes(QUEUE), 0..message_count);
-        // The batches are older than the retention of storage nodes, which starts before a message's resolution.
-        for host in VALIDATORS {
-            cluster.networks[host]
-                .intercept_responses::<GetBatches>(Direction::Outgoing, |_, batches| Some(vec![None; batches.len()]));
-        }
-        rebuild_hosts(&mut cluster, &ROLLUP_HOSTS).await;
-        assert_eq!(get_first_index(&cluster, OPERATOR), 0, "LOSS-4");
-    });
 }
 
 #[test]
@@ -150,7 +118,7 @@ fn read_blocks(cluster: &Cluster, host: &str) -> Vec<(FinalizedHeader, Vec<Recei
 #[test]
 fn blocks_within_the_retention_survive_a_rebuild_of_each_node_in_turn() {
     run_configured_cluster(upload_often_with_retention, async |mut cluster| {
-        resolve_messages(&mut cluster).await;
+        resolve_messages_without_replay(&mut cluster).await;
         let expected = read_blocks(&cluster, OPERATOR);
         for host in ROLLUP_HOSTS {
             rebuild_hosts(&mut cluster, &[host]).await;
@@ -163,7 +131,7 @@ fn blocks_within_the_retention_survive_a_rebuild_of_each_node_in_turn() {
 #[test]
 fn one_lost_answer_of_each_peer_does_not_make_a_copying_node_ready() {
     run_configured_cluster(upload_often_with_retention, async |mut cluster| {
-        resolve_messages(&mut cluster).await;
+        resolve_messages_without_replay(&mut cluster).await;
         for host in VERIFIERS {
             let is_dropped = AtomicBool::new(false);
             cluster.networks[host].intercept_responses::<GetOlderBlocks>(Direction::Outgoing, move |_, page| {
@@ -181,13 +149,13 @@ fn one_lost_answer_of_each_peer_does_not_make_a_copying_node_ready() {
     });
 }
 
-fn get_earliest_number(cluster: &Cluster, host: &str) -> u64 {
+pub fn get_earliest_number(cluster: &Cluster, host: &str) -> u64 {
     cluster.get_chain(host, SOURCE).get_history().unwrap().get_earliest_number()
 }
 
 /// Rebuilds the operator while `intercept` replaces the pages of two verifiers for 10 s.
 async fn rebuild_during_fault(cluster: &mut Cluster, intercept: fn() -> Option<Vec<EncodedBlock>>) {
-    resolve_messages(cluster).await;
+    resolve_messages_without_replay(cluster).await;
     let runtime = cluster.simulation.runtime().clone();
     let end_time = runtime.now() + Duration::from_secs(10);
     for host in &VERIFIERS[1..] {
@@ -249,12 +217,11 @@ fn a_page_that_exceeds_one_response_is_copied_in_parts() {
     });
 }
 
-// Expected to fail: LOSS-34 in the README's known issues.
 #[test]
-#[should_panic(expected = "LOSS-34")]
-fn blocks_below_one_that_too_few_verifiers_have_are_copied() {
+fn blocks_below_one_that_too_few_verifiers_have_are_restored() {
     run_configured_cluster(upload_often_with_retention, async |mut cluster| {
         resolve_messages(&mut cluster).await;
+        let expected = read_blocks(&cluster, OPERATOR);
         for host in &VERIFIERS[1..] {
             cluster.networks[host].intercept_responses::<GetOlderBlocks>(Direction::Outgoing, |_, page| {
                 let blocks: Vec<EncodedBlock> = codec::decode(&page).unwrap();
@@ -263,14 +230,15 @@ fn blocks_below_one_that_too_few_verifiers_have_are_copied() {
             });
         }
         rebuild_hosts(&mut cluster, &[OPERATOR]).await;
-        assert!(cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_block(1).is_ok(), "LOSS-34");
+        cluster.simulation.wait_until(TIMEOUT, || get_earliest_number(&cluster, OPERATOR) == 1).await;
+        assert!(read_blocks(&cluster, OPERATOR) == expected);
     });
 }
 
 #[test]
 fn a_block_is_copied_only_once_a_threshold_of_verifiers_serve_it() {
     run_configured_cluster(upload_often_with_retention, async |mut cluster| {
-        resolve_messages(&mut cluster).await;
+        resolve_messages_without_replay(&mut cluster).await;
         let expected = read_blocks(&cluster, OPERATOR);
         let false_record = cluster
             .get_chain(OPERATOR, DESTINATION)
@@ -357,7 +325,7 @@ fn a_node_copies_the_resolved_messages_that_a_snapshot_skipped_before_its_upgrad
     run_configured_cluster(
         |config| config.max_replay_duration = Duration::ZERO,
         async |mut cluster| {
-            resolve_messages(&mut cluster).await;
+            resolve_messages_without_replay(&mut cluster).await;
             // Empty answers leave what 8b6a3d3 stored: a truncated queue, for which no peer is asked again.
             let upgrade_time = cluster.simulation.runtime().now() + TIMEOUT;
             for host in VERIFIERS {

@@ -74,7 +74,8 @@ fn a_member_without_retention_waits_for_the_only_peer_with_old_batches() {
 #[test]
 fn a_member_without_retention_skips_only_the_batches_that_every_peer_has_pruned() {
     Simulation::run(3, |simulation| async move {
-        let mut group = Group::start(simulation.clone(), Some(20_000)).await;
+        // With its margin, this retention keeps batches for 20 s.
+        let mut group = Group::start(simulation.clone(), Some(10_000)).await;
         group.order_batch(&create_batch(0)).await;
         simulation.sleep(TIMEOUT).await;
         let height = group.order_batch(&create_batch(1)).await;

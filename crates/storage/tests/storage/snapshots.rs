@@ -7,7 +7,9 @@ use std::time::Duration;
 use interlane_network::Direction;
 use interlane_primitives::{ChainId, ChainSpec, RegistryOperation};
 use interlane_runtime::simulation::Simulation;
-use interlane_storage::{fetch_rebuild_height, fetch_snapshot_chunk, list_snapshots, upload_snapshot};
+use interlane_storage::{
+    fetch_older_snapshot_listing, fetch_rebuild_height, fetch_snapshot_chunk, list_snapshots, upload_snapshot,
+};
 use interlane_wire::base::SubscribeBase;
 use interlane_wire::storage::{SnapshotDescriptor, UploadBatches, UploadSnapshotChunk};
 
@@ -36,6 +38,66 @@ fn keeps_only_the_newest_snapshot_of_a_verifier() {
         }
         let replaced = SnapshotDescriptor::hash_chunk(&create_chunks(1)[1]);
         assert!(fetch_snapshot_chunk(network, &group.members, CHAIN, replaced).await.is_err());
+    });
+}
+
+#[test]
+fn keeps_a_bounded_number_of_older_snapshots_with_the_batches_after_them() {
+    Simulation::run(1, |simulation| async move {
+        let retention_ms = 4_000;
+        let group = Group::start(simulation.clone(), Some(retention_ms)).await;
+        let (verifiers, mut heights) = (&group.keys.verifiers, Vec::new());
+        for seed in 1..=40 {
+            heights.push(group.order_batch(&create_batch(seed)).await);
+            for key in &verifiers[..2] {
+                group.upload_snapshot(key, heights[heights.len() - 1], seed.into()).await.unwrap();
+            }
+            group.upload_snapshot(&verifiers[2], 1_000 * u64::from(seed), seed.into()).await.unwrap();
+            simulation.sleep(Duration::from_millis(300)).await;
+        }
+        simulation.cut_power("base-0");
+        group.restart_member(0).await;
+
+        let (network, restarted) = (&group.sequencer, &group.members[..1]);
+        let mut listed = fetch_older_snapshot_listing(network, restarted, CHAIN).await.snapshots;
+        assert!(listed.iter().all(|listed| listed.descriptor.signature.signer != verifiers[2].id()), "a false height");
+        listed.retain(|listed| listed.descriptor.signature.signer == verifiers[0].id());
+        assert!(listed.len() <= 5, "{} snapshots of one verifier", listed.len());
+        let cutoff_height = heights[39] - retention_ms / group.keys.genesis.parameters.block_time_ms;
+        let mut descriptors = listed.into_iter().map(|listed| listed.descriptor.value);
+        let start = descriptors.find(|descriptor| descriptor.base_height <= cutoff_height).unwrap();
+        for (hash, expected) in start.chunk_hashes.into_iter().zip(create_chunks(start.block_number)) {
+            assert_eq!(fetch_snapshot_chunk(network, restarted, CHAIN, hash).await, Ok(expected));
+        }
+        for seed in start.block_number as u8 + 1..=40 {
+            assert!(group.has_batch(0, &create_batch(seed)).await, "batch {seed}");
+        }
+        let expired = SnapshotDescriptor::hash_chunk(&create_chunks(1)[1]);
+        assert!(fetch_snapshot_chunk(network, restarted, CHAIN, expired).await.is_err());
+        assert!(!group.has_batch(0, &create_batch(1)).await);
+    });
+}
+
+// Expected to fail: LOSS-4 in the README's known issues.
+#[test]
+#[should_panic(expected = "LOSS-4")]
+fn a_rebuilt_member_copies_the_older_snapshots() {
+    Simulation::run(1, |simulation| async move {
+        let group = Group::start(simulation.clone(), Some(3_600_000)).await;
+        for seed in 1..=2 {
+            let height = group.order_batch(&create_batch(seed)).await;
+            for key in &group.keys.verifiers {
+                group.upload_snapshot(key, height, seed.into()).await.unwrap();
+            }
+        }
+        let has_first_snapshot = async |index: usize| {
+            let listing = fetch_older_snapshot_listing(&group.sequencer, &group.members[index..=index], CHAIN).await;
+            listing.snapshots.iter().any(|listed| listed.descriptor.value.block_number == 1)
+        };
+        assert!(has_first_snapshot(3).await);
+        simulation.wipe_disk("base-3");
+        group.restart_member(3).await;
+        assert!(has_first_snapshot(3).await, "LOSS-4");
     });
 }
 

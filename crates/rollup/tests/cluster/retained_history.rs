@@ -1,0 +1,189 @@
+//! On a pruned network, the replay of the history that no node of a rollup has any more.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use alloy_primitives::U256;
+use alloy_sol_types::SolCall;
+use interlane_execution::abi::IGateway;
+use interlane_execution::{Receipt, UnsignedTransaction};
+use interlane_history::FinalizedHeader;
+use interlane_network::Direction;
+use interlane_primitives::limits::MAX_PAYLOAD_BYTES;
+use interlane_primitives::{Address, GATEWAY_ADDRESS};
+use interlane_wire::base::GetBaseStatus;
+use interlane_wire::rollup::GetOlderEntries;
+use interlane_wire::storage::GetStoredSnapshotChunk;
+
+use crate::harness::*;
+use crate::resolved_proofs::{QUEUE, get_earliest_number, get_first_index, rebuild_hosts};
+
+const RETENTION_MS: u64 = 30_000;
+
+fn upload_often_with_short_retention(config: &mut interlane_rollup::Config) {
+    (config.max_replay_duration, config.snapshot_interval) = (Duration::ZERO, Duration::from_secs(3));
+    config.retention = Some(Duration::from_millis(RETENTION_MS));
+}
+
+async fn assert_pruned_log(cluster: &Cluster) {
+    for host in VALIDATORS {
+        let status = cluster.client.call(cluster.get_node_id(host), &GetBaseStatus, TIMEOUT).await.unwrap();
+        assert!(status.earliest_height > 0, "{host} has pruned nothing");
+    }
+}
+
+/// Sends one payment to the destination every 500 ms.
+async fn send_slow_payments(cluster: &mut Cluster, duration_ms: u64) {
+    for _ in 0..duration_ms / 500 {
+        cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
+        cluster.sleep_ms(480).await;
+    }
+}
+
+/// Returns the blocks from `first_number` to `last_number`.
+fn read_blocks(
+    cluster: &Cluster,
+    host: &str,
+    first_number: u64,
+    last_number: u64,
+) -> Vec<(FinalizedHeader, Vec<Receipt>)> {
+    let history = cluster.get_chain(host, SOURCE).get_history().unwrap().clone();
+    let read_block = |number| {
+        (history.get_header(number).unwrap().unwrap(), history.get_block(number).unwrap().unwrap().receipts.clone())
+    };
+    (first_number..=last_number).map(read_block).collect()
+}
+
+/// Sends payments until the log is pruned, rebuilds `hosts`, and checks that they restore the blocks of the last 20 s.
+async fn assert_restored_blocks(cluster: &mut Cluster, hosts: &[&'static str]) {
+    let get_latest_number =
+        |cluster: &Cluster| cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_latest_number();
+    cluster.start_default_relayer();
+    send_slow_payments(cluster, 3 * RETENTION_MS).await;
+    let first_number = get_latest_number(cluster);
+    send_slow_payments(cluster, 15_000).await;
+    cluster.sleep_ms(5_000).await;
+    assert_pruned_log(cluster).await;
+    let last_number = get_latest_number(cluster);
+    let expected = read_blocks(cluster, OPERATOR, first_number, last_number);
+
+    rebuild_hosts(cluster, hosts).await;
+    for host in hosts {
+        cluster.simulation.wait_until(TIMEOUT, || get_earliest_number(cluster, host) <= first_number).await;
+        assert!(get_earliest_number(cluster, host) > 1, "{host} has replayed from the genesis");
+        assert!(read_blocks(cluster, host, first_number, last_number) == expected, "{host} has other blocks");
+    }
+}
+
+#[test]
+fn blocks_within_the_retention_survive_the_loss_of_every_rollup_node_or_of_two_verifiers() {
+    for hosts in [&ROLLUP_HOSTS[..], &VERIFIERS[..2]] {
+        run_configured_cluster(upload_often_with_short_retention, async |mut cluster| {
+            assert_restored_blocks(&mut cluster, hosts).await;
+        });
+    }
+}
+
+#[test]
+fn nodes_without_retention_restore_the_blocks_that_a_pruned_network_can_replay() {
+    run_configured_cluster(upload_often_with_short_retention, async |mut cluster| {
+        // Only the rebuilt nodes start with this setting.
+        cluster.config.retention = None;
+        assert_restored_blocks(&mut cluster, &ROLLUP_HOSTS).await;
+    });
+}
+
+#[test]
+fn a_finished_replay_restores_no_expired_block_and_is_not_repeated_after_a_restart() {
+    run_configured_cluster(upload_often_with_short_retention, async |mut cluster| {
+        send_slow_payments(&mut cluster, 5_000).await;
+        cluster.sleep_ms(RETENTION_MS + 5_000).await;
+        // The peers supply only this block, and nothing in it shows the age of its parent.
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 1).await;
+        cluster.sleep_ms(5_000).await;
+        let request_count = Arc::new(AtomicUsize::new(0));
+        for host in VALIDATORS {
+            let request_count = request_count.clone();
+            cluster.networks[host].intercept_requests::<GetStoredSnapshotChunk>(
+                Direction::Incoming,
+                move |_, request| {
+                    request_count.fetch_add(usize::from(request.chain == SOURCE), Ordering::Relaxed);
+                    Some(request)
+                },
+            );
+        }
+        rebuild_hosts(&mut cluster, &[OPERATOR]).await;
+        cluster.sleep_ms(8_000).await;
+        let latest_number = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_latest_number();
+        assert_eq!(get_earliest_number(&cluster, OPERATOR), latest_number);
+        assert!(request_count.swap(0, Ordering::Relaxed) > 0, "expected a replay");
+
+        cluster.start_host(OPERATOR).await;
+        cluster.sleep_ms(8_000).await;
+        assert!(cluster.nodes[OPERATOR].check_ready().is_ok());
+        assert_eq!(request_count.load(Ordering::Relaxed), 0);
+    });
+}
+
+#[test]
+fn an_idle_rollup_restores_the_messages_that_were_resolved_within_the_retention() {
+    run_configured_cluster(upload_often_with_short_retention, async |mut cluster| {
+        // Their snapshots for peers omit every consumed message, as those of a busy chain omit the older ones.
+        let retention = cluster.config.retention.take();
+        for host in VERIFIERS {
+            cluster.start_host(host).await;
+            cluster.networks[host].intercept_responses::<GetOlderEntries>(Direction::Outgoing, |_, _| Some(None));
+        }
+        cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 0).await;
+        cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 40).await;
+        cluster.sleep_ms(2 * RETENTION_MS + 5_000).await;
+        cluster.start_default_relayer();
+        cluster.wait_for_balance(&ROLLUP_HOSTS, DESTINATION, 40).await;
+        cluster.sleep_ms(6_000).await;
+
+        cluster.config.retention = retention;
+        rebuild_hosts(&mut cluster, &[OPERATOR]).await;
+        assert_eq!(get_first_index(&cluster, OPERATOR), 40);
+        cluster.simulation.wait_until(TIMEOUT, || get_first_index(&cluster, OPERATOR) == 0).await;
+        assert_eq!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap().entries.len(), 40);
+    });
+}
+
+#[test]
+fn a_large_history_of_resolved_messages_survives_the_loss_of_every_rollup_node() {
+    run_configured_cluster(upload_often_with_short_retention, async |mut cluster| {
+        let (value, payload) = (U256::from(1), vec![0; MAX_PAYLOAD_BYTES].into());
+        let call = IGateway::sendCall::from((DESTINATION.0, RECIPIENT, Address::ZERO, value, 0, 2_000_000, payload));
+        let (message_count, input) = ((17 << 20) / MAX_PAYLOAD_BYTES as u64, call.abi_encode().into());
+        let (to, gas_limit) = (Some(GATEWAY_ADDRESS), 16_000_000);
+        let template = UnsignedTransaction {
+            chain: SOURCE,
+            gas_limit,
+            fee_cap: 1_000_000,
+            to,
+            value,
+            input,
+            ..Default::default()
+        };
+        for nonce in 0..message_count {
+            let transaction = cluster.wallet.sign_transaction(UnsignedTransaction { nonce, ..template.clone() });
+            cluster.get_chain(OPERATOR, SOURCE).submit_transactions(vec![transaction]).await.remove(0).unwrap();
+            cluster.sleep_ms(50).await;
+        }
+        // The batches are pruned before the messages are resolved.
+        cluster.sleep_ms(3 * RETENTION_MS).await;
+        assert_pruned_log(&cluster).await;
+        cluster.start_default_relayer();
+        cluster.sleep_ms(20_000).await;
+        let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
+        assert_eq!(history.get_queue_indexes(QUEUE), 0..message_count);
+        let expected = cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
+
+        rebuild_hosts(&mut cluster, &ROLLUP_HOSTS).await;
+        assert!(get_first_index(&cluster, OPERATOR) > 0, "the newest snapshot has every message");
+        cluster.simulation.wait_until(TIMEOUT, || get_first_index(&cluster, OPERATOR) == 0).await;
+        let actual = cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
+        assert!(actual.entries == expected.entries);
+    });
+}
