@@ -48,7 +48,15 @@ impl Client {
 
     /// Searches the pools and the history of every chain for the signed transaction with `hash`.
     pub async fn find_transaction(&self, hash: Hash) -> Result<Option<SignedTransaction>, ClientError> {
-        self.search_every_node(|rpc, chain| async move { fetch_transaction(&rpc, chain, hash).await }).await
+        let found = self.search_every_node(|rpc, chain| async move { fetch_transaction(&rpc, chain, hash).await });
+        let Some(mut transaction) = found.await? else { return Ok(None) };
+        // Otherwise any pruned block could hold it, and no node could deny its receipt.
+        if let Ok(state) = self.fetch_sender_state(transaction.chain, transaction.sender).await
+            && state.account.nonce <= transaction.nonce
+        {
+            transaction.first_block = state.block_number + 1;
+        }
+        Ok(Some(transaction))
     }
 
     /// Returns some node's report that it has dropped the transaction with `hash`. The report is not proved, and the

@@ -62,19 +62,20 @@ async fn fetch_report(rpc: HttpClient, wallet: Address, limit: usize) -> Result<
     Ok(WalletReport { page, has_pending_transactions: pending_nonce > finalized_nonce })
 }
 
-fn get_timestamp_ms(message: &MessageStatus) -> u64 {
-    message.queued.as_ref().or(message.delivered.as_ref()).map_or(0, |step| step.timestamp_ms)
+/// Returns the timestamp of `message`, and its nonce, which orders the messages of one block.
+fn get_position(message: &MessageStatus) -> (u64, u64) {
+    (message.queued.as_ref().or(message.delivered.as_ref()).map_or(0, |step| step.timestamp_ms), message.nonce)
 }
 
 /// Returns the newest `limit` messages that several endpoints list, then the newest `limit` that only one lists.
 /// A message is dated by its second latest report, so one endpoint can neither hide it nor displace it.
-fn select_newest(timestamps: BTreeMap<MessageKey, Vec<u64>>, limit: usize) -> Vec<MessageKey> {
+fn select_newest<T: Ord + Copy>(positions: BTreeMap<MessageKey, Vec<T>>, limit: usize) -> Vec<MessageKey> {
     let (mut shared, mut single) = (Vec::new(), Vec::new());
-    for (key, mut reported) in timestamps {
+    for (key, mut reported) in positions {
         reported.sort_unstable();
         match reported[..] {
-            [.., timestamp_ms, _] => shared.push((Reverse(timestamp_ms), key)),
-            [timestamp_ms] => single.push((Reverse(timestamp_ms), key)),
+            [.., position, _] => shared.push((Reverse(position), key)),
+            [position] => single.push((Reverse(position), key)),
             [] => {}
         }
     }
@@ -101,7 +102,7 @@ impl Explorer {
 
         let mut result = SearchResult::default();
         result.unavailable_chains.extend(unlisted_chains);
-        let (mut timestamps, mut pending_chains) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        let (mut positions, mut pending_chains) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         for (chain, reports) in answers {
             let reports = reports.inspect_err(|error| result.record_failure(chain, error)).unwrap_or_default();
             // One complete list is not enough, because it may be the false one.
@@ -112,15 +113,14 @@ impl Explorer {
             for WalletReport { page, has_pending_transactions } in reports {
                 pending_chains.extend(has_pending_transactions.then_some(chain));
                 has_older_messages |= page.next_cursor.is_some();
-                let listed =
-                    page.messages.iter().map(|message| ((message.source, message.id), get_timestamp_ms(message)));
-                for (key, timestamp_ms) in listed.collect::<BTreeMap<_, _>>() {
-                    timestamps.entry(key).or_default().push(timestamp_ms);
+                let listed = page.messages.iter().map(|message| ((message.source, message.id), get_position(message)));
+                for (key, position) in listed.collect::<BTreeMap<_, _>>() {
+                    positions.entry(key).or_default().push(position);
                 }
             }
         }
-        let listed_count = timestamps.len();
-        let newest = select_newest(timestamps, limit);
+        let listed_count = positions.len();
+        let newest = select_newest(positions, limit);
         has_older_messages |= newest.len() < listed_count;
         keys.retain(|key| !newest.contains(key));
         keys.extend(newest);
@@ -134,7 +134,7 @@ impl Explorer {
                 Err(error) => result.record_failure(source, &error),
             }
         }
-        result.messages.sort_by_key(|tracked| Reverse((get_timestamp_ms(&tracked.message), tracked.message.nonce)));
+        result.messages.sort_by_key(|tracked| Reverse(get_position(&tracked.message)));
         let next_limit = (has_older_messages && next_limit > limit).then_some(next_limit);
         result.wallet =
             Some(WalletSummary { address: wallet, has_older_messages, next_limit, is_backlog_scanned, pending_chains });

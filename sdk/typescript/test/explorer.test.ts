@@ -7,9 +7,9 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { numberToHex, parseEther, type Hash } from "viem";
+import { encodeFunctionData, keccak256, numberToHex, parseEther, zeroAddress, type Hash } from "viem";
 import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
-import { interlaneActions, type NetworkFile, type SendParameters } from "../src/index.js";
+import { gatewayAbi, gatewayAddress, interlaneActions, type NetworkFile, type SendParameters } from "../src/index.js";
 import { launchBrowser } from "./support/browser.js";
 import { interlaneBinary, startDevnet, waitUntil } from "./support/devnet.js";
 import {
@@ -19,7 +19,7 @@ import {
   startLyingEndpoint,
   type Answer,
 } from "./support/lying-endpoint.js";
-import { getResult } from "./support/rpc.js";
+import { createRequest, getResult, postJson } from "./support/rpc.js";
 import { createWallet, deployContract } from "./support/wallet.js";
 
 const { directory, network, signalRole } = await startDevnet();
@@ -204,6 +204,31 @@ test("an address with many payments offers the older ones, to concurrent searche
   await waitUntil("31 rows", async () => (await page.locator("#result .status.executed").count()) === 31);
   const searches = Array.from({ length: 24 }, () => fetch(`${network.explorerUrl}/api/search?query=${recipient}`));
   assert.deepEqual(new Set((await Promise.all(searches)).map(({ status }) => status)), new Set([200]));
+});
+
+test("of an address's payments with one timestamp, the last ones are listed", async () => {
+  const recipient = createAddress();
+  const args = [BigInt(shopWallet.chain.id), recipient, zeroAddress, 1n, 0n, 0n, "0x"] as const;
+  const data = encodeFunctionData({ abi: gatewayAbi, functionName: "send", args });
+  const fields = { chainId: source.chain.id, to: gatewayAddress, data, value: 1n, gas: 200_000n, maxFeePerGas: 100n };
+  const firstNonce = await source.getTransactionCount({ address: source.account.address, blockTag: "pending" });
+  const signPayment = (_: unknown, index: number) =>
+    source.account.signTransaction({ ...fields, nonce: firstNonce + index });
+  const transactions = await Promise.all(Array.from({ length: 40 }, signPayment));
+  const requests = transactions.map((raw, id) => createRequest("eth_sendRawTransaction", [raw], id));
+  await postJson(network.rollups[0].rpcUrls[0], requests);
+  const { nonce } = await wallet.waitForMessageOutcome({ hash: keccak256(transactions[39]) });
+  // Later payments on another chain displace the oldest ones.
+  for (let index = 0; index < 3; index++) await sendPayment({ destination: "rollup-2", recipient, amount: 1n });
+  const listedNonces = await waitUntil("25 executed messages", async () => {
+    const { messages } = await (await fetch(`${network.explorerUrl}/api/search?query=${recipient}`)).json();
+    const isSettled = messages?.length === 25 && messages.every(({ status }: any) => status === "executed");
+    return isSettled && messages.map(({ nonce }: any) => nonce);
+  });
+  assert.deepEqual(
+    listedNonces.slice(3),
+    Array.from({ length: 22 }, (_, index) => nonce - index),
+  );
 });
 
 test("an address with many undelivered payments lists the newest, and offers the older ones", async () => {

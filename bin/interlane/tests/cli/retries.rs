@@ -206,6 +206,20 @@ async fn only_cancel_deletes_the_record_of_a_pruned_payment() {
 }
 
 #[tokio::test]
+async fn a_found_transaction_needs_earlier_blocks_only_if_it_may_have_executed() {
+    let mut devnet = TestDevnet::start().await;
+    let client = Client::new(devnet.devnet.network_file.clone()).unwrap();
+    let executed = devnet.run_json::<MessageStatus>(&format_send(1, "")).await.queued.unwrap();
+    devnet.kill_role(Role::Sequencer).await;
+    let hash = expect_unresolved(devnet.run_command(&format_send(10, "--timeout 1ms --json")).await);
+    let pooled = serde_json::from_value(read_record(&devnet, hash)["transaction"].take()).unwrap();
+    client.submit_transaction(&pooled).await.unwrap();
+    let find_first_block = async |hash| client.find_transaction(hash).await.unwrap().unwrap().first_block;
+    assert!(find_first_block(executed.transaction_hash).await <= executed.block_number);
+    assert_ne!(find_first_block(hash).await, 0);
+}
+
+#[tokio::test]
 async fn a_cancellation_is_forced_again_after_the_ledger_has_failed() {
     let mut devnet = TestDevnet::start().await;
     devnet.kill_role(Role::Sequencer).await;
