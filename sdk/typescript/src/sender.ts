@@ -6,7 +6,6 @@ import {
   bytesToHex,
   concat,
   createClient,
-  custom,
   encodeFunctionData,
   formatTransactionRequest,
   isAddressEqual,
@@ -174,9 +173,7 @@ export class PaymentSender {
             );
         await rejectOnAbort(this.#checkRemainingBalance(computeCost(prepared), nonce, account, limit), limit.signal);
         options.signal?.throwIfAborted();
-        const sign = (nonce: number) =>
-          this.#signPayment(prepared, nonce, Number(account.blockNumber) + 1, options, limit);
-        return options.force ? sign(nonce) : this.#signWithManagedNonce(nonce, sign);
+        return this.#signPayment(prepared, nonce, Number(account.blockNumber) + 1, options, limit);
       });
       if (payment.isWalletManaged) return payment.hash!;
       try {
@@ -197,20 +194,6 @@ export class PaymentSender {
         minNonce = payment.nonce + 1;
       }
     }
-  }
-
-  /** Calls `sign` with `minNonce`, or a higher nonce if the account's `nonceManager` has given that one to viem. */
-  async #signWithManagedNonce(minNonce: number, sign: (nonce: number) => Promise<Payment>): Promise<Payment> {
-    const { nonceManager } = this.client.account;
-    if (!nonceManager) return sign(minNonce);
-    // The manager reads the pending nonce from this client, so it believes no endpoint.
-    const client = createClient({ transport: custom({ request: async () => numberToHex(minNonce) }) });
-    const key = { address: this.#address, chainId: this.#chain.id };
-    const nonce = await nonceManager.consume({ ...key, client });
-    return sign(Math.max(minNonce, nonce)).catch((error) => {
-      if (!(error instanceof PaymentUnresolvedError)) nonceManager.reset({ ...key, nonce });
-      throw error;
-    });
   }
 
   /** Forces the signed transaction `raw` into this chain, and returns the hash of the ledger transaction. */
