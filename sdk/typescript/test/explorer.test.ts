@@ -210,10 +210,10 @@ test("of an address's payments with one timestamp, the last ones are listed", as
   const recipient = createAddress();
   const args = [BigInt(shopWallet.chain.id), recipient, zeroAddress, 1n, 0n, 0n, "0x"] as const;
   const data = encodeFunctionData({ abi: gatewayAbi, functionName: "send", args });
-  const fields = { chainId: source.chain.id, to: gatewayAddress, data, value: 1n, gas: 200_000n, maxFeePerGas: 100n };
+  const fields = { chainId: source.chain.id, data, value: 1n, gas: 200_000n, maxFeePerGas: 100n };
   const firstNonce = await source.getTransactionCount({ address: source.account.address, blockTag: "pending" });
   const signPayment = (_: unknown, index: number) =>
-    source.account.signTransaction({ ...fields, nonce: firstNonce + index });
+    source.account.signTransaction({ ...fields, to: gatewayAddress, nonce: firstNonce + index });
   const transactions = await Promise.all(Array.from({ length: 40 }, signPayment));
   const requests = transactions.map((raw, id) => createRequest("eth_sendRawTransaction", [raw], id));
   await postJson(network.rollups[0].rpcUrls[0], requests);
