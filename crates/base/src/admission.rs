@@ -146,7 +146,9 @@ impl Validator {
         head.settlement.find_chain(consumer).ok_or_else(|| refuse_invalid(SettlementError::UnknownChain(consumer)))?;
         check_forced_item(&Item::Delivery(delivery.clone()), &head.settlement)?;
         let anchor_height = head.settlement.header().finalized.height.max(height);
-        check_proof_window(height, anchor_height, head.settlement.parameters().proof_window).map_err(refuse_invalid)?;
+        // A delivery supersedes those under newer headers, so it must not expire before a proposal can take it.
+        let proof_window = head.settlement.parameters().proof_window;
+        check_proof_window(height, anchor_height, proof_window - proof_window / 4).map_err(refuse_invalid)?;
         let header = self.get_header(height)?;
         let proven = ProvenDelivery::new(self.network.network_id(), delivery).map_err(refuse_invalid)?;
         // The lock keeps a reorg from dropping the header between its check and the insertion.

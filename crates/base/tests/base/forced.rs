@@ -16,7 +16,7 @@ use interlane_primitives::{
     Hashable, Item, Message, MessageTerms, QueueEntries, QueueKind, RegistryChange, RegistryOperation, RulesSchedule,
     codec, derive_asset_address,
 };
-use interlane_runtime::simulation::Simulation;
+use interlane_runtime::simulation::{LinkConfig, Simulation};
 use interlane_settlement::testing::TestNetwork;
 use interlane_wire::base::{ChainFilter, PostChange, PostDeliveries, PostLedgerTransactions};
 use interlane_wire::rollup::{ChannelProofs, GetChannels};
@@ -167,6 +167,34 @@ fn f19_delivery_against_a_dropped_root_is_never_posted() {
         cluster.finalize_blocks(20).await;
         assert_eq!(list_forced_items(&cluster, LEDGER).await, [Item::Delivery(renewed.0[0].clone())]);
     });
+}
+
+#[test]
+fn delivery_whose_header_is_about_to_expire_does_not_displace_a_recent_one() {
+    const PROOF_WINDOW: u64 = 40;
+    let is_lost = |&(header_age, delay_ms): &(u64, u64)| {
+        Simulation::run(10, |simulation| async move {
+            let mut keys = TestNetwork::new(2);
+            keys.genesis.parameters.proof_window = PROOF_WINDOW;
+            simulation.set_default_link(LinkConfig { latency: Duration::from_millis(10), ..LinkConfig::default() });
+            let mut cluster = Cluster::start_with(simulation, keys, Default::default()).await;
+            let withdrawals = Withdrawals::commit(&mut cluster).await;
+            let block = cluster.feed.view().head().clone();
+            cluster.wait_until(|view| view.finalized().header.height == block.header.height + header_age).await;
+
+            // No chain has changed since `block`, so the same proof holds under the head, where it waits for finality.
+            let mut recent = withdrawals.prove_range(&block, 0..10);
+            Arc::make_mut(&mut recent.0[0]).header = cluster.feed.view().head().to_ref();
+            cluster.broadcast(&recent);
+            cluster.simulation.sleep(Duration::from_millis(delay_ms)).await;
+            cluster.broadcast(&withdrawals.prove_range(&block, 0..10));
+            cluster.finalize_blocks(20).await;
+            list_delivered_nonces(&cluster).await != Vec::from_iter(0..10)
+        })
+    };
+    let cases =
+        [PROOF_WINDOW, PROOF_WINDOW * 3 / 4].map(|age| (0..100).step_by(20).map(move |delay_ms| (age, delay_ms)));
+    assert_eq!(Vec::from_iter(cases.into_iter().flatten().filter(is_lost)), []);
 }
 
 #[test]
