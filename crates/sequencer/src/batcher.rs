@@ -17,6 +17,8 @@ use crate::transaction_queue::{MAX_QUEUED, TransactionQueue};
 /// What the items of one batch may use. The rest is left to the batch's own framing and to item tags.
 const BATCH_BUDGET: Usage = Usage { bytes: MAX_BATCH_BYTES as u64 - 4096, gas: MAX_BATCH_GAS };
 const MIN_BATCHES_PER_WINDOW: u64 = 4;
+/// Counted for a shorter item of a call, which bounds the items that are processed under the batcher's lock.
+const MIN_ITEM_BYTES: usize = 16;
 /// A range is accepted again if it is unconsumed this long after three finality waits. A timeout that is too early
 /// leaves a gap, which stops the queue until finality has caught up, while a lost range has other routes.
 const DELIVERY_RETRY_MARGIN_MS: u64 = 2_000;
@@ -68,7 +70,8 @@ impl Batcher {
         transactions: Vec<AdmittedTransaction>,
         now: Instant,
     ) -> Result<(), Refusal> {
-        let byte_count: u64 = transactions.iter().map(|transaction| transaction.raw.len() as u64).sum();
+        let byte_count: u64 =
+            transactions.iter().map(|transaction| transaction.raw.len().max(MIN_ITEM_BYTES) as u64).sum();
         if byte_count > MAX_QUEUED.bytes {
             let message = format!("transaction size in one call is {byte_count}, the maximum is {}", MAX_QUEUED.bytes);
             return Err(Refusal::Invalid(message));
@@ -151,4 +154,24 @@ pub(crate) fn get_finalized_time_ms(view: &BaseView, parameters: &Parameters) ->
 pub(crate) fn has_usable_header(view: &BaseView, parameters: &Parameters, header: BlockRef) -> bool {
     let age = view.finalized().header.height.saturating_sub(header.height);
     age <= parameters.get_effective(&view.finalized().header).proof_window / 2 && view.get_chains_root(header).is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use interlane_primitives::Bytes;
+
+    use super::*;
+
+    #[test]
+    fn empty_and_short_items_count_against_the_size_of_a_call() {
+        let mut batcher = Batcher::new(Parameters::default(), &Config::default());
+        for raw in [Bytes::new(), Bytes::from_static(&[0])] {
+            let mut queue_items = |item_count| {
+                let items = vec![AdmittedTransaction::from(raw.clone()); item_count];
+                batcher.queue_transactions(ChainId(1), NodeId::default(), items, Instant::default())
+            };
+            assert_eq!(queue_items(131_072), Ok(()));
+            assert!(matches!(queue_items(131_073), Err(Refusal::Invalid(_))));
+        }
+    }
 }
