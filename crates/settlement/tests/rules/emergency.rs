@@ -1,6 +1,6 @@
 use interlane_primitives::RegistryOperation::{FreezeChain, ResumeChain, RevokeVerifier, SetVerifiers};
 use interlane_primitives::*;
-use interlane_settlement::SettlementError as Error;
+use interlane_settlement::{BlockBuilder, SettlementError as Error};
 
 use crate::harness::*;
 
@@ -235,6 +235,69 @@ fn new_verifiers_wait_while_a_revocation_keeps_users_from_withdrawing() {
             assert_eq!(get_verifiers(&harness), [successor]);
         }
     }
+}
+
+/// Returns whether new verifiers of a rollup with 3 of 3 take effect within 40 blocks. Each block has what `add_input`
+/// adds, which is committed `commitment_lag` blocks later. The cap holds the gas of `cap_batch_count` batches.
+fn run_notice(
+    commitment_lag: usize,
+    cap_batch_count: u64,
+    add_input: impl Fn(&Harness, &mut BlockBuilder) -> Result<(), Error>,
+) -> bool {
+    let mut harness = Harness::with_genesis(|genesis| {
+        genesis.registry.rules = RulesSchedule::from_genesis_version(RulesVersion::V3);
+        genesis.registry.chains[1].threshold = 3;
+        genesis.parameters.max_uncommitted.gas = cap_batch_count * limits::MAX_BATCH_GAS;
+    });
+    let verifiers = vec![harness.network.operator.id()];
+    harness.apply_change(vec![SetVerifiers { chain: ROLLUP_A, verifiers: verifiers.clone(), threshold: 1 }]).unwrap();
+    let mut reports = Vec::<CommitmentReport>::new();
+    for index in 0..40usize {
+        if get_verifiers(&harness) == verifiers {
+            return true;
+        }
+        harness.append(|harness, builder| {
+            add_input(harness, builder)?;
+            let Some(report_index) = index.checked_sub(commitment_lag) else { return Ok(()) };
+            harness.add_attested(builder, reports[report_index].clone(), &harness.network.verifiers)
+        });
+        reports.push(create_empty_report(&harness));
+    }
+    false
+}
+
+/// Adds a slot with one batch that declares the most gas.
+fn add_full_batch(harness: &Harness, builder: &mut BlockBuilder) -> Result<(), Error> {
+    let usage = Usage { bytes: 100, gas: limits::MAX_BATCH_GAS };
+    builder.add_slot(harness.sign_slot(vec![BatchInfo { usage, ..create_batch(ROLLUP_A, 1) }]))
+}
+
+#[test]
+fn batches_that_are_committed_promptly_do_not_postpone_new_verifiers() {
+    // Three quarters of the cap stay in use, which is as much as a correct leader gives to transactions.
+    assert!(run_notice(3, 4, add_full_batch));
+}
+
+#[test]
+fn new_verifiers_wait_while_a_few_forced_batches_exceed_the_cap() {
+    let batch = ForcedBatch { gas: limits::MAX_FORCED_GAS, ..create_forced(ROLLUP_A) };
+    // Each new batch fills twice the cap, so no withdrawal fits beside it.
+    assert!(!run_notice(3, 2, |_, builder| builder.add_forced(batch.clone())));
+}
+
+// Expected to fail: STUCK-74 in the README's known issues.
+#[test]
+#[should_panic(expected = "STUCK-74")]
+fn a_leader_that_fills_the_cap_before_each_check_does_not_postpone_new_verifiers() {
+    let is_replaced = run_notice(1, 1, |harness, builder| {
+        // The change is in block 1, and its notice is checked every 5 blocks.
+        let is_checked = harness.settlement.head().height.is_multiple_of(5);
+        if is_checked {
+            add_full_batch(harness, builder)?;
+        }
+        builder.add_forced(ForcedBatch { gas: u64::from(is_checked) * 21_000, ..create_forced(ROLLUP_A) })
+    });
+    assert!(is_replaced, "STUCK-74: the new verifiers are still scheduled after 40 blocks");
 }
 
 #[test]
