@@ -129,12 +129,23 @@ test("a filled transaction pays the new price after its destination's price has 
     value: 9n,
   });
   const initialPrice = (await destinationWallet.getBlock()).baseFeePerGas!;
-  // An invalid instruction consumes the whole gas limit, which is 15 s of the destination's target.
-  for (let index = 0; index < 3; index++) {
-    const transaction = { data: "0xfe", gas: 15_000_000n, maxFeePerGas: 4n * initialPrice } as const;
-    await destinationWallet.waitForTransactionReceipt({ hash: await destinationWallet.sendTransaction(transaction) });
+  const minimumReward = (2_100n * initialPrice * 3n) / 2n;
+  let [reward, priceRatio] = [0n, 1];
+  // The backlog drains in wall time, so the same filled request is sent again if the price fell back before its send.
+  for (let attempt = 0; attempt < 5 && reward <= minimumReward && priceRatio < 1.51; attempt++) {
+    // The price doubles with each 60 s of backlog. An invalid instruction consumes the whole gas limit.
+    const gas = BigInt(Math.round(((45 - 60 * Math.log2(priceRatio)) * 1_000_000) / 3));
+    const serializedTransaction = await sourceWallet.signTransaction({ ...request, nonce: request.nonce + attempt });
+    const nonce = await destinationWallet.getTransactionCount({ address: destinationWallet.account.address });
+    await Promise.all(
+      [0, 1, 2].map(async (index) => {
+        const transaction = { data: "0xfe", gas, maxFeePerGas: 4n * initialPrice, nonce: nonce + index } as const;
+        const hash = await destinationWallet.sendTransaction(transaction);
+        await destinationWallet.waitForTransactionReceipt({ hash });
+      }),
+    );
+    reward = await waitForReward(await sourceWallet.sendRawTransaction({ serializedTransaction }));
+    priceRatio = Number((await destinationWallet.getBlock()).baseFeePerGas) / Number(initialPrice);
   }
-  const serializedTransaction = await sourceWallet.signTransaction(request);
-  const reward = await waitForReward(await sourceWallet.sendRawTransaction({ serializedTransaction }));
-  assert.ok(reward > (2_100n * initialPrice * 3n) / 2n, `reward ${reward}, initial price ${initialPrice}`);
+  assert.ok(reward > minimumReward, `reward ${reward}, initial price ${initialPrice}, price ratio ${priceRatio}`);
 });
