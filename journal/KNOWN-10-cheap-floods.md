@@ -1,6 +1,6 @@
 # KNOWN-10: cheap floods, and a corrupt destination's price
 
-**Found** in the journal's own admissions (`base-fee.md`, `message-fees.md`), which a model tester of 8b6a3d3 collected.
+**Found** in the journal's own admissions (`base-fee.md`, `message-fees.md`), which a model tester of 8b6a3d3 collected. One fix was built and reverted.
 
 A script flooded one rollup of a devnet for 10 s at a time, and timed transfers with a priority fee. It ran once, on four cores of an overloaded machine.
 
@@ -20,41 +20,36 @@ A second script ran each flood for 20 s at a tenth of the default target and a m
 | Chains of hops, 2,000 messages | 282, 295 | 566, 573 | 1,179; 1,202 | 0.6 billion |
 | `GAS` and `POP` | 462, 762 | 677, 920 | 3,462; 1,000 | 12.4 billion |
 
-Every transfer and payment executed. The brief allows a delay or a refusal and promises no price, so these facts are in `docs/fees.md`. Chains of hops are fixed.
+Every transfer and payment executed. The brief allows a delay or a refusal and promises no price, so these facts are in `docs/fees.md`. Chains of hops are still open.
 
 | Item | Verdict |
 |---|---|
 | Simple instructions; unused gas limits | Reproduced: at the default target the price does not rise. A matter of speed: the flood pays for what it uses, and a lower target prices the first. Pricing declared gas would let anyone raise the price for free |
 | A callback's sends | Reproduced: they raise the source's price and not the destination's. A matter of price: that rise ends the flood, and the channel's bucket and the destination's window bound it meanwhile |
-| Chains of hops | Reproduced: they raised two chains' prices for a fraction of the gas. **Fixed**, see below |
+| Chains of hops | Reproduced: they raised two chains' prices for a fraction of the gas. **Open**, see below. The alternative, counting only what a hop keeps, lets a flood close a channel at a constant price |
 | A window for each batcher | A matter of speed, and not measured. A window only delays, the wait grows by at most one for each of the rollup's batchers, and the cap on uncommitted input bounds it |
 | A corrupt destination's price can take a sender's whole gas limit | Follows from the design, see below |
 
-**Chains of hops.** A forwarded fee counted on the chain that forwards it and again on the next. That broke "raises another chain's price only by
-what it pays" on a route that returns to a chain. It also broke it in two hops: a corrupt rollup's call could forward 63/64 of its fee back to that rollup.
+**Chains of hops.** `docs/fees.md` used to say that nobody can raise a price without paying it. But a forwarded fee counts on the chain that forwards it and again on the next.
+Two tests are expected to fail:
 
-| Test | Gas paid | Gas counted before the fix |
+| Test | Gas paid | Gas counted |
 |---|---|---|
 | `a_chain_of_hops_raises_prices_only_by_the_gas_that_it_has_paid` | 2,075,412 | 2,035,015 and 521,000, on two chains |
 | `hops_that_return_to_a_chain_raise_its_price_only_by_the_gas_that_they_have_paid` | 2,091,172 | 2,264,823, on one chain |
 
-One price cannot meet both goals. A call takes its whole gas from its channel's bucket, and its destination may keep only 1/64 of the fee. So a
-flood that keeps the bucket empty pays that chain for 1/32 of its target: either the base fee stays constant, or it rises by gas that was not paid to it.
+So "raises another chain's price only by what it pays" in `docs/promises.md` holds for each message, and for each single chain that a route visits once, which the first test asserts.
+It does **not** hold for a chain that the route visits again, nor if a corrupt rollup's call forwards its fee back to that rollup ([SEC-48](SEC-48-reward-of-forwarded-fee.md)).
+
+One price cannot meet both goals. A call takes its whole gas from its channel's bucket and its destination's window, and that chain may keep 1/64 of the fee or less.
+So under such a flood either the base fee stays constant, or it rises by gas that was not paid to that chain.
 
 | Option | Verdict |
 |---|---|
 | Count only the kept part | Keeps the promise, but the flood closes the channel at a constant price |
+| Count only the kept part, and price each channel by a drain time of its own | Built as `38acfaf`, and reverted: a flood on several channels raised no price ([STUCK-75](STUCK-75-forwarding-flood.md)) |
 | Count a route's first visit of each chain | Not built. It needs a new field, and a corrupt rollup that gets the fee back starts a new route |
 | Charge a forwarding call a multiple of the fee | Not built. It breaks contracts with fixed gas limits |
-| **Count only the kept part, and give each channel a drain time** | Chosen, for rules version 3. A send pays by the later of the two drain times |
-
-The channel's drain time is 64 more bits of the bucket's slot, so it adds no key, gas or format. Its first 10 s are free, like the bucket's, so bursts
-and messages in flight pay the destination's base fee as before. `a_forwarded_fee_does_not_count_in_the_load_from_version_3` and the two tests above
-show the first half. In `a_flood_of_forwarding_calls_raises_the_price_of_its_channel_and_no_other`, two minutes of an empty bucket take the channel's
-price from 1,000 to 4,000, and the base fee and another channel's price stay at 1,000.
-
-**Cost.** Such a flood still raises that one channel's price for a fraction of it, where it used to raise the whole chain's. A channel that exceeds the target while
-nothing is delivered now gets dearer too.
 
 **The destination's price.** A sender loses at most the gas limit and price that it signed, as to any contract that it calls. An estimate signs
 twice the present fee (`an_estimate_holds_until_the_destinations_price_has_doubled`), and a higher price reverts and keeps the gas. It needs a lying

@@ -61,7 +61,6 @@ validators, each with a window of its own. It now expects 8 million gas.
 
 - A message counts for its whole gas limit on each hop, although a hop that forwards keeps as little as 1/64 of the fee. A chain of hops
   therefore raises prices at up to 1/64 of the cost. Counting only the kept part would let it keep a bucket empty at a constant price.
-  Rules version 3 ends this (`KNOWN-10-cheap-floods.md`).
 - A callback's sends pay the source, not the destination. They raise the source's price, and the bucket and the window bound them.
 - The destination's fee account keeps the next hop's fee if a forwarding message expires. It does not control ordering, and forced deliveries bound the delay.
 - A higher fee does not pass a flood on the same channel, whose order is a promise.

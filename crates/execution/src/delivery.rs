@@ -163,12 +163,10 @@ impl BlockExecutor<'_> {
         if fee.amount == 0 {
             return;
         }
-        // The call spends at most its gas limit at the message's price, which the reward excludes.
-        let kept_fee = fee.subtract_sent_fees(outcome.sent_fees);
-        let counted_fee = if gateway.registry.rules_version >= RulesVersion::V3 { kept_fee } else { fee };
-        self.load_gas += counted_fee.compute_load_gas(gateway.base_fee, outcome.computation_gas);
+        self.load_gas += fee.compute_load_gas(gateway.base_fee, outcome.computation_gas);
         gateway.flows.record_flow(Flow::Received, AssetIndex::NATIVE, fee.amount, false);
-        let mut kept_amount = kept_fee.amount;
+        // The call spends at most its gas limit at the message's price, which the reward excludes.
+        let mut kept_amount = fee.amount - outcome.sent_fees.amount;
         if let Some(payee) = payee.filter(|&payee| !gateway.registry.is_precompile(payee)) {
             let reward = fee.compute_reward(gateway.registry.fees.relayer_share_percent);
             self.machine.credit_balance(Address::ZERO, payee, reward);

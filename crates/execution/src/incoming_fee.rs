@@ -3,7 +3,6 @@
 use alloy_primitives::U256;
 use interlane_primitives::{Amount, Message};
 
-use crate::evm::PaidFee;
 use crate::gas::{LOAD_GAS_PER_BYTE, compute_message_gas};
 
 /// The fee of a message. A source whose verifiers lie can set any fee that its balance covers.
@@ -29,16 +28,6 @@ impl IncomingFee {
     /// Returns what each unit of the message's gas has paid. Its call pays for further sends at this price.
     pub fn compute_gas_price(&self) -> Amount {
         self.amount / Amount::from(self.message_gas)
-    }
-
-    /// Returns the part that stays on the destination after the call's sends have taken `sent_fees`.
-    pub fn subtract_sent_fees(self, sent_fees: PaidFee) -> Self {
-        Self {
-            amount: self.amount - sent_fees.amount,
-            message_gas: self.message_gas - sent_fees.gas,
-            call_gas: self.call_gas - sent_fees.gas,
-            ..self
-        }
     }
 
     /// Returns the gas that raises the destination's price: the message's own and the `computation_gas` of its call,

@@ -1,7 +1,7 @@
 //! What a send pays its destination, and the rate at which a channel accepts messages (`journal/message-fees.md`).
 
 use alloy_primitives::U256;
-use interlane_primitives::{Amount, ChainIndex, DrainTime, FeeParameters, GATEWAY_ADDRESS, Message, RulesVersion};
+use interlane_primitives::{Amount, ChainIndex, DrainTime, FeeParameters, GATEWAY_ADDRESS, Message};
 
 use super::balances::{read_slot, replace_slot};
 use super::precompile::{Failure, PrecompileCall};
@@ -10,7 +10,7 @@ use crate::gas::compute_message_gas;
 
 /// A channel's token bucket holds this much of its destination's target.
 const BUCKET_CAPACITY_MS: u64 = 10_000;
-/// It refills at this multiple of the target, so a sender that keeps it empty raises the channel's price.
+/// It refills at this multiple of the target, so a sender that keeps it empty raises the destination's price.
 const BUCKET_REFILL_FACTOR: u64 = 2;
 
 /// The fee of one send, and the gas that paid for it.
@@ -30,7 +30,7 @@ pub fn charge_message_fee(
 ) -> Result<PaidFee, Failure> {
     let parameters = call.gateway.registry.chain_fees[usize::from(destination.0)];
     let message_gas = compute_message_gas(message.gas_limit, message.payload.len());
-    let channel_drain_time = take_channel_gas(call, destination, message, &parameters, message_gas)?;
+    take_channel_gas(call, destination, message, &parameters, message_gas)?;
     let gas_price = call.gateway.fee_gas_price;
     if gas_price == 0 {
         return Ok(PaidFee::default());
@@ -38,8 +38,6 @@ pub fn charge_message_fee(
     let drain_times = &call.gateway.drain_times_ms;
     let drain_time_ms =
         drain_times.binary_search_by_key(&destination, |&(chain, _)| chain).map_or(0, |index| drain_times[index].1);
-    // The destination does not count the fees that a flood forwards, so the channel's own backlog prices that flood.
-    let drain_time_ms = drain_time_ms.max(channel_drain_time.to_ms().saturating_sub(BUCKET_CAPACITY_MS));
     let base_fee = parameters.compute_base_fee(drain_time_ms, call.gateway.timestamp_ms);
     let amount = Amount::from(message_gas) * Amount::from(base_fee);
     let (required_gas, available_gas) = (amount.div_ceil(gas_price), call.get_remaining_gas());
@@ -53,17 +51,16 @@ pub fn charge_message_fee(
     Ok(PaidFee { amount, gas })
 }
 
-/// The gateway's storage slot at the destination's index holds the time at which the bucket is full again. From rules
-/// version 3, its next 64 bits hold the drain time of the channel's paid messages. Returns that before `message`.
+/// The gateway's storage slot at the destination's index holds the time at which the bucket is full again.
 fn take_channel_gas(
     call: &mut PrecompileCall,
     destination: ChainIndex,
     message: &Message,
     parameters: &FeeParameters,
     message_gas: u64,
-) -> Result<DrainTime, Failure> {
+) -> Result<(), Failure> {
     let (slot, timestamp_ms) = (U256::from(destination.0), call.gateway.timestamp_ms);
-    let [full_time, drain_time, ..] = read_slot(call.journal, GATEWAY_ADDRESS, slot).into_limbs().map(DrainTime);
+    let full_time = DrainTime(read_slot(call.journal, GATEWAY_ADDRESS, slot).saturating_to());
     let next_full_time =
         parameters.advance_drain_time(full_time, timestamp_ms, message_gas.div_ceil(BUCKET_REFILL_FACTOR));
     let empty_time = DrainTime::from_ms(timestamp_ms.saturating_add(BUCKET_CAPACITY_MS / BUCKET_REFILL_FACTOR));
@@ -71,9 +68,6 @@ fn take_channel_gas(
     if next_full_time > empty_time && full_time > DrainTime::from_ms(timestamp_ms) {
         return Err(IGateway::ChannelRateExceeded { chainId: message.destination.0 }.into());
     }
-    let is_counted = call.gateway.registry.rules_version >= RulesVersion::V3 && call.gateway.fee_gas_price > 0;
-    let next_drain_time =
-        if is_counted { parameters.advance_drain_time(drain_time, timestamp_ms, message_gas) } else { drain_time };
-    replace_slot(call.journal, GATEWAY_ADDRESS, slot, U256::from_limbs([next_full_time.0, next_drain_time.0, 0, 0]));
-    Ok(drain_time)
+    replace_slot(call.journal, GATEWAY_ADDRESS, slot, U256::from(next_full_time.0));
+    Ok(())
 }

@@ -32,7 +32,7 @@ use revm::interpreter::interpreter::EthInterpreter;
 use self::database::StateDatabase;
 use self::gateway_state::GatewayState;
 use self::handler::ChainHandler;
-pub use self::message_fee::PaidFee;
+use self::message_fee::PaidFee;
 use self::message_state::{MessageState, has_message_state, read_callback_costs, replace_message_state};
 use self::precompile::Precompiles;
 pub use self::precompile::is_ethereum_precompile;
