@@ -406,7 +406,7 @@ export class PaymentSender {
     const identity = { networkId, chainId: this.#chain.id, sender: this.#address, nonce, data: prepared.data };
     let payment: Payment = { ...identity, hash: null, raw: null, isWalletManaged, firstBlock };
     if (isWalletManaged) await this.#checkWalletChain(limit);
-    else payment = { ...payment, ...(await this.#signTransaction(prepared, nonce)) };
+    else payment = { ...payment, ...(await this.#signTransaction(prepared, nonce, limit)) };
     await onSigned?.({ ...payment });
     // The wallet can still answer after `limit`, and `onSigned` then gets the hash.
     const recordPayment = async () => {
@@ -422,13 +422,15 @@ export class PaymentSender {
     }
   }
 
-  async #signTransaction(prepared: PreparedCall, nonce: number): Promise<{ raw: Hex; hash: Hash }> {
-    const raw = await this.client.account.signTransaction!({
+  /** A signature that comes after `limit` is discarded. */
+  async #signTransaction(prepared: PreparedCall, nonce: number, limit: TimeLimit): Promise<{ raw: Hex; hash: Hash }> {
+    const signing = this.client.account.signTransaction!({
       ...prepared,
       type: "eip1559",
       chainId: this.#chain.id,
       nonce,
     });
+    const raw = await enforceLimit(Promise.resolve(signing), limit, WALLET_TIMEOUT_MESSAGE);
     return { raw, hash: keccak256(raw) };
   }
 
@@ -519,7 +521,7 @@ export class PaymentSender {
     const isLocal = this.client.account.type === "local";
     for (let nonce = lastNonce; nonce >= minNonce; nonce--) {
       if (isLocal) {
-        transactions.unshift(await decodeTransaction((await this.#signTransaction(prepared, nonce)).raw));
+        transactions.unshift(await decodeTransaction((await this.#signTransaction(prepared, nonce, limit)).raw));
         hashes.push(transactions[0].hash);
       } else if (nonce >= firstUnusedNonce) {
         await this.#checkWalletChain(limit);
@@ -529,7 +531,7 @@ export class PaymentSender {
       }
     }
     // The bytes are the same each time, so this finds an earlier cancellation.
-    if (isLocal && hashes.length === 0) hashes.push((await this.#signTransaction(prepared, payment.nonce)).hash);
+    if (isLocal && hashes.length === 0) hashes.push((await this.#signTransaction(prepared, payment.nonce, limit)).hash);
     return { hash: hashes[0], transactions, firstUnusedNonce };
   }
 }

@@ -714,6 +714,18 @@ test("an abort ends a wallet action while every endpoint hangs", { timeout: 120_
   }
 });
 
+test("a signer that does not answer holds no call past its limit", { timeout: 60_000 }, async (context) => {
+  const controller = new AbortController();
+  const sender = createWalletClient({
+    account: { ...account, signTransaction: () => (controller.abort(), new Promise<never>(() => {})) },
+    chain: plainWallet.chain,
+    transport: createTransport(network, source.name),
+  }).extend(interlaneActions(structuredClone(network)));
+  await assert.rejects(sender.sendMessage({ ...createPayment(), signal: controller.signal }), { name: "AbortError" });
+  await assert.rejects(sender.sendMessage({ ...createPayment(), timeoutMs: 1 }), { name: "TimeoutError" });
+  await catchUnresolved(sender.cancelPayment(await losePayment(context, createPayment()), { timeoutMs: 2000 }));
+});
+
 test("a transaction is forced although every endpoint of its rollup hangs", async (context) => {
   const parameters = createPayment();
   const { raw, hash } = await losePayment(context, parameters);
