@@ -1,15 +1,21 @@
 //! `interlane keygen`, `genesis` and `host`: the steps of a deployment on many machines.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use interlane_api::NetworkFile;
 use interlane_node::{
-    AllocationFile, HostDirectory, PublicKeys, assemble_network, files, get_allocation_path, get_unix_time_ms,
-    import_allocations, keys, listen_for_termination, monitoring, supervise_nodes, topology::Topology,
+    AllocationFile, HostDirectory, NodeError, PublicKeys, assemble_network, files, get_allocation_path,
+    get_unix_time_ms, import_allocations, keys, listen_for_termination, monitoring, supervise_nodes,
+    topology::Topology,
 };
 
+use crate::output::print_diagnostic;
+
 pub const ALLOCATION_DIRECTORY: &str = "allocations";
+const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct KeygenArgs {
@@ -60,7 +66,9 @@ pub fn assemble_genesis(args: GenesisArgs) -> anyhow::Result<()> {
         eprintln!("warning: {risk}");
     }
     if topology.governors.is_empty() {
-        eprintln!("warning: the topology has no governors, so no rollup, asset, key or address can ever be changed");
+        eprintln!(
+            "warning: the topology has no governors, so no rollup, asset, key, address or fee can ever be changed"
+        );
     }
     let (network_path, now_ms) = (args.output_dir.join("network.json"), get_unix_time_ms());
     let timestamp_ms = args.timestamp_ms.unwrap_or(now_ms);
@@ -119,15 +127,34 @@ fn link_allocations(network_path: &Path, network_file: &NetworkFile, directory: 
     Ok(())
 }
 
+/// Repeats `write` while it fails for lack of disk space, and reports the first such failure. It blocks the thread.
+pub fn retry_while_disk_full<T>(mut write: impl FnMut() -> Result<T, NodeError>) -> Result<T, NodeError> {
+    let mut is_reported = false;
+    loop {
+        match write() {
+            Err(NodeError::File { path, error })
+                if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+            {
+                if !std::mem::replace(&mut is_reported, true) {
+                    print_diagnostic(format!("warning: waiting for disk space to write {}: {error}", path.display()));
+                }
+                std::thread::sleep(DISK_FULL_RETRY_INTERVAL);
+            }
+            result => return result,
+        }
+    }
+}
+
 pub async fn run_host(args: HostArgs) -> anyhow::Result<()> {
     let (topology, network_file) = (Topology::read(&args.topology)?, NetworkFile::read(&args.network)?);
     let directory = HostDirectory::new(&args.data_dir)?;
     link_allocations(&args.network, &network_file, &directory)?;
-    let nodes = directory.configure_nodes(&topology, &args.host, &network_file)?;
+    let configure_nodes = || directory.configure_nodes(&topology, &args.host, &network_file);
     if args.configure_only {
-        nodes.iter().for_each(|node| println!("{}", node.config_path.display()));
+        configure_nodes()?.iter().for_each(|node| println!("{}", node.config_path.display()));
         return Ok(());
     }
+    let nodes = retry_while_disk_full(configure_nodes)?;
     monitoring::initialize_logging(&topology.settings.process)?;
     ensure!(!nodes.is_empty(), "host {} has no nodes", args.host);
     let executable = std::env::current_exe().context("cannot find the interlane program")?;
@@ -137,4 +164,22 @@ pub async fn run_host(args: HostArgs) -> anyhow::Result<()> {
         result = supervise_nodes(&executable, &directory, &args.host, &nodes) => result?,
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_is_repeated_only_while_the_disk_is_full() {
+        let write_files = |paths: [&str; 2]| {
+            let mut paths = paths.into_iter().map(PathBuf::from);
+            retry_while_disk_full(|| {
+                let path = paths.next().unwrap();
+                std::fs::write(&path, "version = 1").map_err(|error| NodeError::File { path, error })
+            })
+        };
+        write_files(["/dev/full", "/dev/null"]).unwrap();
+        write_files(["/dev/null/node.toml", "/dev/null"]).unwrap_err();
+    }
 }

@@ -8,7 +8,7 @@ use interlane_client::parse::parse_chain;
 use interlane_node::{CONFIG_VERSION, ListenConfig, NodeConfig, Settings, files, keys};
 use interlane_replica::Upstream;
 
-use crate::deployment::ALLOCATION_DIRECTORY;
+use crate::deployment::{ALLOCATION_DIRECTORY, retry_while_disk_full};
 use crate::network_path::NetworkPath;
 
 #[derive(clap::Args)]
@@ -83,6 +83,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         settings,
     };
     let config_path = directory.join("replica.toml");
-    files::write_toml(&config_path, &config)?;
+    retry_while_disk_full(|| files::write_toml(&config_path, &config))?;
     Ok(interlane_node::run_node(&config_path)?)
 }
