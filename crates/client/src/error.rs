@@ -71,6 +71,16 @@ impl ClientError {
         self.get_code() == Some(expected as i32)
     }
 
+    /// Returns whether a wait has timed out after a report that the transaction's fee cap is below the base fee. The
+    /// report is not proved, and the base fee can fall, so the transaction may still execute.
+    pub fn is_underpriced(&self) -> bool {
+        match self {
+            Self::Unresolved { cause, .. } => cause.is_underpriced(),
+            Self::Timeout { operation, .. } => operation.contains("max fee per gas less than block base fee"),
+            _ => false,
+        }
+    }
+
     /// Returns the JSON-RPC code of a refusal.
     pub(crate) fn get_code(&self) -> Option<i32> {
         if let Self::Refused { code, .. } = self { Some(*code) } else { None }

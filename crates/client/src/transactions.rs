@@ -3,10 +3,10 @@
 //! An endpoint that has seen a signed transaction can submit it at any later time, whatever it answered. So no refusal
 //! ends a wait here: only a receipt, the use of the nonce by another transaction, or the timeout does.
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{Bytes, U64};
 use alloy_sol_types::SolCall;
 use interlane_api::InterlaneApiClient;
-use interlane_execution::Wallet;
+use interlane_execution::{Transaction, TransactionError, Wallet};
 use interlane_primitives::{Address, ChainId, Hash};
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
@@ -190,12 +190,23 @@ impl Client {
         signed_fee: Option<SignedTransaction>,
     ) -> Result<TransactionReceipt, ClientError> {
         let last_failure = LastFailure::default();
-        let execution = self.observe_submission(
-            transaction,
-            &last_failure,
-            self.pay_forcing_fee(payer, transaction, signed_fee, &last_failure),
-        );
+        let submission = async {
+            self.pay_forcing_fee(payer, transaction, signed_fee, &last_failure).await?;
+            // A rollup skips an underpriced forced transaction without a refusal. This only explains the timeout.
+            self.check_fee_cap(transaction).await
+        };
+        let execution = self.observe_submission(transaction, &last_failure, submission);
         self.limit_finalization_time(transaction.hash, &last_failure, execution).await
+    }
+
+    /// Fails if an endpoint reports a base fee above the fee cap of `transaction`.
+    async fn check_fee_cap(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
+        let max_fee = Transaction::recover(transaction.raw.0.clone(), transaction.chain)?.max_fee_per_gas;
+        let fetch_base_fee = |rpc: HttpClient| async move {
+            Ok(rpc.request::<U64, _>("eth_baseFee", jsonrpsee::rpc_params![]).await?.to::<u64>())
+        };
+        let base_fee = self.get_endpoints(transaction.chain)?.fetch_answers(1, fetch_base_fee).await?[0];
+        if max_fee < base_fee.into() { Err(TransactionError::FeeTooLow { max_fee, base_fee }.into()) } else { Ok(()) }
     }
 
     /// Forces `transaction`, starting with `signed_fee` if there is one. It retries until it can sign a fee.

@@ -2,6 +2,8 @@
 
 import type { Payment } from "./payment.js";
 
+const UNDERPRICED_PATTERN = /max fee per gas less than block base fee|a node dropped it: underpriced/;
+
 /** An answer does not prove what it claims. */
 export class VerificationError extends Error {
   override name = "VerificationError";
@@ -29,8 +31,10 @@ export class PaymentUnresolvedError extends TimeoutError {
     readonly payment: Payment,
     cause?: unknown,
   ) {
-    const advice = "pass error.payment to resumePayment or cancelPayment, and do not send it again";
     const reason = cause instanceof Error ? ` (${"details" in cause ? cause.details : cause.message})` : "";
+    const advice = UNDERPRICED_PATTERN.test(reason)
+      ? "its fee cap is below the base fee, so pass error.payment to cancelPayment, and send it again only if that returns cancelled"
+      : "pass error.payment to resumePayment or cancelPayment, and do not send it again";
     super(`${describePayment(payment)} may have executed, or can still execute${reason}; ${advice}`, { cause });
   }
 }

@@ -3,8 +3,8 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { numberToHex } from "viem";
-import { interlaneActions } from "../src/index.js";
+import { keccak256, numberToHex, parseTransaction } from "viem";
+import { interlaneActions, type Payment } from "../src/index.js";
 import { interlaneBinary, runProgram, startDevnet, waitUntil } from "./support/devnet.js";
 import { startFlood } from "./support/flood.js";
 import { assertError, getResult } from "./support/rpc.js";
@@ -101,4 +101,26 @@ test("governors raise an idle rollup's minimum after the delay, and wallets stil
   assert.equal((await idleWallet.getBlock({ blockNumber })).baseFeePerGas, 50_000n);
   // It fails unless the replay, across the rising prices and the change, gives every committed result.
   await runCommand("audit");
+});
+
+test("a resumed payment with an outdated fee cap names the cause and the remedy", async () => {
+  const client = createWallet(network, idle, 4).extend(interlaneActions(network));
+  const parameters = { destination: destination.name, recipient: client.account.address, amount: 1n };
+  let original: Payment;
+  const onSigned = (payment: Payment) => {
+    original = payment;
+    throw new Error("not submitted");
+  };
+  await assert.rejects(client.sendMessage({ ...parameters, onSigned }), /not submitted/);
+  const { to, data, value, gas, nonce } = parseTransaction(original!.raw!);
+  const raw = await client.signTransaction({ to, data, value, gas, nonce, maxFeePerGas: MIN_BASE_FEE / 2n });
+  const payment = { ...original!, raw, hash: keccak256(raw) };
+
+  const message = await waitUntil("a node's refusal", async () => {
+    const error = await client.interlane.resumePayment(payment, { timeoutMs: 2000 }).catch((cause) => cause);
+    return /less than block base fee/.test(error.message) && error.message;
+  });
+  assert.match(message, /so pass error.payment to cancelPayment, and send it again only if that returns cancelled$/);
+  assert.deepEqual(await client.cancelPayment(payment), { status: "cancelled" });
+  assert.equal((await client.waitForMessageOutcome({ hash: await client.sendMessage(parameters) })).status, "executed");
 });

@@ -38,11 +38,13 @@ pub struct UnresolvedPayment {
     message_id: Option<MessageId>,
     /// Whether the cause is [`ClientError::OutcomePruned`].
     is_pruned: bool,
+    /// Whether the cause is one for which [`ClientError::is_underpriced`] holds.
+    is_underpriced: bool,
 }
 
 impl UnresolvedPayment {
     pub fn new(hash: Hash) -> Self {
-        Self { hash, message_id: None, is_pruned: false }
+        Self { hash, message_id: None, is_pruned: false, is_underpriced: false }
     }
 
     /// Returns the payment of `message`, whose outcome is not final. Its id stands in for a pruned transaction's hash.
@@ -61,6 +63,12 @@ impl std::fmt::Display for UnresolvedPayment {
             None if self.is_pruned => write!(
                 formatter,
                 "the payment may have happened; check the recipient's balance, then delete the record with `interlane cancel {}`",
+                self.hash
+            ),
+            None if self.is_underpriced => write!(
+                formatter,
+                "the base fee has risen above the signed fee cap, and the payment may still happen if it falls; to pay \
+                 the current price, run `interlane cancel {}`, and if that succeeds, send the payment again",
                 self.hash
             ),
             None => write!(formatter, "the payment may still happen; run {resume} or `interlane cancel {}`", self.hash),
@@ -101,7 +109,8 @@ impl<'a> Payment<'a> {
         }
         let cause = result.as_ref().err().and_then(anyhow::Error::downcast_ref);
         let is_pruned = matches!(cause, Some(ClientError::OutcomePruned { .. }));
-        result.context(UnresolvedPayment { is_pruned, ..unresolved })
+        let is_underpriced = cause.is_some_and(ClientError::is_underpriced);
+        result.context(UnresolvedPayment { is_pruned, is_underpriced, ..unresolved })
     }
 
     /// Makes `transaction` this command's payment.

@@ -5,7 +5,9 @@ use std::process::{Output, Stdio};
 
 use futures::future::join_all;
 use interlane_api::{MessageStatus, NetworkFile, Role, Status};
-use interlane_client::{Cancellation, Client, ClientError, Deadline, SendRequest, Wallet};
+use interlane_client::{Cancellation, Client, ClientError, Deadline, SendRequest, SignedTransaction, Wallet};
+use interlane_execution::UnsignedTransaction;
+use interlane_node::local::LocalSpec;
 use interlane_primitives::{Address, Hash};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -218,4 +220,51 @@ async fn an_endpoint_of_another_network_gets_no_transaction() {
 async fn the_whole_balance_is_sent_with_a_priority_fee() {
     let devnet = TestDevnet::start().await;
     expect_success(devnet.run_command("send --from rollup-0 --to rollup-1 --amount max --priority-fee 1").await);
+}
+
+#[tokio::test]
+async fn a_repeated_payment_with_an_outdated_fee_cap_names_the_cause_and_the_remedy() {
+    let mut spec = LocalSpec::default();
+    spec.fees.min_base_fee = Some(1000);
+    let devnet = TestDevnet::start_with_spec(spec).await;
+    let network = &devnet.devnet.network_file;
+    let (chain, wallet) =
+        (network.rollups[0].chain_id, Wallet::from_private_key(network.accounts[0].private_key).unwrap());
+    let get_record_path = |hash: Hash| devnet.directory.path().join(format!("interlane/payments/{hash}.json"));
+
+    // The record of an executed payment is rewritten to one that was signed at a base fee of 100.
+    let path = get_record_path(expect_unresolved(devnet.run_command(&format_send(1, "--timeout 1ms --json")).await));
+    let mut record: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    let executed = serde_json::from_value(record["transaction"].take()).unwrap();
+    Client::new(network.clone()).unwrap().execute_transaction(&executed).await.unwrap();
+    let unsigned = UnsignedTransaction {
+        chain,
+        nonce: 1,
+        gas_limit: 21_000,
+        fee_cap: 157,
+        to: Some(RECIPIENT),
+        ..Default::default()
+    };
+    let outdated = SignedTransaction::decode(chain, wallet.sign_transaction(unsigned).into()).unwrap();
+    record["transaction"] = json!(outdated);
+    std::fs::remove_file(path).unwrap();
+    std::fs::write(get_record_path(outdated.hash), record.to_string()).unwrap();
+
+    for route in ["", "--force"] {
+        // On a loaded machine, a short wait can end before any node has answered.
+        let mut diagnostics = String::new();
+        for timeout_seconds in [2, 8, 32] {
+            let output = devnet.run_command(&format_send(1, &format!("--timeout {timeout_seconds}s {route}"))).await;
+            assert_eq!(output.status.code(), Some(3), "{output:?}");
+            diagnostics = String::from_utf8(output.stderr).unwrap();
+            if diagnostics.contains("max fee 157") {
+                break;
+            }
+        }
+        let remedy = format!("to pay the current price, run `interlane cancel {}`", outdated.hash);
+        assert!(diagnostics.contains("max fee 157") && diagnostics.contains(&remedy), "route {route:?}: {diagnostics}");
+    }
+    expect_success(devnet.run_command(&format!("cancel {}", outdated.hash)).await);
+    expect_success(devnet.run_command(&format_send(1, "")).await);
+    assert_eq!(get_received_amount(network).await, 2);
 }
