@@ -16,3 +16,4 @@ Settled by a model developer.
 | The index of ids may fill without a snapshot | The fix of WRONG-42 does not depend on a snapshot. Not run separately |
 | The index of ids may be stale on a node that copies entries without their blocks | Not reproduced. Each copied page changes the backfill version, which updates the index. `entries_that_are_copied_without_their_blocks_are_found_by_id` looks up ids before and after a copy in simulation, and was seen to fail with that version ignored. Such a message gets error 4444, with its known steps once its entry is there |
 | Once, after all verifiers were paused for 120 s, a transfer was not finalized within 60 s | Unexplained; the logs were not kept, and the machine was heavily loaded. In 11 further pauses of that length on real processes, the next transfer took at most 3.6 s |
+| Step 4 of the upgrade from 0.4.0 is refused without governors, which leaves viem without headroom | The refusal reproduced on four upgraded hosts, and the changelog now says what such a network gets. Failing wallets did not: at a minimum of 1 wei and a flood at twice the target, the price rose to 11 wei in 170 s, and all 1,814 transfers of viem 2.58 succeeded, 878 of them with `estimateFeesPerGas`. The suggested priority fee lifts viem's cap to `eth_gasPrice`. Steeper floods and slow signers were not tried. Letting validators set fees would give them a power over funds, and a raise at the activation would change prices without the notice, so the rules stay |
