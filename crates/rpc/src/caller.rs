@@ -126,10 +126,10 @@ impl Caller {
         self.sent_signals.lock().pop();
     }
 
-    /// Counts the finished answer of `byte_count` bytes as unsent.
-    pub fn queue_answer(&self, byte_count: usize) {
+    /// Counts the finished answer of `byte_count` bytes as unsent, and returns the senders of its signals.
+    pub fn queue_answer(&self, byte_count: usize) -> Vec<oneshot::Sender<()>> {
         self.memory.add_unsent_bytes(byte_count);
-        self.memory.signal_when_sent(std::mem::take(&mut self.sent_signals.lock()));
+        std::mem::take(&mut self.sent_signals.lock())
     }
 
     pub fn release_answer(&self) {

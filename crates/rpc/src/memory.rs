@@ -76,6 +76,8 @@ impl ConnectionMemory {
     }
 
     /// Sends each of `signals` once the connection has written the bytes that are unsent now, and drops it otherwise.
+    ///
+    /// Only for HTTP. On a WebSocket, the count includes notifications that are written later or never.
     pub fn signal_when_sent(&self, signals: Vec<oneshot::Sender<()>>) {
         let counts = &mut *self.counts.lock();
         let end = counts.sent + counts.unsent;

@@ -7,10 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { toHex } from "viem";
 import { repositoryRoot, startDevnet } from "./support/devnet.js";
 import { createRequest, getResult, postJson } from "./support/rpc.js";
-import { createWallet, waitForSuccess } from "./support/wallet.js";
-
-/** Deploys a contract that emits 2,500 logs of 512 bytes in each call. */
-const EMITTER_CREATION_CODE = "0x60128060095f395ff36109c45b6102005fa0600190038060035700";
+import { createWallet, EMITTER_CREATION_CODE, waitForSuccess } from "./support/wallet.js";
 
 const settingsPath = join(repositoryRoot, "sdk/typescript/test/support/small-responses.toml");
 const { network } = await startDevnet("--settings", settingsPath);

@@ -93,7 +93,7 @@ mod tests {
         }
 
         fn send_answer(self) -> Vec<u64> {
-            self.caller.queue_answer(1);
+            self.caller.memory.signal_when_sent(self.caller.queue_answer(1));
             self.caller.memory.release_sent_bytes(1);
             self.logs
         }
@@ -116,7 +116,10 @@ mod tests {
                     10..16 => received.extend(std::mem::replace(request, Request::new()).send_answer()),
                     // The connection closes before or after its answer is queued.
                     16 => *request = Request::new(),
-                    17 | 18 => std::mem::replace(request, Request::new()).caller.queue_answer(1),
+                    17 | 18 => {
+                        let caller = std::mem::replace(request, Request::new()).caller;
+                        caller.memory.signal_when_sent(caller.queue_answer(1));
+                    }
                     // A restart keeps the position, which is what the filter's file holds.
                     _ => {
                         (cursor, requests) =

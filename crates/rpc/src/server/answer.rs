@@ -4,6 +4,7 @@
 //! deny an admitted transaction.
 
 use alloy_primitives::{Bytes, keccak256};
+use futures::channel::oneshot;
 use jsonrpsee::core::server::MethodResponse;
 use jsonrpsee::types::error::{OVERSIZED_RESPONSE_CODE, reject_too_big_batch_response};
 use jsonrpsee::types::{ErrorObjectOwned, Params};
@@ -24,6 +25,8 @@ const SMALL_RESPONSE_BYTES: usize = 384;
 /// The text to send for one message, which counts as unsent, and the subscriptions that may notify after it.
 pub(super) struct Answer {
     pub text: String,
+    /// Sent once `text` is written to the socket.
+    pub sent_signals: Vec<oneshot::Sender<()>>,
     pub subscriptions: Vec<Notifications>,
 }
 
@@ -124,7 +127,7 @@ impl<'a> AnswerBudget<'a> {
     }
 
     fn finish_text(self, text: String) -> Answer {
-        Caller::get_current().queue_answer(text.len());
-        Answer { text, subscriptions: self.state.into_inner().subscriptions }
+        let sent_signals = Caller::get_current().queue_answer(text.len());
+        Answer { text, sent_signals, subscriptions: self.state.into_inner().subscriptions }
     }
 }

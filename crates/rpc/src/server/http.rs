@@ -82,7 +82,9 @@ pub(super) async fn answer_request(session: Session, request: HttpRequest) -> Ht
     match tokio::time::timeout(Duration::from_millis(timeout_ms.get()), body).await {
         Ok(Ok(body)) => {
             let answer = session.answer_message(&body, None).await;
-            create_json_response(StatusCode::OK, answer.map(|answer| answer.text).unwrap_or_default())
+            let (text, sent_signals) = answer.map(|answer| (answer.text, answer.sent_signals)).unwrap_or_default();
+            session.peer.memory.signal_when_sent(sent_signals);
+            create_json_response(StatusCode::OK, text)
         }
         Ok(Err(refusal)) => {
             let max_bytes = MAX_DISCARDED_BYTES.max(config.max_request_bytes as usize);

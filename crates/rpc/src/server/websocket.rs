@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use futures::io::{BufReader, BufWriter};
 use hyper::StatusCode;
 use hyper::upgrade::Upgraded;
@@ -28,7 +29,9 @@ const MAX_OUTGOING_MESSAGES: usize = 256;
 const MAX_PING_INTERVAL: Duration = Duration::from_secs(30);
 
 type Stream = BufReader<BufWriter<TrackedStream<TokioIo<Upgraded>>>>;
-type Outgoing = mpsc::Sender<String>;
+/// A message's text, and the signals to send once it is written to the socket.
+type OutgoingMessage = (String, Vec<oneshot::Sender<()>>);
+type Outgoing = mpsc::Sender<OutgoingMessage>;
 
 /// Answers the handshake `request`, and serves the connection once it is upgraded.
 pub(super) fn upgrade_connection(session: Session, request: HttpRequest) -> HttpResponse {
@@ -61,7 +64,7 @@ pub(super) fn upgrade_connection(session: Session, request: HttpRequest) -> Http
 
 async fn write_messages(
     mut sender: Sender<Stream>,
-    mut queue: mpsc::Receiver<String>,
+    mut queue: mpsc::Receiver<OutgoingMessage>,
     ping_interval: Duration,
 ) -> Result<(), Error> {
     let (mut pings, mut messages) = (interval(ping_interval), Vec::new());
@@ -69,8 +72,12 @@ async fn write_messages(
     loop {
         tokio::select! {
             1.. = queue.recv_many(&mut messages, MAX_OUTGOING_MESSAGES) => {
-                for message in messages.drain(..) {
-                    sender.send_text_owned(message).await?;
+                for (text, sent_signals) in messages.drain(..) {
+                    sender.send_text_owned(text).await?;
+                    for signal in sent_signals {
+                        sender.flush().await?;
+                        signal.send(()).ok();
+                    }
                 }
             }
             _ = pings.tick() => sender.send_ping([][..].try_into().expect("an empty payload fits a ping")).await?,
@@ -107,7 +114,7 @@ async fn read_messages(
             Err(error) => {
                 let refusal = std::iter::from_fn(|| reservations.try_recv().ok()).find_map(Result::err);
                 let Some(refusal) = refusal else { return Err(error) };
-                outgoing.send(refusal).await.ok();
+                outgoing.send((refusal, Vec::new())).await.ok();
                 if !matches!(error, Error::MessageTooLarge { .. }) {
                     // Closing a socket with unread bytes resets it, which can discard the refusal.
                     tokio::time::sleep(REFUSAL_TIMEOUT).await;
@@ -133,7 +140,7 @@ async fn answer_message(
     };
     drop((message, reservation));
     if let Some(answer) = answer
-        && outgoing.send(answer.text).await.is_ok()
+        && outgoing.send((answer.text, answer.sent_signals)).await.is_ok()
     {
         for notifications in answer.subscriptions {
             tokio::spawn(forward_notifications(notifications, outgoing.clone()));
@@ -144,7 +151,7 @@ async fn answer_message(
 async fn forward_notifications(mut notifications: Notifications, outgoing: Outgoing) {
     let forward_all = async {
         while let Some(notification) = notifications.receiver.recv().await {
-            outgoing.send(Box::<str>::from(notification).into()).await.ok();
+            outgoing.send((Box::<str>::from(notification).into(), Vec::new())).await.ok();
         }
     };
     tokio::select! {

@@ -29,3 +29,6 @@ export async function deployContract(wallet: Wallet, name: string, args: unknown
   const receipt = await waitForSuccess(wallet, await wallet.deployContract({ abi, bytecode, args }));
   return { abi, address: receipt.contractAddress as Address };
 }
+
+/** Deploys a contract that emits 2,500 logs of 512 bytes in each call. */
+export const EMITTER_CREATION_CODE = "0x60128060095f395ff36109c45b6102005fa0600190038060035700";
