@@ -84,6 +84,11 @@ impl ConnectionMemory {
         counts.sent_signals.extend(signals.into_iter().map(|signal| (end, signal)));
     }
 
+    /// Returns whether a signal of [`Self::signal_when_sent`] waits for the connection's writes.
+    pub fn has_sent_signals(&self) -> bool {
+        !self.counts.lock().sent_signals.is_empty()
+    }
+
     fn release_bytes(&self, counts: &mut ByteCounts, byte_count: usize) {
         counts.total -= byte_count;
         self.budget.subtract(&counts.client_usage, byte_count);

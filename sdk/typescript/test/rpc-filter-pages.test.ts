@@ -4,8 +4,8 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { toHex } from "viem";
-import { repositoryRoot, startDevnet } from "./support/devnet.js";
+import { type Hex, toHex } from "viem";
+import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
 import { createRequest, getResult, postJson } from "./support/rpc.js";
 import { createWallet, EMITTER_CREATION_CODE, waitForSuccess } from "./support/wallet.js";
 
@@ -45,4 +45,23 @@ test("a filter returns every log once and in order although pages are refused", 
     assert.deepEqual(positions, expected);
     assert.deepEqual(await getResult(rpcUrls[0], "eth_getFilterChanges", id), []);
   }
+});
+
+test("a filter keeps its old logs if the answer of eth_getFilterLogs is refused", async () => {
+  const code = EMITTER_CREATION_CODE.replace("6109c4", "6107d0") as Hex;
+  const { contractAddress: to } = await waitForSuccess(wallet, await wallet.sendTransaction({ data: code }));
+  const receipt = await waitForSuccess(wallet, await wallet.sendTransaction({ to, gas: 12_000_000n }));
+  const id = await getResult(rpcUrls[0], "eth_newFilter", { address: to, fromBlock: toHex(receipt.blockNumber) });
+  const batch = [
+    createRequest("eth_getTransactionReceipt", [receipt.transactionHash], 0),
+    createRequest("eth_getFilterLogs", [id]),
+  ];
+  await waitUntil("the refusal", async () => (await postJson(rpcUrls[0], batch))[1].error?.code === -32011);
+  const logs = [];
+  while (logs.length < 2_000) {
+    const page = await getResult(rpcUrls[0], "eth_getFilterChanges", id);
+    assert.notDeepEqual(page, []);
+    logs.push(...page);
+  }
+  assert.equal(logs.length, 2_000);
 });

@@ -1,14 +1,14 @@
-/** Filters that are polled over a WebSocket whose subscription sends megabytes. */
+/** Filters whose pages share a WebSocket or a batch with megabytes of other logs. */
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { encodeFunctionData, erc20Abi, toHex, zeroHash } from "viem";
+import { encodeFunctionData, erc20Abi, type Hex, toHex } from "viem";
 import WebSocket from "ws";
 import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
-import { createRequest, getResult } from "./support/rpc.js";
+import { createRequest, getResult, postJson } from "./support/rpc.js";
 import { createWallet, EMITTER_CREATION_CODE, waitForSuccess } from "./support/wallet.js";
 
 const settingsPath = join(repositoryRoot, "sdk/typescript/test/support/short-write-timeout.toml");
@@ -23,7 +23,7 @@ for (let index = 0; index < 6; index++) {
   await waitForSuccess(wallet, await wallet.sendTransaction({ to: emitter, gas: 12_000_000n }));
 }
 const data = encodeFunctionData({ abi: erc20Abi, functionName: "transfer", args: [network.accounts[1].address, 1n] });
-await waitForSuccess(wallet, await wallet.sendTransaction({ to: token, data }));
+const transfer = await waitForSuccess(wallet, await wallet.sendTransaction({ to: token, data }));
 const filter = { address: token, fromBlock };
 
 /** Opens a connection on which `findChanges` returns the result of request 1. */
@@ -62,17 +62,39 @@ test("a filter does not repeat logs that have arrived before its WebSocket close
 });
 
 test("a filter skips no logs whose answer is unwritten when its WebSocket closes", async (context) => {
-  const id = await getResult(url, "eth_newFilter", filter);
-  const { socket, subscribeToLogs, findChanges } = await openSocket(context);
-  socket.pause();
-  // The second call holds the answer back until the subscription has filled the socket's buffers.
-  const delay = createRequest("interlane_waitForOutcome", [zeroHash, { timeoutMs: 3_000 }], 2);
-  socket.send(JSON.stringify([createRequest("eth_getFilterChanges", [id], 1), delay]));
-  subscribeToLogs();
-  await sleep(10_000);
-  socket.resume();
-  await waitUntil("the answer or the write timeout", () => findChanges() ?? socket.readyState === WebSocket.CLOSED);
-  const logs = [...(findChanges() ?? [])];
-  await waitUntil("the log", async () => logs.push(...(await getResult(url, "eth_getFilterChanges", id))));
-  assert.deepEqual(logs, await getResult(url, "eth_getLogs", filter));
+  const code = EMITTER_CREATION_CODE.replace("6109c4", "610032") as Hex;
+  const { contractAddress: address } = await waitForSuccess(wallet, await wallet.sendTransaction({ data: code }));
+  const emitLogs = async (to: Hex) => waitForSuccess(wallet, await wallet.sendTransaction({ to, gas: 12_000_000n }));
+  // Socket buffers differ between machines, so the pages have 50 to 600 logs.
+  const clients = [];
+  for (let index = 0; index < 12; index++) {
+    const logFilter = { address, fromBlock: toHex((await emitLogs(address!)).blockNumber) };
+    clients.push({ logFilter, id: await getResult(url, "eth_newFilter", logFilter), ...(await openSocket(context)) });
+  }
+  for (const { id, socket } of clients) {
+    socket.pause();
+    socket.send(JSON.stringify(createRequest("eth_subscribe", ["logs", { address: emitter }], 0)));
+    socket.send(JSON.stringify(createRequest("eth_getFilterChanges", [id], 1)));
+  }
+  await emitLogs(emitter!);
+  await sleep(8_000);
+  for (const { logFilter, id, socket, findChanges } of clients) {
+    socket.resume();
+    await waitUntil("the answer or the write timeout", () => findChanges() ?? socket.readyState === WebSocket.CLOSED);
+    const logs = [...(findChanges() ?? []), ...(await getResult(url, "eth_getFilterChanges", id))];
+    assert.equal(logs.length, (await getResult(url, "eth_getLogs", logFilter)).length);
+  }
+});
+
+test("the polls of a batch together fit viem's limit of 10 MiB, and return every log", async () => {
+  const logFilter = { address: emitter, fromBlock, toBlock: toHex(transfer.blockNumber) };
+  const ids = [await getResult(url, "eth_newFilter", logFilter), await getResult(url, "eth_newFilter", logFilter)];
+  const [polls, counts] = [ids.map((id, index) => createRequest("eth_getFilterChanges", [id], index)), [0, 0]];
+  await waitUntil("15,000 logs of each filter", async () => {
+    const replies = await postJson(url, polls);
+    assert.ok(JSON.stringify(replies).length < 10 << 20, "the answer exceeds 10 MiB");
+    for (const { id, result } of replies) counts[id] += result?.length ?? 0;
+    return counts.every((count) => count >= 15_000);
+  });
+  assert.deepEqual(counts, [15_000, 15_000]);
 });

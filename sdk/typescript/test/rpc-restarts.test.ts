@@ -227,10 +227,10 @@ test("a filter repeats no logs after a crash right after its answer", { todo: "W
 });
 
 /** Polls the filter with `id` in a batch whose last call holds the answer back. `ending` resolves at its connection's end. */
-async function startStalledPoll(id: string) {
+async function startStalledPoll(id: string, method = "eth_getFilterChanges") {
   const markerId = await call("eth_newBlockFilter");
   const batch = [
-    createRequest("eth_getFilterChanges", [id], 0),
+    createRequest(method, [id], 0),
     createRequest("eth_uninstallFilter", [markerId], 1),
     createRequest("interlane_waitForOutcome", [zeroHash, { timeoutMs: 60_000 }], 2),
   ];
@@ -276,6 +276,23 @@ test("SIGTERM keeps the connection of a running poll open for a second", async (
   assert.ok(durationMs >= 1_000, `the connection closed after ${durationMs} ms`);
   assert.deepEqual(await call("eth_getFilterChanges", id), await call("eth_getLogs", filter));
 });
+
+// The restart is expected to fail: WRONG-56 in the README's known issues.
+for (const fault of ["closed connection", "restart"]) {
+  const options = { todo: fault === "restart" && "WRONG-56" };
+  test(`a filter keeps its old logs if eth_getFilterLogs ends through a ${fault}`, options, async () => {
+    const filter = { address: network.assets[1].address, fromBlock: "0x1" };
+    const id = await call("eth_newFilter", filter);
+    const { controller } = await startStalledPoll(id, "eth_getFilterLogs");
+    await (fault === "restart" ? restartOperator() : controller.abort());
+    const [logs, deadline] = [[] as unknown[], Date.now() + 10_000];
+    await waitUntil(
+      "the logs",
+      async () => logs.push(...(await call("eth_getFilterChanges", id))) || Date.now() > deadline,
+    );
+    assert.deepEqual(logs, await call("eth_getLogs", filter));
+  });
+}
 
 // Expected to fail: STUCK-70 in the README's known issues. Like viem, it reads the receipt only once.
 test("a wait for a confirmation on an idle chain outlives a restart", { todo: "STUCK-70" }, async () => {

@@ -59,12 +59,25 @@ impl InstalledFilter {
         Self { log_filter, cursor: FilterCursor::new(cursor).into(), first_new_number, _permit }
     }
 
-    /// Leaves the blocks from before the installation out of later polls, because the client has their logs.
-    pub fn skip_old_blocks(&self, chain: &Chain, id: U128) {
-        let mut cursor = self.cursor.lock();
-        let has_logs = cursor.get_position().block_number < self.first_new_number;
-        cursor.advance_to(LogCursor::at_block(self.first_new_number));
-        self.write_cursor(chain, id, &mut cursor, FilterEvent::Read { has_logs });
+    /// Leaves the blocks from before the installation out of later polls, unless the answer with their logs is lost.
+    pub fn skip_old_blocks(
+        self: &Arc<Self>,
+        chain: &Chain,
+        id: U128,
+        signal: SentSignal,
+        exit_guard: OwnedRwLockReadGuard<()>,
+    ) {
+        let (mut cursor, end) = (self.cursor.lock(), LogCursor::at_block(self.first_new_number));
+        let position = cursor.get_position();
+        if position < end && cursor.get_page_start().is_ok() {
+            cursor.advance_when_sent(end, signal.clone());
+            chain.node().runtime.spawn(chain.clone().store_sent_page(id, self.clone(), signal, exit_guard));
+        } else {
+            cursor.advance_to(end);
+        }
+        // Stored before the answer, so that a crash does not repeat the filter's whole past.
+        let event = FilterEvent::Read { has_logs: position < end };
+        self.write_cursor(chain, id, &mut FilterCursor::new(position.max(end)), event);
     }
 
     fn write_cursor(&self, chain: &Chain, id: U128, cursor: &mut FilterCursor, event: FilterEvent) {
@@ -104,6 +117,8 @@ impl InstalledFilter {
             self.write_cursor(chain, id, &mut cursor, FilterEvent::Read { has_logs: false });
             return Ok(PollResult::Changes(FilterChanges::Empty));
         } else if let Some(filter) = &self.log_filter {
+            // A library's limit on the size of an answer applies to a whole batch.
+            let max_bytes = max_bytes.saturating_sub(caller.page_bytes.load(Ordering::Relaxed));
             let page = scan_logs(view, filter, start, last_number, max_bytes)?;
             let end = page.next_cursor.unwrap_or(LogCursor::at_block(last_number + 1));
             if page.logs.is_empty() {
@@ -111,6 +126,7 @@ impl InstalledFilter {
                 self.write_cursor(chain, id, &mut cursor, FilterEvent::Read { has_logs: false });
             } else {
                 caller.reserve_answer(page.byte_count)?;
+                caller.page_bytes.fetch_add(page.byte_count, Ordering::Relaxed);
                 let signal = caller.watch_answer();
                 cursor.advance_when_sent(end, signal.clone());
                 chain.node().runtime.spawn(chain.clone().store_sent_page(id, self.clone(), signal, exit_guard));
@@ -303,7 +319,7 @@ impl Chain {
         }
     }
 
-    /// Stores the cursor of `filter` once the answer with `signal` is written to its socket.
+    /// Stores the cursor of `filter` once the answer with `signal` is written to its socket, or is lost.
     async fn store_sent_page(
         self,
         id: U128,
@@ -311,7 +327,8 @@ impl Chain {
         signal: SentSignal,
         exit_guard: OwnedRwLockReadGuard<()>,
     ) {
-        let (Ok(()), chain) = (signal.await, self.clone()) else { return };
+        signal.await.ok();
+        let chain = self.clone();
         let store_cursor =
             move |has_logs| filter.write_cursor(&chain, id, &mut filter.cursor.lock(), FilterEvent::Read { has_logs });
         // A crash before this write repeats the page, so it does not wait for a query thread. The sync does.

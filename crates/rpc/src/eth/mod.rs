@@ -295,9 +295,10 @@ impl EthApiServer for Chain {
         let filter = installed.log_filter.clone();
         let logs =
             self.get_logs(filter.ok_or_else(|| RpcError::new(ErrorCode::InvalidInput, "not a log filter"))?).await?;
-        let chain = self.clone();
+        let (chain, caller) = (self.clone(), Caller::get_current());
+        let exit_guard = self.node().exit_lock.clone().read_owned().await;
         let skip_old_blocks = move |_: &View| {
-            installed.skip_old_blocks(&chain, id);
+            installed.skip_old_blocks(&chain, id, caller.watch_answer(), exit_guard);
             Ok(logs)
         };
         Ok(self.query(skip_old_blocks).await?)

@@ -103,7 +103,7 @@ impl<'a> AnswerBudget<'a> {
             return create_error_response(RpcError::describe_unconfirmed(keccak256(transaction), cause));
         }
         // The filter's next poll returns these changes again.
-        if call.method == "eth_getFilterChanges" && has_result {
+        if matches!(&*call.method, "eth_getFilterChanges" | "eth_getFilterLogs") && has_result {
             Caller::get_current().fail_last_signal();
         }
         refusal

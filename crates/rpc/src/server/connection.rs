@@ -4,6 +4,7 @@
 //! stops reading while a write is blocked, and closes the connection if that lasts or if it is idle.
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
@@ -11,11 +12,23 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::connection_table::ConnectionPermit;
 use crate::Config;
 use crate::memory::ConnectionMemory;
+
+pub(super) trait PeerState {
+    /// Returns whether the next read would find the end of the stream.
+    fn has_peer_closed(&self) -> bool;
+}
+
+impl PeerState for TcpStream {
+    fn has_peer_closed(&self) -> bool {
+        matches!(socket2::SockRef::from(self).peek(&mut [MaybeUninit::uninit()]), Ok(0))
+    }
+}
 
 pub(super) struct Connection<S> {
     stream: S,
@@ -91,7 +104,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Connection<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for Connection<S> {
+impl<S: AsyncWrite + PeerState + Unpin> AsyncWrite for Connection<S> {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(context, &[io::IoSlice::new(bytes)])
     }
@@ -107,6 +120,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Connection<S> {
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
         self.check_timeout()?;
+        // The first write to a peer that has closed succeeds, and would pass a filter's page.
+        if self.memory.has_sent_signals() && self.stream.has_peer_closed() {
+            return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
+        }
         let result = match Pin::new(&mut self.stream).poll_write_vectored(context, slices) {
             Poll::Ready(result) => result.inspect(|&byte_count| self.memory.release_sent_bytes(byte_count)),
             Poll::Pending => {
@@ -141,6 +158,31 @@ mod tests {
     use super::*;
     use crate::memory::tests::create_memory;
     use crate::server::connection_table::ConnectionTable;
+
+    impl PeerState for DuplexStream {
+        fn has_peer_closed(&self) -> bool {
+            false
+        }
+    }
+
+    #[tokio::test]
+    async fn an_answer_to_a_peer_that_has_closed_does_not_count_as_sent() {
+        for has_closed in [false, true] {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let peer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let (stream, memory) = (listener.accept().await.unwrap().0, create_memory(0));
+            if has_closed {
+                drop(peer);
+                stream.readable().await.unwrap();
+            }
+            let (sender, signal) = futures::channel::oneshot::channel();
+            memory.add_unsent_bytes(1);
+            memory.signal_when_sent(vec![sender]);
+            let permit = ConnectionTable::new(1).acquire_permit(&Arc::default()).unwrap();
+            Connection::new(stream, &Config::default(), memory, Arc::new(permit.into())).write_u8(0).await.ok();
+            assert_eq!(signal.await.is_err(), has_closed);
+        }
+    }
 
     fn create_connection(write_timeout: Duration, idle_timeout: Duration) -> (Connection<DuplexStream>, DuplexStream) {
         let (stream, peer) = duplex(4);
