@@ -6,11 +6,10 @@
 use std::sync::LazyLock;
 
 use alloy_primitives::{address, hex};
-use interlane_primitives::{Address, Hash};
+use interlane_primitives::{Address, Hash, RulesVersion};
 use revm::state::Bytecode;
 
 use crate::ChainState;
-use crate::registry_view::RegistryView;
 
 /// The same on every rollup.
 pub const CREATE2_DEPLOYER_ADDRESS: Address = address!("0x4e59b44847b379578588920cA78FbF26c0B4956C");
@@ -31,14 +30,14 @@ impl ChainState {
     pub(crate) fn find_deployer_code(
         &self,
         address: Address,
-        registry: &RegistryView,
+        rules_version: RulesVersion,
     ) -> Option<&'static (Hash, Bytecode)> {
         static HASHED_CODE: LazyLock<(Hash, Bytecode)> = LazyLock::new(|| {
             let code = Bytecode::new_legacy(CODE.into());
             (code.hash_slow(), code)
         });
         let is_present = address == CREATE2_DEPLOYER_ADDRESS
-            && registry.prefix.has_create2_deployer
+            && rules_version >= RulesVersion::V3
             && !self.is_ledger()
             && !self.get_account(address).has_code;
         is_present.then(|| &*HASHED_CODE)

@@ -15,7 +15,6 @@ pub(crate) struct RegistryPrefix {
     pub asset_count: usize,
     pub fee_change_count: usize,
     pub rules_version: RulesVersion,
-    pub has_create2_deployer: bool,
 }
 
 impl RegistryPrefix {
@@ -25,19 +24,16 @@ impl RegistryPrefix {
             asset_count: anchor.asset_count.into(),
             fee_change_count: anchor.rules.fee_change_count as usize,
             rules_version: anchor.rules.version,
-            has_create2_deployer: anchor.rules.version >= RulesVersion::V3,
         }
     }
 
-    /// Takes every chain, asset and predeployed contract of `registry`, with the rules and fees at `height`.
+    /// Takes every chain and asset of `registry`, with the rules and fees at `height`.
     pub fn from_registry(registry: &Registry, height: Height) -> Self {
         Self {
             chain_count: registry.chains.len(),
             asset_count: registry.assets.len(),
             fee_change_count: registry.rules.get_fee_changes_at(height).len(),
             rules_version: registry.rules.get_version_at(height),
-            // Like an added token, it appears before an idle chain's next block.
-            has_create2_deployer: registry.rules.get_current_version() >= RulesVersion::V3,
         }
     }
 
@@ -71,7 +67,7 @@ pub(crate) struct RegistryView {
 
 impl RegistryView {
     pub fn new(registry: &Registry, own_index: ChainIndex, prefix: RegistryPrefix) -> Self {
-        let RegistryPrefix { chain_count, asset_count, fee_change_count, rules_version, .. } = prefix;
+        let RegistryPrefix { chain_count, asset_count, fee_change_count, rules_version } = prefix;
         let fee_changes = &registry.rules.fee_changes[..fee_change_count];
         let own_id = registry.chains.get(usize::from(own_index.0)).map(|spec| spec.id);
         let chains = registry.chains.iter().take(chain_count);

@@ -134,11 +134,12 @@ impl ChainState {
 
     /// Returns the bytecode at `address`. The gateway and the tokens of `registry` have code that no node runs.
     pub fn get_code(&self, address: Address, registry: &Registry) -> Bytes {
+        let block_version = registry.rules.get_version_at(self.header().anchor.height);
         let registry = self.get_current_registry_view(registry);
         if registry.is_precompile(address) {
             return get_precompile_code(address, registry.rules_version).1.original_bytes().0;
         }
-        if let Some((_, code)) = self.find_deployer_code(address, &registry) {
+        if let Some((_, code)) = self.find_deployer_code(address, block_version) {
             return code.original_bytes().0;
         }
         let hash = self.0.trie.get(&layout::derive_code_hash_key(address));

@@ -161,7 +161,7 @@ impl Database for StateDatabase {
             info.code_hash = self.parent.0.trie.get(&layout::derive_code_hash_key(address));
             // revm asks for the code if it needs it.
             info.code = None;
-        } else if let Some((hash, code)) = self.parent.find_deployer_code(address, &self.registry) {
+        } else if let Some((hash, code)) = self.parent.find_deployer_code(address, self.registry.rules_version) {
             (info.code_hash, info.code) = (*hash, Some(code.clone()));
         }
         Ok(Some(info))

@@ -48,12 +48,18 @@ fn the_deployer_appears_at_the_activation_and_keeps_its_balance() {
         assert_eq!(network.states[&A].get_account(compute_address(1)), Account::default());
         activate_rules(&mut network, RulesVersion::V3);
 
-        // The chain has no block under the new rules yet.
-        assert_eq!(keccak256(network.states[&A].get_code(DEPLOYER, &network.registry)), CODE_HASH);
-        for block in [CallBlock::Own, CallBlock::Next] {
+        // The chain has no block under the new rules yet, and the answers for its last block do not change.
+        assert!(network.states[&A].get_code(DEPLOYER, &network.registry).is_empty());
+        let call_deployer = |network: &Network, block| {
             let request = CallRequest { block, ..create_request(DEPLOYER, &encode_input(1, &INIT_CODE)) };
-            assert_eq!(network.states[&A].call(&request, &network.registry).unwrap(), compute_address(1).to_vec());
-        }
+            network.states[&A].call(&request, &network.registry).unwrap()
+        };
+        assert!(call_deployer(&network, CallBlock::Own).is_empty());
+        assert_eq!(call_deployer(&network, CallBlock::Next), compute_address(1).to_vec());
+
+        network.execute_items(A, &[]);
+        assert_eq!(keccak256(network.states[&A].get_code(DEPLOYER, &network.registry)), CODE_HASH);
+        assert_eq!(call_deployer(&network, CallBlock::Own), compute_address(1).to_vec());
         assert!(deploy_with_salt(&mut network, A, 1, 0));
         assert!(network.states[&A].get_account(compute_address(1)).has_code);
         assert_eq!(network.get_balance(A, NATIVE, DEPLOYER), 7);
