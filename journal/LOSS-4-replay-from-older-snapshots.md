@@ -45,3 +45,11 @@ first of those rebuilds. Copying the rest would keep each rebuilt node unready f
 
 Nothing from before the upgrade has an older snapshot. Pruning overtakes the replay of a rollup that has averaged more than 5,000 receipts a second. A lying verifier's snapshot can omit messages that were
 queued before it, and those are then not restored.
+
+## Tests that depended on timing
+
+- `missing_history_gives_right_answers_or_names_the_cause` failed once because the source's latest block had no transaction, on a node that had kept its disk too. What had ordered that block is not known.
+  The test now adds a transfer and rebuilds the verifier again, which a run with a deliberately empty block confirmed.
+- `a_pruned_transaction_never_has_an_empty_list_of_messages` timed out once. Its 360 s included sending 48 MB, and a cached search keeps answering for up to about 70 s after the pruning.
+  The timeout now starts after the large transactions.
+- `rollups_rebuild_from_the_snapshots_of_every_release` took an earliest block above 1 as the sign of a snapshot, which a replay can remove. It now reads the nodes' logs.

@@ -9,3 +9,5 @@ Found by a model tester (operations).
 **Fix.** `docs/disk-faults.md` now says to restore the whole data directory, which the tester's script passes with `--whole`. The code is unchanged, so a file that is restored alone is still ignored.
 
 **Test.** None.
+
+**Not an open bug.** No document has promised that a file of `batches/` can be restored alone. Those of `8b6a3d3` speak only of restoring a node from a backup, and the current ones name a single file only for `log-v1/archive-*`.

@@ -217,6 +217,8 @@ fn run_with_skipped_message(check: impl AsyncFnOnce(&mut Cluster, &Endpoint, [By
         cluster.start_host(OPERATOR).await;
         cluster.simulation.wait_until(TIMEOUT, || cluster.nodes[OPERATOR].check_ready().is_ok()).await;
         let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
+        // Without the old batches, no replay restores the skipped blocks while `check` runs.
+        cluster.networks[OPERATOR].intercept_responses::<GetBatches>(Direction::Incoming, |_, _| None);
         assert!(history.get_block(1).is_ok() && history.get_block(2).is_err(), "expected a snapshot after block 1");
         let endpoint = Endpoint::start(&cluster);
         check(&mut cluster, &endpoint, transactions).await;

@@ -50,7 +50,7 @@ async fn restore_verifier(devnet: &mut TestDevnet) -> [String; 2] {
 
 async fn start_devnet() -> TestDevnet {
     let mut spec = LocalSpec::default();
-    // A node with a retention does not backfill, and copies no older blocks. Its peers prune only full segments.
+    // A node with a retention neither copies nor replays the blocks from before it. Its peers prune only full segments.
     spec.settings.rollup.retention_ms = Some(1_000);
     (spec.settings.rollup.max_replay_ms, spec.settings.rollup.checkpoint_interval_ms) = (Some(0), Some(100));
     TestDevnet::start_with_spec(spec).await
@@ -71,10 +71,18 @@ async fn missing_history_gives_right_answers_or_names_the_cause() {
         assert_eq!(client.wait_for_outcome(source, id).await.unwrap().status, expected);
         outcomes.push((id, expected));
     }
-    let [source_url, destination_url] = restore_verifier(&mut devnet).await;
-
     let fetch_latest = |url| call_method(url, "eth_getBlockByNumber", json!(["latest", false]));
-    let expected = fetch_latest(&network.rollups[0].rpc_urls[0]).await.unwrap();
+    let ([source_url, destination_url], expected) = loop {
+        let urls = restore_verifier(&mut devnet).await;
+        let latest = fetch_latest(&network.rollups[0].rpc_urls[0]).await.unwrap();
+        if latest["transactions"] != json!([]) {
+            break (urls, latest);
+        }
+        // A block whose items are all skipped, such as a late repeat of a transaction, has no transactions.
+        let transfer =
+            TransactionRequest { chain: source, to: Some(wallet.address()), ..TransactionRequest::default() };
+        client.send_transaction(&wallet, &transfer, Route::Sequencer, |_| {}).await.unwrap();
+    };
 
     assert_eq!(fetch_latest(&source_url).await.unwrap(), expected);
     let hash = expected["transactions"][0].as_str().unwrap();
@@ -211,15 +219,20 @@ async fn a_pruned_transaction_never_has_an_empty_list_of_messages() {
     let large = TransactionRequest { chain: source, to: Some(wallet.address()), value: 0, input: input.into() };
     let small = TransactionRequest { input: Bytes::new(), ..large.clone() };
     let send_transaction = |request| client.send_transaction(&wallet, request, Route::Sequencer, |_| {});
-    let start = std::time::Instant::now();
-    let mut sent_count = 0;
+    let (mut sent_count, mut filled_at) = (0, None);
     let error = loop {
         match call_method(url, "interlane_getMessagesByTransaction", json!([hash])).await {
             Ok(messages) => assert_eq!(messages[0]["id"], json!(id), "{messages}"),
             Err(error) => break error,
         }
-        assert!(start.elapsed() < 3 * TIMEOUT, "the block was not pruned");
-        let request = if sent_count < 500 { &large } else { &small };
+        let request = if sent_count < 500 {
+            &large
+        } else {
+            // The retention starts with the file's last block, however long the large transactions have taken.
+            let elapsed = filled_at.get_or_insert_with(std::time::Instant::now).elapsed();
+            assert!(elapsed < 3 * TIMEOUT, "the block was not pruned {elapsed:?} after the last large transaction");
+            &small
+        };
         sent_count += 10;
         futures::future::try_join_all((0..10).map(|_| send_transaction(request))).await.unwrap();
     };

@@ -13,6 +13,7 @@ use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
+const LOG_FILTER: &str = "warn";
 
 /// One network runs for every eight cores, so that the tests pass on two.
 static NETWORK_PERMITS: LazyLock<Semaphore> =
@@ -76,7 +77,7 @@ impl Workspace {
         command
             .args(arguments.split_whitespace())
             .current_dir(&self.directory)
-            .env("RUST_LOG", "warn")
+            .env("RUST_LOG", LOG_FILTER)
             .env_remove("INTERLANE_NETWORK");
         command
     }
@@ -89,7 +90,12 @@ impl Workspace {
     }
 
     pub fn start_daemon(&self, arguments: &str) -> Daemon {
-        Daemon(self.create_command(arguments).stdout(std::process::Stdio::null()).spawn().unwrap())
+        self.start_daemon_with_log_filter(arguments, LOG_FILTER)
+    }
+
+    pub fn start_daemon_with_log_filter(&self, arguments: &str, log_filter: &str) -> Daemon {
+        let mut command = self.create_command(arguments);
+        Daemon(command.env("RUST_LOG", log_filter).stdout(std::process::Stdio::null()).spawn().unwrap())
     }
 
     /// Returns the output of a command that must succeed.

@@ -8,7 +8,7 @@ mod recording;
 use std::path::{Path, PathBuf};
 
 use alloy_primitives::{U64, hex, keccak256};
-use interlane_api::{ChainEntry, InterlaneApiClient, NodeEntry, Role};
+use interlane_api::{ChainEntry, NodeEntry, Role};
 use interlane_client::{Client, NetworkFile, SendRequest, Status};
 use interlane_execution::UnsignedTransaction;
 use interlane_node::{files, local::PortReservation, topology::Topology};
@@ -241,19 +241,23 @@ async fn rollups_rebuild_from_the_snapshots_of_every_release() {
         for node in network.nodes.iter().filter(|node| matches!(node.role, Role::Operator | Role::Verifier)) {
             std::fs::remove_dir_all(workspace.get_path(&format!("devnet/data/{}", node.name))).unwrap();
         }
-        // A node with a retention does not backfill, so its earliest block shows that it loaded a snapshot.
         // The relayers serve only the ledger, so that the rollups keep their recorded state.
         let settings = "rollup = { max_replay_ms = 0, retention_ms = 3_600_000 }\nrelayer.producers = [42000]";
         std::fs::write(workspace.get_path("settings.toml"), settings).unwrap();
-        let _devnet = workspace.start_daemon("devnet --data-dir devnet --settings settings.toml");
+        let arguments = "devnet --data-dir devnet --settings settings.toml";
+        let _devnet = workspace.start_daemon_with_log_filter(arguments, "warn,interlane_rollup::snapshot=info");
         check_answers(&recording.state_answers).await;
+        // A node's earliest block does not show a snapshot, because a replay can lower it at any time.
+        let read_log = |node: &NodeEntry| {
+            std::fs::read_to_string(workspace.get_path(&format!("devnet/logs/{}.log", node.name))).unwrap_or_default()
+        };
         for rollup in &network.rollups {
-            let mut earliest_blocks = Vec::new();
-            for url in &rollup.rpc_urls {
-                let status = HttpClient::builder().build(url).unwrap().get_node_status().await.unwrap();
-                earliest_blocks.push(status.earliest_block);
-            }
-            assert!(earliest_blocks.iter().any(|&number| number > 1), "no node loaded a snapshot of {}", rollup.name);
+            let expected = format!("loaded a snapshot chain={} ", rollup.chain_id);
+            wait_until(async || {
+                let is_logged = network.nodes.iter().any(|node| read_log(node).contains(&expected));
+                is_logged.then_some(()).ok_or_else(|| format!("no node loaded a snapshot of {}", rollup.name))
+            })
+            .await;
         }
         release.check_progress().await;
     }
