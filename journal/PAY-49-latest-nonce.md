@@ -1,4 +1,4 @@
-# PAY-49: equal payments of cast vanished when finality took over a second
+# PAY-49: equal payments of cast vanished when finality took over a second (partly fixed)
 
 Found by a model tester of the clients, with the case `7-cast-equal-payments-vanish.mjs`. Five `cast send --async`, 1.5 s apart and to one node, all exited 0. With the sequencers paused one paid, and with
 base blocks of 1 s two did.
@@ -19,4 +19,8 @@ base blocks of 1 s two did.
 **Case.** The tester's case exits 0, also with `--slow-blocks`.
 
 **Cost.** A client that reads the `latest` nonce both before its send and before a retry gets "repeated send" with the hash; these are the same requests as two payments. Each send looks up its nonce's record, and
-each of the 262,144 records has 80 bytes more. The records are in memory, so the first repeat after a restart, or on another node, gets the hash (PAY-25).
+each of the 262,144 records has 80 bytes more.
+
+**What remains.** The records are in memory, so the first repeat after a restart gets the hash, as it does on another node (PAY-25). A model tester of this fix showed it with `1-cast-payment-vanishes-after-restart.mjs`.
+Counting every restored transaction as a first send after a `latest` read would refuse the retries that a restart causes; storing that fact with the transaction was not attempted.
+"An equal payment with the `latest` nonce is refused after a restart", in `rpc-restarts.test.ts`, is expected to fail.

@@ -14,7 +14,7 @@ Found by a model tester of the clients, with the case `4-restart-skips-filter-lo
 waits up to a second for the running ones.
 
 **Tests.** "A filter skips no logs whose answer is lost", through a closed connection and through a restart, in `rpc-restarts.test.ts`. Both were seen to fail without the fix. "SIGTERM keeps the
-connection of a running poll open for a second" covers the wait at an exit.
+connection of a running poll open for a second" covers the wait at an exit, and was seen to fail without it.
 
 **Case.** The tester's case exits 0, and so do those of WRONG-29 and WRONG-36.
 

@@ -8,7 +8,7 @@ Found by a model tester of the core, with the case `2-stale-remote-outcome.mjs`.
 | Outcomes were accepted under any header that the node still held, and counted as current | An answer whose header is over `max_anchor_lag` blocks older than the requested one is ignored. A correct node's is at most half as old, also on `8b6a3d3` |
 | The first outcome proof that decoded was passed on unchecked | The Rust client's `Verifier` checks it, and the next node is asked if it does not decide that nonce |
 
-**Tests.** `replayed_outcomes_are_ignored_once_they_are_old` and `the_outcome_proof_of_an_earlier_message_is_not_passed_on`.
+**Tests.** `replayed_outcomes_are_ignored_once_they_are_old` and `the_outcome_proof_of_an_earlier_message_is_not_passed_on`, each seen to fail without its check.
 
 **Case.** The tester's case exits 0, with 40 of 40 calls `executed`.
 

@@ -294,6 +294,16 @@ for (const fault of ["closed connection", "restart"]) {
   });
 }
 
+// Expected to fail: WRONG-55 in the README's known issues.
+test("a filter keeps the logs of an answer that its client does not read", { todo: "WRONG-55" }, async () => {
+  const filter = { address: network.assets[1].address, fromBlock: "0x1" };
+  const id = await call("eth_newFilter", filter);
+  const body = JSON.stringify(createRequest("eth_getFilterChanges", [id]));
+  const response = await fetch(rpcUrls[0], { method: "POST", headers: { "content-type": "application/json" }, body });
+  await response.body?.cancel();
+  assert.deepEqual(await call("eth_getFilterChanges", id), await call("eth_getLogs", filter));
+});
+
 // Expected to fail: STUCK-70 in the README's known issues. Like viem, it reads the receipt only once.
 test("a wait for a confirmation on an idle chain outlives a restart", { todo: "STUCK-70" }, async () => {
   const account = privateKeyToAccount(network.accounts[14].privateKey);
@@ -306,4 +316,18 @@ test("a wait for a confirmation on an idle chain outlives a restart", { todo: "S
     assert.ok(Date.now() < deadline, "STUCK-70: the chain made no further block");
     await sleep(500);
   }
+});
+
+// Expected to fail: PAY-49 in the README's known issues.
+test("an equal payment with the `latest` nonce is refused after a restart", { todo: "PAY-49" }, async (context) => {
+  const account = privateKeyToAccount(network.accounts[15].privateKey);
+  const signWithLatestNonce = async () => {
+    const nonce = Number(await call("eth_getTransactionCount", account.address, "latest"));
+    return account.signTransaction({ chainId, nonce, to: account.address, gas: 21_000n, maxFeePerGas: 1n });
+  };
+  context.after(() => signalRole("sequencer", "SIGCONT"));
+  signalRole("sequencer", "SIGSTOP");
+  await call("eth_sendRawTransaction", await signWithLatestNonce());
+  await restartOperator();
+  await assertError(rpcUrls[0], -32003, /repeated send/, "eth_sendRawTransaction", await signWithLatestNonce());
 });
