@@ -26,7 +26,7 @@ node usually fell back to the oldest snapshot, and restored nothing for an idle 
 **Tests.** `retained_history.rs` covers the loss of all nodes and of two verifiers, nodes without retention, an idle rollup and 17 MiB of messages. The last replaces the expected failure, which withheld
 all batches to imitate pruning; the network now really prunes them before the messages are resolved.
 `a_replay_from_an_older_snapshot_restores_every_later_proof_after_random_interruptions` covers the history's rows, and
-`keeps_a_bounded_number_of_older_snapshots_with_the_batches_after_them` the storage node and a verifier that claims false heights.
+`keeps_a_bounded_number_of_older_snapshots_with_the_batches_after_them` the storage node and a verifier that claims false heights. Both failed with each of three and four parts of their logic disabled.
 
 On real processes with a retention of 60 s, all operators and verifiers were wiped after 185 s of payments. Without the fix, none of the four nodes had any of the 40 receipts of the last 20 s of payments. With it, all four
 returned every original receipt of that period, 22 in that run on a loaded machine.

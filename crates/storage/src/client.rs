@@ -189,6 +189,8 @@ pub struct SnapshotListing {
     pub snapshots: Vec<ListedSnapshot>,
     /// Whether a quorum has answered. Otherwise, the group may hold further snapshots.
     pub has_quorum: bool,
+    /// Whether every member has answered.
+    pub is_complete: bool,
 }
 
 /// A snapshot that at least one member lists. Only its signature is checked, and not who has made it.
@@ -229,7 +231,11 @@ async fn fetch_listing(
         }
     }
     snapshots.sort_by_key(|listed| Reverse(listed.descriptor.value.block_number));
-    SnapshotListing { snapshots, has_quorum: lists.len() >= get_quorum(group.len()) }
+    SnapshotListing {
+        snapshots,
+        has_quorum: lists.len() >= get_quorum(group.len()),
+        is_complete: lists.len() == group.len(),
+    }
 }
 
 /// Returns only the descriptors of [`fetch_snapshot_listing`].

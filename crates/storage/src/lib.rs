@@ -44,6 +44,9 @@ pub struct Config {
     /// How long batches stay replayable; see [`count_replayable_blocks`]. Batches after a rollup's newest snapshot are kept
     /// regardless. The default keeps everything, which an audit from the genesis needs.
     pub retention_ms: Option<u64>,
+    /// The rollup nodes' retention. Without `retention_ms`, the node keeps the older snapshots that a replay of it needs.
+    #[serde(skip)]
+    pub rollup_retention_ms: Option<u64>,
     /// Size of one file of batches, which is the unit of deletion.
     pub segment_size_bytes: u32,
     /// Pause between two scans of all batches and snapshots for corruption.
@@ -52,7 +55,12 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self { retention_ms: None, segment_size_bytes: 32 << 20, scan_interval_ms: SCAN_INTERVAL.as_millis() as u64 }
+        Self {
+            retention_ms: None,
+            rollup_retention_ms: None,
+            segment_size_bytes: 32 << 20,
+            scan_interval_ms: SCAN_INTERVAL.as_millis() as u64,
+        }
     }
 }
 

@@ -72,7 +72,7 @@ impl StorageNode {
         let snapshots = SnapshotStore::open(
             directory,
             network.network_id(),
-            config.retention_ms,
+            config.retention_ms.or(config.rollup_retention_ms),
             genesis.parameters.block_time_ms,
         )?;
         Ok(Self {

@@ -1,4 +1,4 @@
-//! The snapshots that a node with a retention keeps after their replacement.
+//! The snapshots that a node keeps after their replacement, if it or the rollup nodes have a retention.
 //!
 //! A rollup node recomputes the blocks within the retention from a snapshot that precedes them. So the inputs are kept for
 //! a margin beyond the retention, and each verifier's first snapshot of every half margin is kept as long as its inputs.

@@ -136,7 +136,7 @@ impl ChainDriver {
             (history.get_earliest_number(), self.find_cutoff(finalized.height, min_timestamp_ms).await);
 
         // The newest start before the retention restores all of it. Of the later ones, the oldest restores the most.
-        let (descriptors, has_quorum) = self.snapshots.list_older_snapshots().await;
+        let (descriptors, is_complete) = self.snapshots.list_older_snapshots().await;
         let is_sufficient = |descriptor: &SnapshotDescriptor| descriptor.base_height <= cutoff.height;
         let (mut sufficient, mut partial): (Vec<_>, Vec<_>) = descriptors.into_iter().partition(is_sufficient);
         sufficient.retain(|descriptor| descriptor.block_number < earliest);
@@ -144,7 +144,7 @@ impl ChainDriver {
         partial.retain(|descriptor| descriptor.block_number.saturating_add(1) < earliest);
         partial.sort_by_key(|descriptor| descriptor.block_number);
         let mut starts = Vec::from_iter(sufficient.into_iter().map(ReplayStart::Snapshot));
-        let mut is_final = has_quorum && !cutoff.is_uncertain;
+        let mut is_final = is_complete && !cutoff.is_uncertain;
         // Without a retention, the backfill from the genesis covers this.
         if let Some(retention_ms) = retention_ms {
             let block_count = count_replayable_blocks(retention_ms, self.node.parameters.block_time_ms);

@@ -13,14 +13,15 @@ use super::{Snapshot, SnapshotError, SnapshotService};
 use crate::chain::{BulkJobs, FinalizedBlock};
 
 impl SnapshotService {
-    /// Returns the older snapshots whose size is credible, and whether a quorum of the group has answered.
+    /// Returns the older snapshots whose size is credible, and whether every member of the group has answered.
+    /// Members do not copy them from each other, so any silent one can hold the only copy.
     pub(crate) async fn list_older_snapshots(&self) -> (Vec<SnapshotDescriptor>, bool) {
-        let SnapshotListing { mut snapshots, has_quorum } =
+        let SnapshotListing { mut snapshots, is_complete, .. } =
             fetch_older_snapshot_listing(&self.node.network, &self.chain.get_storage_group(), self.chain.id()).await;
         let spec = &self.node.get_registry().chains[usize::from(self.chain.index().0)];
         let max_chunk_count = find_max_chunk_count(spec, snapshots.iter().map(|listed| &listed.descriptor));
         snapshots.retain(|listed| has_expected_size(listed, spec, max_chunk_count) || has_confirmed_size(listed));
-        (snapshots.into_iter().map(|listed| listed.descriptor.value).collect(), has_quorum)
+        (snapshots.into_iter().map(|listed| listed.descriptor.value).collect(), is_complete)
     }
 
     /// Downloads and checks a snapshot, and returns its block. It adds the outbox entries to `history`, with `timestamp_ms`.

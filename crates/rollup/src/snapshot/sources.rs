@@ -70,7 +70,7 @@ impl SnapshotService {
                 _ => fetch_snapshot_listing(&self.node.network, &self.chain.get_storage_group(), spec.id).await,
             }
         };
-        let (peers, SnapshotListing { snapshots, has_quorum }) =
+        let (peers, SnapshotListing { snapshots, has_quorum, .. }) =
             join(self.list_responsive_peers(import.peer_timeout), list_stored).await;
         let descriptors = snapshots.iter().map(|listed| &listed.descriptor);
         let covered_number = find_threshold_value(spec, descriptors.clone(), |descriptor| descriptor.block_number);

@@ -1,7 +1,7 @@
 //! On a pruned network, the replay of the history that no node of a rollup has any more.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use alloy_primitives::U256;
@@ -14,7 +14,7 @@ use interlane_primitives::limits::MAX_PAYLOAD_BYTES;
 use interlane_primitives::{Address, GATEWAY_ADDRESS};
 use interlane_wire::base::GetBaseStatus;
 use interlane_wire::rollup::GetOlderEntries;
-use interlane_wire::storage::GetStoredSnapshotChunk;
+use interlane_wire::storage::{GetStoredSnapshotChunk, ListOlderSnapshots};
 
 use crate::harness::*;
 use crate::resolved_proofs::{QUEUE, get_earliest_number, get_first_index, rebuild_hosts};
@@ -91,6 +91,31 @@ fn nodes_without_retention_restore_the_blocks_that_a_pruned_network_can_replay()
         // Only the rebuilt nodes start with this setting.
         cluster.config.retention = None;
         assert_restored_blocks(&mut cluster, &ROLLUP_HOSTS).await;
+    });
+}
+
+#[test]
+fn a_replay_waits_for_the_only_storage_node_with_older_snapshots() {
+    run_configured_cluster(upload_often_with_short_retention, async |mut cluster| {
+        for host in &VALIDATORS[1..] {
+            cluster.networks[host].intercept_responses::<ListOlderSnapshots>(Direction::Outgoing, |_, _| Some(vec![]));
+        }
+        let is_running = Arc::new(AtomicBool::new(false));
+        let should_answer = is_running.clone();
+        cluster.networks[VALIDATORS[0]]
+            .intercept_responses::<ListOlderSnapshots>(Direction::Outgoing, move |_, list| {
+                should_answer.load(Ordering::Relaxed).then_some(list)
+            });
+        cluster.start_default_relayer();
+        send_slow_payments(&mut cluster, 3 * RETENTION_MS).await;
+        cluster.sleep_ms(5_000).await;
+        let number = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_latest_number();
+
+        rebuild_hosts(&mut cluster, &ROLLUP_HOSTS).await;
+        cluster.sleep_ms(8_000).await;
+        assert!(get_earliest_number(&cluster, OPERATOR) > number - 5, "expected no replay yet");
+        is_running.store(true, Ordering::Relaxed);
+        cluster.simulation.wait_until(TIMEOUT, || get_earliest_number(&cluster, OPERATOR) <= number - 5).await;
     });
 }
 

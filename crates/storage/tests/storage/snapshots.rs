@@ -78,6 +78,26 @@ fn keeps_a_bounded_number_of_older_snapshots_with_the_batches_after_them() {
     });
 }
 
+#[test]
+fn a_member_without_retention_keeps_older_snapshots_only_for_the_retention_of_the_rollup_nodes() {
+    Simulation::run(1, |simulation| async move {
+        let mut group = Group::start(simulation.clone(), None).await;
+        group.config.rollup_retention_ms = Some(3_600_000);
+        group.restart_member(0).await;
+        for seed in 1..=2 {
+            let height = group.order_batch(&create_batch(seed)).await;
+            for key in &group.keys.verifiers {
+                group.upload_snapshot(key, height, seed.into()).await.unwrap();
+            }
+        }
+        for (index, expected) in [(0, true), (1, false)] {
+            let listing = fetch_older_snapshot_listing(&group.sequencer, &group.members[index..=index], CHAIN).await;
+            let actual = listing.snapshots.iter().any(|listed| listed.descriptor.value.block_number == 1);
+            assert_eq!(actual, expected, "member {index}");
+        }
+    });
+}
+
 // Expected to fail: LOSS-4 in the README's known issues.
 #[test]
 #[should_panic(expected = "LOSS-4")]
