@@ -72,12 +72,15 @@ async fn missing_history_gives_right_answers_or_names_the_cause() {
         outcomes.push((id, expected));
     }
     let fetch_latest = |url| call_method(url, "eth_getBlockByNumber", json!(["latest", false]));
+    let mut empty_count = 0;
     let ([source_url, destination_url], expected) = loop {
         let urls = restore_verifier(&mut devnet).await;
         let latest = fetch_latest(&network.rollups[0].rpc_urls[0]).await.unwrap();
         if latest["transactions"] != json!([]) {
             break (urls, latest);
         }
+        empty_count += 1;
+        assert!(empty_count < 10, "the latest block had no transactions after {empty_count} rebuilds");
         // A block whose items are all skipped, such as a late repeat of a transaction, has no transactions.
         let transfer =
             TransactionRequest { chain: source, to: Some(wallet.address()), ..TransactionRequest::default() };
