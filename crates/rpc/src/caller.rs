@@ -1,7 +1,7 @@
 //! Whose message a method is answering, so that its resources count against that client.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::AtomicBool;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
@@ -48,8 +48,6 @@ pub(crate) struct Caller {
     pub has_sent_batch: AtomicBool,
     /// Whether this is a batch with `eth_blockNumber`, as each send of ethers is.
     pub has_head_query: AtomicBool,
-    /// The estimated size of the filters' pages in the answer.
-    pub page_bytes: AtomicUsize,
     /// One of the concurrent calls of a WebSocket connection.
     call_permit: Mutex<Option<OwnedSemaphorePermit>>,
     /// The estimated size of the answer that is being built.
@@ -72,7 +70,6 @@ impl Caller {
             websocket,
             has_sent_batch: false.into(),
             has_head_query: false.into(),
-            page_bytes: 0.into(),
             call_permit,
             answer,
             sent_signals: Mutex::default(),

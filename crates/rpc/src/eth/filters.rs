@@ -117,8 +117,6 @@ impl InstalledFilter {
             self.write_cursor(chain, id, &mut cursor, FilterEvent::Read { has_logs: false });
             return Ok(PollResult::Changes(FilterChanges::Empty));
         } else if let Some(filter) = &self.log_filter {
-            // A library's limit on the size of an answer applies to a whole batch.
-            let max_bytes = max_bytes.saturating_sub(caller.page_bytes.load(Ordering::Relaxed));
             let page = scan_logs(view, filter, start, last_number, max_bytes)?;
             let end = page.next_cursor.unwrap_or(LogCursor::at_block(last_number + 1));
             if page.logs.is_empty() {
@@ -126,7 +124,6 @@ impl InstalledFilter {
                 self.write_cursor(chain, id, &mut cursor, FilterEvent::Read { has_logs: false });
             } else {
                 caller.reserve_answer(page.byte_count)?;
-                caller.page_bytes.fetch_add(page.byte_count, Ordering::Relaxed);
                 let signal = caller.watch_answer();
                 cursor.advance_when_sent(end, signal.clone());
                 chain.node().runtime.spawn(chain.clone().store_sent_page(id, self.clone(), signal, exit_guard));
