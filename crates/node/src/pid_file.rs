@@ -75,8 +75,10 @@ impl PidFile {
             );
             std::thread::sleep(POLL_INTERVAL);
         }
-        file.set_len(0)
-            .and_then(|()| file.write_all(std::process::id().to_string().as_bytes()))
+        // Truncating first would free the file's block, which a full disk may not give back.
+        let text = std::process::id().to_string();
+        file.write_all(text.as_bytes())
+            .and_then(|()| file.set_len(text.len() as u64))
             .map_err(NodeError::for_path(path))?;
         Ok(Self { file })
     }
@@ -105,9 +107,22 @@ impl PidFile {
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsRawFd;
     use std::process::Command;
 
+    use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+
     use super::*;
+
+    #[test]
+    fn a_stale_id_is_replaced_in_a_file_that_cannot_grow() {
+        let mut file = File::from(memfd_create("node.pid", MemfdFlags::ALLOW_SEALING | MemfdFlags::CLOEXEC).unwrap());
+        file.write_all(b"123456789").unwrap();
+        fcntl_add_seals(&file, SealFlags::GROW).unwrap();
+        let path = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
+        let _pid_file = PidFile::acquire(&path).unwrap();
+        assert_eq!(std::fs::read_to_string(path).unwrap(), std::process::id().to_string());
+    }
 
     #[tokio::test]
     async fn only_a_process_that_has_the_locked_file_open_is_killed() {
