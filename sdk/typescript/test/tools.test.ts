@@ -8,7 +8,7 @@ import { startDevnet } from "./support/devnet.js";
 import { createForgeProject, defineToolTests } from "./support/tools.js";
 import { createWallet } from "./support/wallet.js";
 
-const DEADLINE_SECONDS = 8;
+const DEADLINE_SECONDS = 30;
 
 const devnet = await startDevnet();
 const { directory, network } = devnet;

@@ -1,8 +1,12 @@
 //! Concurrent use of one wallet.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 
-use interlane_client::{Client, ClientError, Deadline, Route, SendRequest, TransactionRequest, Wallet};
+use interlane_client::{
+    Client, ClientError, Deadline, Route, SendRequest, SignedTransaction, TransactionRequest, Wallet,
+};
+use interlane_execution::UnsignedTransaction;
 
 use crate::support::TestDevnet;
 
@@ -48,14 +52,20 @@ async fn one_url_proves_a_replacement_among_many_blocks() {
     let (wallet, filler, chain) = (get_wallet(0), get_wallet(1), network.rollups[0].chain_id);
     let transfer = TransactionRequest { chain, to: Some(filler.address()), value: 1, ..TransactionRequest::default() };
     let full_client = Client::new(devnet.devnet.network_file.clone()).unwrap();
+    // The filler counts its own nonces, because during a stall the client can offer one that it has already submitted.
+    let (fee_cap, next_nonce) = (full_client.fetch_fee_cap(chain).await.unwrap(), Cell::new(0));
+    let sign_transfer = || {
+        let (nonce, to) = (next_nonce.replace(next_nonce.get() + 1), Some(filler.address()));
+        let unsigned = UnsignedTransaction { chain, nonce, gas_limit: 21_000, fee_cap, to, ..Default::default() };
+        SignedTransaction::decode(chain, filler.sign_transaction(unsigned).into()).unwrap()
+    };
     // The first search reads 128 blocks from each end.
     let add_blocks = async || {
-        let send_transfer = || full_client.send_transaction(&filler, &transfer, Route::Sequencer, |_| {});
+        let send_transfer = async || full_client.execute_transaction(&sign_transfer()).await;
         let first_number = send_transfer().await.unwrap().block_number;
         while send_transfer().await.unwrap().block_number < first_number + 130 {
             for _ in 0..30 {
-                let transaction = full_client.sign_transaction(&filler, transfer.clone()).await.unwrap();
-                full_client.submit_transaction(&transaction).await.unwrap();
+                full_client.submit_transaction(&sign_transfer()).await.unwrap();
                 tokio::time::sleep(std::time::Duration::from_millis(20)).await;
             }
         }
