@@ -10,6 +10,7 @@ use interlane_replica::Upstream;
 
 use crate::deployment::{ALLOCATION_DIRECTORY, retry_while_disk_full};
 use crate::network_path::NetworkPath;
+use crate::output::print_text;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -67,9 +68,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // The key only encrypts connections. It signs nothing, and no registry names it.
     let key_file = directory.join("keys/node.key");
     let id = keys::read_or_generate_key(&key_file)?.id();
-    println!("JSON-RPC: http://{}/CHAIN_ID", args.rpc_address);
+    // The output can be a file on a full disk, for which the replica waits.
+    let _ = print_text(&format!("JSON-RPC: http://{}/CHAIN_ID", args.rpc_address));
     if let Some(address) = args.peer_address.clone() {
-        println!("Other replicas can follow this one with --upstream {}", Upstream { id, address });
+        let _ = print_text(&format!("Other replicas can follow this one with --upstream {}", Upstream { id, address }));
     }
     let config = NodeConfig {
         version: CONFIG_VERSION,

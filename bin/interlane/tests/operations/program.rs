@@ -72,7 +72,7 @@ impl Workspace {
         self.directory.path().canonicalize().unwrap().join(name)
     }
 
-    fn create_command(&self, arguments: &str) -> Command {
+    pub fn create_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(&self.program);
         command
             .args(arguments.split_whitespace())

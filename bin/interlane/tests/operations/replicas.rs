@@ -175,6 +175,21 @@ async fn replicas_of_one_rollup_pass_on_deliveries_and_outcome_queries() {
 }
 
 #[tokio::test]
+async fn a_replica_starts_although_its_output_cannot_be_written() {
+    let workspace = Workspace::new().await;
+    let (_devnet, _, _) = start_devnet(&workspace, "--rollups 2").await;
+    let [rpc_address, address, metrics_address] = list_addresses(&workspace, 0);
+    let mut command = workspace.create_command(&format!(
+        "replica --network devnet --data-dir replica --rpc-address {rpc_address} --peer-address {address} \
+         --metrics-address {metrics_address}"
+    ));
+    let _daemon = Daemon(command.stdout(std::fs::File::create("/dev/full").unwrap()).spawn().unwrap());
+    let id = wait_until(async || keys::read_key(&workspace.get_path("replica/keys/node.key"))).await.id();
+    let metrics_url = format!("http://{metrics_address}");
+    wait_until(async || fetch_readiness(&metrics_url, id).await).await;
+}
+
+#[tokio::test]
 async fn one_peers_backlog_of_requests_for_batches_does_not_precede_anothers() {
     const BACKLOG_COUNT: usize = 4000;
     let workspace = Workspace::new().await;
