@@ -7,15 +7,8 @@ were in use, although every batch was committed three blocks later. Any of the r
 
 **Cause.** KNOWN-4's fix took a half-full cap as a sign that a verifier withholds commitments while it keeps adding input.
 
-**Fix.** Under rules version 3, half of the cap pauses the notice only with at least as many uncommitted blocks as the period has base blocks, 332 by default.
-Input above the whole cap pauses it with any number, because a forced withdrawal may then not fit. A withholding verifier must still add a block in each period,
-so it delays a withdrawal by at most 2,048 periods, as before. With a period above 2,048 blocks, that bound grows, up to twice.
+**A fix that was reverted.** `1dc44c4` let half of the cap pause the notice only with at least as many uncommitted blocks as the period has base blocks. A notice then ran
+beside a few large batches that were never committed ([SEC-49](SEC-49-notice-without-commitments.md)), which is worse than one that is postponed. A lying leader could also still fill the whole cap.
 
-**Tests.** `batches_that_are_committed_promptly_do_not_postpone_new_verifiers` failed before the fix. `new_verifiers_wait_while_a_few_forced_batches_exceed_the_cap`
-guards the other condition.
-
-## Still open
-
-A lying leader can fill the whole cap before each check and add a forced item, or make that many blocks. Governors can replace it at once.
-The age of the oldest uncommitted input would be exact, but settlement does not store it, so that needs a new snapshot format and was not built.
-`a_leader_that_fills_the_cap_before_each_check_does_not_postpone_new_verifiers` is expected to fail.
+**Still open.** The age of the oldest uncommitted input would be exact, but settlement does not store it, so that needs a new snapshot format and was not built.
+`batches_that_are_committed_promptly_do_not_postpone_new_verifiers` is expected to fail.

@@ -3,7 +3,6 @@
 use interlane_primitives::{ChainId, Height, Registry, RegistryOperation, RulesVersion};
 
 use crate::BlockBuilder;
-use crate::state::ChainState;
 
 /// Returns each rollup whose notice a block extended, with its new end, given the registries of that block and its parent.
 pub fn list_extended_notices(parent: &Registry, registry: &Registry) -> Vec<(ChainId, Height)> {
@@ -51,21 +50,15 @@ impl BlockBuilder<'_> {
     }
 
     /// Returns whether fewer verifiers than the threshold can stop `chain`, and its input has waited for `period`
-    /// blocks, exceeds its cap, or fills half of it with at least `period` blocks.
-    ///
-    /// Any of the chain's nodes can fill half of the cap with a few batches, however promptly they are committed.
+    /// blocks or fills half of its cap.
     fn is_blocked(&self, chain: ChainId, period: u64) -> bool {
         let Ok(index) = self.state.find_chain(chain) else { return false };
-        let (spec, ChainState { record, uncommitted_inputs, .. }) =
-            (self.state.get_spec(index), self.state.get_chain(index));
+        let (spec, record) = (self.state.get_spec(index), &self.state.get_chain(index).record);
         let (threshold, parameters) = (usize::from(spec.threshold), self.parent.parameters());
         let input_age_ms = self.timestamp_ms.saturating_sub(record.input.timestamp_ms);
         let is_late = record.input.number > record.commitment.block_number
             && input_age_ms >= period.saturating_mul(parameters.block_time_ms);
-        let is_half_full =
-            !record.uncommitted.saturating_add(record.uncommitted).fits_within(parameters.max_uncommitted);
-        let is_full = !record.uncommitted.fits_within(parameters.max_uncommitted)
-            || (is_half_full && uncommitted_inputs.len() as u64 >= period);
+        let is_full = !record.uncommitted.saturating_add(record.uncommitted).fits_within(parameters.max_uncommitted);
         spec.verifiers.len() + 1 - threshold < threshold && (is_late || is_full)
     }
 }

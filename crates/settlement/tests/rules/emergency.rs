@@ -272,10 +272,12 @@ fn add_full_batch(harness: &Harness, builder: &mut BlockBuilder) -> Result<(), E
     builder.add_slot(harness.sign_slot(vec![BatchInfo { usage, ..create_batch(ROLLUP_A, 1) }]))
 }
 
+// Expected to fail: STUCK-74 in the README's known issues.
 #[test]
+#[should_panic(expected = "STUCK-74")]
 fn batches_that_are_committed_promptly_do_not_postpone_new_verifiers() {
     // Three quarters of the cap stay in use, which is as much as a correct leader gives to transactions.
-    assert!(run_notice(3, 4, add_full_batch));
+    assert!(run_notice(3, 4, add_full_batch), "STUCK-74: the new verifiers are still scheduled after 40 blocks");
 }
 
 #[test]
@@ -285,19 +287,22 @@ fn new_verifiers_wait_while_a_few_forced_batches_exceed_the_cap() {
     assert!(!run_notice(3, 2, |_, builder| builder.add_forced(batch.clone())));
 }
 
-// Expected to fail: STUCK-74 in the README's known issues.
 #[test]
-#[should_panic(expected = "STUCK-74")]
-fn a_leader_that_fills_the_cap_before_each_check_does_not_postpone_new_verifiers() {
-    let is_replaced = run_notice(1, 1, |harness, builder| {
-        // The change is in block 1, and its notice is checked every 5 blocks.
-        let is_checked = harness.settlement.head().height.is_multiple_of(5);
-        if is_checked {
-            add_full_batch(harness, builder)?;
-        }
-        builder.add_forced(ForcedBatch { gas: u64::from(is_checked) * 21_000, ..create_forced(ROLLUP_A) })
-    });
-    assert!(is_replaced, "STUCK-74: the new verifiers are still scheduled after 40 blocks");
+fn new_verifiers_wait_while_a_few_uncommitted_batches_fill_half_of_the_cap() {
+    assert!(!run_notice(usize::MAX, 3, |harness, builder| {
+        // An input in every fourth block keeps the newest one younger than the period of 5 blocks.
+        let height = harness.settlement.head().height;
+        let gas = if height <= 5 { limits::MAX_FORCED_GAS } else { 0 };
+        if height % 4 == 1 { builder.add_forced(ForcedBatch { gas, ..create_forced(ROLLUP_A) }) } else { Ok(()) }
+    }));
+}
+
+// Expected to fail: SEC-49 in the README's known issues.
+#[test]
+#[should_panic(expected = "SEC-49")]
+fn new_verifiers_wait_while_a_rollup_gets_small_inputs_and_commits_none() {
+    let is_replaced = run_notice(usize::MAX, 10, |_, builder| builder.add_forced(create_forced(ROLLUP_A)));
+    assert!(!is_replaced, "SEC-49: the new verifiers took effect without any commitment during their notice");
 }
 
 #[test]
