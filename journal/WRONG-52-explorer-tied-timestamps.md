@@ -6,8 +6,10 @@ A lead of a model tester of the clients, which a model developer reproduced on a
 
 **Cause.** It chose among equal timestamps by message id, but displayed them by nonce.
 
-**Fix.** Both use the timestamp and then the nonce.
+**Fix.** It chooses by the timestamp, and then by the index in the node's page. A first fix used the nonce, which counts for each channel, so a model tester
+still found gaps if one block's messages had two destinations. The chosen messages of one block are still displayed by nonce, so not in the order of sending across
+destinations: a page's index is not proved, and undelivered messages have none.
 
-**Test.** "of an address's payments with one timestamp, the last ones are listed" in `explorer.test.ts`, seen to fail without the fix.
+**Tests.** The two tests of "payments with one timestamp" in `explorer.test.ts`, each seen to fail without its fix.
 
 **Cost.** None.

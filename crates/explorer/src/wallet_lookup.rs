@@ -62,9 +62,8 @@ async fn fetch_report(rpc: HttpClient, wallet: Address, limit: usize) -> Result<
     Ok(WalletReport { page, has_pending_transactions: pending_nonce > finalized_nonce })
 }
 
-/// Returns the timestamp of `message`, and its nonce, which orders the messages of one block.
-fn get_position(message: &MessageStatus) -> (u64, u64) {
-    (message.queued.as_ref().or(message.delivered.as_ref()).map_or(0, |step| step.timestamp_ms), message.nonce)
+fn get_timestamp_ms(message: &MessageStatus) -> u64 {
+    message.queued.as_ref().or(message.delivered.as_ref()).map_or(0, |step| step.timestamp_ms)
 }
 
 /// Returns the newest `limit` messages that several endpoints list, then the newest `limit` that only one lists.
@@ -113,7 +112,10 @@ impl Explorer {
             for WalletReport { page, has_pending_transactions } in reports {
                 pending_chains.extend(has_pending_transactions.then_some(chain));
                 has_older_messages |= page.next_cursor.is_some();
-                let listed = page.messages.iter().map(|message| ((message.source, message.id), get_position(message)));
+                // A page is newest first, so its index orders the messages of one block across channels.
+                let listed = page.messages.iter().enumerate().map(|(index, message)| {
+                    ((message.source, message.id), (get_timestamp_ms(message), Reverse(index)))
+                });
                 for (key, position) in listed.collect::<BTreeMap<_, _>>() {
                     positions.entry(key).or_default().push(position);
                 }
@@ -134,7 +136,7 @@ impl Explorer {
                 Err(error) => result.record_failure(source, &error),
             }
         }
-        result.messages.sort_by_key(|tracked| Reverse(get_position(&tracked.message)));
+        result.messages.sort_by_key(|tracked| Reverse((get_timestamp_ms(&tracked.message), tracked.message.nonce)));
         let next_limit = (has_older_messages && next_limit > limit).then_some(next_limit);
         result.wallet =
             Some(WalletSummary { address: wallet, has_older_messages, next_limit, is_backlog_scanned, pending_chains });

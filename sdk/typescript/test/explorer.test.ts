@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { encodeFunctionData, keccak256, numberToHex, parseEther, zeroAddress, type Hash } from "viem";
-import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
+import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
 import { gatewayAbi, gatewayAddress, interlaneActions, type NetworkFile, type SendParameters } from "../src/index.js";
 import { launchBrowser } from "./support/browser.js";
 import { interlaneBinary, startDevnet, waitUntil } from "./support/devnet.js";
@@ -229,6 +229,36 @@ test("of an address's payments with one timestamp, the last ones are listed", as
     listedNonces.slice(3),
     Array.from({ length: 22 }, (_, index) => nonce - index),
   );
+});
+
+test("of a sender's payments with one timestamp and two destinations, the last ones are listed", async () => {
+  const account = privateKeyToAccount(generatePrivateKey());
+  const hash = await source.sendTransaction({ to: account.address, value: parseEther("1") });
+  await source.waitForTransactionReceipt({ hash });
+  const recipient = createAddress();
+  const signPayment = (_: unknown, nonce: number) => {
+    const { chainId } = nonce < 40 ? network.rollups[1] : network.base;
+    // The amount identifies the payment.
+    const value = BigInt(nonce + 1);
+    const args = [BigInt(chainId), recipient, zeroAddress, value, 0n, 0n, "0x"] as const;
+    const data = encodeFunctionData({ abi: gatewayAbi, functionName: "send", args });
+    const fields = { chainId: source.chain.id, gas: 300_000n, maxFeePerGas: 10n ** 10n };
+    return account.signTransaction({ ...fields, to: gatewayAddress, data, value, nonce });
+  };
+  const transactions = await Promise.all(Array.from({ length: 60 }, signPayment));
+  const requests = transactions.map((raw, id) => createRequest("eth_sendRawTransaction", [raw], id));
+  await postJson(network.rollups[0].rpcUrls[0], requests);
+  for (const index of [39, 59]) await wallet.waitForMessageOutcome({ hash: keccak256(transactions[index]) });
+  // Later payments on another chain displace the oldest ones.
+  for (let amount = 61n; amount <= 63n; amount++) {
+    await sendPayment({ destination: "rollup-2", recipient: account.address, amount });
+  }
+  const listedAmounts = await waitUntil("25 executed messages", async () => {
+    const { messages } = await (await fetch(`${network.explorerUrl}/api/search?query=${account.address}`)).json();
+    const isSettled = messages?.length === 25 && messages.every(({ status }: any) => status === "executed");
+    return isSettled && messages.map(({ content }: any) => Number(content.amount));
+  });
+  assert.deepEqual(new Set(listedAmounts), new Set(Array.from({ length: 25 }, (_, index) => 63 - index)));
 });
 
 test("an address with many undelivered payments lists the newest, and offers the older ones", async () => {
