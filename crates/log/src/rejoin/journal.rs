@@ -25,10 +25,6 @@ pub(crate) struct JournalSummary {
 }
 
 impl JournalSummary {
-    pub(super) fn has_votes(&self) -> bool {
-        !self.votes.is_empty()
-    }
-
     pub(super) fn covers_vote(&self, vote: &VoteId) -> bool {
         vote.view <= self.finalized_view || self.votes.contains(vote)
     }

@@ -38,7 +38,7 @@ use crate::vote_mark::{VoteId, VoteKind, VoteMark};
 /// holds a certificate for v-2. One of that certificate's honest signers is in the quorum, and holds one for v-4.
 const VIEW_MARGIN: u64 = 4;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// An operator creates this file beside the key after more than f validators have lost their journals or vote marks.
+/// An operator creates this file beside the key after more than f validators have lost their journals.
 const FORCE_REJOIN_FILE: &str = "force-rejoin";
 
 /// Where simplex starts to vote.
@@ -97,17 +97,14 @@ impl RejoinGuard {
         self.progress.is_forced.store(is_forced, Ordering::Relaxed);
         let marked_votes = self.vote_mark.get_votes();
         let mut known_votes = Vec::from_iter(marked_votes.into_iter().flatten());
-        let is_covered = |votes: &[VoteId]| votes.iter().all(|vote| journal.covers_vote(vote));
-        let mut has_vote_record = marked_votes.is_some();
-        if (has_vote_record || (is_forced && journal.has_votes())) && is_covered(&known_votes) {
+        let is_current =
+            |votes: &[VoteId]| marked_votes.is_some() && votes.iter().all(|vote| journal.covers_vote(vote));
+        if is_current(&known_votes) {
             // The mark may have been restored together with the journal.
-            let (votes, answer_count) = self.fetch_sent_votes(is_forced).await;
-            known_votes.extend(votes);
-            // In a forced rejoin, the records of a quorum of peers replace a missing mark, as they do a copied one.
-            has_vote_record |= answer_count >= self.get_quorum();
+            known_votes.extend(self.fetch_sent_votes(is_forced).await);
         }
         let last_voted_view = known_votes.iter().map(|vote| vote.view).max().unwrap_or(0);
-        let start = if has_vote_record && is_covered(&known_votes) {
+        let start = if is_current(&known_votes) {
             self.serve_peers(JournalStatus::Current);
             VotingStart::FromJournal
         } else if is_forced {

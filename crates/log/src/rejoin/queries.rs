@@ -39,7 +39,7 @@ impl RejoinGuard {
         self.scheme.participants().iter().map(NodeId::from).filter(|&peer| peer != self.network.node_id())
     }
 
-    pub(super) fn get_quorum(&self) -> usize {
+    fn get_quorum(&self) -> usize {
         get_quorum(self.scheme.participants().len())
     }
 
@@ -49,22 +49,20 @@ impl RejoinGuard {
 
     /// Returns the votes of this key that peers remember. It waits for as many peers as the log needs to advance, and
     /// for one more if its files are a copy: all of the former may have been restored too, or stopped at that time.
-    /// It also asks the log's followers, because every peer may be silent or restored. The second value is the number
-    /// of peers that have answered.
-    pub(super) async fn fetch_sent_votes(&self, is_forced: bool) -> (Vec<VoteId>, usize) {
+    /// It also asks the log's followers, because every peer may be silent or restored.
+    pub(super) async fn fetch_sent_votes(&self, is_forced: bool) -> Vec<VoteId> {
         let check_answer = |answer: Result<_, NetworkError>| answer.map_err(|error| error.to_string());
         let mut queries = FuturesUnordered::from_iter(
             self.iter_peers().map(|peer| self.query_peer(peer, GetReceivedVotes, check_answer)),
         );
         let required_count = self.get_quorum() - usize::from(is_forced || !self.vote_mark.is_copy());
-        let mut answers: Vec<_> = queries.by_ref().take(required_count).collect().await;
+        let mut votes = queries.by_ref().take(required_count).concat().await;
         let timeout = if is_forced { FORCED_LATE_ANSWER_TIMEOUT } else { LATE_ANSWER_TIMEOUT };
         let deadline = join(self.context.runtime().sleep(timeout), self.stop_delay.wait_for_end());
-        let (late_answers, followed_votes) =
-            join(queries.take_until(deadline).collect::<Vec<_>>(), self.fetch_followed_votes()).await;
-        answers.extend(late_answers);
-        let votes = answers.iter().flatten().filter_map(|bytes| self.verify_own_vote(bytes.clone()));
-        (votes.chain(followed_votes).collect(), answers.len())
+        let (late_votes, followed_votes) =
+            join(queries.take_until(deadline).concat(), self.fetch_followed_votes()).await;
+        votes.extend(late_votes);
+        votes.into_iter().filter_map(|bytes| self.verify_own_vote(bytes)).chain(followed_votes).collect()
     }
 
     /// Returns the votes of this key in the newest finalizations of the log's followers.

@@ -8,7 +8,7 @@ use commonware_consensus::simplex::types::Vote;
 use commonware_cryptography::sha256::Digest;
 use interlane_network::Direction;
 use interlane_runtime::simulation::{DiskImage, Simulation};
-use interlane_wire::log::{ConsensusMessage, GetHighestCertificate};
+use interlane_wire::log::{ConsensusMessage, GetHighestCertificate, GetReceivedVotes};
 
 use crate::cluster::{BLOCK_TIME, Cluster, FOLLOWER_HOST, HOSTS, TIMEOUT};
 use crate::{assert_survives_restart, read_tip_within_view, request_forced_rejoin};
@@ -92,7 +92,9 @@ fn force_rejoin_without_vote_mark(simulation: &Simulation, index: usize) {
     request_forced_rejoin(simulation, index);
 }
 
+// Expected to fail: HALT-19 in the README's known issues.
 #[test]
+#[should_panic(expected = "HALT-19")]
 fn replicas_with_current_journals_and_no_vote_marks_resume_when_forced() {
     Simulation::run(20, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone()).await;
@@ -101,8 +103,47 @@ fn replicas_with_current_journals_and_no_vote_marks_resume_when_forced() {
             cluster.start_follower(0).await;
             HOSTS.iter().for_each(|host| simulation.kill_process(host));
             (step as usize % 2..HOSTS.len()).for_each(|index| force_rejoin_without_vote_mark(&simulation, index));
-            assert_survives_restart(&mut cluster, &committed).await;
+            for index in 0..HOSTS.len() {
+                cluster.start_replica(index).await;
+            }
+            simulation.sleep(TIMEOUT).await;
+            assert!(cluster.logs.values().all(|log| log.is_voting()), "HALT-19: the forced replicas do not vote");
+            cluster.wait_for_agreement().await;
+            cluster.assert_committed(&committed).await;
         }
+    });
+}
+
+#[test]
+fn an_empty_list_of_received_votes_does_not_make_an_old_journal_current() {
+    Simulation::run(23, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        HOSTS.iter().for_each(|host| simulation.kill_process(host));
+        let images = HOSTS.map(|host| simulation.copy_disk(host));
+        for index in 0..3 {
+            cluster.start_replica(index).await;
+        }
+        let committed = cluster.read_header(2, cluster.logs[&2].get_tip_index() + 20).await;
+        HOSTS.iter().for_each(|host| simulation.kill_process(host));
+        cluster.forget_votes();
+        // Replica 2 has no record of received votes, as after an upgrade from `8b6a3d3`, and stops after it has answered.
+        cluster.start_replica(2).await;
+        let survivor = &cluster.networks[&2];
+        survivor.intercept_responses::<GetReceivedVotes>(Direction::Outgoing, |_, _| Some(Vec::new()));
+        survivor.intercept_responses::<GetHighestCertificate>(Direction::Outgoing, |_, _| None);
+        survivor.intercept_requests(Direction::Outgoing, |_, _: ConsensusMessage| None);
+        for index in [0, 1] {
+            simulation.restore_machine(HOSTS[index], &images[index]);
+            force_rejoin_without_vote_mark(&simulation, index);
+        }
+        for index in [0, 1, 3] {
+            cluster.start_replica(index).await;
+        }
+        simulation.sleep(Duration::from_secs(1)).await;
+        simulation.kill_process(HOSTS[2]);
+        simulation.sleep(TIMEOUT).await;
+        assert!(!cluster.logs[&0].is_voting() && !cluster.logs[&1].is_voting(), "the old journals count as current");
+        assert_survives_restart(&mut cluster, &committed).await;
     });
 }
 
