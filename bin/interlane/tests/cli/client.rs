@@ -3,11 +3,14 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
+use interlane_api::Role;
 use interlane_client::{
     Client, ClientError, Deadline, Route, SendRequest, SignedTransaction, TransactionRequest, Wallet,
 };
 use interlane_execution::UnsignedTransaction;
+use serde_json::json;
 
+use crate::missing_history::call_method;
 use crate::support::TestDevnet;
 
 #[tokio::test]
@@ -76,4 +79,28 @@ async fn one_url_proves_a_replacement_among_many_blocks() {
     add_blocks().await;
     let result = client.execute_transaction(&loser).await;
     assert!(matches!(result, Err(ClientError::NonceTaken { nonce: 0, .. })), "{result:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "STUCK-80")]
+async fn a_submitted_transaction_keeps_its_nonce_while_ordering_stalls() {
+    let mut devnet = TestDevnet::start().await;
+    let network = devnet.devnet.network_file.clone();
+    let client = Client::new(network.clone()).unwrap();
+    let (wallet, rollup) = (Wallet::from_private_key(network.accounts[0].private_key).unwrap(), &network.rollups[0]);
+    let to = Some(network.accounts[1].address);
+    let transfer = TransactionRequest { chain: rollup.chain_id, to, value: 1, ..TransactionRequest::default() };
+    let first = client.sign_transaction(&wallet, transfer.clone()).await.unwrap();
+    // Only the operator receives the first transfer.
+    devnet.kill_role(Role::Sequencer).await;
+    devnet.kill_role(Role::Verifier).await;
+    client.submit_transaction(&first).await.unwrap();
+    devnet.start_role(Role::Verifier);
+    for url in &rollup.rpc_urls {
+        call_method(url, "eth_getTransactionCount", json!([wallet.address(), "pending"])).await.unwrap();
+    }
+    // The reservation of its nonce ends after 1.5 s.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    let second = client.sign_transaction(&wallet, transfer).await.unwrap();
+    assert_eq!(second.nonce, first.nonce + 1, "STUCK-80");
 }

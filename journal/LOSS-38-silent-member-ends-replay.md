@@ -1,4 +1,4 @@
-# LOSS-39: a silent storage node ended the replay for good
+# LOSS-38: a silent storage node ended the replay for good
 
 Found by a model tester.
 

@@ -1,4 +1,4 @@
-# LOSS-38: no replay where only the rollup nodes have a retention
+# LOSS-37: no replay where only the rollup nodes have a retention
 
 Found by a model tester, and in a review of [LOSS-4's replay](LOSS-4-replay-from-older-snapshots.md).
 
