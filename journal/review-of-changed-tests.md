@@ -204,3 +204,39 @@ Each row of the README's known issues has an expected failure that `scripts/test
 Among the rows with several parts, these parts have none: LOSS-4's lost blocks, WRONG-49's restart, STUCK-29's overload, SEC-24's jump of the base fee,
 PAY-43's equal or unaffordable salt, and KNOWN-9's state over 8 GiB and audit.
 STUCK-29's overload, SEC-24's jump and PAY-43's two salts have since got theirs.
+
+## From f18c758 to 4802778
+
+A model that wrote none of the changes read each changed or new test and the ports of eight testers' cases, and ran nothing.
+For `lies.rs`, `check.ts`, `mutations.ts` and `load.ts`, it read the whole change since 8b6a3d3.
+
+| Test | Change | Verdict |
+|---|---|---|
+| cli `missing_history.rs`, `a_pruned_transaction_never_has_an_empty_list_of_messages` | Its 360 s start after the large transactions | **Weaker limit, changed after a failure.** It bounds only the setup, and the assertions are unchanged |
+| cli `missing_history.rs`, `missing_history_gives_right_answers_or_names_the_cause` | If the latest block is empty, it adds a transfer and rebuilds again, in at most ten rounds | **Setup changed after a failure** whose cause is unknown. The assertions are unchanged |
+| cli `client.rs`, `one_url_proves_a_replacement_among_many_blocks` | The filler counts its own nonces | **Workload changed after a failure** that the client caused. As strict for the replacement. That cause is now STUCK-80, with an expected failure |
+| rollup `resolved_proofs.rs`, LOSS-4 and LOSS-34 | No longer expected to fail. Both wait for the replay. LOSS-4's moved to `retained_history.rs`, with real pruning instead of withheld batches | Stricter in content: they compare entries and blocks. **More lenient in timing**: the old ones asserted at readiness |
+| log `rejoin.rs`, HALT-19; settlement `emergency.rs`, STUCK-74; SDK `rpc-filter-websockets.test.ts`, STUCK-76 | New in this range, and then expected to fail, because their fixes were undone | They assert the same behaviour. STUCK-74's case of a lying leader was removed. HALT-19's id is not in its last assertion, but a later failure would fail CI |
+| rollup `resolved_proofs.rs`, the copies; rpc `missing_blocks.rs` | Batches are withheld | As strict: otherwise the replay would pass the former, and fill the latter's gap |
+| storage `rebuilds.rs`, skipped batches | A retention of 10 s, not 20 s | Setup changed after a failure, and as strict: batches are still kept for 20 s |
+| `operations`, `rollups_rebuild_from_the_snapshots_of_every_release` | Waits for a log line of the import, not an earliest block above 1 | As strict: only an import writes that line, and the archives hold no logs |
+| SDK `message-fees.test.ts`, a risen price | Burns gas concurrently, and sends up to five times | Workload changed after a failure, and as strict: the threshold is unchanged, and it repeats only if the price has fallen back |
+| SDK `rpc-memory.test.ts` | A refused poll keeps its filter, and the log must then arrive once | Stricter |
+| SDK, WRONG-49 and WRONG-50 | No longer expected to fail. Every log, once and in order, and also after a restart. Ten rounds on the operator, not 30 s on a verifier | Stricter. Unguarded requests could meet the rate limit on a fast machine, so that limit is now lifted |
+| SDK `tools.test.ts`, STUCK-56 and STUCK-60 | No longer expected to fail. The deadline is 30 s, not 8 s | Stricter. With 8 s it was a timed test. The idle time still exceeds the deadline |
+| Other hunks in history, rollup, rpc, `operations` and the SDK | Extracted setups, options, one more rollup, and a restart that waits for the process's exit | As strict |
+| simulation `committee/lies.rs` | Forged messages have `fee_change_count: 0` | As strict. No forgery varies the new field |
+| Promise check, `check.ts` | Error 4444 is accepted only past the retention or after that node's fault. Blocks of the final read must be served too | Stricter. Any later event of a node still excuses its block |
+| Promise check, `mutations.ts` | Adds "every block is called pruned" | Stricter. Only a run with a retention reaches the new rule |
+| Promise check, `load.ts` | Looks up all variants at once | **More lenient in timing**, as recorded above. Limits and assertions are unchanged |
+| Ports of PAY-6 (two cases), PAY-18 and WRONG-11 | Delete `rpc/transactions` while the nodes are down | As strict: that restores the lost pool, and the verdicts are unchanged |
+| Port of PAY-14 | Sends a transfer each second while it waits for the pruning | As strict: the 90 s and the verdict are unchanged |
+| Port of SEC-16 | The mock starts with a valid snapshot, and its subscription must last 3 s | Stricter: it reaches the slow download. Its 100 s start 3 s later |
+| Port of STUCK-6 | A retention of 1 s | As strict: the guard still requires 4444. No run on 8b6a3d3 is recorded |
+| Port of STUCK-16 | No disk cache, and the read-only script need not broadcast | As strict: `InvalidFEOpcode` is still the verdict |
+| New expected failures in Rust: LOSS-4, SEC-24, SEC-49, STUCK-80 | New | Each asserts the right behaviour, and names its id only in the last assertion. STUCK-80's runs in real time, but only exceeds a lower bound |
+| New expected failures in the SDK: PAY-43, PAY-47, PAY-49, STUCK-29, STUCK-56, STUCK-67, STUCK-70, WRONG-55, WRONG-56 | New | Each asserts the right behaviour, and a `todo` cannot fail CI |
+| Other new tests | New | Each can fail, and no other race was found. STUCK-71's was not run without its fix. STUCK-72's covers the retry but not its callers, and LOSS-37's not the line that passes the setting |
+
+Each row of the README's known issues has an expected failure that `scripts/test.sh` runs, except **KNOWN-14**, and each expected failure has a row.
+SEC-48 shares those of KNOWN-10, and has none of its own. Each bug from STUCK-64 on has a journal file.
