@@ -46,6 +46,8 @@ first of those rebuilds. Copying the rest would keep each rebuilt node unready f
 Nothing from before the upgrade has an older snapshot. Pruning overtakes the replay of a rollup that has averaged more than 5,000 receipts a second. A lying verifier's snapshot can omit messages that were
 queued before it, and those are then not restored.
 
+[LOSS-39](LOSS-39-snapshot-spacing.md) and [LOSS-40](LOSS-40-former-verifiers-snapshots.md) are two more gaps.
+
 ## Tests that depended on timing
 
 - `missing_history_gives_right_answers_or_names_the_cause` failed once because the source's latest block had no transaction, on a node that had kept its disk too. What had ordered that block is not known.

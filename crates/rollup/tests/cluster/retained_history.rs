@@ -11,12 +11,13 @@ use interlane_execution::{Receipt, UnsignedTransaction};
 use interlane_history::FinalizedHeader;
 use interlane_network::Direction;
 use interlane_primitives::limits::MAX_PAYLOAD_BYTES;
-use interlane_primitives::{Address, GATEWAY_ADDRESS};
+use interlane_primitives::{Address, GATEWAY_ADDRESS, RegistryChange, RegistryOperation};
 use interlane_wire::base::GetBaseStatus;
 use interlane_wire::rollup::GetOlderEntries;
 use interlane_wire::storage::{GetStoredSnapshotChunk, ListOlderSnapshots};
 
 use crate::harness::*;
+use crate::outbox::post_change;
 use crate::resolved_proofs::{QUEUE, get_earliest_number, get_first_index, rebuild_hosts};
 
 const RETENTION_MS: u64 = 30_000;
@@ -116,6 +117,60 @@ fn a_replay_waits_for_the_only_storage_node_with_older_snapshots() {
         assert!(get_earliest_number(&cluster, OPERATOR) > number - 5, "expected no replay yet");
         is_running.store(true, Ordering::Relaxed);
         cluster.simulation.wait_until(TIMEOUT, || get_earliest_number(&cluster, OPERATOR) <= number - 5).await;
+    });
+}
+
+/// Sends payments until a replay can no longer start at the genesis, and returns a block of about 7 s ago.
+async fn produce_retained_block(cluster: &mut Cluster) -> u64 {
+    cluster.start_default_relayer();
+    send_slow_payments(cluster, 2 * RETENTION_MS + 10_000).await;
+    let number = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_latest_number();
+    send_slow_payments(cluster, 2_000).await;
+    cluster.sleep_ms(5_000).await;
+    number
+}
+
+// Expected to fail: LOSS-39 in the README's known issues.
+#[test]
+#[should_panic(expected = "LOSS-39")]
+fn nodes_with_a_retention_restore_their_blocks_if_no_storage_node_has_a_retention_setting() {
+    let configure = |config: &mut interlane_rollup::Config| {
+        upload_often_with_short_retention(config);
+        config.retention = None;
+    };
+    run_configured_cluster(configure, async |mut cluster| {
+        let number = produce_retained_block(&mut cluster).await;
+        // Only the rebuilt nodes start with this setting.
+        cluster.config.retention = Some(Duration::from_millis(RETENTION_MS));
+        rebuild_hosts(&mut cluster, &ROLLUP_HOSTS).await;
+        cluster.sleep_ms(8_000).await;
+        assert!(get_earliest_number(&cluster, OPERATOR) <= number, "LOSS-39");
+    });
+}
+
+// Expected to fail: LOSS-40 in the README's known issues.
+#[test]
+#[should_panic(expected = "LOSS-40")]
+fn a_replay_uses_the_snapshots_of_former_verifiers_that_only_one_storage_node_has() {
+    let configure = |config: &mut interlane_rollup::Config| {
+        upload_often_with_short_retention(config);
+        Arc::make_mut(&mut config.genesis).parameters.verifier_change_delay = 20;
+    };
+    run_configured_cluster(configure, async |mut cluster| {
+        for host in &VALIDATORS[1..] {
+            cluster.networks[host].intercept_responses::<ListOlderSnapshots>(Direction::Outgoing, |_, _| Some(vec![]));
+        }
+        let number = produce_retained_block(&mut cluster).await;
+        let verifiers = vec![cluster.get_node_id(OPERATOR)];
+        let operations = vec![RegistryOperation::SetVerifiers { chain: SOURCE, verifiers, threshold: 1 }];
+        post_change(&cluster, RegistryChange { sequence: 0, operations });
+        cluster.sleep_ms(5_000).await;
+        for host in VERIFIERS {
+            cluster.simulation.kill_process(host);
+        }
+        rebuild_hosts(&mut cluster, &[OPERATOR]).await;
+        cluster.sleep_ms(8_000).await;
+        assert!(get_earliest_number(&cluster, OPERATOR) <= number, "LOSS-40");
     });
 }
 

@@ -98,6 +98,35 @@ fn a_member_without_retention_keeps_older_snapshots_only_for_the_retention_of_th
     });
 }
 
+// Expected to fail: LOSS-39 in the README's known issues.
+#[test]
+#[should_panic(expected = "LOSS-39")]
+fn a_member_with_a_longer_retention_keeps_a_snapshot_within_the_margin_of_the_other_nodes() {
+    Simulation::run(1, |simulation| async move {
+        let retention_ms = 4_000;
+        let mut group = Group::start(simulation.clone(), Some(3_600_000)).await;
+        group.config.rollup_retention_ms = Some(retention_ms);
+        group.restart_member(0).await;
+        let mut height = 0;
+        for seed in 1..=30 {
+            height = group.order_batch(&create_batch(seed)).await;
+            for key in &group.keys.verifiers {
+                group.upload_snapshot(key, height, seed.into()).await.unwrap();
+            }
+            simulation.sleep(Duration::from_millis(300)).await;
+        }
+        // Validators with `retention_ms` keep base blocks for twice that duration.
+        let block_count = retention_ms / group.keys.genesis.parameters.block_time_ms;
+        let replayable_heights = height.checked_sub(2 * block_count).unwrap()..=height - block_count;
+        let listed = fetch_older_snapshot_listing(&group.sequencer, &group.members[..1], CHAIN).await.snapshots;
+        assert!(!listed.is_empty());
+        assert!(
+            listed.iter().any(|listed| replayable_heights.contains(&listed.descriptor.value.base_height)),
+            "LOSS-39"
+        );
+    });
+}
+
 // Expected to fail: LOSS-4 in the README's known issues.
 #[test]
 #[should_panic(expected = "LOSS-4")]
