@@ -75,7 +75,11 @@ impl Endpoints {
                 let have_timed_out = unanswered_ranks.iter().all(|&rank| ranked[rank].has_timed_out());
                 return (usable_count > 0 && have_timed_out).then_some(STRAGGLER_TIMEOUT);
             }
-            Some(if unanswered_ranks.iter().all(is_known_hung) { hedge.first_delay } else { STRAGGLER_TIMEOUT })
+            // A high latency does not single out the unanswered endpoints if one that has replied is slow too.
+            let has_slow_reply = (0..ranked.len())
+                .any(|rank| !unanswered_ranks.contains(&rank) && ranked[rank].get_latency() >= STRAGGLER_TIMEOUT);
+            let are_hung = !has_slow_reply && unanswered_ranks.iter().all(is_known_hung);
+            Some(if are_hung { hedge.first_delay } else { STRAGGLER_TIMEOUT })
         };
         let send_request = |rank: usize| ranked[rank].send_request(request);
         hedge.collect_replies(send_request, count_missing, get_straggler_timeout, |delay, _| sleep(delay)).await

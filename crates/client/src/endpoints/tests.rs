@@ -121,6 +121,14 @@ async fn one_fast_liar_decides_nothing() {
 }
 
 #[tokio::test]
+async fn slow_endpoints_are_awaited_once_an_equally_slow_one_has_answered() {
+    let chain = MockChain::new(&[Answer(Some(8), 0), Answer(Some(7), 2500), Answer(Some(7), 2700)]);
+    for _ in 0..2 {
+        assert_eq!(chain.endpoints.fetch_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
+    }
+}
+
+#[tokio::test]
 async fn one_answer_does_not_outweigh_the_others_refusals() {
     for chain in list_placements(CORRECT, Refuse(ErrorCode::ExecutionReverted), 4) {
         let error = chain.endpoints.fetch_votes(|rpc| chain.respond(rpc)).await.unwrap_err();
