@@ -33,3 +33,12 @@ few of the waits that the fixes add to recovery or to ethers. Each bug's file ha
 | `failover.toml`: a wiped verifier, and a wiped validator, catch up (s) | 5.9; 10.4 |
 | `launch.toml`: p99 of the launch, and of other rollups (ms) | 662; 645 |
 | `launch.toml`: old proofs (ms) | 18.8. The goal of 10 was already missed |
+
+`4802778`, built the same way, ran `lanvale.toml` three times in turn with `8b6a3d3`. Every required check passed.
+
+| Program | Cross-rollup p99 (ms) | Cores | GiB |
+|---|---|---|---|
+| `8b6a3d3` | 682, 581, 581 | 13.8, 12.1, 11.7 | 14.0, 13.8, 13.8 |
+| `4802778` | 583, 584, 579 | 12.9, 13.1, 11.6 | 13.9, 13.9, 13.9 |
+
+The host withheld 242 s of CPU from the first run of `8b6a3d3`, and at most 26 s from any other. The difference between the programs is within that between runs.
