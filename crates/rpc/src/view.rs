@@ -21,11 +21,18 @@ use crate::recent_index::{ReceiptSummary, RecentIndex};
 pub(crate) struct HistoryReader {
     history: ChainHistory,
     initial_earliest_number: u64,
+    initial_backfill_version: Option<u64>,
 }
 
 impl HistoryReader {
     pub fn new(history: ChainHistory) -> Self {
-        Self { initial_earliest_number: history.get_earliest_number(), history }
+        let initial_backfill_version = history.get_backfill_version();
+        Self { initial_earliest_number: history.get_earliest_number(), initial_backfill_version, history }
+    }
+
+    /// Returns whether a backfill can have added old blocks since the start of this query.
+    fn may_have_gained_blocks(&self) -> bool {
+        self.initial_backfill_version.is_none() || self.initial_backfill_version != self.history.get_backfill_version()
     }
 
     /// Returns the block from which the history has been complete for every read of this query. During a query, a
@@ -106,7 +113,8 @@ impl View {
             || earliest == 1
             || self.has_unused_nonce(hash)
             || self.find_pending_receipt(hash).is_some()
-            || self.find_all(hash)?.message.is_some()
+            // A message's id is no transaction's hash. But the lookup can have missed this message, if its block is new.
+            || (self.find_all(hash)?.message.is_some() && !self.history.may_have_gained_blocks())
         {
             return Ok(result);
         }

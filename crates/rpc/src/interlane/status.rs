@@ -315,4 +315,24 @@ mod tests {
             assert_eq!(view.get_message_status(id).unwrap().map(|message| message.status), Some(Status::Sent));
         });
     }
+
+    #[test]
+    fn a_message_whose_block_is_restored_during_a_query_is_not_denied() {
+        let configure = |config: &mut interlane_rollup::Config| config.max_replay_duration = std::time::Duration::ZERO;
+        run_configured_cluster(configure, async |mut cluster| {
+            cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
+            cluster.sleep_ms(1_000).await;
+            let history = TestNode::new(&cluster).node.find_view(SOURCE).unwrap().unwrap().history;
+            let id = history.get_block(1).unwrap().unwrap().receipts[0].sent_messages[0].id;
+            let operator = TestNode::rebuild_without_blocks(&mut cluster).await;
+            let get_view = || operator.node.find_view(SOURCE).unwrap().unwrap();
+            let spanning_view = get_view();
+            let missed = spanning_view.find_local_status(id).unwrap();
+            assert_eq!(missed, None);
+            cluster.simulation.wait_until(TIMEOUT, || get_view().history.get_earliest_number() == 1).await;
+            let result = spanning_view.confirm_lookup(id, missed).map_err(|error| error.0.code());
+            assert_eq!(result, Err(ErrorCode::PrunedHistory as i32));
+            assert_eq!(get_view().get_message_status(id).unwrap().map(|message| message.status), Some(Status::Sent));
+        });
+    }
 }
