@@ -14,7 +14,7 @@ use jsonrpsee::http_client::HttpClient;
 use parking_lot::Mutex;
 
 use crate::endpoints::Endpoints;
-use crate::nonces::NonceReservations;
+use crate::nonces::{NonceReservations, Submissions};
 use crate::parse::{self, ParseError};
 use crate::verifier::{check_freshness, get_timestamp_ms};
 use crate::{ClientError, LatencySample, Verifier};
@@ -51,6 +51,7 @@ pub struct Client {
     pub(crate) options: ClientOptions,
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) nonces: NonceReservations,
+    pub(crate) submissions: Mutex<Submissions>,
     endpoints: BTreeMap<ChainId, Endpoints>,
 }
 
@@ -66,7 +67,14 @@ impl Client {
         let verifier = Arc::new(Verifier::new(&network.genesis).map_err(ClientError::Genesis)?);
         let chains = network.iter_chains().filter(|chain| !chain.rpc_urls.is_empty());
         let endpoints = chains.map(|chain| (chain.chain_id, Endpoints::new(&chain.rpc_urls, &verifier))).collect();
-        Ok(Self { verifier, network, options, nonces: NonceReservations::default(), endpoints })
+        Ok(Self {
+            verifier,
+            network,
+            options,
+            nonces: NonceReservations::default(),
+            submissions: Mutex::default(),
+            endpoints,
+        })
     }
 
     /// Returns the network file.

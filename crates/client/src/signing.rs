@@ -118,7 +118,7 @@ impl Client {
             self.fetch_fee_cap(request.chain),
             self.estimate_gas(wallet.address(), &request)
         )?;
-        self.sign_with_state(wallet, request, gas_limit, fee_cap, &state, route)
+        self.sign_with_state(wallet, request, gas_limit, fee_cap, &state, route).await
     }
 
     /// Signs the ledger transaction that pays to force `transaction` into its rollup.
@@ -136,10 +136,10 @@ impl Client {
         let request = TransactionRequest { chain, to: Some(GATEWAY_ADDRESS), value: 0, input };
         let (state, fee_cap) =
             tokio::try_join!(self.fetch_sender_state(chain, payer.address()), self.fetch_fee_cap(chain))?;
-        self.sign_with_state(payer, request, gas_limit, fee_cap, &state, Route::Sequencer)
+        self.sign_with_state(payer, request, gas_limit, fee_cap, &state, Route::Sequencer).await
     }
 
-    fn sign_with_state(
+    async fn sign_with_state(
         &self,
         wallet: &Wallet,
         request: TransactionRequest,
@@ -158,9 +158,7 @@ impl Client {
         let mut entropy = [0; 32];
         getrandom::fill(&mut entropy).map_err(ClientError::Entropy)?;
         let nonce = match route {
-            Route::Sequencer => {
-                self.nonces.reserve_nonce((chain, sender), state.pending_nonce, self.get_retry_interval())
-            }
+            Route::Sequencer => self.reserve_unused_nonce((chain, sender), state.pending_nonce).await,
             Route::Forced => state.account.nonce,
         };
         let unsigned = UnsignedTransaction {

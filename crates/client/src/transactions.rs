@@ -258,6 +258,7 @@ impl Client {
     ) -> Result<(), ClientError> {
         // A signature covers only the chain id, so another network with that id would execute the bytes too.
         self.check_identity(&rpc, transaction.chain).await?;
+        self.submissions.lock().record_submission(transaction);
         match rpc.request::<Hash, _>("eth_sendRawTransaction", [&transaction.raw]).await.map_err(ClientError::from) {
             // The node has admitted these bytes a moment ago.
             Err(ClientError::Refused { code, .. }) if code == interlane_api::ErrorCode::TransactionDropped as i32 => {

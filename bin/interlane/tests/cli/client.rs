@@ -1,15 +1,17 @@
 //! Concurrent use of one wallet.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 
+use alloy_consensus::TxEnvelope;
+use alloy_eips::Decodable2718;
 use interlane_api::Role;
 use interlane_client::{
     Client, ClientError, Deadline, Route, SendRequest, SignedTransaction, TransactionRequest, Wallet,
 };
-use interlane_execution::UnsignedTransaction;
+use interlane_primitives::Hash;
 use serde_json::json;
 
+use crate::lying_node::{LyingNode, SUBMIT};
 use crate::missing_history::call_method;
 use crate::support::TestDevnet;
 
@@ -55,20 +57,14 @@ async fn one_url_proves_a_replacement_among_many_blocks() {
     let (wallet, filler, chain) = (get_wallet(0), get_wallet(1), network.rollups[0].chain_id);
     let transfer = TransactionRequest { chain, to: Some(filler.address()), value: 1, ..TransactionRequest::default() };
     let full_client = Client::new(devnet.devnet.network_file.clone()).unwrap();
-    // The filler counts its own nonces, because during a stall the client can offer one that it has already submitted.
-    let (fee_cap, next_nonce) = (full_client.fetch_fee_cap(chain).await.unwrap(), Cell::new(0));
-    let sign_transfer = || {
-        let (nonce, to) = (next_nonce.replace(next_nonce.get() + 1), Some(filler.address()));
-        let unsigned = UnsignedTransaction { chain, nonce, gas_limit: 21_000, fee_cap, to, ..Default::default() };
-        SignedTransaction::decode(chain, filler.sign_transaction(unsigned).into()).unwrap()
-    };
     // The first search reads 128 blocks from each end.
     let add_blocks = async || {
-        let send_transfer = async || full_client.execute_transaction(&sign_transfer()).await;
+        let send_transfer = || full_client.send_transaction(&filler, &transfer, Route::Sequencer, |_| {});
         let first_number = send_transfer().await.unwrap().block_number;
         while send_transfer().await.unwrap().block_number < first_number + 130 {
             for _ in 0..30 {
-                full_client.submit_transaction(&sign_transfer()).await.unwrap();
+                let transaction = full_client.sign_transaction(&filler, transfer.clone()).await.unwrap();
+                full_client.submit_transaction(&transaction).await.unwrap();
                 tokio::time::sleep(std::time::Duration::from_millis(20)).await;
             }
         }
@@ -82,7 +78,6 @@ async fn one_url_proves_a_replacement_among_many_blocks() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "STUCK-80")]
 async fn a_submitted_transaction_keeps_its_nonce_while_ordering_stalls() {
     let mut devnet = TestDevnet::start().await;
     let network = devnet.devnet.network_file.clone();
@@ -102,5 +97,39 @@ async fn a_submitted_transaction_keeps_its_nonce_while_ordering_stalls() {
     // The reservation of its nonce ends after 1.5 s.
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     let second = client.sign_transaction(&wallet, transfer).await.unwrap();
-    assert_eq!(second.nonce, first.nonce + 1, "STUCK-80");
+    assert_eq!(second.nonce, first.nonce + 1);
+}
+
+#[tokio::test]
+async fn a_dropped_transaction_leaves_no_nonce_gap_whatever_one_endpoint_claims() {
+    let devnet = TestDevnet::start().await;
+    let mut network = devnet.devnet.network_file.clone();
+    let nodes = [LyingNode::start(&network, 0).await, LyingNode::start(&network, 0).await];
+    network.rollups[0].rpc_urls = nodes.iter().map(|node| node.url.clone()).collect();
+    let (client, chain) = (Client::new(network.clone()).unwrap(), network.rollups[0].chain_id);
+    let transfer =
+        TransactionRequest { chain, to: Some(network.accounts[0].address), value: 1, ..TransactionRequest::default() };
+    let drop_submissions = (SUBMIT, json!(Hash::ZERO));
+    let refuse_submissions = vec![(SUBMIT, json!({ "errorCode": -32000 }))];
+    // Whether the first endpoint claims to hold the transaction, the second one's answers, and the highest valid next nonce.
+    let cases = [(false, vec![], 0), (true, refuse_submissions, 0), (true, vec![], 1)];
+    for (account, (is_claimed, second_answers, max_nonce)) in network.accounts[1..].iter().zip(cases) {
+        let wallet = Wallet::from_private_key(account.private_key).unwrap();
+        nodes.iter().for_each(|node| drop(node.set_answers(vec![drop_submissions.clone()])));
+        let dropped = client.sign_transaction(&wallet, transfer.clone()).await.unwrap();
+        client.submit_transaction(&dropped).await.unwrap();
+        if is_claimed {
+            let mut body = json!(TxEnvelope::decode_2718_exact(&dropped.raw).unwrap());
+            body["from"] = json!(wallet.address());
+            nodes[0].set_answers(vec![drop_submissions.clone(), ("eth_getTransactionByHash", body)]);
+        }
+        nodes[1].set_answers(second_answers);
+        // The reservation of its nonce ends after 1.5 s.
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        let check_nonce = |next: &SignedTransaction| {
+            assert!(next.nonce <= max_nonce, "nonce {} with is_claimed = {is_claimed}", next.nonce);
+            nodes[1].set_answers(Vec::new());
+        };
+        assert!(client.send_transaction(&wallet, &transfer, Route::Sequencer, check_nonce).await.unwrap().is_success);
+    }
 }
