@@ -134,7 +134,16 @@ impl ChainState {
 
     /// Returns the bytecode at `address`. The gateway and the tokens of `registry` have code that no node runs.
     pub fn get_code(&self, address: Address, registry: &Registry) -> Bytes {
-        let block_version = registry.rules.get_version_at(self.header().anchor.height);
+        self.get_code_at_height(address, registry, self.header().anchor.height)
+    }
+
+    /// Like [`Self::get_code`], under the rules of the next block, which a call at `pending` runs in.
+    pub fn get_pending_code(&self, address: Address, registry: &Registry) -> Bytes {
+        self.get_code_at_height(address, registry, Height::MAX)
+    }
+
+    fn get_code_at_height(&self, address: Address, registry: &Registry, anchor_height: Height) -> Bytes {
+        let block_version = registry.rules.get_version_at(anchor_height);
         let registry = self.get_current_registry_view(registry);
         if registry.is_precompile(address) {
             return get_precompile_code(address, registry.rules_version).1.original_bytes().0;

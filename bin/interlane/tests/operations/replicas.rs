@@ -79,7 +79,7 @@ impl Replica {
     }
 }
 
-async fn call_method(url: &str, method: &str, parameters: Value) -> Result<Value, String> {
+pub async fn call_method(url: &str, method: &str, parameters: Value) -> Result<Value, String> {
     let parameters = parameters.as_array().unwrap().clone();
     HttpClient::builder().build(url).unwrap().request(method, parameters).await.map_err(|error| error.to_string())
 }

@@ -3,6 +3,7 @@
 use std::{future::ready, os::unix::fs::PermissionsExt, sync::Arc};
 
 use interlane_api::Role;
+use interlane_execution::CREATE2_DEPLOYER_ADDRESS;
 use interlane_network::Network;
 use interlane_node::{
     AllocationFile, NodeConfig, files, keys,
@@ -14,8 +15,10 @@ use interlane_primitives::{
 };
 use interlane_runtime::Runtime;
 use interlane_wire::base::{Checkpoint, GetCheckpoint};
+use serde_json::json;
 
 use crate::program::{Workspace, wait_until};
+use crate::replicas::call_method;
 
 /// Writes a network's files to `devnet`, and its genesis also to `network.json`.
 pub fn prepare_network(workspace: &Workspace, alter: impl FnOnce(&mut Genesis)) -> LocalNetwork {
@@ -64,6 +67,33 @@ async fn validators_schedule_rules_on_a_network_without_governors() {
         if rules.get_current_version() == RulesVersion::NEWEST { Ok(()) } else { Err(rules) }
     })
     .await;
+}
+
+#[tokio::test]
+async fn the_pending_code_of_an_idle_rollup_has_the_deployer_that_a_pending_call_runs() {
+    let workspace = Workspace::new().await;
+    let network = prepare_network(&workspace, |Genesis { registry, .. }| {
+        registry.rules = RulesSchedule::from_genesis_version(RulesVersion::V2);
+    });
+    let config_paths = network.nodes.iter().map(|node| node.node.config_path.display());
+    let _nodes = Vec::from_iter(config_paths.map(|path| workspace.start_daemon(&format!("node --config {path}"))));
+    let url = &network.network_file.rollups[0].rpc_urls[0];
+    let fetch_code = async |block: &str| {
+        wait_until(async || call_method(url, "eth_getCode", json!([CREATE2_DEPLOYER_ADDRESS, block])).await).await
+    };
+    assert_eq!(fetch_code("pending").await, "0x");
+    for command in ["activate-rules", "sign --key devnet/keys/governor.key", "submit"] {
+        workspace.run_command(&format!("change {command}")).await;
+    }
+    // The input is a salt with empty init code, and the output is the created address.
+    let call = json!({ "to": CREATE2_DEPLOYER_ADDRESS, "input": format!("0x{:064}", 0) });
+    wait_until(async || match call_method(url, "eth_call", json!([call, "pending"])).await {
+        Ok(output) if output != "0x" => Ok(()),
+        result => Err(result),
+    })
+    .await;
+    assert_ne!(fetch_code("pending").await, "0x");
+    assert_eq!(fetch_code("0x0").await, "0x");
 }
 
 #[tokio::test]

@@ -66,7 +66,9 @@ impl Chain {
                 state = self.find_state(block).await?;
             }
         }
-        Ok(state.get_code(address, &self.get_handle()?.get_node().get_registry()).into())
+        let is_pending = block.is_some_and(|id| id.is_pending());
+        let get_code = if is_pending { ChainState::get_pending_code } else { ChainState::get_code };
+        Ok(get_code(&state, address, &self.get_handle()?.get_node().get_registry()).into())
     }
 
     /// Asks an idle chain for block `number`, and waits for it or the timeout.
