@@ -11,7 +11,7 @@ use interlane_primitives::{Address, ChainId, Hash, MessageId, Registry};
 use interlane_rollup::{ChainHandle, RollupHandle};
 use interlane_runtime::Runtime;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 
 use crate::Config;
 use crate::caller::Caller;
@@ -31,6 +31,9 @@ pub(crate) struct Node {
     pub runtime: Runtime,
     pub rollup: RollupHandle,
     pub config: Config,
+    pub started_at: tokio::time::Instant,
+    /// The Unix time of `started_at`.
+    pub start_time_ms: u64,
     /// Checks the proofs that other nodes supply for clients.
     pub verifier: Verifier,
     pub searches: SearchCache,
@@ -61,6 +64,8 @@ impl Node {
         Ok(Self {
             query_runtime: start_query_threads(&config)?,
             verifier: Verifier::new(rollup.genesis()).map_err(std::io::Error::other)?,
+            started_at: tokio::time::Instant::now(),
+            start_time_ms: runtime.get_unix_time_ms(),
             runtime,
             rollup,
             threads: ThreadPermits::for_node(&config),
@@ -151,6 +156,8 @@ struct ChainData {
     /// Transactions that wait, outside the pool, for their sender to reach their nonce.
     nonce_waiters: Waiters<(Address, u64), ()>,
     acknowledgements: Acknowledgements,
+    /// The newest block with receipts from before the node's start, if it may still lack confirmations.
+    receipt_block_before_start: OnceCell<Option<u64>>,
 }
 
 /// One chain's endpoint. It implements both RPC namespaces.
@@ -175,6 +182,7 @@ impl Chain {
             message_waiters: Waiters::default(),
             nonce_waiters: Waiters::default(),
             acknowledgements: Acknowledgements::default(),
+            receipt_block_before_start: OnceCell::new(),
             node,
         }))
     }
@@ -217,6 +225,10 @@ impl Chain {
 
     pub fn acknowledgements(&self) -> &Acknowledgements {
         &self.0.acknowledgements
+    }
+
+    pub fn receipt_block_before_start(&self) -> &OnceCell<Option<u64>> {
+        &self.0.receipt_block_before_start
     }
 
     pub fn get_handle(&self) -> Result<ChainHandle> {

@@ -18,8 +18,13 @@ pub(crate) const IDLE_DURATION: Duration = Duration::from_secs(3);
 const MIN_POLL_COUNT: u32 = 3;
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(60);
 /// Empty blocks give a receipt up to this many confirmations, within [`CONFIRMATION_TIMEOUT`] of its last request.
-const MAX_CONFIRMATIONS: u64 = 64;
+pub(crate) const MAX_CONFIRMATIONS: u64 = 64;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(900);
+
+/// Returns whether a receipt of `block_number` that was answered at `answered_at` gets an empty block after `number`.
+pub(crate) fn needs_confirmation(block_number: u64, answered_at: Instant, number: u64) -> bool {
+    number + 1 < block_number + MAX_CONFIRMATIONS && answered_at.elapsed() < CONFIRMATION_TIMEOUT
+}
 
 #[derive(Clone, Copy)]
 struct HeadRead {
@@ -80,9 +85,10 @@ impl ClientHead {
 
     /// Returns whether the client may wait for a receipt's confirmation by a block after `number`.
     pub fn awaits_confirmation(&self, number: u64) -> bool {
-        self.0.lock().receipt.is_some_and(|(block_number, answered_at)| {
-            number + 1 < block_number + MAX_CONFIRMATIONS && answered_at.elapsed() < CONFIRMATION_TIMEOUT
-        })
+        self.0
+            .lock()
+            .receipt
+            .is_some_and(|(block_number, answered_at)| needs_confirmation(block_number, answered_at, number))
     }
 
     /// Returns, once, whether the client may be waiting for the header that confirms a recent receipt.

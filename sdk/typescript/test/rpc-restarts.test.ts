@@ -18,7 +18,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { encodeFunctionData, erc20Abi, keccak256, zeroHash } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
-import { assertError, createRequest, getResult, postJson } from "./support/rpc.js";
+import { assertError, createRequest, getResult, openSubscription, postJson } from "./support/rpc.js";
 
 const { directory, network, signalRole } = await startDevnet(
   "--settings",
@@ -304,8 +304,8 @@ test("a filter keeps the logs of an answer that its client does not read", { tod
   assert.deepEqual(await call("eth_getFilterChanges", id), await call("eth_getLogs", filter));
 });
 
-// Expected to fail: STUCK-70 in the README's known issues. Like viem, it reads the receipt only once.
-test("a wait for a confirmation on an idle chain outlives a restart", { todo: "STUCK-70" }, async () => {
+// Like viem, it reads the receipt only once.
+test("a wait for a confirmation on an idle chain outlives a restart", async () => {
   const account = privateKeyToAccount(network.accounts[14].privateKey);
   const raw = await account.signTransaction({ chainId, nonce: 0, to: account.address, gas: 21_000n, maxFeePerGas: 1n });
   const { transactionHash } = await call("eth_sendRawTransactionSync", raw);
@@ -313,8 +313,21 @@ test("a wait for a confirmation on an idle chain outlives a restart", { todo: "S
   await restartOperator();
   const [firstNumber, deadline] = [await call("eth_blockNumber"), Date.now() + 10_000];
   while ((await call("eth_blockNumber")) === firstNumber) {
-    assert.ok(Date.now() < deadline, "STUCK-70: the chain made no further block");
+    assert.ok(Date.now() < deadline, "the chain made no further block");
     await sleep(500);
+  }
+});
+
+// Expected to fail: STUCK-70 in the README's known issues.
+test("a wait for a confirmation by `newHeads` outlives a restart", { todo: "STUCK-70" }, async (context) => {
+  const account = privateKeyToAccount(network.accounts[14].privateKey);
+  const raw = await account.signTransaction({ chainId, nonce: 1, to: account.address, gas: 21_000n, maxFeePerGas: 1n });
+  const { transactionHash } = await call("eth_sendRawTransactionSync", raw);
+  await openSubscription(context, rpcUrls[0], "eth_getTransactionReceipt", transactionHash);
+  await restartOperator();
+  const { items } = await openSubscription(context, rpcUrls[0], "eth_subscribe", "newHeads");
+  for (const deadline = Date.now() + 10_000; items.length === 0; await sleep(500)) {
+    assert.ok(Date.now() < deadline, "STUCK-70: the chain made no further block");
   }
 });
 

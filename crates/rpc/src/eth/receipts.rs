@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 use super::format::{ReceiptPosition, format_receipt, iter_receipt_positions};
 use crate::caller::Caller;
 use crate::chain::{Chain, JobClass};
-use crate::client_head::CLIENT_CACHE_DURATION;
+use crate::client_head::{CLIENT_CACHE_DURATION, MAX_CONFIRMATIONS, needs_confirmation};
 use crate::error::Result;
 use crate::size::estimate_receipt_bytes;
 use crate::view::View;
@@ -45,7 +45,9 @@ impl Chain {
         let (caller, number) = (Caller::get_current(), self.get_view()?.number());
         let head = caller.get_head(self.id());
         if head.record_read(number, Instant::now())
-            && (head.awaits_confirmation(number) || self.filters().awaits_block(number + 1))
+            && (head.awaits_confirmation(number)
+                || self.filters().awaits_block(number + 1)
+                || self.has_unconfirmed_receipt_before_start(number).await)
         {
             self.get_handle()?.request_empty_block();
         }
@@ -54,6 +56,14 @@ impl Chain {
             sleep_until(caller.received_at + CLIENT_CACHE_DURATION).await;
         }
         Ok(number)
+    }
+
+    /// Returns whether a client may wait for a block after `number` to confirm a receipt that it read before the node's
+    /// start. Those reads are not stored, so any receipt from before the start counts as read at the start.
+    async fn has_unconfirmed_receipt_before_start(&self, number: u64) -> bool {
+        let search = || self.query(find_receipt_block_before_start);
+        let block_number = self.receipt_block_before_start().get_or_try_init(search).await;
+        matches!(block_number, Ok(&Some(block_number)) if needs_confirmation(block_number, self.node().started_at, number))
     }
 
     /// Answers `eth_getTransactionReceipt`.
@@ -154,6 +164,17 @@ impl Chain {
             result = search_until_deadline => result,
         }
     }
+}
+
+/// Searches the last [`MAX_CONFIRMATIONS`] blocks for the newest with receipts that is older than the node's start.
+fn find_receipt_block_before_start(view: &View) -> Result<Option<u64>> {
+    for number in (view.history.get_earliest_number()..=view.number()).rev().take(MAX_CONFIRMATIONS as usize) {
+        let header = view.history.get_header(number)?.map(|stored| stored.header);
+        if header.is_some_and(|header| header.receipt_count > 0 && header.timestamp_ms < view.node.start_time_ms) {
+            return Ok(Some(number));
+        }
+    }
+    Ok(None)
 }
 
 fn find_location(view: &View, hash: Hash) -> Result<Option<ReceiptLocation>> {
