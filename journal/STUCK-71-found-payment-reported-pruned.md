@@ -8,7 +8,7 @@ A lead of a model tester of the clients, which a model developer reproduced on a
 
 **Fix.** If a proof shows its nonce unused, `find_transaction` sets `first_block` to the block after that proof's.
 
-**Test.** `a_found_transaction_needs_earlier_blocks_only_if_it_may_have_executed`, which was not run without the fix. The script showed the symptom before the fix, and "can never execute" after it.
+**Test.** `a_found_transaction_needs_earlier_blocks_only_if_it_may_have_executed` fails without the fix, with a `first_block` of 0 for the pooled transaction. It also fails if the fix ignores whether the nonce is used. The script showed the symptom before the fix, and "can never execute" after it.
 
 **Cost.** One more read of the account. The SDK's `findPayment` is unchanged, so its `resumePayment` stays unresolved in this case.
 
