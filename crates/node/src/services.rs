@@ -60,7 +60,7 @@ impl Services {
         let NodeSetup { role, network, genesis, mut settings, .. } = setup.clone();
         settings.base.retention_ms = settings.base.retention_ms.or(settings.retention_ms);
         settings.storage.retention_ms = settings.storage.retention_ms.or(settings.retention_ms);
-        settings.storage.rollup_retention_ms = settings.rollup.retention_ms;
+        settings.storage.rollup_retention_ms = settings.rollup.retention_ms.or(settings.retention_ms);
         let stores_batches = genesis.registry.storage_groups.iter().any(|group| group.contains(&network.node_id()));
         require!(
             stores_batches || role != Role::Storage,

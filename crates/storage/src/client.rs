@@ -14,7 +14,7 @@ use interlane_primitives::{
     Signed, get_fault_tolerance, get_quorum,
 };
 use interlane_wire::storage::{
-    GetBatches, GetRebuildHeight, GetStoredSnapshotChunk, ListOlderSnapshots, ListStoredSnapshots,
+    AnnounceRetention, GetBatches, GetRebuildHeight, GetStoredSnapshotChunk, ListOlderSnapshots, ListStoredSnapshots,
     MAX_REQUESTED_BATCHES, MAX_SNAPSHOT_CHUNK_BYTES, OfferSnapshot, SnapshotDescriptor, UploadBatches,
     UploadSnapshotChunk,
 };
@@ -26,6 +26,8 @@ pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Descriptors that are read from one member's list.
 const MAX_LISTED_SNAPSHOTS: usize = 64;
+/// The same for older snapshots, of which a member keeps up to 11 for each verifier and each of three retentions.
+const MAX_LISTED_OLDER_SNAPSHOTS: usize = 256;
 
 /// No member of the group returned the data. Unless it was pruned, a later attempt can succeed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -159,6 +161,12 @@ pub async fn upload_snapshot(
     }
 }
 
+/// Tells `group` the retention of this verifier of `chain`. The call with each upload reaches a member that has missed one.
+pub async fn announce_retention(network: &Network, group: &[NodeId], chain: ChainId, retention_ms: Option<u64>) {
+    let request = AnnounceRetention { chain, retention_ms };
+    join_all(group.iter().map(|&member| network.call(member, &request, QUERY_TIMEOUT))).await;
+}
+
 async fn send_snapshot(
     network: &Network,
     member: NodeId,
@@ -202,12 +210,12 @@ pub struct ListedSnapshot {
 
 /// Asks every member of `group` for its snapshots of `chain`. The caller checks their content.
 pub async fn fetch_snapshot_listing(network: &Network, group: &[NodeId], chain: ChainId) -> SnapshotListing {
-    fetch_listing(network, group, chain, ListStoredSnapshots(chain)).await
+    fetch_listing(network, group, chain, ListStoredSnapshots(chain), MAX_LISTED_SNAPSHOTS).await
 }
 
 /// Like [`fetch_snapshot_listing`], for the snapshots that members keep as starts of a replay.
 pub async fn fetch_older_snapshot_listing(network: &Network, group: &[NodeId], chain: ChainId) -> SnapshotListing {
-    fetch_listing(network, group, chain, ListOlderSnapshots(chain)).await
+    fetch_listing(network, group, chain, ListOlderSnapshots(chain), MAX_LISTED_OLDER_SNAPSHOTS).await
 }
 
 async fn fetch_listing(
@@ -215,10 +223,11 @@ async fn fetch_listing(
     group: &[NodeId],
     chain: ChainId,
     request: impl Method<Response = Vec<Signed<SnapshotDescriptor>>>,
+    max_count: usize,
 ) -> SnapshotListing {
     let calls = group.iter().map(|&member| network.call(member, &request, QUERY_TIMEOUT));
     let mut lists = Vec::from_iter(join_all(calls).await.into_iter().flatten());
-    lists.iter_mut().for_each(|list| list.truncate(MAX_LISTED_SNAPSHOTS));
+    lists.iter_mut().for_each(|list| list.truncate(max_count));
     let mut snapshots = Vec::<ListedSnapshot>::new();
     for descriptor in lists.iter().flatten() {
         let is_new = descriptor.value.chain == chain && snapshots.iter().all(|listed| listed.descriptor != *descriptor);

@@ -22,7 +22,7 @@ mod uploads;
 use std::sync::Arc;
 
 pub use client::{
-    FetchError, ListedSnapshot, QuorumError, SnapshotListing, certify_batches, fetch_batches,
+    FetchError, ListedSnapshot, QuorumError, SnapshotListing, announce_retention, certify_batches, fetch_batches,
     fetch_older_snapshot_listing, fetch_rebuild_height, fetch_snapshot_chunk, fetch_snapshot_listing, list_snapshots,
     upload_snapshot,
 };
@@ -44,7 +44,7 @@ pub struct Config {
     /// How long batches stay replayable; see [`count_replayable_blocks`]. Batches after a rollup's newest snapshot are kept
     /// regardless. The default keeps everything, which an audit from the genesis needs.
     pub retention_ms: Option<u64>,
-    /// The rollup nodes' retention. Without `retention_ms`, the node keeps the older snapshots that a replay of it needs.
+    /// The rollup nodes' retention. The node keeps the older snapshots that a replay of it needs.
     #[serde(skip)]
     pub rollup_retention_ms: Option<u64>,
     /// Size of one file of batches, which is the unit of deletion.

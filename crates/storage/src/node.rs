@@ -69,12 +69,8 @@ impl StorageNode {
         let batches = BatchStore::open(network.runtime(), config.segment_size_bytes)?;
         batches.set_archive_mode(config.retention_ms.is_none())?;
         let directory = network.runtime().open_directory("stored-snapshots")?.without_damage_reports();
-        let snapshots = SnapshotStore::open(
-            directory,
-            network.network_id(),
-            config.retention_ms.or(config.rollup_retention_ms),
-            genesis.parameters.block_time_ms,
-        )?;
+        let snapshots =
+            SnapshotStore::open(directory, network.network_id(), config.clone(), genesis.parameters.block_time_ms)?;
         Ok(Self {
             network: network.clone(),
             client: BaseClient::new(network, genesis)?,

@@ -2,8 +2,11 @@
 //!
 //! A rollup node recomputes the blocks within the retention from a snapshot that precedes them. So the inputs are kept for
 //! a margin beyond the retention, and each verifier's first snapshot of every half margin is kept as long as its inputs.
+//!
+//! The validators can prune earlier than this node, so its own retention does not suffice to space the snapshots. It also
+//! selects them by the retention that their verifier has announced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use interlane_primitives::{ChainId, Height, NetworkId, NodeId, Signed};
@@ -11,10 +14,15 @@ use interlane_runtime::Directory;
 use interlane_wire::storage::SnapshotDescriptor;
 use parking_lot::Mutex;
 
+use crate::Config;
 use crate::batch_store::encode_stored;
 use crate::snapshot_store::read_descriptor;
 
 const DIRECTORY_NAME: &str = "older";
+/// Holds the announced retention of each verifier.
+const MANIFEST_NAME: &str = "retentions.v1";
+/// The limit of a setting. The margin of a far larger value would saturate, and leave no spacing.
+const MAX_RETENTION_MS: u64 = i64::MAX as u64;
 /// The margin is a quarter of the retention, but up to this value it is the whole retention, so that it spans two uploads.
 const MIN_MARGIN_MS: u64 = 3_600_000;
 
@@ -26,7 +34,7 @@ pub fn count_replayable_blocks(retention_ms: u64, block_time_ms: u64) -> u64 {
 
 /// Selects the snapshots to keep by their base heights.
 #[derive(Clone, Copy)]
-pub(crate) struct ReplayWindow {
+struct ReplayWindow {
     min_height: Height,
     head_height: Height,
     /// One snapshot of each verifier is kept for each multiple of this many heights.
@@ -34,7 +42,7 @@ pub(crate) struct ReplayWindow {
 }
 
 impl ReplayWindow {
-    pub fn new(retention_ms: u64, block_time_ms: u64, head_height: Height) -> Self {
+    fn new(retention_ms: u64, block_time_ms: u64, head_height: Height) -> Self {
         let block_count = count_replayable_blocks(retention_ms, block_time_ms);
         let spacing = (block_count - retention_ms.div_ceil(block_time_ms)).div_ceil(2).max(1);
         Self { min_height: head_height.saturating_sub(block_count), head_height, spacing }
@@ -53,6 +61,9 @@ pub(crate) struct OlderSnapshots {
     /// The parent of [`DIRECTORY_NAME`], which the first descriptor creates, because a node must start on a full disk.
     parent: Directory,
     descriptors: Mutex<BTreeMap<(ChainId, Height, NodeId), Signed<SnapshotDescriptor>>>,
+    config: Config,
+    block_time_ms: u64,
+    announced_retentions: Mutex<BTreeMap<NodeId, u64>>,
 }
 
 fn format_file_name(Signed { value, signature }: &Signed<SnapshotDescriptor>) -> String {
@@ -64,7 +75,7 @@ fn build_key(Signed { value, signature }: &Signed<SnapshotDescriptor>) -> (Chain
 }
 
 impl OlderSnapshots {
-    pub fn open(parent: Directory, network_id: NetworkId) -> io::Result<Self> {
+    pub fn open(parent: Directory, network_id: NetworkId, config: Config, block_time_ms: u64) -> io::Result<Self> {
         let mut descriptors = BTreeMap::new();
         if parent.contains_entry(DIRECTORY_NAME)? {
             let directory = parent.open_subdirectory(DIRECTORY_NAME)?;
@@ -75,7 +86,31 @@ impl OlderSnapshots {
                 }
             }
         }
-        Ok(Self { parent, descriptors: Mutex::new(descriptors) })
+        let announced_retentions = Mutex::new(parent.read_manifest(MANIFEST_NAME)?.unwrap_or_default());
+        Ok(Self { parent, descriptors: Mutex::new(descriptors), config, block_time_ms, announced_retentions })
+    }
+
+    /// Durably records the retention of `verifier`. It selects only that verifier's snapshots.
+    pub fn record_retention(&self, verifier: NodeId, retention_ms: Option<u64>) -> io::Result<()> {
+        let mut retentions = self.announced_retentions.lock();
+        if retentions.get(&verifier).copied() != retention_ms {
+            let mut updated = retentions.clone();
+            updated.remove(&verifier);
+            updated.extend(retention_ms.map(|retention_ms| (verifier, retention_ms)));
+            self.parent.write_manifest(MANIFEST_NAME, &updated)?;
+            *retentions = updated;
+        }
+        Ok(())
+    }
+
+    /// Returns the windows that select the snapshots of `signer`. None is longer than this node keeps its batches.
+    fn list_windows(&self, signer: NodeId, head_height: Height) -> Vec<ReplayWindow> {
+        let Config { retention_ms, rollup_retention_ms, .. } = self.config;
+        let max_retention_ms = retention_ms.unwrap_or(MAX_RETENTION_MS);
+        let retentions = [retention_ms, rollup_retention_ms, self.announced_retentions.lock().get(&signer).copied()];
+        let create_window =
+            |retention_ms: u64| ReplayWindow::new(retention_ms.min(max_retention_ms), self.block_time_ms, head_height);
+        retentions.into_iter().flatten().map(create_window).collect()
     }
 
     /// Returns the descriptors of `chain`, oldest first.
@@ -83,13 +118,18 @@ impl OlderSnapshots {
         self.descriptors.lock().values().filter(|descriptor| descriptor.value.chain == chain).cloned().collect()
     }
 
-    /// Keeps the completely stored snapshot with `descriptor`, if `window` selects it.
-    pub fn add_descriptor(&self, descriptor: &Signed<SnapshotDescriptor>, window: ReplayWindow) -> io::Result<()> {
+    /// Keeps the completely stored snapshot with `descriptor`, if a window selects it.
+    pub fn add_descriptor(&self, descriptor: &Signed<SnapshotDescriptor>, head_height: Height) -> io::Result<()> {
         let key @ (chain, height, signer) = build_key(descriptor);
-        let has_neighbour = self.descriptors.lock().keys().any(|&(kept_chain, kept_height, kept_signer)| {
-            (kept_chain, kept_height / window.spacing, kept_signer) == (chain, height / window.spacing, signer)
-        });
-        if window.contains_height(height) && !has_neighbour {
+        let kept = self.list_descriptors(chain).into_iter().filter(|kept| kept.signature.signer == signer);
+        let kept_heights = Vec::from_iter(kept.map(|kept| kept.value.base_height));
+        let is_selected = |window: &ReplayWindow| {
+            window.contains_height(height)
+                && kept_heights.iter().all(|kept_height| kept_height / window.spacing != height / window.spacing)
+        };
+        // Otherwise, a verifier could add one false height for each retention that it announces.
+        let is_second_ahead = height > head_height && kept_heights.last().is_some_and(|&last| last > head_height);
+        if self.list_windows(signer, head_height).iter().any(is_selected) && !is_second_ahead {
             let directory = self.parent.open_subdirectory(DIRECTORY_NAME)?;
             directory.write_file(&format_file_name(descriptor), &encode_stored(descriptor))?;
             self.descriptors.lock().insert(key, descriptor.clone());
@@ -97,12 +137,19 @@ impl OlderSnapshots {
         Ok(())
     }
 
-    /// Deletes the descriptors of `chain` that are below `window`, or all of them if there is none.
-    pub fn remove_expired(&self, chain: ChainId, window: Option<ReplayWindow>) -> io::Result<()> {
+    /// Deletes each descriptor of `chain` that is, in every window, expired or not the first of its interval.
+    pub fn remove_unselected(&self, chain: ChainId, head_height: Height) -> io::Result<()> {
+        let mut intervals = BTreeSet::new();
         for descriptor in self.list_descriptors(chain) {
-            if window.is_none_or(|window| descriptor.value.base_height < window.min_height) {
+            let key @ (_, height, signer) = build_key(&descriptor);
+            let mut is_selected = false;
+            for (index, window) in self.list_windows(signer, head_height).into_iter().enumerate() {
+                is_selected |=
+                    height >= window.min_height && intervals.insert((signer, index, height / window.spacing));
+            }
+            if !is_selected {
                 self.parent.open_subdirectory(DIRECTORY_NAME)?.remove_file(&format_file_name(&descriptor))?;
-                self.descriptors.lock().remove(&build_key(&descriptor));
+                self.descriptors.lock().remove(&key);
             }
         }
         Ok(())

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use interlane_primitives::{Batch, Bytes, ChainSpec, Hash, Hashable, NetworkId, NodeId, SignatureVerifier, Signed};
 use interlane_wire::storage::{
-    BatchList, GetBatches, GetRebuildHeight, GetStoredSnapshotChunk, ListOlderSnapshots, ListPruningNodes,
-    ListStoredSnapshots, ListUnexpiredBatches, MAX_REQUESTED_BATCHES, MAX_SNAPSHOT_CHUNK_BYTES, MAX_SNAPSHOT_CHUNKS,
-    OfferSnapshot, SnapshotDescriptor, UploadSnapshotChunk,
+    AnnounceRetention, BatchList, GetBatches, GetRebuildHeight, GetStoredSnapshotChunk, ListOlderSnapshots,
+    ListPruningNodes, ListStoredSnapshots, ListUnexpiredBatches, MAX_REQUESTED_BATCHES, MAX_SNAPSHOT_CHUNK_BYTES,
+    MAX_SNAPSHOT_CHUNKS, OfferSnapshot, SnapshotDescriptor, UploadSnapshotChunk,
 };
 use interlane_wire::{Method, Refusal};
 
@@ -28,6 +28,7 @@ pub(crate) fn register_handlers(node: &Arc<StorageNode>) {
         nodes.extend(node.config.retention_ms.map(|_| own_id));
         Ok(nodes)
     });
+    register_handler(node, record_retention);
     register_handler(node, offer_snapshot);
     register_handler(node, write_chunk);
     register_handler(node, read_chunk);
@@ -83,6 +84,19 @@ async fn list_batches(
         return Err(Refusal::Invalid(format!("node {peer} is in none of this node's storage groups")));
     }
     node.access_disk(move |node| node.batches.list_batches(request.min_height, request.cursor)).await
+}
+
+async fn record_retention(node: Arc<StorageNode>, peer: NodeId, request: AnnounceRetention) -> Result<(), Refusal> {
+    let (AnnounceRetention { chain, retention_ms }, registry) = (request, node.require_registry()?);
+    if !node.find_rollup(&registry, chain)?.verifiers.contains(&peer) {
+        return Err(Refusal::Invalid(format!("node {peer} is not a verifier of chain {chain}")));
+    }
+    // The keys may be stolen, and a shorter retention deletes older snapshots.
+    if registry.rules.find_freeze(chain).is_some() {
+        return Err(Refusal::Unavailable(format!("chain {chain} is frozen")));
+    }
+    let _permit = node.upload_permits.acquire_permit(&node.network, peer).await;
+    node.write_snapshots(move |snapshots| snapshots.older.record_retention(peer, retention_ms)).await
 }
 
 async fn offer_snapshot(node: Arc<StorageNode>, peer: NodeId, request: OfferSnapshot) -> Result<Vec<Hash>, Refusal> {

@@ -12,9 +12,10 @@ use interlane_wire::storage::SnapshotDescriptor;
 use parking_lot::Mutex;
 use tracing::warn;
 
+use crate::Config;
 use crate::batch_store::{decode_stored, encode_stored};
 use crate::corruption::{Corruption, count_corrupt_read};
-use crate::older_snapshots::{OlderSnapshots, ReplayWindow};
+use crate::older_snapshots::OlderSnapshots;
 
 /// Lists the chain and the signer of each descriptor.
 const MANIFEST_NAME: &str = "descriptors.v1";
@@ -87,8 +88,6 @@ pub(crate) enum Acceptance {
 pub(crate) struct SnapshotStore {
     directory: Directory,
     pub older: OlderSnapshots,
-    retention_ms: Option<u64>,
-    block_time_ms: u64,
     complete: Mutex<Descriptors>,
     /// Each verifier's upload that has not taken effect. The lock also serializes all changes to the files.
     offered: Mutex<Descriptors>,
@@ -100,16 +99,10 @@ pub(crate) struct SnapshotStore {
 
 impl SnapshotStore {
     /// Loads the descriptors. A corrupt one counts as absent, so that repair copies it from the rest of the group.
-    pub fn open(
-        directory: Directory,
-        network_id: NetworkId,
-        retention_ms: Option<u64>,
-        block_time_ms: u64,
-    ) -> io::Result<Self> {
+    pub fn open(directory: Directory, network_id: NetworkId, config: Config, block_time_ms: u64) -> io::Result<Self> {
         let (complete, offered, proposed, retirement_heights) = Default::default();
-        let older = OlderSnapshots::open(directory.clone(), network_id)?;
-        let store =
-            Self { directory, older, retention_ms, block_time_ms, complete, offered, proposed, retirement_heights };
+        let older = OlderSnapshots::open(directory.clone(), network_id, config, block_time_ms)?;
+        let store = Self { directory, older, complete, offered, proposed, retirement_heights };
         for name in store.directory.list_files()? {
             if let Some(descriptor) = read_descriptor(&store.directory, &name, network_id)? {
                 store.insert_complete(descriptor);
@@ -210,10 +203,7 @@ impl SnapshotStore {
         if self.is_superseded(&descriptor) {
             return Ok(Vec::new());
         }
-        let create_window =
-            |retention_ms| ReplayWindow::new(retention_ms, self.block_time_ms, head_height.unwrap_or(0));
-        let window = self.retention_ms.map(create_window);
-        self.older.remove_expired(chain, window)?;
+        head_height.map(|height| self.older.remove_unselected(chain, height)).transpose()?;
         let chunk_directory = self.open_chunk_directory(chain)?;
         let mut stored = self.list_stored_chunks(chain)?;
         let missing: Vec<_> =
@@ -228,7 +218,7 @@ impl SnapshotStore {
             let previous_keys = self.list_descriptor_keys();
             for descriptor in accepted {
                 let signer = descriptor.signature.signer;
-                window.map(|window| self.older.add_descriptor(&descriptor, window)).transpose()?;
+                self.older.add_descriptor(&descriptor, head_height.unwrap_or(0))?;
                 self.directory.write_file(&format_descriptor_name(chain, signer), &encode_stored(&descriptor))?;
                 self.insert_complete(descriptor);
                 offers.remove(&signer);

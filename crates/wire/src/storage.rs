@@ -16,6 +16,7 @@ crate::define_methods! {
     213: GetStoredSnapshotChunk => Bytes,
     214: GetRebuildHeight => Height,
     215: ListOlderSnapshots => Vec<Signed<SnapshotDescriptor>>,
+    216: AnnounceRetention => (),
 }
 
 /// Digests in one [`GetBatches`].
@@ -106,7 +107,14 @@ pub struct UploadSnapshotChunk {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ListStoredSnapshots(pub ChainId);
 
-/// Call: the snapshots of a chain that a node with a retention keeps as starts of a replay, oldest first.
+/// Call, from a verifier of `chain` only: its retention, for which the node then keeps that verifier's older snapshots.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AnnounceRetention {
+    pub chain: ChainId,
+    pub retention_ms: Option<u64>,
+}
+
+/// Call: the snapshots of a chain that the node keeps as starts of a replay, oldest first.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ListOlderSnapshots(pub ChainId);
 

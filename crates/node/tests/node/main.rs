@@ -2,6 +2,7 @@
 
 mod damage;
 mod files;
+mod retention;
 mod topology;
 
 use std::path::Path;

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::join;
 use interlane_primitives::{Bytes, ChainIndex};
-use interlane_storage::{fetch_snapshot_listing, find_threshold_value};
+use interlane_storage::{announce_retention, fetch_snapshot_listing, find_threshold_value};
 use interlane_wire::storage::SnapshotDescriptor;
 use tracing::warn;
 
@@ -102,8 +103,11 @@ impl SnapshotService {
         };
         let (layout, descriptor, chunks) = self.node.runtime.run_blocking(encode_chunks).await?;
         drop(permit);
-        interlane_storage::upload_snapshot(&self.node.network, &self.chain.get_storage_group(), descriptor, &chunks)
-            .await?;
+        let (network, group) = (&self.node.network, self.chain.get_storage_group());
+        let retention_ms = self.node.config.retention.map(|retention| retention.as_millis() as u64);
+        // A hung member delays the upload by the longer timeout only.
+        let announcement = announce_retention(network, &group, chain, retention_ms);
+        join(announcement, interlane_storage::upload_snapshot(network, &group, descriptor, &chunks)).await.1?;
         Ok(layout)
     }
 }

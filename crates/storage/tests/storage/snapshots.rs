@@ -5,13 +5,14 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use interlane_network::Direction;
-use interlane_primitives::{ChainId, ChainSpec, RegistryOperation};
+use interlane_primitives::{ChainId, ChainSpec, Height, NodeKey, RegistryOperation};
 use interlane_runtime::simulation::Simulation;
 use interlane_storage::{
-    fetch_older_snapshot_listing, fetch_rebuild_height, fetch_snapshot_chunk, list_snapshots, upload_snapshot,
+    announce_retention, fetch_older_snapshot_listing, fetch_rebuild_height, fetch_snapshot_chunk, list_snapshots,
+    upload_snapshot,
 };
 use interlane_wire::base::SubscribeBase;
-use interlane_wire::storage::{SnapshotDescriptor, UploadBatches, UploadSnapshotChunk};
+use interlane_wire::storage::{AnnounceRetention, SnapshotDescriptor, UploadBatches, UploadSnapshotChunk};
 
 use crate::harness::{CHAIN, Group, TIMEOUT, create_batch, create_chunks};
 
@@ -98,32 +99,82 @@ fn a_member_without_retention_keeps_older_snapshots_only_for_the_retention_of_th
     });
 }
 
-// Expected to fail: LOSS-39 in the README's known issues.
+/// Uploads snapshots for over twice `retention_ms`, and checks that the first member keeps a start of its replay.
+async fn assert_replayable_snapshot(group: &Group, retention_ms: u64) {
+    let mut height = 0;
+    for seed in 1..=30 {
+        height = group.order_batch(&create_batch(seed)).await;
+        for key in &group.keys.verifiers {
+            group.upload_snapshot(key, height, seed.into()).await.unwrap();
+        }
+        group.simulation.sleep(Duration::from_millis(300)).await;
+    }
+    // Validators with `retention_ms` keep base blocks for twice that duration.
+    let block_count = retention_ms / group.keys.genesis.parameters.block_time_ms;
+    let replayable_heights = height.checked_sub(2 * block_count).unwrap()..=height - block_count;
+    let heights = list_older_heights(group, &group.keys.verifiers[0]).await;
+    assert!(heights.iter().any(|height| replayable_heights.contains(height)), "{heights:?}, {replayable_heights:?}");
+    assert!(heights.len() <= 6, "{heights:?}");
+}
+
+/// Returns the base heights of the older snapshots that the first member keeps of `verifier`.
+async fn list_older_heights(group: &Group, verifier: &NodeKey) -> Vec<Height> {
+    let mut listed = fetch_older_snapshot_listing(&group.sequencer, &group.members[..1], CHAIN).await.snapshots;
+    listed.retain(|listed| listed.descriptor.signature.signer == verifier.id());
+    listed.into_iter().map(|listed| listed.descriptor.value.base_height).collect()
+}
+
 #[test]
-#[should_panic(expected = "LOSS-39")]
 fn a_member_with_a_longer_retention_keeps_a_snapshot_within_the_margin_of_the_other_nodes() {
     Simulation::run(1, |simulation| async move {
-        let retention_ms = 4_000;
         let mut group = Group::start(simulation.clone(), Some(3_600_000)).await;
-        group.config.rollup_retention_ms = Some(retention_ms);
+        group.config.rollup_retention_ms = Some(4_000);
         group.restart_member(0).await;
-        let mut height = 0;
-        for seed in 1..=30 {
-            height = group.order_batch(&create_batch(seed)).await;
-            for key in &group.keys.verifiers {
-                group.upload_snapshot(key, height, seed.into()).await.unwrap();
+        assert_replayable_snapshot(&group, 4_000).await;
+    });
+}
+
+#[test]
+fn a_member_keeps_a_snapshot_for_the_retention_that_a_verifier_announced_before_its_restart() {
+    for own_retention_ms in [None, Some(3_600_000)] {
+        Simulation::run(1, |simulation| async move {
+            let group = Group::start(simulation.clone(), own_retention_ms).await;
+            announce_retention(&group.connect_as(&group.keys.verifiers[0]), &group.members, CHAIN, Some(4_000)).await;
+            simulation.cut_power("base-0");
+            group.restart_member(0).await;
+            assert_replayable_snapshot(&group, 4_000).await;
+        });
+    }
+}
+
+#[test]
+fn false_retentions_keep_a_bounded_number_of_snapshots_and_delete_none_of_another_verifier() {
+    Simulation::run(1, |simulation| async move {
+        let group = Group::start(simulation.clone(), None).await;
+        let request = AnnounceRetention { chain: CHAIN, retention_ms: Some(1) };
+        let error = group.sequencer.call(group.members[0], &request, TIMEOUT).await.unwrap_err();
+        assert!(error.to_string().contains("not a verifier"), "{error}");
+        let (correct, faulty) = (&group.keys.verifiers[0], &group.keys.verifiers[1]);
+        announce_retention(&group.connect_as(correct), &group.members, CHAIN, Some(3_600_000)).await;
+        group.upload_snapshot(correct, 1, 1).await.unwrap();
+
+        let (network, mut block_number) = (group.connect_as(faulty), 0);
+        let retentions = [u64::MAX; 20].into_iter().chain((0..64).rev().map(|exponent| 1 << exponent));
+        for (seed, retention_ms) in (1..).zip(retentions) {
+            let height = group.order_batch(&create_batch(seed)).await;
+            announce_retention(&network, &group.members, CHAIN, Some(retention_ms)).await;
+            // The second is slightly below the highest height that the retention admits.
+            for height in [height, height + retention_ms / 9 / group.keys.genesis.parameters.block_time_ms] {
+                block_number += 1;
+                group.upload_snapshot(faulty, height, block_number).await.unwrap();
             }
-            simulation.sleep(Duration::from_millis(300)).await;
+            let heights = list_older_heights(&group, faulty).await;
+            assert!(heights.len() <= 12, "retention {retention_ms}: {heights:?}");
         }
-        // Validators with `retention_ms` keep base blocks for twice that duration.
-        let block_count = retention_ms / group.keys.genesis.parameters.block_time_ms;
-        let replayable_heights = height.checked_sub(2 * block_count).unwrap()..=height - block_count;
-        let listed = fetch_older_snapshot_listing(&group.sequencer, &group.members[..1], CHAIN).await.snapshots;
-        assert!(!listed.is_empty());
-        assert!(
-            listed.iter().any(|listed| replayable_heights.contains(&listed.descriptor.value.base_height)),
-            "LOSS-39"
-        );
+        assert_eq!(list_older_heights(&group, correct).await, [1]);
+        announce_retention(&network, &group.members, CHAIN, None).await;
+        group.upload_snapshot(correct, 2, 2).await.unwrap();
+        assert_eq!(list_older_heights(&group, faulty).await, [0; 0]);
     });
 }
 
