@@ -206,6 +206,8 @@ pub struct ListedSnapshot {
     pub descriptor: Signed<SnapshotDescriptor>,
     /// Whether f+1 members list it, so that a correct one has stored it for a current or former verifier.
     pub is_confirmed: bool,
+    /// Those that list it.
+    pub members: BTreeSet<NodeId>,
 }
 
 /// Asks every member of `group` for its snapshots of `chain`. The caller checks their content.
@@ -225,17 +227,20 @@ async fn fetch_listing(
     request: impl Method<Response = Vec<Signed<SnapshotDescriptor>>>,
     max_count: usize,
 ) -> SnapshotListing {
-    let calls = group.iter().map(|&member| network.call(member, &request, QUERY_TIMEOUT));
-    let mut lists = Vec::from_iter(join_all(calls).await.into_iter().flatten());
-    lists.iter_mut().for_each(|list| list.truncate(max_count));
+    let responses = join_all(group.iter().map(|&member| network.call(member, &request, QUERY_TIMEOUT))).await;
+    let mut lists =
+        Vec::from_iter(group.iter().zip(responses).filter_map(|(&member, list)| Some((member, list.ok()?))));
+    lists.iter_mut().for_each(|(_, list)| list.truncate(max_count));
     let mut snapshots = Vec::<ListedSnapshot>::new();
-    for descriptor in lists.iter().flatten() {
+    for descriptor in lists.iter().flat_map(|(_, list)| list) {
         let is_new = descriptor.value.chain == chain && snapshots.iter().all(|listed| listed.descriptor != *descriptor);
         if is_new && descriptor.verify(&network.network_id()).is_ok() {
-            let member_count = lists.iter().filter(|list| list.contains(descriptor)).count();
+            let members = lists.iter().filter_map(|(member, list)| list.contains(descriptor).then_some(*member));
+            let members = BTreeSet::from_iter(members);
             snapshots.push(ListedSnapshot {
                 descriptor: descriptor.clone(),
-                is_confirmed: member_count > get_fault_tolerance(group.len()),
+                is_confirmed: members.len() > get_fault_tolerance(group.len()),
+                members,
             });
         }
     }

@@ -61,7 +61,7 @@ pub(crate) async fn copy_chain_snapshots(
 ) -> Result<(), RepairError> {
     let group = &registry.storage_groups[usize::from(spec.storage_group)];
     // One member's list does not show that the snapshot has passed the checks of an offer.
-    let is_missing = |listing: &SnapshotListing, ListedSnapshot { descriptor, is_confirmed }: &ListedSnapshot| {
+    let is_missing = |listing: &SnapshotListing, ListedSnapshot { descriptor, is_confirmed, .. }: &ListedSnapshot| {
         let max_chunk_count = find_max_chunk_count(spec, listing.snapshots.iter().map(|listed| &listed.descriptor));
         let is_acceptable = spec.verifiers.contains(&descriptor.signature.signer)
             && registry.rules.find_freeze(spec.id).is_none()

@@ -4,22 +4,21 @@
 //! the rollup, so the node's readiness does not wait for it.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_follower::{FetchError, FinalizedState};
 use interlane_history::{ChainHistory, HistoryError, SkippedBlock};
-use interlane_primitives::Height;
+use interlane_primitives::{Height, NodeId};
 use interlane_storage::count_replayable_blocks;
 use interlane_wire::base::ChainFilter;
-use interlane_wire::storage::SnapshotDescriptor;
 use tracing::{info, warn};
 
 use super::backfill::{PEER_TIMEOUT, RETRY_DELAYS};
 use super::replay::{Replay, ReplayError};
 use super::{ChainDriver, FinalizedBlock};
-use crate::snapshot::SnapshotError;
+use crate::snapshot::{OlderSnapshot, SnapshotError};
 
 /// Lets a copy from the peers finish, and its oldest block leave the retention.
 const START_DELAY: Duration = Duration::from_secs(2);
@@ -40,7 +39,7 @@ enum RestoreError {
 
 /// The state from which a replay starts.
 enum ReplayStart {
-    Snapshot(SnapshotDescriptor),
+    Snapshot(OlderSnapshot),
     /// The replay fails if the chain has an input up to this height.
     Genesis(Height),
 }
@@ -48,10 +47,16 @@ enum ReplayStart {
 impl ReplayStart {
     fn get_block_number(&self) -> u64 {
         match self {
-            Self::Snapshot(descriptor) => descriptor.block_number,
+            Self::Snapshot(snapshot) => snapshot.descriptor.block_number,
             Self::Genesis(_) => 0,
         }
     }
+}
+
+/// What the attempts after one import have in common.
+#[derive(Default)]
+struct ReplayAttempts {
+    attempt_count: u32,
 }
 
 /// The end of the base blocks from before the retention.
@@ -92,6 +97,7 @@ impl ChainDriver {
         let history = self.chain.wait_until(|_| self.chain.get_history().ok().cloned()).await;
         loop {
             let (import_count, mut retry_delay) = (history.get_import_count(), RETRY_DELAYS.0);
+            let mut attempts = ReplayAttempts::default();
             let wait_for_import =
                 || self.chain.wait_until(|_| (history.get_import_count() != import_count).then_some(()));
             while import_count > 0 || history.get_earliest_number() > 1 {
@@ -99,7 +105,7 @@ impl ChainDriver {
                     self.node.runtime.sleep(START_DELAY).await;
                 }
                 self.node.runtime.sleep(START_DELAY).await;
-                match self.replay_retained_blocks(&history).await {
+                match self.replay_retained_blocks(&history, &mut attempts).await {
                     Ok(true) => {
                         let history = history.clone();
                         match self.node.runtime.run_blocking(move || history.finish_replay(import_count)).await {
@@ -122,8 +128,13 @@ impl ChainDriver {
     }
 
     /// Returns whether another attempt could restore nothing more.
-    async fn replay_retained_blocks(self: &Arc<Self>, history: &ChainHistory) -> Result<bool, RestoreError> {
+    async fn replay_retained_blocks(
+        self: &Arc<Self>,
+        history: &ChainHistory,
+        attempts: &mut ReplayAttempts,
+    ) -> Result<bool, RestoreError> {
         let _guard = self.limits.backfill_lock.lock().await;
+        attempts.attempt_count += 1;
         let retention_ms = self.node.config.retention.map(|retention| retention.as_millis() as u64);
         let finalized = self.node.base.get_finalized().header.clone();
         let min_timestamp_ms =
@@ -135,19 +146,25 @@ impl ChainDriver {
         let (earliest, cutoff) =
             (history.get_earliest_number(), self.find_cutoff(finalized.height, min_timestamp_ms).await);
 
+        let block_count =
+            retention_ms.map(|retention_ms| count_replayable_blocks(retention_ms, self.node.parameters.block_time_ms));
+        // A replay stores every message after its start, so one member must not be able to choose an arbitrarily old one.
+        let min_height =
+            block_count.map_or(0, |block_count| finalized.height.saturating_sub(block_count.saturating_mul(2)));
+
         // The newest start before the retention restores all of it. Of the later ones, the oldest restores the most.
-        let (descriptors, is_complete) = self.snapshots.list_older_snapshots().await;
-        let is_sufficient = |descriptor: &SnapshotDescriptor| descriptor.base_height <= cutoff.height;
-        let (mut sufficient, mut partial): (Vec<_>, Vec<_>) = descriptors.into_iter().partition(is_sufficient);
-        sufficient.retain(|descriptor| descriptor.block_number < earliest);
-        sufficient.sort_by_key(|descriptor| Reverse((descriptor.block_number, descriptor.base_height)));
-        partial.retain(|descriptor| descriptor.block_number.saturating_add(1) < earliest);
-        partial.sort_by_key(|descriptor| descriptor.block_number);
+        let (snapshots, is_complete) = self.snapshots.list_older_snapshots(min_height..=finalized.height).await;
+        let is_sufficient = |snapshot: &OlderSnapshot| snapshot.descriptor.base_height <= cutoff.height;
+        let (mut sufficient, mut partial): (Vec<_>, Vec<_>) = snapshots.into_iter().partition(is_sufficient);
+        sufficient.retain(|snapshot| snapshot.descriptor.block_number < earliest);
+        sufficient
+            .sort_by_key(|OlderSnapshot { descriptor, .. }| Reverse((descriptor.block_number, descriptor.base_height)));
+        partial.retain(|snapshot| snapshot.descriptor.block_number.saturating_add(1) < earliest);
+        partial.sort_by_key(|snapshot| snapshot.descriptor.block_number);
         let mut starts = Vec::from_iter(sufficient.into_iter().map(ReplayStart::Snapshot));
         let mut is_final = is_complete && !cutoff.is_uncertain;
         // Without a retention, the backfill from the genesis covers this.
-        if let Some(retention_ms) = retention_ms {
-            let block_count = count_replayable_blocks(retention_ms, self.node.parameters.block_time_ms);
+        if let Some(block_count) = block_count {
             let height = cutoff.height.min(finalized.height.saturating_sub(block_count));
             starts.push(ReplayStart::Genesis(height));
         }
@@ -155,9 +172,15 @@ impl ChainDriver {
 
         // A replay from below this block would miss the same batch.
         let mut min_number = 0;
+        // A faulty member can make each download from it time out, and a correct one can have lost a chunk. So each
+        // attempt allows a member one more failed download.
+        let mut failure_counts = BTreeMap::<NodeId, u32>::new();
         for start in &starts {
             let number = start.get_block_number();
-            if number < min_number {
+            let is_skipped = |member| failure_counts.get(member).is_some_and(|&count| count >= attempts.attempt_count);
+            if number < min_number
+                || matches!(start, ReplayStart::Snapshot(snapshot) if snapshot.members.iter().all(is_skipped))
+            {
                 continue;
             }
             match (start, self.replay_from(start, history, min_timestamp_ms, &mut min_number).await) {
@@ -165,7 +188,7 @@ impl ChainDriver {
                     info!(chain = %self.chain.id(), number, "replayed the retained history");
                     // No hash covers a descriptor's height, so only the block shows that it precedes the retention.
                     match start {
-                        ReplayStart::Snapshot(descriptor) if !is_sufficient(descriptor) => break,
+                        ReplayStart::Snapshot(snapshot) if !is_sufficient(snapshot) => break,
                         ReplayStart::Snapshot(_) if !is_expired => {}
                         _ => return Ok(true),
                     }
@@ -175,6 +198,11 @@ impl ChainDriver {
                 (_, Err(error)) => {
                     warn!(chain = %self.chain.id(), number, %error, "failed to replay the retained history");
                     is_final = false;
+                    if let (ReplayStart::Snapshot(snapshot), RestoreError::Snapshot(SnapshotError::Fetch(_))) =
+                        (start, error)
+                    {
+                        snapshot.members.iter().for_each(|&member| *failure_counts.entry(member).or_default() += 1);
+                    }
                 }
             }
         }
@@ -213,7 +241,7 @@ impl ChainDriver {
         // Pruning must spare the entries and nodes until the replay has joined them to the retained ones.
         let timestamp_ms = self.node.base.get_finalized().header.timestamp_ms;
         let mut block = match start {
-            ReplayStart::Snapshot(descriptor) => {
+            ReplayStart::Snapshot(OlderSnapshot { descriptor, .. }) => {
                 // This fails before the download if the inputs are pruned.
                 self.fetch_base_state(descriptor.base_height).await?;
                 self.snapshots.load_older_snapshot(descriptor, history, timestamp_ms, &jobs).await?

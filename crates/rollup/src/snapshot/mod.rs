@@ -32,6 +32,7 @@ pub(crate) use self::change_log::ChangeLog;
 pub(crate) use self::export::publish_snapshot;
 pub(crate) use self::import::SnapshotImport;
 pub(crate) use self::missing_history::serve_older_history;
+pub(crate) use self::older_snapshots::OlderSnapshot;
 pub(crate) use self::upload::upload_snapshots;
 use crate::StorageError;
 use crate::chain::{ChainTracker, Halt};

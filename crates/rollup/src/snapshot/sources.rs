@@ -56,7 +56,7 @@ pub(super) fn has_expected_size(listed: &ListedSnapshot, spec: &ChainSpec, max_c
 }
 
 /// A correct storage node has checked the signer and the size of a confirmed snapshot, but counts a repeated chunk once.
-pub(super) fn has_confirmed_size(ListedSnapshot { descriptor, is_confirmed }: &ListedSnapshot) -> bool {
+pub(super) fn has_confirmed_size(ListedSnapshot { descriptor, is_confirmed, .. }: &ListedSnapshot) -> bool {
     let repeat_count = descriptor.value.chunk_hashes.len() as u64 - count_distinct_chunks(&descriptor.value);
     *is_confirmed && repeat_count <= EXTRA_CHUNK_COUNT
 }

@@ -11,10 +11,10 @@ use interlane_execution::{Receipt, UnsignedTransaction};
 use interlane_history::FinalizedHeader;
 use interlane_network::Direction;
 use interlane_primitives::limits::MAX_PAYLOAD_BYTES;
-use interlane_primitives::{Address, GATEWAY_ADDRESS, RegistryChange, RegistryOperation};
+use interlane_primitives::{Address, GATEWAY_ADDRESS, Hash, RegistryChange, RegistryOperation, Signed};
 use interlane_wire::base::GetBaseStatus;
 use interlane_wire::rollup::GetOlderEntries;
-use interlane_wire::storage::{GetStoredSnapshotChunk, ListOlderSnapshots};
+use interlane_wire::storage::{GetStoredSnapshotChunk, ListOlderSnapshots, SnapshotDescriptor};
 
 use crate::harness::*;
 use crate::outbox::post_change;
@@ -150,10 +150,12 @@ fn nodes_with_a_retention_restore_their_blocks_if_no_storage_node_has_a_retentio
     });
 }
 
-// Expected to fail: LOSS-40 in the README's known issues.
-#[test]
-#[should_panic(expected = "LOSS-40")]
-fn a_replay_uses_the_snapshots_of_former_verifiers_that_only_one_storage_node_has() {
+/// Lets only the first storage node list its older snapshots, and replaces all verifiers by the operator, which it then
+/// rebuilds. `prepare` runs before that rebuild. The operator must restore its blocks within `timeout`.
+fn assert_replay_from_former_verifiers(
+    timeout: Duration,
+    prepare: impl FnOnce(&Cluster, Vec<Signed<SnapshotDescriptor>>),
+) {
     let configure = |config: &mut interlane_rollup::Config| {
         upload_often_with_short_retention(config);
         Arc::make_mut(&mut config.genesis).parameters.verifier_change_delay = 20;
@@ -170,10 +172,66 @@ fn a_replay_uses_the_snapshots_of_former_verifiers_that_only_one_storage_node_ha
         for host in VERIFIERS {
             cluster.simulation.kill_process(host);
         }
+        let survivor = cluster.get_node_id(VALIDATORS[0]);
+        prepare(&cluster, cluster.client.call(survivor, &ListOlderSnapshots(SOURCE), TIMEOUT).await.unwrap());
         rebuild_hosts(&mut cluster, &[OPERATOR]).await;
-        cluster.sleep_ms(8_000).await;
-        assert!(get_earliest_number(&cluster, OPERATOR) <= number, "LOSS-40");
+        cluster.simulation.sleep(timeout).await;
+        assert!(get_earliest_number(&cluster, OPERATOR) <= number);
     });
+}
+
+/// Makes the last storage node list `descriptors`, and never answer a request for a chunk with `hash`. Returns the number
+/// of those requests.
+fn list_withheld_snapshots(
+    cluster: &Cluster,
+    descriptors: Vec<Signed<SnapshotDescriptor>>,
+    hash: Hash,
+) -> Arc<AtomicUsize> {
+    let (network, request_count) = (&cluster.networks[VALIDATORS[3]], Arc::new(AtomicUsize::new(0)));
+    network.intercept_responses::<ListOlderSnapshots>(Direction::Outgoing, move |_, _| Some(descriptors.clone()));
+    let counter = request_count.clone();
+    network.intercept_requests::<GetStoredSnapshotChunk>(Direction::Incoming, move |_, request| {
+        counter.fetch_add(usize::from(request.hash == hash), Ordering::Relaxed);
+        (request.hash != hash).then_some(request)
+    });
+    request_count
+}
+
+#[test]
+fn a_replay_uses_the_snapshots_of_former_verifiers_that_only_one_storage_node_has() {
+    assert_replay_from_former_verifiers(Duration::from_secs(8), |_, _| {});
+}
+
+#[test]
+fn a_replay_downloads_no_snapshot_that_one_storage_node_lists_under_its_own_key() {
+    let mut request_count = Arc::default();
+    assert_replay_from_former_verifiers(Duration::from_secs(8), |cluster, listed| {
+        let forge_descriptor = |Signed { value, .. }: Signed<SnapshotDescriptor>| {
+            let descriptor =
+                SnapshotDescriptor { block_number: value.block_number + 1, chunk_hashes: vec![Hash::ZERO], ..value };
+            cluster.keys.validators[3].sign(cluster.keys.id(), descriptor)
+        };
+        request_count =
+            list_withheld_snapshots(cluster, listed.into_iter().map(forge_descriptor).collect(), Hash::ZERO);
+    });
+    assert_eq!(request_count.load(Ordering::Relaxed), 0);
+}
+
+#[test]
+fn a_storage_node_that_withholds_the_chunks_of_many_snapshots_delays_a_replay_by_one_timeout() {
+    let mut request_count = Arc::default();
+    assert_replay_from_former_verifiers(Duration::from_secs(18), |cluster, listed| {
+        let newest = &listed[listed.len() - 1].value;
+        // All are tried before those of the correct member.
+        let create_descriptor = |offset| {
+            let (base_height, block_number) = (listed[0].value.base_height + offset, newest.block_number - 1);
+            let descriptor =
+                SnapshotDescriptor { chain: SOURCE, base_height, block_number, chunk_hashes: vec![Hash::ZERO] };
+            cluster.keys.verifiers[2].sign(cluster.keys.id(), descriptor)
+        };
+        request_count = list_withheld_snapshots(cluster, (0..50).map(create_descriptor).collect(), Hash::ZERO);
+    });
+    assert_eq!(request_count.load(Ordering::Relaxed), 1);
 }
 
 #[test]
