@@ -2,6 +2,9 @@
 //!
 //! The replay starts at one of the older snapshots that the storage group keeps. Its sources do not depend on any node of
 //! the rollup, so the node's readiness does not wait for it.
+//!
+//! Nothing proves that the entries which a snapshot omits were resolved before it. So the snapshots of a threshold of
+//! verifiers are loaded, of which one is correct.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -57,6 +60,17 @@ impl ReplayStart {
 #[derive(Default)]
 struct ReplayAttempts {
     attempt_count: u32,
+    /// Whether one has restored all blocks, after which the history no longer shows that entries may be missing.
+    has_all_blocks: bool,
+    /// The verifiers of which a snapshot from before the retention has been replayed.
+    signers: Signers,
+}
+
+/// The threshold of each signer of a snapshot.
+type Signers = BTreeMap<NodeId, usize>;
+
+fn has_correct_signer(signers: &Signers) -> bool {
+    signers.values().max().is_some_and(|&threshold| signers.len() >= threshold)
 }
 
 /// The end of the base blocks from before the retention.
@@ -140,12 +154,13 @@ impl ChainDriver {
         let min_timestamp_ms =
             retention_ms.map_or(0, |retention_ms| finalized.timestamp_ms.saturating_sub(retention_ms));
         let reader = history.clone();
-        if !self.node.runtime.run_blocking(move || may_lack_retained_data(&reader, min_timestamp_ms)).await? {
+        if !attempts.has_all_blocks
+            && !self.node.runtime.run_blocking(move || may_lack_retained_data(&reader, min_timestamp_ms)).await?
+        {
             return Ok(true);
         }
         let (earliest, cutoff) =
             (history.get_earliest_number(), self.find_cutoff(finalized.height, min_timestamp_ms).await);
-
         let block_count =
             retention_ms.map(|retention_ms| count_replayable_blocks(retention_ms, self.node.parameters.block_time_ms));
         // A replay stores every message after its start, so one member must not be able to choose an arbitrarily old one.
@@ -175,22 +190,33 @@ impl ChainDriver {
         // A faulty member can make each download from it time out, and a correct one can have lost a chunk. So each
         // attempt allows a member one more failed download.
         let mut failure_counts = BTreeMap::<NodeId, u32>::new();
+        // The proofs of the restored entries need the release nodes of all later blocks.
+        let (mut last_number, mut signers) = (history.get_latest_number(), attempts.signers.clone());
         for start in &starts {
             let number = start.get_block_number();
-            let is_skipped = |member| failure_counts.get(member).is_some_and(|&count| count >= attempts.attempt_count);
-            if number < min_number
-                || matches!(start, ReplayStart::Snapshot(snapshot) if snapshot.members.iter().all(is_skipped))
-            {
+            let has_failed =
+                |member: &NodeId| failure_counts.get(member).is_some_and(|&count| count >= attempts.attempt_count);
+            let is_skipped = |snapshot: &OlderSnapshot| {
+                signers.contains_key(&snapshot.signer) || snapshot.members.iter().all(has_failed)
+            };
+            if number < min_number || matches!(start, ReplayStart::Snapshot(snapshot) if is_skipped(snapshot)) {
                 continue;
             }
-            match (start, self.replay_from(start, history, min_timestamp_ms, &mut min_number).await) {
+            match (start, self.replay_from(start, last_number, history, min_timestamp_ms, &mut min_number).await) {
                 (_, Ok(is_expired)) => {
                     info!(chain = %self.chain.id(), number, "replayed the retained history");
+                    let ReplayStart::Snapshot(snapshot) = start else { return Ok(true) };
+                    last_number = last_number.min(number);
+                    attempts.has_all_blocks |= is_expired;
                     // No hash covers a descriptor's height, so only the block shows that it precedes the retention.
-                    match start {
-                        ReplayStart::Snapshot(snapshot) if !is_sufficient(snapshot) => break,
-                        ReplayStart::Snapshot(_) if !is_expired => {}
-                        _ => return Ok(true),
+                    match (is_sufficient(snapshot), is_expired) {
+                        (true, true) => drop(attempts.signers.insert(snapshot.signer, snapshot.threshold)),
+                        (true, false) => continue,
+                        (false, _) => {}
+                    }
+                    signers.insert(snapshot.signer, snapshot.threshold);
+                    if has_correct_signer(&signers) {
+                        return Ok(is_final || has_correct_signer(&attempts.signers));
                     }
                 }
                 // The chain is older than the replayable inputs.
@@ -227,17 +253,17 @@ impl ChainDriver {
         cutoff
     }
 
-    /// Stores what the history lacks of the entries and unexpired blocks after `start`, and returns whether its block is
-    /// expired. If a batch is missing, it raises `min_number` above the last executed block.
+    /// Stores what the history lacks of the entries and unexpired blocks from `start` to block `last_number`, and returns
+    /// whether the block of `start` is expired. If a batch is missing, it raises `min_number` above the last executed block.
     async fn replay_from(
         self: &Arc<Self>,
         start: &ReplayStart,
+        last_number: u64,
         history: &ChainHistory,
         min_timestamp_ms: u64,
         min_number: &mut u64,
     ) -> Result<bool, RestoreError> {
-        // The proofs of the restored entries need the release nodes of all later blocks.
-        let (jobs, last_number) = (self.create_bulk_jobs(None), history.get_latest_number());
+        let jobs = self.create_bulk_jobs(None);
         // Pruning must spare the entries and nodes until the replay has joined them to the retained ones.
         let timestamp_ms = self.node.base.get_finalized().header.timestamp_ms;
         let mut block = match start {

@@ -23,6 +23,8 @@ const MAX_CONCURRENT_LOOKUPS: usize = 16;
 pub(crate) struct OlderSnapshot {
     pub descriptor: SnapshotDescriptor,
     pub signer: NodeId,
+    /// That of the verifiers to which `signer` belongs or belonged.
+    pub threshold: usize,
     /// The members of the storage group that list it.
     pub members: BTreeSet<NodeId>,
 }
@@ -57,6 +59,7 @@ impl SnapshotService {
                 credible.push(OlderSnapshot {
                     descriptor: descriptor.clone(),
                     signer,
+                    threshold: spec.threshold.into(),
                     members: listed.members.clone(),
                 });
             }

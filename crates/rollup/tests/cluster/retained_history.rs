@@ -8,17 +8,18 @@ use alloy_primitives::U256;
 use alloy_sol_types::SolCall;
 use interlane_execution::abi::IGateway;
 use interlane_execution::{Receipt, UnsignedTransaction};
-use interlane_history::FinalizedHeader;
+use interlane_history::{EncodedBlock, FinalizedHeader};
 use interlane_network::Direction;
 use interlane_primitives::limits::MAX_PAYLOAD_BYTES;
-use interlane_primitives::{Address, GATEWAY_ADDRESS, Hash, RegistryChange, RegistryOperation, Signed};
+use interlane_primitives::{Address, GATEWAY_ADDRESS, Hash, RegistryChange, RegistryOperation, Signed, codec};
 use interlane_wire::base::GetBaseStatus;
-use interlane_wire::rollup::GetOlderEntries;
-use interlane_wire::storage::{GetStoredSnapshotChunk, ListOlderSnapshots, SnapshotDescriptor};
+use interlane_wire::rollup::{GetOlderBlocks, GetOlderEntries};
+use interlane_wire::storage::{GetStoredSnapshotChunk, ListOlderSnapshots, OfferSnapshot, SnapshotDescriptor};
 
 use crate::harness::*;
 use crate::outbox::post_change;
 use crate::resolved_proofs::{QUEUE, get_earliest_number, get_first_index, rebuild_hosts};
+use crate::snapshot_sources::FaultyVerifier;
 
 const RETENTION_MS: u64 = 30_000;
 
@@ -288,6 +289,64 @@ fn an_idle_rollup_restores_the_messages_that_were_resolved_within_the_retention(
         cluster.simulation.wait_until(TIMEOUT, || get_first_index(&cluster, OPERATOR) == 0).await;
         assert_eq!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap().entries.len(), 40);
     });
+}
+
+#[test]
+fn one_verifier_cannot_omit_a_message_from_a_replay() {
+    for is_delayed in [false, true] {
+        run_configured_cluster(upload_often_with_short_retention, async |mut cluster| {
+            let (retention, correct_hosts) = (cluster.config.retention.take(), &VERIFIERS[..2]);
+            cluster.simulation.kill_process(VERIFIERS[2]);
+            // They supply neither the resolved message nor any block.
+            for host in correct_hosts {
+                cluster.start_host(host).await;
+                cluster.networks[host].intercept_responses::<GetOlderEntries>(Direction::Outgoing, |_, _| Some(None));
+                cluster.networks[host].intercept_responses::<GetOlderBlocks>(Direction::Outgoing, |_, _| {
+                    Some(codec::encode(&Vec::<EncodedBlock>::new()).into())
+                });
+            }
+            cluster.wait_for_balance(&ROLLUP_HOSTS[..3], SOURCE, 0).await;
+            cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
+            cluster.sleep_ms(2 * RETENTION_MS + 5_000).await;
+            // The faulty verifier's snapshot becomes the newest before the retention.
+            for host in correct_hosts {
+                cluster.networks[host].intercept_requests::<OfferSnapshot>(Direction::Outgoing, |_, _| None);
+            }
+            let faulty = FaultyVerifier::start(&cluster).await;
+            let height = cluster.nodes[OPERATOR].get_base_head().header.height;
+            let chunks = vec![faulty.omit_first_message(&cluster)];
+            faulty.upload_snapshot_at(&cluster.keys.genesis.validators, chunks, height).await;
+            // The replay has blocks to execute, of which the first expire before its second attempt.
+            for _ in 0..2 * (RETENTION_MS - 5_000) / 1_000 {
+                cluster.send_payments(OPERATOR, SOURCE, SOURCE, 1).await;
+                cluster.sleep_ms(480).await;
+            }
+            cluster.start_default_relayer();
+            cluster.wait_for_balance(&ROLLUP_HOSTS[..3], DESTINATION, 1).await;
+
+            // With `is_delayed`, the first attempts lack the correct snapshots.
+            let (is_hidden, faulty_id) = (Arc::new(AtomicBool::new(is_delayed)), cluster.get_node_id(VERIFIERS[2]));
+            for (index, host) in VALIDATORS.into_iter().enumerate() {
+                let is_hidden = is_hidden.clone();
+                cluster.networks[host].intercept_responses::<ListOlderSnapshots>(
+                    Direction::Outgoing,
+                    move |_, mut list| {
+                        let is_hidden = is_hidden.load(Ordering::Relaxed);
+                        list.retain(|descriptor| !is_hidden || descriptor.signature.signer == faulty_id);
+                        (index > 0 || !is_hidden).then_some(list)
+                    },
+                );
+            }
+            cluster.sleep_ms(6_000).await;
+            cluster.config.retention = retention;
+            rebuild_hosts(&mut cluster, &[OPERATOR]).await;
+            assert_eq!(get_first_index(&cluster, OPERATOR), 1);
+            cluster.sleep_ms(6_000).await;
+            is_hidden.store(false, Ordering::Relaxed);
+            cluster.simulation.wait_until(TIMEOUT, || get_first_index(&cluster, OPERATOR) == 0).await;
+            assert_eq!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap().entries.len(), 1);
+        });
+    }
 }
 
 #[test]

@@ -19,7 +19,7 @@ use crate::traffic::count_requests;
 const CHUNK_BYTES: usize = 2 << 20;
 
 /// A process with the key of the last verifier, and a correct snapshot of [`SOURCE`].
-struct FaultyVerifier {
+pub struct FaultyVerifier {
     network: Network,
     snapshot: Vec<u8>,
     block_number: u64,
@@ -27,7 +27,7 @@ struct FaultyVerifier {
 }
 
 impl FaultyVerifier {
-    async fn start(cluster: &Cluster) -> Self {
+    pub async fn start(cluster: &Cluster) -> Self {
         cluster.sleep_ms(2_000).await;
         let (runtime, key) = (cluster.simulation.start_process(VERIFIERS[2]), cluster.keys.verifiers[2].clone());
         let network = Network::from_genesis(&runtime, &cluster.keys.genesis, Some(key));
@@ -40,7 +40,7 @@ impl FaultyVerifier {
     }
 
     /// Returns the snapshot without the only message to [`DESTINATION`].
-    fn omit_first_message(&self, cluster: &Cluster) -> Bytes {
+    pub fn omit_first_message(&self, cluster: &Cluster) -> Bytes {
         let history = cluster.get_chain(VERIFIERS[0], SOURCE).get_history().unwrap().clone();
         let queue = QueueId { producer: SOURCE, consumer: DESTINATION, kind: QueueKind::Messages };
         let [complete, empty] = [0, 1].map(|start| codec::encode(&history.export_queue(queue, start..1).unwrap()));
@@ -49,10 +49,14 @@ impl FaultyVerifier {
     }
 
     async fn upload_snapshot(&self, members: &[NodeId], chunks: Vec<Bytes>) {
+        self.upload_snapshot_at(members, chunks, u64::MAX).await;
+    }
+
+    pub async fn upload_snapshot_at(&self, members: &[NodeId], chunks: Vec<Bytes>, base_height: u64) {
         let chunk_hashes = Vec::from_iter(chunks.iter().map(|chunk| SnapshotDescriptor::hash_chunk(chunk)));
         let chunks = BTreeMap::from_iter(chunk_hashes.iter().copied().zip(chunks));
         let descriptor =
-            SnapshotDescriptor { chain: SOURCE, base_height: u64::MAX, block_number: self.block_number, chunk_hashes };
+            SnapshotDescriptor { chain: SOURCE, base_height, block_number: self.block_number, chunk_hashes };
         interlane_storage::upload_snapshot(&self.network, members, descriptor, &chunks).await.unwrap();
     }
 
