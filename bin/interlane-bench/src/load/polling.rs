@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{ChainIndex, Hash};
 use serde::Deserialize;
 
-use crate::record::{ClientRecord, DeliveryOutcome, FinalityClaim, Invariant, OperationRecord};
+use crate::record::{ClientRecord, DeliveryOutcome, DeliveryRecord, FinalityClaim, Invariant, OperationRecord};
 
 /// One status query: of the operation's message at `hop_index`, or else of its transaction.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -88,13 +88,19 @@ impl Observation {
             }
             _ => (DeliveryOutcome::Expired, status == PolledStatus::Refunded),
         };
-        let delivery = message.delivery.filter(|delivery| delivery.outcome == outcome)?;
-        if delivered.is_some_and(|step| step.block_number != delivery.block_number) {
-            return None;
-        }
+        let delivered_number = delivered.map(|step| step.block_number);
+        let delivery_number = match message.delivery {
+            Some(DeliveryRecord { outcome: recorded, block_number, .. }) => {
+                let is_correct = recorded == outcome && delivered_number.is_none_or(|number| number == block_number);
+                Some(is_correct.then_some(block_number)?)
+            }
+            // The drain may end when the source's subscription has reported the return, and the destination's lags.
+            None if outcome != DeliveryOutcome::Executed && message.return_time_us.is_some() => delivered_number,
+            None => return None,
+        };
         match has_returned {
             true => message.return_time_us.map(|_| (source, returned.map(|step| step.block_number))),
-            false => Some((destination, Some(delivery.block_number))),
+            false => Some((destination, delivery_number)),
         }
     }
 }

@@ -17,7 +17,7 @@ use super::polling::{Poll, PollLog};
 use super::submitter::{BatchSenders, RequestBatch};
 use super::tracker::Tracker;
 use crate::fixture::{create_network_file, create_payment, load_workload, resolve_operation};
-use crate::record::{ClientRecord, DeliveryOutcome, Invariant, OperationStatus};
+use crate::record::{ClientRecord, DeliveryOutcome, Invariant, OperationRecord, OperationStatus};
 use crate::schedule::Schedule;
 use crate::signing::{SignedSchedule, Signer};
 use crate::wallets::Wallets;
@@ -129,13 +129,16 @@ fn retries_back_off_rotate_endpoints_and_end_in_a_nonce_repair() {
 
 /// Returns the record of a payment that executed at 1 ms, after the `responses` to its polls at 2 ms, 3 ms and so on.
 fn apply_poll_responses(responses: &[(Option<u8>, serde_json::Value)]) -> ClientRecord {
+    apply_poll_responses_to(resolve_operation(create_payment(0), 1, &[DeliveryOutcome::Executed]), responses)
+}
+
+fn apply_poll_responses_to(entry: OperationRecord, responses: &[(Option<u8>, serde_json::Value)]) -> ClientRecord {
     let mut polls = PollLog::new(1);
     for (time_ms, (hop_index, response)) in (2..).zip(responses) {
         let response = serde_json::from_value(response.clone()).unwrap();
         polls.add_response(Poll { operation_index: 0, hop_index: *hop_index }, response, time_ms * 1000);
     }
-    let operations = vec![resolve_operation(create_payment(0), 1, &[DeliveryOutcome::Executed])];
-    let mut record = ClientRecord { operations, ..ClientRecord::default() };
+    let mut record = ClientRecord { operations: vec![entry], ..ClientRecord::default() };
     polls.apply_responses(&mut record);
     record
 }
@@ -167,6 +170,18 @@ fn a_response_that_contradicts_the_outcome_is_a_violation() {
         (None, json!({ "hash": hash, "status": "executed", "blockNumber": 2 })),
     ] {
         assert_eq!(apply_poll_responses(std::slice::from_ref(&response)).violations.count(), 1, "{response:?}");
+    }
+}
+
+#[test]
+fn a_return_whose_delivery_no_subscription_has_reported_contradicts_only_an_execution() {
+    for (status, expected_count) in [("reverted", 0), ("expired", 0), ("executed", 1)] {
+        let mut entry = resolve_operation(create_payment(0), 1, &[DeliveryOutcome::Reverted]);
+        entry.messages[0].delivery = None;
+        let response = json!({ "id": Hash::ZERO, "status": status, "delivered": { "blockNumber": 2 } });
+        let record = apply_poll_responses_to(entry, &[(Some(0), response)]);
+        assert_eq!(record.violations.count(), expected_count, "{status}");
+        assert_eq!(record.operations[0].get_resolution_time_us(), None);
     }
 }
 
