@@ -10,6 +10,8 @@ A lead of a model tester of the clients, which a model developer reproduced on a
 still found gaps if one block's messages had two destinations. The chosen messages of one block are still displayed by nonce, so not in the order of sending across
 destinations: a page's index is not proved, and undelivered messages have none.
 
-**Tests.** The two tests of "payments with one timestamp" in `explorer.test.ts`, each seen to fail without its fix.
+Payments to the sender's own address still had gaps, because the destinations list them too, with other indexes. [WRONG-61](WRONG-61-explorer-list-displaced.md) ends that.
+
+**Tests.** The three tests of payments "with one timestamp" in `explorer.test.ts`, each seen to fail without its fix.
 
 **Cost.** None.

@@ -18,8 +18,8 @@ answer. Nine new browser tests of these and related cases all fail against 0.4.0
 A pending message has no proof, so one endpoint could invent a payment of any amount. It now needs two equal reports.
 
 An address's list cannot be proved complete. Endpoints only nominate messages, and each is proved and must involve the address. A plain
-union is not enough, because a liar could fill the page with invented newer entries, or backdate a real one. So messages that several
-endpoints list are ranked apart from the others, by their second latest reported time.
+union is not enough, because a liar could fill the page with invented newer entries, or backdate a real one. Ranking by the second latest
+report was not enough either ([WRONG-61](WRONG-61-explorer-list-displaced.md)), so only proved messages count towards the limit.
 
 Nodes index a recipient only on delivery. Indexing it on the source too would add a write to every payment, so the explorer reads the
 backlogs instead, which are short unless relayers are down. It says so when it has not read them all.

@@ -129,7 +129,7 @@ impl Explorer {
     async fn describe_transaction(&self, summary: TransactionSummary, keys: Vec<MessageKey>) -> SearchResult {
         let mut result = SearchResult::default();
         result.transaction = Some(summary);
-        for ((source, _), tracked) in self.track_messages(keys, Default::default()).await {
+        for ((source, _), tracked) in self.track_messages(keys).await {
             match tracked {
                 Ok(Some(tracked)) => result.messages.push(tracked),
                 Ok(None) => drop(result.unavailable_chains.insert(source)),

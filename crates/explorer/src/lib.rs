@@ -12,6 +12,7 @@ mod search;
 mod stalls;
 mod tracking;
 mod wallet_lookup;
+mod wallet_ranking;
 
 use std::io;
 use std::sync::Arc;

@@ -116,13 +116,12 @@ impl Explorer {
         Ok(answers.into_inner())
     }
 
-    /// Returns each of `keys`, in order, with its latest proved status. It does not ask `unavailable_chains`.
+    /// Returns each of `keys`, in order, with its latest proved status.
     pub(crate) async fn track_messages(
         &self,
         keys: Vec<MessageKey>,
-        unavailable_chains: BTreeSet<ChainId>,
     ) -> Vec<(MessageKey, Result<Option<TrackedMessage>, ClientError>)> {
-        let outages = &Outages::new(unavailable_chains);
+        let outages = &Outages::default();
         let track_message = |key| self.track_message(key, outages).map(move |result| (key, result)).boxed();
         let requests: Vec<_> = keys.into_iter().map(track_message).collect();
         stream::iter(requests).buffered(MAX_CONCURRENT_LOOKUPS).collect().await

@@ -1,13 +1,13 @@
 //! Lists the messages that a wallet sent or is sent. Nodes only nominate them, and each is then proved.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use alloy_primitives::U64;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
-use interlane_api::{InterlaneApiClient, MessagePage, MessageStatus, PageRequest};
+use interlane_api::{InterlaneApiClient, MessagePage, PageRequest};
 use interlane_client::{ChannelSummary, ClientError, Partial};
 use interlane_primitives::{Address, ChainId, QueueEntries, QueueId, QueueKind};
 use jsonrpsee::core::client::ClientT;
@@ -17,7 +17,8 @@ use tokio::time::timeout;
 
 use crate::Explorer;
 use crate::search::{MAX_CONCURRENT_LOOKUPS, SearchResult};
-use crate::tracking::MessageKey;
+use crate::tracking::{MessageKey, Outages, TrackedMessage};
+use crate::wallet_ranking::{WalletPages, find_cutoff, get_timestamp_ms};
 
 /// The largest page that a node serves.
 const MAX_PAGE_SIZE: usize = 100;
@@ -62,27 +63,6 @@ async fn fetch_report(rpc: HttpClient, wallet: Address, limit: usize) -> Result<
     Ok(WalletReport { page, has_pending_transactions: pending_nonce > finalized_nonce })
 }
 
-fn get_timestamp_ms(message: &MessageStatus) -> u64 {
-    message.queued.as_ref().or(message.delivered.as_ref()).map_or(0, |step| step.timestamp_ms)
-}
-
-/// Returns the newest `limit` messages that several endpoints list, then the newest `limit` that only one lists.
-/// A message is dated by its second latest report, so one endpoint can neither hide it nor displace it.
-fn select_newest<T: Ord + Copy>(positions: BTreeMap<MessageKey, Vec<T>>, limit: usize) -> Vec<MessageKey> {
-    let (mut shared, mut single) = (Vec::new(), Vec::new());
-    for (key, mut reported) in positions {
-        reported.sort_unstable();
-        match reported[..] {
-            [.., position, _] => shared.push((Reverse(position), key)),
-            [position] => single.push((Reverse(position), key)),
-            [] => {}
-        }
-    }
-    shared.sort_unstable();
-    single.sort_unstable();
-    shared.into_iter().take(limit).chain(single.into_iter().take(limit)).map(|(_, key)| key).collect()
-}
-
 impl Explorer {
     /// Returns the newest `limit` messages of `wallet`, and those on their way to it.
     pub(crate) async fn find_wallet(&self, wallet: Address, limit: usize, next_limit: usize) -> SearchResult {
@@ -90,7 +70,8 @@ impl Explorer {
         let scan = timeout(SCAN_TIMEOUT, self.scan_backlogs(wallet)).await;
         let (backlogs, is_backlog_scanned) = scan.unwrap_or_default();
         let mut has_older_messages = backlogs.iter().any(|backlog| backlog.len() > limit);
-        let mut keys = Vec::from_iter(backlogs.into_iter().flat_map(|backlog| backlog.into_iter().rev().take(limit)));
+        let undelivered =
+            Vec::from_iter(backlogs.into_iter().flat_map(|backlog| backlog.into_iter().rev().take(limit)));
         let fetch_reports = |chain| {
             let reports = self.collect_answers(chain, move |rpc| fetch_report(rpc, wallet, limit));
             reports.map(move |reports| (chain, reports)).boxed()
@@ -101,7 +82,7 @@ impl Explorer {
 
         let mut result = SearchResult::default();
         result.unavailable_chains.extend(unlisted_chains);
-        let (mut positions, mut pending_chains) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        let (mut pages, mut pending_chains) = (WalletPages::default(), BTreeSet::new());
         for (chain, reports) in answers {
             let reports = reports.inspect_err(|error| result.record_failure(chain, error)).unwrap_or_default();
             // One complete list is not enough, because it may be the false one.
@@ -112,35 +93,62 @@ impl Explorer {
             for WalletReport { page, has_pending_transactions } in reports {
                 pending_chains.extend(has_pending_transactions.then_some(chain));
                 has_older_messages |= page.next_cursor.is_some();
-                // A page is newest first, so its index orders the messages of one block across channels.
-                let listed = page.messages.iter().enumerate().map(|(index, message)| {
-                    ((message.source, message.id), (get_timestamp_ms(message), Reverse(index)))
-                });
-                for (key, position) in listed.collect::<BTreeMap<_, _>>() {
-                    positions.entry(key).or_default().push(position);
-                }
+                pages.add_page(chain, &page.messages);
             }
         }
-        let listed_count = positions.len();
-        let newest = select_newest(positions, limit);
-        has_older_messages |= newest.len() < listed_count;
-        keys.retain(|key| !newest.contains(key));
-        keys.extend(newest);
-
-        for ((source, _), tracked) in self.track_messages(keys, result.unavailable_chains.clone()).await {
-            match tracked {
-                Ok(tracked) => result.messages.extend(tracked.filter(|tracked| {
-                    let content = tracked.message.content.as_ref();
-                    content.is_some_and(|content| [content.sender, content.recipient].contains(&wallet))
-                })),
-                Err(error) => result.record_failure(source, &error),
-            }
-        }
+        has_older_messages |= self.add_newest_messages(&mut result, wallet, undelivered, &pages, limit).await;
         result.messages.sort_by_key(|tracked| Reverse((get_timestamp_ms(&tracked.message), tracked.message.nonce)));
         let next_limit = (has_older_messages && next_limit > limit).then_some(next_limit);
         result.wallet =
             Some(WalletSummary { address: wallet, has_older_messages, next_limit, is_backlog_scanned, pending_chains });
         result
+    }
+
+    /// Adds `undelivered` and the newest `limit` messages of `pages` to `result`. Only proved messages of `wallet`
+    /// count towards `limit`. Returns whether `pages` have others.
+    async fn add_newest_messages(
+        &self,
+        result: &mut SearchResult,
+        wallet: Address,
+        undelivered: Vec<MessageKey>,
+        pages: &WalletPages,
+        limit: usize,
+    ) -> bool {
+        let outages = &Outages::new(result.unavailable_chains.clone());
+        let mut candidates = pages.list_candidates();
+        candidates.retain(|(key, _)| !undelivered.contains(key));
+        let keys = undelivered.iter().chain(candidates.iter().map(|(key, _)| key));
+        let requests: Vec<_> = keys.map(|&key| self.track_message(key, outages).boxed()).collect();
+        let mut lookups = stream::iter(requests).buffered(MAX_CONCURRENT_LOOKUPS);
+        let involves_wallet = |tracked: &TrackedMessage| {
+            let content = tracked.message.content.as_ref();
+            content.is_some_and(|content| [content.sender, content.recipient].contains(&wallet))
+        };
+        let (mut proved, mut cutoff, mut has_others) = (Vec::new(), None, false);
+        let upper_bounds = candidates.iter().map(|&(key, upper_bound)| (key, Some(upper_bound)));
+        let entries: Vec<_> = undelivered.iter().map(|&key| (key, None)).chain(upper_bounds).collect();
+        for (key @ (source, _), upper_bound) in entries {
+            if upper_bound.is_some() && upper_bound <= cutoff {
+                has_others = true;
+                break;
+            }
+            let lookup = lookups.next().await.expect("each key has a lookup");
+            let lookup = lookup.inspect_err(|error| result.record_failure(source, error)).unwrap_or_default();
+            let Some(tracked) = lookup.filter(involves_wallet) else { continue };
+            let message = &tracked.message;
+            let is_sender = message.content.as_ref().is_some_and(|content| content.sender == wallet);
+            let chain = if is_sender { source } else { message.destination };
+            let range = pages.get_position_range(chain, key, get_timestamp_ms(message));
+            proved.push((range, tracked, upper_bound.is_none()));
+            cutoff = find_cutoff(proved.iter().map(|(range, ..)| range), limit);
+        }
+        for (range, tracked, is_undelivered) in proved {
+            match is_undelivered || Some(*range.end()) >= cutoff {
+                true => result.messages.push(tracked),
+                false => has_others = true,
+            }
+        }
+        has_others
     }
 
     /// Returns each channel's undelivered messages to `recipient`, oldest first, and whether the scan covered every backlog.
@@ -170,20 +178,5 @@ impl Explorer {
         let QueueEntries::Messages(messages) = &proven.delivery().entries else { return None };
         let incoming = messages.iter().zip(proven.message_ids()).filter(|(message, _)| message.recipient == recipient);
         Some((incoming.map(|(_, &id)| (source, id)).collect(), messages.len() as u64 >= backlog))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use interlane_primitives::Hash;
-
-    use super::*;
-
-    #[test]
-    fn one_endpoint_can_neither_hide_nor_displace_a_message() {
-        let create_key = |byte| (ChainId(1), Hash::repeat_byte(byte));
-        let reports = [(1, vec![10, 10, 99]), (2, vec![20, 20, 0]), (3, vec![98]), (4, vec![97])];
-        let timestamps = reports.into_iter().map(|(byte, reported)| (create_key(byte), reported)).collect();
-        assert_eq!(select_newest(timestamps, 1), [create_key(2), create_key(3)]);
     }
 }

@@ -231,13 +231,13 @@ test("of an address's payments with one timestamp, the last ones are listed", as
   );
 });
 
-test("of a sender's payments with one timestamp and two destinations, the last ones are listed", async () => {
+async function checkNewestOfTwoDestinations(secondChain: NetworkFile["base"], isOwnRecipient: boolean) {
   const account = privateKeyToAccount(generatePrivateKey());
   const hash = await source.sendTransaction({ to: account.address, value: parseEther("1") });
   await source.waitForTransactionReceipt({ hash });
-  const recipient = createAddress();
+  const recipient = isOwnRecipient ? account.address : createAddress();
   const signPayment = (_: unknown, nonce: number) => {
-    const { chainId } = nonce < 40 ? network.rollups[1] : network.base;
+    const { chainId } = nonce < 40 ? network.rollups[1] : secondChain;
     // The amount identifies the payment.
     const value = BigInt(nonce + 1);
     const args = [BigInt(chainId), recipient, zeroAddress, value, 0n, 0n, "0x"] as const;
@@ -259,7 +259,13 @@ test("of a sender's payments with one timestamp and two destinations, the last o
     return isSettled && messages.map(({ content }: any) => Number(content.amount));
   });
   assert.deepEqual(new Set(listedAmounts), new Set(Array.from({ length: 25 }, (_, index) => 63 - index)));
-});
+}
+
+test("of a sender's payments with one timestamp and two destinations, the last ones are listed", () =>
+  checkNewestOfTwoDestinations(network.base, false));
+
+test("of an address's payments to itself with one timestamp and two destinations, the last ones are listed", () =>
+  checkNewestOfTwoDestinations(network.rollups[2], true));
 
 test("an address with many undelivered payments lists the newest, and offers the older ones", async () => {
   const recipient = createAddress();
@@ -341,6 +347,28 @@ test("one lying endpoint can neither invent a payment nor hide one", async (cont
   await openExplorer(context, await replaceEndpoints(network, addLiar));
   await submitSearch(inventedId);
   await waitForText("#result", "No chain has a message or transaction");
+  await submitSearch(recipient);
+  await waitForText("#result tr", new RegExp(`${real.id.slice(0, 10)}.*executed`));
+  assert.equal(await page.locator("#result .status").count(), 1);
+});
+
+test("an endpoint that fills its list with newer, invented messages hides no payment", async (context) => {
+  const recipient = createAddress();
+  const real = await sendPayment({ recipient });
+  const template = await getResult(network.rollups[0].rpcUrls[0], "interlane_getMessageStatus", real.id);
+  const queued = { ...template.queued, timestampMs: template.queued.timestampMs + 60_000 };
+  const inventMessage = () => ({ ...template, id: generatePrivateKey(), queued });
+  const inventPage = () => ({
+    messages: Array.from({ length: 25 }, inventMessage),
+    nextCursor: null,
+    earliestBlock: 1,
+  });
+  // Of two endpoints, both are asked.
+  const addLiar = async ({ rpcUrls }: NetworkFile["base"]) => [
+    await startLyingEndpoint(context, createProxy(rpcUrls[0], { interlane_getMessagesByWallet: inventPage })),
+    rpcUrls[1],
+  ];
+  await openExplorer(context, await replaceEndpoints(network, addLiar));
   await submitSearch(recipient);
   await waitForText("#result tr", new RegExp(`${real.id.slice(0, 10)}.*executed`));
   assert.equal(await page.locator("#result .status").count(), 1);
