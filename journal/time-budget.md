@@ -1,7 +1,7 @@
 # Where the main job's time goes
 
 A cross-rollup payment takes 1.04 times its limit at the reference load, and nearly all of that is the wait for base blocks. The distance from the limit is in CPU and in overload:
-a transaction costs four times its estimated floor, and past the machine's capacity the finalized rate falls to between a fifth and a third of the offered one. No speed work was done.
+a transaction costs four times its estimated floor, and at two to four times that load the finalized rate falls to between a fifth and a third of the offered one. No speed work was done.
 
 ## Method
 
@@ -42,7 +42,7 @@ The hardware's floor is [85 µs of CPU for each transaction](../docs/performance
 
 **The long tail** from 90% to the last is 21, 55 and 81 ms. The spread of arrivals over a block explains all 20 ms from the median to 90%, and 4.5 of the 7 ms from there to 99%.
 In the first run no second had a p99 above 578 ms. The second run had two such seconds in a row, at 608 and 604 ms, and its slowest sync took over 30 ms; we did not show that they coincide.
-The third had six seconds above 590 ms, and the host's 0.6 cores.
+The third had seven seconds of 590 ms or more, and the host's 0.6 cores.
 
 ### What the nodes were doing
 
@@ -63,7 +63,7 @@ By the stage timers, a sleeping node waits for the next base block. The 20 ms ab
 
 ## Past the limit
 
-One run each. **The host withheld 8 to 13 of the 32 vCPUs as soon as the load rose**, so these show how the system fails, and not at which rate. Every run failed its latency check, and no audit found a violation.
+One run each. **The host withheld 8 to 13 of the 32 vCPUs during these runs**, so these show how the system fails, and not at which rate. Every run failed its latency check, and no audit found a violation.
 
 | Workload | Offered tx/s | Finalized tx/s | Withheld; other work (cores) | Peak GiB | Result |
 |---|---|---|---|---|---|
