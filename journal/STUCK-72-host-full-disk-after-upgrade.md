@@ -10,7 +10,8 @@
 **Fix.** Both commands print one warning and repeat the write every second while space or a quota is lacking. `--configure-only` still fails at once.
 Starting the nodes with their old files was rejected, because it would ignore the operator's edits.
 
-**Test.** `a_write_is_repeated_only_while_the_disk_is_full` writes to `/dev/full`, and fails without the repetition. It does not run the commands, because
-their temporary files have random names and a full file system needs a mount. The case above failed before the fix, and passes.
+**Test.** `a_write_is_repeated_only_while_the_disk_is_full` writes to `/dev/full`, and fails without the repetition. The case above failed before the fix, and passes.
+That test did not cover the callers. `a_host_waits_for_space_for_its_configuration` and `a_replica_waits_for_space_for_its_configuration` were added later, and run the commands
+with a preloaded library that refuses the writes. Both fail if the command writes only once.
 
 **Cost.** No node of the host runs during the wait, so its `/ready` and `/metrics` are unreachable.

@@ -8,6 +8,7 @@ Found by a model tester of the full-disk fixes, with `1-replica-panics-on-full-l
 
 **Fix.** The two lines that it prints at its start ignore that error.
 
-**Test.** `a_replica_starts_although_its_output_cannot_be_written`.
+**Test.** `a_replica_starts_although_its_output_cannot_be_written`. It was checked later with `println!` put back: the replica panics with
+"failed printing to stdout", and the test fails.
 
 **Cost.** Those lines are then lost.

@@ -10,4 +10,4 @@
 
 **Test.** `a_stale_id_is_replaced_in_a_file_that_cannot_grow` uses a sealed memory file, and fails without the fix.
 
-**Cost.** None. A very first start, which has no pid file yet, still needs space.
+**Cost.** None. A very first start, which has no pid file yet, still needs space, and waits for it (STUCK-83).

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use interlane_api::NetworkFile;
 use interlane_node::{
-    AllocationFile, HostDirectory, NodeError, PublicKeys, assemble_network, files, get_allocation_path,
+    AllocationFile, HostDirectory, NodeError, PidFile, PublicKeys, assemble_network, files, get_allocation_path,
     get_unix_time_ms, import_allocations, keys, listen_for_termination, monitoring, supervise_nodes,
     topology::Topology,
 };
@@ -116,7 +116,11 @@ pub struct HostArgs {
 }
 
 /// Links the allocations that are beside `network_path`. A host needs only those of its own chains.
-fn link_allocations(network_path: &Path, network_file: &NetworkFile, directory: &HostDirectory) -> anyhow::Result<()> {
+fn link_allocations(
+    network_path: &Path,
+    network_file: &NetworkFile,
+    directory: &HostDirectory,
+) -> Result<(), NodeError> {
     for chain in &network_file.genesis.registry.chains {
         let path =
             get_allocation_path(&network_path.with_file_name(ALLOCATION_DIRECTORY), chain.genesis.allocation_hash);
@@ -127,7 +131,8 @@ fn link_allocations(network_path: &Path, network_file: &NetworkFile, directory: 
     Ok(())
 }
 
-/// Repeats `write` while it fails for lack of disk space, and reports the first such failure. It blocks the thread.
+/// Repeats `write` while it fails for lack of disk space, and reports the first such failure. It blocks the thread,
+/// so call it before [`listen_for_termination`], after which a signal would not end the wait.
 pub fn retry_while_disk_full<T>(mut write: impl FnMut() -> Result<T, NodeError>) -> Result<T, NodeError> {
     let mut is_reported = false;
     loop {
@@ -148,8 +153,10 @@ pub fn retry_while_disk_full<T>(mut write: impl FnMut() -> Result<T, NodeError>)
 pub async fn run_host(args: HostArgs) -> anyhow::Result<()> {
     let (topology, network_file) = (Topology::read(&args.topology)?, NetworkFile::read(&args.network)?);
     let directory = HostDirectory::new(&args.data_dir)?;
-    link_allocations(&args.network, &network_file, &directory)?;
-    let configure_nodes = || directory.configure_nodes(&topology, &args.host, &network_file);
+    let configure_nodes = || {
+        link_allocations(&args.network, &network_file, &directory)?;
+        directory.configure_nodes(&topology, &args.host, &network_file)
+    };
     if args.configure_only {
         configure_nodes()?.iter().for_each(|node| println!("{}", node.config_path.display()));
         return Ok(());
@@ -158,10 +165,12 @@ pub async fn run_host(args: HostArgs) -> anyhow::Result<()> {
     monitoring::initialize_logging(&topology.settings.process)?;
     ensure!(!nodes.is_empty(), "host {} has no nodes", args.host);
     let executable = std::env::current_exe().context("cannot find the interlane program")?;
+    let pid_path = directory.path().join(format!("{}.pid", args.host));
+    let _pid_file = retry_while_disk_full(|| PidFile::acquire(&pid_path))?;
     tokio::select! {
         biased;
         () = listen_for_termination()? => {}
-        result = supervise_nodes(&executable, &directory, &args.host, &nodes) => result?,
+        () = supervise_nodes(&executable, &nodes) => {}
     }
     Ok(())
 }

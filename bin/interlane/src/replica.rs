@@ -5,7 +5,7 @@ use std::path::{PathBuf, absolute};
 use anyhow::{Context, ensure};
 use interlane_api::Role;
 use interlane_client::parse::parse_chain;
-use interlane_node::{CONFIG_VERSION, ListenConfig, NodeConfig, Settings, files, keys};
+use interlane_node::{CONFIG_VERSION, ListenConfig, NodeConfig, PidFile, Settings, files, keys};
 use interlane_replica::Upstream;
 
 use crate::deployment::{ALLOCATION_DIRECTORY, retry_while_disk_full};
@@ -67,7 +67,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     // The key only encrypts connections. It signs nothing, and no registry names it.
     let key_file = directory.join("keys/node.key");
-    let id = keys::read_or_generate_key(&key_file)?.id();
+    let id = retry_while_disk_full(|| keys::read_or_generate_key(&key_file))?.id();
     // The output can be a file on a full disk, for which the replica waits.
     let _ = print_text(&format!("JSON-RPC: http://{}/CHAIN_ID", args.rpc_address));
     if let Some(address) = args.peer_address.clone() {
@@ -86,5 +86,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let config_path = directory.join("replica.toml");
     retry_while_disk_full(|| files::write_toml(&config_path, &config))?;
+    // The node would exit if this file lacked space, and a replica has no supervisor. The node locks it again.
+    drop(retry_while_disk_full(|| PidFile::acquire(&PidFile::get_node_path(&config.key_file)))?);
     Ok(interlane_node::run_node(&config_path)?)
 }

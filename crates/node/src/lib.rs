@@ -38,6 +38,7 @@ pub use endpoint::create_endpoint;
 pub use error::NodeError;
 pub use genesis::{PublicKeys, assemble_network, create_network_file, import_allocations};
 pub use host::{HostDirectory, PreparedNode};
+pub use pid_file::PidFile;
 pub use process::{listen_for_termination, run_node, run_node_with};
 pub use services::{NodeSetup, Services};
 pub use supervisor::{LogTarget, NodeProcess, supervise_nodes};

@@ -19,7 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Holds the lock until it is dropped or the process exits.
 #[derive(Debug)]
-pub(crate) struct PidFile {
+pub struct PidFile {
     file: File,
 }
 
@@ -56,6 +56,7 @@ impl PidFile {
         key_path.with_file_name("node.pid")
     }
 
+    /// Locks the file at `path`, and writes the id of this process. That needs disk space if it is missing or empty.
     pub fn acquire(path: &Path) -> Result<Self, NodeError> {
         let mut file =
             File::options().write(true).create(true).truncate(false).open(path).map_err(NodeError::for_path(path))?;

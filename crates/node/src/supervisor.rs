@@ -12,7 +12,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{HostDirectory, NodeError, PreparedNode, monitoring::fetch_readiness, pid_file::PidFile};
+use crate::{NodeError, PreparedNode, monitoring::fetch_readiness, pid_file::PidFile};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(250);
@@ -95,17 +95,10 @@ impl NodeProcess {
     }
 }
 
-/// Runs the `nodes` of `host_name`, and restarts each one whenever it exits, with a growing delay while it keeps
-/// failing. Dropping the future kills them.
-pub async fn supervise_nodes(
-    executable: &Path,
-    directory: &HostDirectory,
-    host_name: &str,
-    nodes: &[PreparedNode],
-) -> Result<(), NodeError> {
-    let _pid_file = PidFile::acquire(&directory.path().join(format!("{host_name}.pid")))?;
+/// Runs `nodes`, and restarts each one whenever it exits, with a growing delay while it keeps failing. Dropping the
+/// future kills them. The caller holds a lock that excludes other supervisors of these nodes.
+pub async fn supervise_nodes(executable: &Path, nodes: &[PreparedNode]) {
     futures::future::join_all(nodes.iter().map(|node| supervise_node(executable, node))).await;
-    Ok(())
 }
 
 async fn supervise_node(executable: &Path, node: &PreparedNode) {

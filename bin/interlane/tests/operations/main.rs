@@ -5,6 +5,7 @@ mod deployment;
 mod devnet;
 mod drafts;
 mod freezing;
+mod full_disk;
 mod load;
 mod program;
 mod replicas;

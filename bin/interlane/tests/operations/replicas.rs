@@ -30,7 +30,7 @@ use crate::program::{Daemon, Workspace, send_signal, wait_until};
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the RPC, peer and metrics addresses of the test's process `index`, above the devnet's ports.
-fn list_addresses(workspace: &Workspace, index: u16) -> [String; 3] {
+pub fn list_addresses(workspace: &Workspace, index: u16) -> [String; 3] {
     [0, 1, 2].map(|offset| format!("127.0.0.1:{}", workspace.ports.base_port() + 70 + 3 * index + offset))
 }
 
