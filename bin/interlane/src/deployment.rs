@@ -151,8 +151,12 @@ pub fn retry_while_disk_full<T>(mut write: impl FnMut() -> Result<T, NodeError>)
 }
 
 pub async fn run_host(args: HostArgs) -> anyhow::Result<()> {
-    let (topology, network_file) = (Topology::read(&args.topology)?, NetworkFile::read(&args.network)?);
+    let (mut topology, network_file) = (Topology::read(&args.topology)?, NetworkFile::read(&args.network)?);
     let directory = HostDirectory::new(&args.data_dir)?;
+    // Another supervisor may give each node a control group, which this process cannot see.
+    if !args.configure_only {
+        topology.divide_state_memory(|host| host.name == args.host)?;
+    }
     let configure_nodes = || {
         link_allocations(&args.network, &network_file, &directory)?;
         directory.configure_nodes(&topology, &args.host, &network_file)

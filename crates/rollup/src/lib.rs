@@ -58,3 +58,4 @@ pub use node::start;
 pub use price::FeeQuote;
 pub use proofs::{HeaderAge, ProvedState};
 pub use remote_outcomes::RemoteOutcomes;
+pub use state_memory::DEFAULT_STATE_MEMORY_BYTES;

@@ -19,7 +19,7 @@ const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A quarter of the memory of the machine, or of the process's control group. A host can then run an operator and a
 /// verifier, and keep half for their buffers and the page cache.
-pub(crate) static DEFAULT_STATE_MEMORY_BYTES: LazyLock<usize> = LazyLock::new(|| {
+pub static DEFAULT_STATE_MEMORY_BYTES: LazyLock<usize> = LazyLock::new(|| {
     let mut system = System::new();
     system.refresh_memory();
     let group_limits = sysinfo::get_current_pid().ok().and_then(|pid| {

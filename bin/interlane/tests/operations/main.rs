@@ -7,6 +7,7 @@ mod drafts;
 mod freezing;
 mod full_disk;
 mod load;
+mod memory_limits;
 mod program;
 mod replicas;
 mod rules;

@@ -34,7 +34,10 @@ impl Devnet {
         spec: &LocalSpec,
         explorer_url: Option<String>,
     ) -> Result<Self, NodeError> {
-        let chain_count = spec.create_topology()?.iter_chains().count();
+        let mut topology = spec.create_topology()?;
+        topology.divide_state_memory(|_| true)?;
+        let chain_count = topology.iter_chains().count();
+        let spec = &LocalSpec { settings: topology.settings, ..spec.clone() };
         let is_foreign = directory.join(NETWORK_FILE).exists() && !directory.join(SPEC_FILE).exists();
         require!(!is_foreign, "{} holds the {NETWORK_FILE} of a network that is not a devnet", directory.display());
         std::fs::create_dir_all(directory).map_err(NodeError::for_path(directory))?;

@@ -16,7 +16,7 @@ use interlane_primitives::{Address, AssetIndex, AssetSpec, ChainId, NodeId, Para
 pub use placement::{ChainPlacement, Placement};
 use serde::{Deserialize, Serialize, de::IntoDeserializer};
 
-use crate::{NodeError, Settings, files};
+use crate::{NodeError, Settings, files, has_chains};
 
 /// Version of the topology format.
 pub const TOPOLOGY_VERSION: u32 = 1;
@@ -239,6 +239,19 @@ impl Topology {
             (settings.relayer.index, settings.relayer.count) = (index as u16, relayers.len() as u16);
         }
         Ok(settings)
+    }
+
+    /// Lowers the default of `rollup.state_memory_bytes`, so that the nodes of the hosts that `is_local` accepts take at
+    /// most three quarters of this process's machine or control group together.
+    pub fn divide_state_memory(&mut self, is_local: impl Fn(&Host) -> bool) -> Result<(), NodeError> {
+        const MAX_UNDIVIDED_NODE_COUNT: usize = 3;
+        let node_count = self.list_nodes()?.iter().filter(|node| has_chains(node.role) && is_local(node.host)).count();
+        if node_count > MAX_UNDIVIDED_NODE_COUNT {
+            let limit_bytes = *interlane_rollup::DEFAULT_STATE_MEMORY_BYTES / node_count * MAX_UNDIVIDED_NODE_COUNT;
+            // TOML's integers are signed.
+            self.settings.rollup.state_memory_bytes.get_or_insert(limit_bytes.min(isize::MAX as usize));
+        }
+        Ok(())
     }
 
     /// Returns the protocol parameters.
