@@ -193,3 +193,34 @@ fn a_member_is_not_ready_with_a_corrupt_batch_in_an_old_segment() {
         assert!(group.has_batch(0, &create_batch(0)).await);
     });
 }
+
+#[test]
+fn one_restored_data_directory_replaces_a_batch_that_is_corrupt_on_every_member() {
+    Simulation::run(1, |simulation| async move {
+        let group = Group::start(simulation.clone(), None).await;
+        for seed in 0..2 {
+            group.order_batch(&create_batch(seed)).await;
+        }
+        simulation.sleep(REPAIR_DELAY).await;
+        let backup = simulation.copy_disk("base-0");
+        group.order_batch(&create_batch(2)).await;
+        let (damage, mut members) = (FileDamage::FlipBit { bit_offset: 800 }, Vec::new());
+        for index in 0..group.members.len() {
+            simulation.damage_file(&format!("base-{index}"), "data/batches/0000000000.v1.segment", &damage);
+        }
+        for index in 0..group.members.len() {
+            members.push(group.start_member(index).await);
+        }
+        simulation.sleep(TIMEOUT).await;
+        assert!(members.iter().all(|member| member.get_readiness().is_err()));
+
+        simulation.restore_disk("base-0", &backup);
+        members[0] = group.start_member(0).await;
+        simulation.wait_until(TIMEOUT, || members.iter().all(|member| member.get_readiness().is_ok())).await;
+        for index in 0..members.len() {
+            for seed in 0..3 {
+                assert!(group.has_batch(index, &create_batch(seed)).await, "member {index}, batch {seed}");
+            }
+        }
+    });
+}
