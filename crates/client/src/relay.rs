@@ -5,7 +5,7 @@ use interlane_channel::ProvenDelivery;
 use interlane_primitives::limits::MAX_DELIVERY_ENTRIES;
 use interlane_primitives::{ChainId, MessageId, QueueId, QueueKind};
 use jsonrpsee::http_client::HttpClient;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::verifier::{check_field, check_freshness, get_timestamp_ms};
 use crate::{Client, ClientError, InvalidAnswer};
@@ -75,13 +75,13 @@ impl Client {
         let mut route = if queue.consumer == self.network().base.chain_id { Route::Forced } else { Route::Sequencer };
         let mut last_progress = Instant::now();
         loop {
-            match timeout(self.get_retry_interval(), self.advance_queue(queue, route)).await {
-                Ok(Ok(())) => last_progress = Instant::now(),
-                Ok(Err(error)) => {
+            match self.advance_queue(queue, route).await {
+                Ok(true) => last_progress = Instant::now(),
+                Ok(false) => {}
+                Err(error) => {
                     tracing::debug!(%queue, %error, "could not submit a delivery");
                     sleep(self.parameters().finality_wait()).await;
                 }
-                Err(_) => {}
             }
             if last_progress.elapsed() >= self.get_retry_interval() {
                 route = Route::Forced;
@@ -89,12 +89,17 @@ impl Client {
         }
     }
 
-    async fn advance_queue(&self, queue: QueueId, route: Route) -> Result<(), ClientError> {
+    /// Submits one delivery, and returns whether the consumer advances within a retry interval of the submission.
+    async fn advance_queue(&self, queue: QueueId, route: Route) -> Result<bool, ClientError> {
         let start = self.get_consumed_count(queue).await?;
         self.submit_delivery(queue, start, route).await?;
+        let deadline = Instant::now() + self.get_retry_interval();
         while self.get_consumed_count(queue).await? <= start {
+            if Instant::now() >= deadline {
+                return Ok(false);
+            }
             sleep(self.parameters().block_time()).await;
         }
-        Ok(())
+        Ok(true)
     }
 }

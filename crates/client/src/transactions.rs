@@ -11,7 +11,7 @@ use interlane_primitives::{Address, ChainId, Hash};
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
 use serde_json::json;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::client::LastFailure;
 use crate::verifier::check_field;
@@ -158,21 +158,22 @@ impl Client {
         }
     }
 
-    /// Submits `transaction` to two endpoints, and then to all of them in every retry interval.
+    /// Submits `transaction` to two endpoints, and then to all of them in every retry interval. An attempt is not
+    /// cancelled at the end of its interval, because its round trips can take longer.
     pub(crate) async fn resubmit_transaction(
         &self,
         transaction: &SignedTransaction,
         last_failure: &LastFailure,
     ) -> Result<(), ClientError> {
         let mut next_attempt = Instant::now() + self.get_retry_interval();
-        let mut result = timeout_at(next_attempt, self.submit_transaction(transaction)).await;
+        let mut result = self.submit_transaction(transaction).await;
         loop {
-            if let Ok(Err(error)) = result {
+            if let Err(error) = result {
                 last_failure.record_error(error);
             }
             sleep_until(next_attempt).await;
             next_attempt = Instant::now() + self.get_retry_interval();
-            result = timeout_at(next_attempt, self.broadcast_transaction(transaction)).await;
+            result = self.broadcast_transaction(transaction).await;
         }
     }
 

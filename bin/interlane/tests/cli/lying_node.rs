@@ -64,6 +64,7 @@ impl LyingNode {
             "eth_getBlockByNumber",
             "eth_getTransactionByHash",
             "eth_getTransactionReceipt",
+            "interlane_forceDelivery",
             "interlane_getChannels",
             "interlane_getMessagesByTransaction",
             "interlane_getMessagesByWallet",
@@ -71,6 +72,7 @@ impl LyingNode {
             "interlane_getRegistryProof",
             "interlane_getSupply",
             "interlane_getTransactionStatus",
+            "interlane_submitDelivery",
         ] {
             let registration = module.register_async_method(method, move |parameters, context, _| async move {
                 if !delay.is_zero() {

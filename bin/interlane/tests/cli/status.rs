@@ -86,6 +86,27 @@ async fn an_old_proof_does_not_block_relaying() {
     expect_success(devnet.run_on_new_machine(&network, &format!("status {} --relay", sent.id)).await);
 }
 
+/// Runs `arguments` with one URL for the rollup at `rollup_index`, whose round trip exceeds the retry interval of 1.5 s.
+async fn run_over_slow_link(devnet: &TestDevnet, rollup_index: usize, arguments: &str) {
+    let mut network = devnet.devnet.network_file.clone();
+    let node = LyingNode::start_with_delay(&network, rollup_index, std::time::Duration::from_millis(1600)).await;
+    network.rollups[rollup_index].rpc_urls = vec![node.url.clone()];
+    expect_success(devnet.run_on_new_machine(&network, arguments).await);
+}
+
+#[tokio::test]
+async fn a_payment_is_submitted_over_a_slow_link() {
+    run_over_slow_link(&TestDevnet::start().await, 0, &format_send(1, "--no-wait")).await;
+}
+
+#[tokio::test]
+async fn a_message_is_relayed_over_a_slow_link() {
+    let mut devnet = TestDevnet::start().await;
+    devnet.kill_role(Role::Relayer).await;
+    let sent: MessageStatus = devnet.run_json(&format_send(1, "--no-wait")).await;
+    run_over_slow_link(&devnet, 1, &format!("status {} --relay", sent.id)).await;
+}
+
 #[tokio::test]
 async fn relaying_turns_to_the_base_layer_with_a_long_finality_wait() {
     let mut devnet = TestDevnet::start_with_spec(LocalSpec { block_time_ms: 400, ..LocalSpec::default() }).await;
