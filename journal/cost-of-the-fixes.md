@@ -42,3 +42,18 @@ few of the waits that the fixes add to recovery or to ethers. Each bug's file ha
 | `4802778` | 583, 584, 579 | 12.9, 13.1, 11.6 | 13.9, 13.9, 13.9 |
 
 The host withheld 242 s of CPU from the first run of `8b6a3d3`, and at most 26 s from any other. The difference between the programs is within that between runs.
+
+## Near the limit
+
+`184a2ef` and `8b6a3d3`, in the default build, ran three times in turn on an idle 32-core AMD EPYC machine without AVX-512 IFMA, with new seeds. No audit found a violation, and every operation was served.
+
+| Workload and figure | `8b6a3d3` | `184a2ef` |
+|---|---|---|
+| `lanvale.toml` at 75,000 tx/s for 30 s: cross-rollup p99 (ms) | 11,825, 654, 664 | 672, 677, 675 |
+| Its cores | 24.3, 20.9, 21.7 | 21.9, 22.3, 22.2 |
+| `flood.toml`: p99 of other rollups (ms; limit 1,000) | 2,991, 1,390, 1,633 | 1,453, 2,038, 1,535 |
+| Its check `recovered` (s; limit 1) | 30.6, 13.2, 15.8 | 30.6, 30.6, 30.6 |
+| Its cores | 22.2, 20.2, 21.3 | 22.6, 22.6, 22.3 |
+
+The host withheld 1.1 and 0.14 cores from the first runs of `8b6a3d3`, and under 0.07 from all others. Against its other two, the fixes cost about 4% of CPU at 75,000 tx/s, and 8% in the flood.
+**Both programs fail `flood.toml` on this machine, and the new one recovers later.** 30.6 s is the time of a client's fourth retry. We did not find which fix causes that.

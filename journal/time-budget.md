@@ -1,7 +1,7 @@
 # Where the main job's time goes
 
 A cross-rollup payment takes 1.04 times its limit at the reference load, and nearly all of that is the wait for base blocks. The distance from the limit is in CPU and in overload:
-a transaction costs four times its estimated floor, and at two to four times that load the finalized rate falls to between a fifth and a third of the offered one. No speed work was done.
+a transaction costs four times its estimated floor, and once the machine is overloaded by two to four times that load, the finalized rate falls to between a fifth and a third of the offered one. No speed work was done.
 
 ## Method
 
@@ -74,6 +74,8 @@ One run each. **The host withheld 8 to 13 of the 32 vCPUs during these runs**, s
 | `rush.toml` | 39,000 | 22,100 | 9.4 | 26.8 | 73% served; other rollups were overloaded too |
 | `flood.toml` | 44,000 | 32,300 | 13.3 | 18.1 | Other rollups had a p99 of 3.8 s. 59 operations outlasted the drain |
 | Wallet mode, for 30 s | 30,000 | 2,200 | 8.6; 2.4 | 14.0 | The generator ran out of descriptors. The runner's own check gave a false alarm, [WRONG-60](WRONG-60-runner-false-violation.md) |
+
+On another machine, without IFMA and with under 0.04 cores withheld, the same code [held 75,000 tx/s](cost-of-the-fixes.md#near-the-limit) at a p99 of 672 to 677 ms, and failed `flood.toml` too.
 
 At three times the load, operators and verifiers were runnable in 99 to 100% of the samples. Each verifier had 15 threads waiting for a CPU. Clients retry at the next endpoint, so the verifiers used 10.7 cores
 and the operators 5.2, where they are equal at the reference load. A block then waited 1.1 to 1.9 s for its execution on a verifier, and 0.06 to 0.25 s on an operator. A commitment needs two verifiers.
