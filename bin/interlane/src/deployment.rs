@@ -171,11 +171,7 @@ pub async fn run_host(args: HostArgs) -> anyhow::Result<()> {
     let executable = std::env::current_exe().context("cannot find the interlane program")?;
     let pid_path = directory.path().join(format!("{}.pid", args.host));
     let _pid_file = retry_while_disk_full(|| PidFile::acquire(&pid_path))?;
-    tokio::select! {
-        biased;
-        () = listen_for_termination()? => {}
-        () = supervise_nodes(&executable, &nodes) => {}
-    }
+    supervise_nodes(&executable, &nodes, listen_for_termination()?).await;
     Ok(())
 }
 

@@ -15,6 +15,8 @@ use crate::NodeError;
 
 /// A killed process holds its lock until the kernel has released its memory.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time from SIGTERM to SIGKILL. A node waits up to 1 s for the running polls of its log filters.
+pub(crate) const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Holds the lock until it is dropped or the process exits.
@@ -91,16 +93,17 @@ impl PidFile {
         Pid::from_raw(pid)
     }
 
-    /// Kills the process that holds the lock, if there is one, and waits for its exit.
+    /// Sends SIGTERM to the process that holds the lock, if there is one, and SIGKILL if it stays. Waits for its exit.
     pub async fn kill_holder(path: &Path) {
         let start = Instant::now();
         while let Some(pid) = Self::find_holder(path)
-            && start.elapsed() < EXIT_TIMEOUT
+            && start.elapsed() < TERMINATION_TIMEOUT + EXIT_TIMEOUT
         {
             // A process that has only just taken the lock has not replaced the stale id yet.
             tokio::time::sleep(POLL_INTERVAL).await;
             if Self::find_holder(path) == Some(pid) && has_open_file(pid.as_raw_nonzero().get(), path) {
-                kill_process(pid, Signal::KILL).ok();
+                let signal = if start.elapsed() < TERMINATION_TIMEOUT { Signal::TERM } else { Signal::KILL };
+                kill_process(pid, signal).ok();
             }
         }
     }

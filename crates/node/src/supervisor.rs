@@ -7,12 +7,18 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::{
     process::{Child, Command},
     time::{Instant, sleep},
 };
 
-use crate::{NodeError, PreparedNode, monitoring::fetch_readiness, pid_file::PidFile};
+use crate::{
+    NodeError, PreparedNode,
+    monitoring::fetch_readiness,
+    pid_file::{PidFile, TERMINATION_TIMEOUT},
+};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(250);
@@ -89,26 +95,51 @@ impl NodeProcess {
         self.child.wait().await
     }
 
-    /// Kills the process and waits for its exit. Nodes have no shutdown procedure: they sync before they confirm.
+    /// Lets the node finish the running polls of its log filters, and waits for its exit. It is killed if it stays.
+    pub async fn terminate(&mut self) {
+        // A child that has been reaped has no id, so the signal cannot reach another process.
+        if let Some(pid) = self.child.id().and_then(|id| Pid::from_raw(id as i32)) {
+            kill_process(pid, Signal::TERM).ok();
+        }
+        if tokio::time::timeout(TERMINATION_TIMEOUT, self.child.wait()).await.is_err() {
+            self.kill().await;
+        }
+    }
+
+    /// Kills the process, as in a crash, and waits for its exit.
     pub async fn kill(&mut self) {
         self.child.kill().await.ok();
     }
 }
 
-/// Runs `nodes`, and restarts each one whenever it exits, with a growing delay while it keeps failing. Dropping the
-/// future kills them. The caller holds a lock that excludes other supervisors of these nodes.
-pub async fn supervise_nodes(executable: &Path, nodes: &[PreparedNode]) {
-    futures::future::join_all(nodes.iter().map(|node| supervise_node(executable, node))).await;
+/// Runs `nodes`, and restarts each one whenever it exits, with a growing delay while it keeps failing. After
+/// `termination`, it terminates them and returns. The caller holds a lock that excludes other supervisors of these nodes.
+pub async fn supervise_nodes(executable: &Path, nodes: &[PreparedNode], termination: impl Future<Output = ()>) {
+    let termination = termination.shared();
+    let supervise_until_termination = async |node| {
+        let mut process = None;
+        tokio::select! {
+            biased;
+            () = termination.clone() => {}
+            () = supervise_node(executable, node, &mut process) => {}
+        }
+        if let Some(process) = &mut process {
+            process.terminate().await;
+        }
+    };
+    futures::future::join_all(nodes.iter().map(supervise_until_termination)).await;
 }
 
-async fn supervise_node(executable: &Path, node: &PreparedNode) {
+/// Keeps the node's newest process in `current_process`, which outlives the future.
+async fn supervise_node(executable: &Path, node: &PreparedNode, current_process: &mut Option<NodeProcess>) {
     // A supervisor that was killed with SIGKILL leaves its nodes running.
     PidFile::kill_holder(&PidFile::get_node_path(&node.key_path)).await;
     let mut delay = MIN_RESTART_DELAY;
     loop {
         let start = Instant::now();
         match NodeProcess::start(executable, node, LogTarget::Inherit) {
-            Ok(mut process) => {
+            Ok(process) => {
+                let process = current_process.insert(process);
                 let status =
                     process.wait_for_exit().await.map_or_else(|error| error.to_string(), |status| status.to_string());
                 tracing::warn!(node = node.name, status, "node exited; restarting it");

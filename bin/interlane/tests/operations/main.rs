@@ -11,4 +11,5 @@ mod memory_limits;
 mod program;
 mod replicas;
 mod rules;
+mod termination;
 mod upgrade;

@@ -94,7 +94,7 @@ impl Devnet {
     }
 
     async fn stop_nodes(&mut self) {
-        futures::future::join_all(self.processes.iter_mut().map(NodeProcess::kill)).await;
+        futures::future::join_all(self.processes.iter_mut().map(NodeProcess::terminate)).await;
         for local_node in &self.network.nodes {
             PidFile::kill_holder(&PidFile::get_node_path(&local_node.node.key_path)).await;
         }
