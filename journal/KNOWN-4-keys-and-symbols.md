@@ -25,3 +25,4 @@ A watermark of each period's input would be exact, but needs a new snapshot form
 
 **Cost and limits.** If one of two remaining verifiers is lost for good, a successor needs a freeze and f+1 validators. A verifier that keeps adding
 input can withhold a commitment until half of the cap is used, 2,048 blocks at 30 s each, so a withdrawal can be 17 hours late and count against the 7 days.
+[SEC-49](SEC-49-notice-without-commitments.md) later replaced both signs with the age of the oldest input.

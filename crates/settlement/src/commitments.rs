@@ -65,6 +65,7 @@ impl BlockBuilder<'_> {
             for (_, usage) in chain.uncommitted_inputs.drain(..effects.covered_input_count) {
                 chain.record.uncommitted = chain.record.uncommitted.saturating_sub(usage);
             }
+            chain.input_heights.drain(..chain.input_heights.len().saturating_sub(chain.uncommitted_inputs.len()));
             chain.record.commitment = report.commitment;
             chain.flows = effects.flows;
             if let Some(escrow) = effects.escrow {

@@ -68,7 +68,7 @@ impl BlockBuilder<'_> {
     }
 
     /// Slots stop at half of this cap, so a leader cannot use up the capacity for forced items.
-    fn get_forced_cap(&self) -> Usage {
+    pub(crate) fn get_forced_cap(&self) -> Usage {
         let slot_cap = self.parent.parameters().max_uncommitted;
         slot_cap.saturating_add(slot_cap)
     }
@@ -160,10 +160,12 @@ impl BlockBuilder<'_> {
 
     fn append_input(&mut self, index: ChainIndex, timestamp_ms: u64, anchor: BlockRef, content: InputContent) {
         let usage = content.compute_charge();
+        let height = (self.rules_version() >= RulesVersion::V3).then_some(self.height());
         let chain = self.state.get_chain_mut(index);
         let input = chain.record.input.advance(timestamp_ms, anchor, content);
         chain.record.uncommitted = chain.record.uncommitted.saturating_add(usage);
         chain.uncommitted_inputs.push((chain.record.input.hash, usage));
+        chain.input_heights.extend(height);
         self.inputs.entry(index).or_default().push(input);
     }
 }

@@ -14,12 +14,14 @@ use interlane_primitives::{
 
 use crate::activation::compute_rules;
 use crate::epochs::open_epoch;
-use crate::snapshot::{deserialize_states, serialize_states};
+use crate::snapshot::{deserialize_states, list_input_heights, restore_input_heights, serialize_states};
 use crate::state::BlockState;
 use crate::{BlockBuilder, ConfigurationError, SettlementError, Transition, validate_genesis};
 
-const SNAPSHOT_VERSION: u8 = 2;
-/// It differs only in its states, which [`crate::snapshot`] tells apart.
+const SNAPSHOT_VERSION: u8 = 3;
+/// Written before rules version 3, so that validators whose program lacks those rules list the same hashes.
+const SNAPSHOT_VERSION_WITHOUT_HEIGHTS: u8 = 2;
+/// It differs from version 2 only in its states, which [`crate::snapshot`] tells apart.
 const OLDEST_SNAPSHOT_VERSION: u8 = 1;
 /// Blocks that one block may finalize. A finality proof has a header for each.
 const MAX_FINALITY_STEP: u64 = 256;
@@ -294,14 +296,21 @@ impl Settlement {
 
     /// Encodes the state. Validators at the same log index produce the same bytes.
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        codec::encode_versioned(SNAPSHOT_VERSION, self)
+        if self.header.rules.version < RulesVersion::V3 {
+            return codec::encode_versioned(SNAPSHOT_VERSION_WITHOUT_HEIGHTS, self);
+        }
+        codec::encode_versioned(SNAPSHOT_VERSION, &(list_input_heights(&self.states), self))
     }
 
     /// Decodes a snapshot that the caller trusts: its own, or one on whose hash f+1 validators agree.
     pub fn decode_snapshot(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let version =
-            if bytes.first() == Some(&OLDEST_SNAPSHOT_VERSION) { OLDEST_SNAPSHOT_VERSION } else { SNAPSHOT_VERSION };
-        let mut settlement: Self = codec::decode_versioned(version, bytes)?;
+        let (input_heights, mut settlement): (_, Self) = match bytes.first() {
+            Some(&version @ OLDEST_SNAPSHOT_VERSION..SNAPSHOT_VERSION) => {
+                (Vec::new(), codec::decode_versioned(version, bytes)?)
+            }
+            _ => codec::decode_versioned(SNAPSHOT_VERSION, bytes)?,
+        };
+        restore_input_heights(&mut settlement.states, input_heights);
         settlement.parameters = settlement.genesis_parameters.get_effective(&settlement.header);
         for state in &mut settlement.states {
             Arc::make_mut(state).update_chain_tree(&[]);

@@ -3,6 +3,7 @@
 use interlane_primitives::{ChainId, Height, Registry, RegistryOperation, RulesVersion};
 
 use crate::BlockBuilder;
+use crate::state::ChainState;
 
 /// Returns each rollup whose notice a block extended, with its new end, given the registries of that block and its parent.
 pub fn list_extended_notices(parent: &Registry, registry: &Registry) -> Vec<(ChainId, Height)> {
@@ -49,16 +50,20 @@ impl BlockBuilder<'_> {
         self.state.set_registry(self.parent.network_id(), registry);
     }
 
-    /// Returns whether fewer verifiers than the threshold can stop `chain`, and its input has waited for `period`
-    /// blocks or fills half of its cap.
+    /// Returns whether fewer verifiers than the threshold can stop `chain`, and its oldest uncommitted input has waited
+    /// for `period` blocks or at most half of the capacity that is reserved for forced items is free.
+    ///
+    /// Slots cannot use that capacity, so the chain's nodes and the sequencers cannot postpone a notice by filling it.
     fn is_blocked(&self, chain: ChainId, period: u64) -> bool {
         let Ok(index) = self.state.find_chain(chain) else { return false };
-        let (spec, record) = (self.state.get_spec(index), &self.state.get_chain(index).record);
-        let (threshold, parameters) = (usize::from(spec.threshold), self.parent.parameters());
-        let input_age_ms = self.timestamp_ms.saturating_sub(record.input.timestamp_ms);
-        let is_late = record.input.number > record.commitment.block_number
-            && input_age_ms >= period.saturating_mul(parameters.block_time_ms);
-        let is_full = !record.uncommitted.saturating_add(record.uncommitted).fits_within(parameters.max_uncommitted);
+        let spec = self.state.get_spec(index);
+        let ChainState { record, uncommitted_inputs, input_heights, .. } = self.state.get_chain(index);
+        let (threshold, slot_cap) = (usize::from(spec.threshold), self.parent.parameters().max_uncommitted);
+        // An input without a height can have any age.
+        let is_late = input_heights.len() < uncommitted_inputs.len()
+            || input_heights.first().is_some_and(|&height| self.height() - height >= period);
+        let free = self.get_forced_cap().saturating_sub(record.uncommitted);
+        let is_full = free.bytes <= slot_cap.bytes / 2 || free.gas <= slot_cap.gas / 2;
         spec.verifiers.len() + 1 - threshold < threshold && (is_late || is_full)
     }
 }

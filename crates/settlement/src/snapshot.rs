@@ -7,6 +7,7 @@ use std::io::{Error, Read, Result, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_primitives::Height;
 use interlane_primitives::varint::{read_varint, write_varint};
 
 use crate::inflows::{InflowKey, NetInflows};
@@ -49,6 +50,19 @@ pub(crate) fn deserialize_states<R: Read>(reader: &mut R) -> Result<VecDeque<Arc
         Ok(Arc::new(state.clone()))
     };
     (0..count & !INCREMENTAL_FLAG).map(read_state).collect()
+}
+
+/// Returns the `input_heights` of each chain of each state. Version 3 of the snapshot puts them before version 2.
+pub(crate) fn list_input_heights(states: &VecDeque<Arc<BlockState>>) -> Vec<&Vec<Height>> {
+    states.iter().flat_map(|state| &state.chains).map(|chain| &chain.input_heights).collect()
+}
+
+/// Gives `states` the result of [`list_input_heights`].
+pub(crate) fn restore_input_heights(states: &mut VecDeque<Arc<BlockState>>, input_heights: Vec<Vec<Height>>) {
+    let chains = states.iter_mut().flat_map(|state| &mut Arc::make_mut(state).chains);
+    for (chain, heights) in chains.zip(input_heights) {
+        Arc::make_mut(chain).input_heights = heights;
+    }
 }
 
 /// Writes each key's distance from the previous one, and each amount with its sign in the lowest bit.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_merkle::{IndexTree, MountainRange};
 use interlane_primitives::{
-    Amount, AssetTotals, ChainId, ChainIndex, ChainRecord, ChainSpec, Epoch, Hash, Hashable, NetworkId, OldEntryCounts,
-    Registry, RulesVersion, SlotTip, Usage,
+    Amount, AssetTotals, ChainId, ChainIndex, ChainRecord, ChainSpec, Epoch, Hash, Hashable, Height, NetworkId,
+    OldEntryCounts, Registry, RulesVersion, SlotTip, Usage,
 };
 
 use crate::SettlementError;
@@ -24,6 +24,9 @@ pub(crate) struct ChainState {
     /// Absent until the chain's first commitment in the format of rules version 2.
     #[borsh(skip)]
     pub flows: Option<ChainFlows>,
+    /// The base height of each of the last `uncommitted_inputs`. Those from before rules version 3 have none.
+    #[borsh(skip)]
+    pub input_heights: Vec<Height>,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -65,6 +68,7 @@ impl BlockState {
                 uncommitted_inputs: Vec::new(),
                 totals: Arc::default(),
                 flows: None,
+                input_heights: Vec::new(),
             }));
         }
         Arc::make_mut(&mut self.escrow).resize(registry.assets.len(), 0);

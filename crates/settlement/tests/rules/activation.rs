@@ -16,7 +16,7 @@ fn create_operations(version: RulesVersion, height: Height, limits: Option<Limit
     vec![RegistryOperation::ActivateRules(RulesActivation { version, height, limits })]
 }
 
-fn append_signals(harness: &mut Harness, validator_indexes: std::ops::Range<usize>) {
+pub fn append_signals(harness: &mut Harness, validator_indexes: std::ops::Range<usize>) {
     for index in validator_indexes {
         harness.append(|harness, builder| builder.signal_support(&harness.network.validators[index]));
     }

@@ -2,6 +2,7 @@ use interlane_primitives::RegistryOperation::{FreezeChain, ResumeChain, RevokeVe
 use interlane_primitives::*;
 use interlane_settlement::{BlockBuilder, SettlementError as Error};
 
+use crate::activation::append_signals;
 use crate::harness::*;
 
 fn create_harness(version: RulesVersion) -> Harness {
@@ -272,12 +273,66 @@ fn add_full_batch(harness: &Harness, builder: &mut BlockBuilder) -> Result<(), E
     builder.add_slot(harness.sign_slot(vec![BatchInfo { usage, ..create_batch(ROLLUP_A, 1) }]))
 }
 
-// Expected to fail: STUCK-74 in the README's known issues.
 #[test]
-#[should_panic(expected = "STUCK-74")]
 fn batches_that_are_committed_promptly_do_not_postpone_new_verifiers() {
     // Three quarters of the cap stay in use, which is as much as a correct leader gives to transactions.
     assert!(run_notice(3, 4, add_full_batch), "STUCK-74: the new verifiers are still scheduled after 40 blocks");
+}
+
+#[test]
+fn a_leader_that_fills_the_cap_before_each_check_does_not_postpone_new_verifiers() {
+    assert!(run_notice(1, 1, |harness, builder| {
+        // The change is in block 1, and its notice is checked every 5 blocks.
+        let is_checked = harness.settlement.head().height.is_multiple_of(5);
+        if is_checked {
+            add_full_batch(harness, builder)?;
+        }
+        builder.add_forced(ForcedBatch { gas: u64::from(is_checked) * 21_000, ..create_forced(ROLLUP_A) })
+    }));
+}
+
+#[test]
+fn new_verifiers_wait_while_commitments_trail_the_input_by_more_than_the_period() {
+    // The period is 5 blocks, and a block's commitment precedes its check.
+    for (commitment_lag, expected) in [(5, true), (6, false), (15, false)] {
+        let actual = run_notice(commitment_lag, 10, |_, builder| builder.add_forced(create_forced(ROLLUP_A)));
+        assert_eq!(actual, expected, "commitment_lag is {commitment_lag}");
+    }
+}
+
+#[test]
+fn new_verifiers_wait_for_an_input_from_before_version_3() {
+    let mut harness = Harness::with_genesis(|genesis| {
+        genesis.registry.rules = RulesSchedule::from_genesis_version(RulesVersion::V2);
+        genesis.registry.chains[1].threshold = 3;
+        (genesis.parameters.proof_window, genesis.parameters.max_anchor_lag) = (12, 8);
+        genesis.parameters.verifier_change_delay = 24;
+    });
+    let (chain, verifiers) = (ROLLUP_A, vec![harness.network.operator.id()]);
+    let activation = RulesActivation { version: RulesVersion::V3, height: 24, limits: None };
+    let replacement = SetVerifiers { chain, verifiers: verifiers.clone(), threshold: 1 };
+    harness.apply_change(vec![RegistryOperation::ActivateRules(activation), replacement]).unwrap();
+    append_signals(&mut harness, 0..3);
+    harness.append(|_, builder| builder.add_forced(create_forced(chain)));
+    let report = create_empty_report(&harness);
+    harness.append_empty(18);
+    let get_due_height = |harness: &Harness| harness.settlement.registry().scheduled[0].0;
+    assert_eq!((harness.settlement.encode_snapshot()[0], get_due_height(&harness)), (2, 25));
+
+    // The reorg returns to a state of version 2, and repeats the activation.
+    for fault in [None, None, Some(Fault::Reorg { depth: 2 }), None] {
+        harness.append_with_fault(fault, |_, builder| builder.add_forced(create_forced(chain))).unwrap();
+    }
+    assert_eq!((harness.settlement.encode_snapshot()[0], get_due_height(&harness)), (3, 37));
+
+    // The inputs of heights 24 and 25 are then the oldest.
+    harness.append(|harness, builder| harness.add_attested(builder, report, &harness.network.verifiers));
+    harness.append_empty(11);
+    assert_eq!(get_due_height(&harness), 49);
+    let report = create_empty_report(&harness);
+    harness.append(|harness, builder| harness.add_attested(builder, report, &harness.network.verifiers));
+    harness.append_empty(11);
+    assert_eq!(get_verifiers(&harness), verifiers);
 }
 
 #[test]
@@ -297,9 +352,7 @@ fn new_verifiers_wait_while_a_few_uncommitted_batches_fill_half_of_the_cap() {
     }));
 }
 
-// Expected to fail: SEC-49 in the README's known issues.
 #[test]
-#[should_panic(expected = "SEC-49")]
 fn new_verifiers_wait_while_a_rollup_gets_small_inputs_and_commits_none() {
     let is_replaced = run_notice(usize::MAX, 10, |_, builder| builder.add_forced(create_forced(ROLLUP_A)));
     assert!(!is_replaced, "SEC-49: the new verifiers took effect without any commitment during their notice");

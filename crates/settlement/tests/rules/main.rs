@@ -10,3 +10,4 @@ mod registry;
 mod releases;
 mod safety;
 mod slots;
+mod snapshots;
