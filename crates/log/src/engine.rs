@@ -80,11 +80,19 @@ pub(crate) async fn start_engine(
         .ok_or(LogError::NotValidator(network.node_id()))?;
     let vote_mark = Arc::new(VoteMark::open(runtime, network.network_id(), network.node_id())?);
     let context = Context::new(runtime.clone(), BlobStore::open(runtime)?);
-    let received_votes = ReceivedVotes::serve_peers(network, context.blobs(), &config.validators)?;
+    let stop_delay = Arc::new(StopDelay::new(runtime, store.clone(), config.genesis_block.header.timestamp_ms));
     let leaders = validators.iter().map(Into::into).collect();
-    let view_timeouts =
-        ViewTimeouts::new(config.clone(), context.clone(), progress.clone(), leaders, network.node_id());
+    let view_timeouts = ViewTimeouts::new(
+        config.clone(),
+        context.clone(),
+        progress.clone(),
+        stop_delay.clone(),
+        leaders,
+        network.node_id(),
+    );
     let view_timeouts = Arc::new(Mutex::new(view_timeouts));
+    let received_votes =
+        ReceivedVotes::serve_peers(network, context.blobs(), &config.validators, view_timeouts.clone())?;
     let engine = Engine {
         network: network.clone(),
         context: context.clone(),
@@ -97,7 +105,6 @@ pub(crate) async fn start_engine(
         progress: progress.clone(),
         config,
     };
-    let stop_delay = StopDelay::new(runtime, store.clone(), engine.config.genesis_block.header.timestamp_ms);
     let followers = engine.config.followers.clone();
     let guard = RejoinGuard { context, network: network.clone(), scheme, vote_mark, progress, stop_delay, followers };
     let journal = guard.read_journal(engine.page_cache.clone()).await?;

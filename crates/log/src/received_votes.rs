@@ -14,6 +14,7 @@ use interlane_wire::log::{GetReceivedVotes, MAX_RECEIVED_VOTES};
 use parking_lot::Mutex;
 
 use crate::adapter::BlobStore;
+use crate::view_timeouts::ViewTimeouts;
 use crate::vote_mark::{VoteId, VoteKind};
 
 const VOTE_KINDS: [VoteKind; 3] = [VoteKind::Notarize, VoteKind::Nullify, VoteKind::Finalize];
@@ -38,8 +39,14 @@ struct SenderVotes {
 pub(crate) struct ReceivedVotes(Mutex<BTreeMap<NodeId, SenderVotes>>);
 
 impl ReceivedVotes {
-    /// Opens the record of the votes of `validators`, and answers [`GetReceivedVotes`] from it.
-    pub fn serve_peers(network: &Network, blobs: &BlobStore, validators: &[NodeId]) -> io::Result<Arc<Self>> {
+    /// Opens the record of the votes of `validators`, and answers [`GetReceivedVotes`] from it. A peer asks only at its
+    /// start, which `view_timeouts` records.
+    pub fn serve_peers(
+        network: &Network,
+        blobs: &BlobStore,
+        validators: &[NodeId],
+        view_timeouts: Arc<Mutex<ViewTimeouts>>,
+    ) -> io::Result<Arc<Self>> {
         let mut senders = BTreeMap::<NodeId, SenderVotes>::new();
         for (&validator, kind) in validators.iter().flat_map(|validator| VOTE_KINDS.map(|kind| (validator, kind))) {
             let file = blobs.open_journal_file("received-votes", &codec::encode(&(validator, kind)))?;
@@ -57,7 +64,10 @@ impl ReceivedVotes {
         });
         let votes = Arc::new(Self(Mutex::new(senders)));
         let shared = votes.clone();
-        network.serve_calls(move |peer, GetReceivedVotes| std::future::ready(Ok(shared.list_votes(peer))));
+        network.serve_calls(move |peer, GetReceivedVotes| {
+            view_timeouts.lock().record_peer_start(peer);
+            std::future::ready(Ok(shared.list_votes(peer)))
+        });
         Ok(votes)
     }
 

@@ -10,6 +10,7 @@ use interlane_primitives::{NodeId, get_fault_tolerance};
 use crate::Config;
 use crate::adapter::Context;
 use crate::progress::Progress;
+use crate::rejoin::StopDelay;
 use crate::slow_leaders::SlowLeaders;
 use crate::timeout_backoff::TimeoutBackoff;
 use crate::vote_mark::{VoteId, VoteKind};
@@ -28,6 +29,7 @@ pub(crate) struct ViewTimeouts {
     split_view: u64,
     slow_leaders: SlowLeaders,
     backoff: TimeoutBackoff,
+    stop_delay: Arc<StopDelay>,
 }
 
 impl ViewTimeouts {
@@ -35,19 +37,25 @@ impl ViewTimeouts {
         config: Config,
         context: Context,
         progress: Arc<Progress>,
+        stop_delay: Arc<StopDelay>,
         validators: Vec<NodeId>,
         own: NodeId,
     ) -> Self {
         let own_index = validators.iter().position(|&id| id == own).expect("the node is a validator");
         Self {
             slow_leaders: SlowLeaders::new(validators.len(), own_index, config.block_time),
-            backoff: TimeoutBackoff::new(validators.len(), config.block_time + config.timeout_margin),
+            backoff: TimeoutBackoff::new(
+                validators.len(),
+                config.block_time + config.timeout_margin,
+                context.runtime().now(),
+            ),
             nullify_views: vec![0; validators.len()],
             entered_view: 0,
             split_view: 0,
             config,
             context,
             progress,
+            stop_delay,
             validators,
             own_index,
         }
@@ -63,10 +71,17 @@ impl ViewTimeouts {
         }
     }
 
+    pub fn record_peer_start(&mut self, peer: NodeId) {
+        if self.validators.contains(&peer) {
+            self.backoff.record_peer_start(peer, self.context.runtime().now());
+        }
+    }
+
     /// Records a certificate that simplex has verified. Only a notarization leaves it in `view`, until it has the block.
     pub fn record_certificate(&mut self, view: u64, kind: VoteKind) {
-        self.slow_leaders.record_certificate(view, kind != VoteKind::Nullify, self.context.runtime().now());
-        let factor = self.backoff.record_certificate(view, kind == VoteKind::Finalize, self.context.runtime().now());
+        let now = self.context.runtime().now();
+        self.slow_leaders.record_certificate(view, kind != VoteKind::Nullify, now);
+        let factor = self.backoff.record_certificate(view, kind == VoteKind::Finalize, now, &self.stop_delay);
         self.context.voter_clock().set_slowdown(factor);
         if kind != VoteKind::Notarize {
             self.enter_view(view + 1);

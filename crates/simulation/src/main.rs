@@ -163,12 +163,8 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "STUCK-82")]
     fn log_resumes_promptly_after_a_power_loss_with_an_uncommitted_block_and_a_rejoining_validator() {
-        let error = run_seed(10_520_098, &[]).err().map(|error| format!("{error:#}"));
-        let is_stall = |message: &String| message.contains("no validator has sent a block");
-        assert!(error.as_ref().is_none_or(is_stall), "unexpected failure: {error:?}");
-        assert_eq!(error, None, "STUCK-82");
+        assert_eq!(run_seed(10_520_098, &[]).err().map(|error| format!("{error:#}")), None);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use interlane_network::Network;
 use interlane_runtime::simulation::{START_TIME_MS, Simulation};
 use interlane_settlement::testing::TestNetwork;
 
-use crate::cluster::{Cluster, HOSTS};
+use crate::cluster::{Cluster, HOSTS, TIMEOUT};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -26,6 +26,15 @@ async fn count_entries(cluster: &Cluster, seconds: u64) -> u64 {
     let log_index = cluster.validators[&3].0.get_head().log_index;
     cluster.simulation.sleep(Duration::from_secs(seconds)).await;
     cluster.validators[&3].0.get_head().log_index - log_index
+}
+
+/// Starts the nodes for which a starting validator would wait.
+fn start_followers(cluster: &Cluster) -> Vec<BaseClient> {
+    let TestNetwork { genesis, sequencers, verifiers, operator, .. } = &cluster.keys;
+    Vec::from_iter(sequencers.iter().chain(verifiers).chain([operator]).map(|key| {
+        let host = genesis.registry.addresses[&key.id()].split(':').next().unwrap();
+        BaseClient::new(&cluster.start_endpoint(host, key), genesis).unwrap()
+    }))
 }
 
 #[test]
@@ -90,12 +99,7 @@ fn clocks_that_are_briefly_ahead_at_the_start_do_not_move_block_time() {
 fn validators_that_start_with_clocks_ahead_accept_the_blocks_of_a_correct_one_at_once() {
     Simulation::run(7, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone()).await;
-        // A starting validator would wait for these nodes.
-        let TestNetwork { genesis, sequencers, verifiers, operator, .. } = &cluster.keys;
-        let _followers = Vec::from_iter(sequencers.iter().chain(verifiers).chain([operator]).map(|key| {
-            let host = genesis.registry.addresses[&key.id()].split(':').next().unwrap();
-            BaseClient::new(&cluster.start_endpoint(host, key), genesis).unwrap()
-        }));
+        let _followers = start_followers(&cluster);
         HOSTS[..3].iter().for_each(|host| simulation.kill_process(host));
         for (index, host) in HOSTS[..3].iter().enumerate() {
             let network = cluster.start_endpoint(host, &cluster.keys.validators[index]);
@@ -155,6 +159,38 @@ fn network_that_was_stopped_for_hours_resumes_at_the_true_time() {
         cluster.start_all_validators().await;
         assert!(get_lead_ms(&cluster).abs() < 200);
     });
+}
+
+/// Restarts `validator_count` validators after a stop that makes them wait 20 s for the clocks. The first has lost its
+/// disk, so every view needs the other three.
+fn check_resumption_after_the_wait_for_the_clocks(validator_count: usize) {
+    for seed in 0..3 {
+        Simulation::run(seed, |simulation| async move {
+            let mut cluster = Cluster::start(simulation.clone()).await;
+            let _followers = start_followers(&cluster);
+            HOSTS[..validator_count].iter().for_each(|host| simulation.kill_process(host));
+            simulation.wipe_disk(HOSTS[0]);
+            simulation.sleep(Duration::from_secs(30)).await;
+            for index in 0..validator_count {
+                cluster.start_validator(index).await;
+            }
+            let start_ms = simulation.runtime().get_unix_time_ms();
+            let has_resumed = || cluster.validators[&3].0.get_head().timestamp_ms > start_ms;
+            simulation.wait_until(TIMEOUT, has_resumed).await;
+            let delay_ms = simulation.runtime().get_unix_time_ms() - start_ms;
+            assert!((20_000..22_000).contains(&delay_ms), "delay_ms is {delay_ms} with seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn wait_for_the_clocks_does_not_lengthen_the_timeouts_of_starting_validators() {
+    check_resumption_after_the_wait_for_the_clocks(4);
+}
+
+#[test]
+fn wait_for_the_clocks_does_not_lengthen_the_timeouts_of_running_peers() {
+    check_resumption_after_the_wait_for_the_clocks(2);
 }
 
 #[test]

@@ -78,7 +78,7 @@ pub(crate) struct RejoinGuard {
     pub scheme: Scheme,
     pub vote_mark: Arc<VoteMark>,
     pub progress: Arc<Progress>,
-    pub stop_delay: StopDelay,
+    pub stop_delay: Arc<StopDelay>,
     pub followers: Vec<NodeId>,
 }
 

@@ -38,6 +38,12 @@ impl StopDelay {
         elapsed < MAX_DELAY && self.read_newest_age() > SHORT_STOP_DURATION + 2 * elapsed
     }
 
+    /// Returns whether a validator that started `uptime` ago found the log stopped, and may still refuse the jump of block
+    /// time. The application's wait for the clocks has the limits above.
+    pub fn may_refuse_blocks(&self, uptime: Duration) -> bool {
+        uptime < MAX_DELAY && self.read_newest_age() > SHORT_STOP_DURATION + uptime
+    }
+
     pub async fn wait_for_end(&self) {
         while self.is_running() {
             self.runtime.sleep(CHECK_INTERVAL).await;

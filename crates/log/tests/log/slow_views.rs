@@ -6,7 +6,7 @@ use std::time::Duration;
 use interlane_network::Direction;
 use interlane_primitives::limits::MAX_BODY_BYTES;
 use interlane_runtime::simulation::{LinkConfig, Simulation};
-use interlane_wire::log::{BackfillMessage, BlockMessage, ConsensusMessage};
+use interlane_wire::log::{BackfillMessage, BlockMessage, ConsensusMessage, GetReceivedVotes};
 
 use crate::cluster::{Cluster, HOSTS};
 
@@ -37,6 +37,25 @@ fn the_log_resumes_within_one_view_of_the_longest_timeouts() {
             assert!(delay < Duration::from_secs(outage_seconds.min(8)), "{delay:?} after {outage_seconds} s");
             simulation.sleep(Duration::from_secs(3)).await;
         }
+    });
+}
+
+#[test]
+fn a_peer_that_repeats_the_query_of_its_start_does_not_keep_the_timeouts_short() {
+    Simulation::run(4, |simulation| async move {
+        let cluster = Cluster::start(simulation.clone()).await;
+        HOSTS[..2].iter().for_each(|host| simulation.set_isolated(host, true));
+        simulation.sleep(Duration::from_secs(30)).await;
+        *cluster.build_duration.lock() = Duration::from_secs(1);
+        simulation.heal_partitions();
+        let (network, validators) = (cluster.networks[&0].clone(), cluster.list_validators());
+        cluster.networks[&0].runtime().spawn(async move {
+            for &peer in validators[1..].iter().cycle() {
+                network.call(peer, &GetReceivedVotes, Duration::from_secs(1)).await.ok();
+                network.runtime().sleep(Duration::from_millis(50)).await;
+            }
+        });
+        cluster.wait_for_agreement().await;
     });
 }
 
