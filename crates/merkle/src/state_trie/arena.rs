@@ -3,7 +3,6 @@
 //! An extent is written only while no version reaches it. Passing a version to another thread, and the lock of the free
 //! lists, order that write with every read. The words are therefore relaxed atomics, which compile to plain moves.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
@@ -17,7 +16,7 @@ use super::region::{REGION_LINES, Region};
 /// Lines in the largest extent.
 pub const MAX_EXTENT_LINES: usize = 9;
 /// The difference between the line indexes of consecutive chunks.
-pub const CHUNK_STRIDE: usize = 2048;
+const CHUNK_STRIDE: usize = 2048;
 /// Lines by which an arena grows. The gap in the indexes keeps the extents of different chunks from being adjacent.
 pub const CHUNK_LINES: usize = CHUNK_STRIDE - 1;
 const CHUNK_BYTES: usize = CHUNK_STRIDE * size_of::<Line>();
@@ -90,7 +89,6 @@ impl Extent {
 /// The nodes of all related versions. Freed extents are reused, and memory is released when the arena is dropped.
 pub struct Arena {
     regions: boxcar::Vec<Region>,
-    /// The chunks that serve allocations.
     chunk_count: AtomicUsize,
     allocator: Mutex<Allocator>,
     budget: Option<Arc<MemoryBudget>>,
@@ -105,18 +103,6 @@ struct Allocator {
     allocated_count: usize,
     /// The lines of all allocations so far, including the freed ones.
     cumulative_line_count: usize,
-    used_line_count: usize,
-    chunks: Chunks,
-}
-
-#[derive(Default)]
-struct Chunks {
-    /// The indexes of those that serve allocations.
-    active: BTreeSet<usize>,
-    /// The indexes of those whose memory has been returned to the system.
-    released: BTreeSet<usize>,
-    /// Includes the released ones.
-    mapped_count: usize,
 }
 
 impl Arena {
@@ -141,8 +127,7 @@ impl Arena {
         for extent in extents {
             allocator.allocated_count += 1;
             allocator.cumulative_line_count += extent.line_count();
-            allocator.used_line_count += extent.line_count();
-            *extent = allocator.free_space.take_extent(extent.line_count(), || self.add_chunk(&mut allocator.chunks));
+            *extent = allocator.free_space.take_extent(extent.line_count(), || self.add_chunk());
         }
     }
 
@@ -162,40 +147,9 @@ impl Arena {
             if extent.is_page() {
                 self.get_page_store().free_page(&extent.to_page_range());
             } else {
-                allocator.used_line_count -= extent.line_count();
                 allocator.free_space.insert_extent(extent);
             }
         }
-    }
-
-    /// Drains the chunks beyond the budget that the nodes no longer need, and releases the drained ones.
-    pub fn release_excess_chunks(&self) {
-        let Some(budget) = &self.budget else { return };
-        let Allocator { free_space, chunks, used_line_count, .. } = &mut *self.allocator.lock();
-        let active_count = chunks.active.len();
-        let budgeted_count = active_count - self.excess_chunk_count.load(Relaxed);
-        let target_count = budgeted_count.max(2 * used_line_count.div_ceil(CHUNK_LINES) + 1);
-        // The reserve takes up to half of the arena, so a smaller step would soon be undone.
-        if target_count < active_count && (target_count == budgeted_count || 3 * target_count <= 2 * active_count) {
-            free_space.drain_chunks((target_count..active_count).filter_map(|_| chunks.active.pop_last()));
-            self.chunk_count.store(target_count, Relaxed);
-            self.excess_chunk_count.store(target_count - budgeted_count, Relaxed);
-        }
-        for index in free_space.take_drained_chunks() {
-            let first_line = index * CHUNK_STRIDE;
-            self.regions[first_line / REGION_LINES].release_lines(first_line % REGION_LINES, CHUNK_STRIDE);
-            chunks.released.insert(index);
-            budget.trie_bytes.fetch_sub(CHUNK_BYTES, Relaxed);
-        }
-    }
-
-    pub fn has_draining_chunks(&self) -> bool {
-        self.allocator.lock().free_space.has_draining_chunks()
-    }
-
-    /// Returns whether `extent`, which is not a page, keeps a chunk from being released.
-    pub fn is_draining(&self, extent: Extent) -> bool {
-        self.allocator.lock().free_space.is_draining(extent)
     }
 
     /// Makes up to `max_merged_count` surplus extents of each size available to the other sizes.
@@ -238,18 +192,14 @@ impl Arena {
         self.chunk_count.load(Relaxed) * CHUNK_LINES
     }
 
-    /// Returns the first line of a new chunk.
-    fn add_chunk(&self, chunks: &mut Chunks) -> usize {
+    /// Returns the first line of a new chunk. The caller holds the lock of `allocator`.
+    fn add_chunk(&self) -> usize {
         if let Some(budget) = &self.budget {
             self.excess_chunk_count.fetch_add(budget.is_exhausted_for_updates().into(), Relaxed);
             budget.trie_bytes.fetch_add(CHUNK_BYTES, Relaxed);
         }
-        self.chunk_count.fetch_add(1, Relaxed);
-        let index = chunks.released.pop_first().unwrap_or(chunks.mapped_count);
-        chunks.mapped_count = chunks.mapped_count.max(index + 1);
-        chunks.active.insert(index);
-        let first_line = index * CHUNK_STRIDE;
-        if first_line / REGION_LINES == self.regions.count() {
+        let first_line = self.chunk_count.fetch_add(1, Relaxed) * CHUNK_STRIDE;
+        if first_line.is_multiple_of(REGION_LINES) {
             self.regions.push(Region::new(if first_line == 0 { SMALL_PAGE_BYTES } else { 0 }));
         }
         first_line
@@ -259,8 +209,7 @@ impl Arena {
 impl Drop for Arena {
     fn drop(&mut self) {
         if let Some(budget) = &self.budget {
-            let Chunks { released, mapped_count, .. } = &self.allocator.get_mut().chunks;
-            budget.trie_bytes.fetch_sub((mapped_count - released.len()) * CHUNK_BYTES, Relaxed);
+            budget.trie_bytes.fetch_sub(self.chunk_count.load(Relaxed) * CHUNK_BYTES, Relaxed);
             budget.pages().close_segment(self.open_segment.get_mut().get_or_insert_default());
         }
     }

@@ -23,8 +23,6 @@ pub struct Evictor<'a> {
     /// Subtrees that have not changed since before this version are skipped.
     min_version: VersionId,
     remaining_lines: usize,
-    /// Whether it moves nodes out of the draining chunks instead of evicting them.
-    is_relocating: bool,
     /// Empty until the quota runs out.
     next_cursor: Cursor,
     /// The nodes of the subtree that is being evicted, in key order.
@@ -34,18 +32,8 @@ pub struct Evictor<'a> {
 
 impl<'a> Evictor<'a> {
     pub fn new(arena: &'a Arena, version: VersionId, superseded: &'a mut Vec<NodeRef>) -> Self {
-        let (min_version, is_relocating, next_cursor, nodes, entries) = Default::default();
-        Self {
-            arena,
-            version,
-            superseded,
-            min_version,
-            remaining_lines: usize::MAX,
-            is_relocating,
-            next_cursor,
-            nodes,
-            entries,
-        }
+        let (next_cursor, nodes, entries) = Default::default();
+        Self { arena, version, superseded, min_version: 0, remaining_lines: usize::MAX, next_cursor, nodes, entries }
     }
 
     /// Evicts about `line_count` lines from `cursor` on, advances `cursor`, and returns the replacement of `root`.
@@ -56,27 +44,6 @@ impl<'a> Evictor<'a> {
         root
     }
 
-    /// Like [`Self::sweep_trie`], but only moves the nodes that it passes out of the draining chunks.
-    pub fn relocate_nodes(mut self, root: NodeRef, cursor: &mut Cursor, line_count: usize) -> NodeRef {
-        self.is_relocating = true;
-        self.sweep_trie(root, cursor, line_count)
-    }
-
-    fn relocate_subtree(&mut self, mut node: NodeRef, cursor: &[usize]) -> NodeRef {
-        if node.extent.is_page() || node.extent.line_count() == 0 {
-            return node;
-        }
-        if node.extent.is_branch() {
-            node = self.evict_children(node, cursor);
-        }
-        self.consume_quota(node.extent.line_count());
-        if self.arena.is_draining(node.extent) {
-            self.replace_node(node, self.arena.copy_node(node.extent))
-        } else {
-            node
-        }
-    }
-
     /// Evicts every subtree below `node` that the version has changed, and returns the replacement of `node`.
     pub fn evict_changed(mut self, node: NodeRef) -> NodeRef {
         self.min_version = self.version;
@@ -85,9 +52,6 @@ impl<'a> Evictor<'a> {
 
     fn evict_subtree(&mut self, node: NodeRef, cursor: &[usize]) -> NodeRef {
         let arena = self.arena;
-        if self.is_relocating {
-            return self.relocate_subtree(node, cursor);
-        }
         if node.created_in < self.min_version || node.extent.line_count() < 2 {
             return node;
         }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::arena::{CHUNK_LINES, CHUNK_STRIDE, Extent, MAX_EXTENT_LINES};
+use super::arena::{CHUNK_LINES, Extent, MAX_EXTENT_LINES};
 
 #[derive(Default)]
 pub struct FreeSpace {
@@ -20,8 +20,6 @@ pub struct FreeSpace {
     runs_by_length: BTreeSet<(usize, usize)>,
     /// How many extents of the largest size fit `runs`.
     largest_extent_count: usize,
-    /// The number of free lines in each chunk that serves no more allocations, by chunk index.
-    draining_chunks: BTreeMap<usize, usize>,
 }
 
 impl FreeSpace {
@@ -49,38 +47,7 @@ impl FreeSpace {
 
     #[inline]
     pub fn insert_extent(&mut self, extent: Extent) {
-        match self.draining_chunks.get_mut(&(extent.first_line() / CHUNK_STRIDE)) {
-            Some(free_line_count) => *free_line_count += extent.line_count(),
-            None => self.free_lists[extent.line_count()].push(extent),
-        }
-    }
-
-    /// Stops allocating from the chunks with `indexes`.
-    pub fn drain_chunks(&mut self, indexes: impl Iterator<Item = usize>) {
-        self.merge_surplus(0, usize::MAX);
-        let current_run = std::mem::take(&mut self.current_run);
-        if !current_run.is_empty() {
-            self.insert_run(current_run);
-        }
-        for index in indexes {
-            let runs = self.runs.range(index * CHUNK_STRIDE..(index + 1) * CHUNK_STRIDE);
-            let first_lines = Vec::from_iter(runs.map(|(&first_line, _)| first_line));
-            let free_line_count = first_lines.into_iter().map(|first_line| self.remove_run(first_line).len()).sum();
-            self.draining_chunks.insert(index, free_line_count);
-        }
-    }
-
-    pub fn has_draining_chunks(&self) -> bool {
-        !self.draining_chunks.is_empty()
-    }
-
-    pub fn is_draining(&self, extent: Extent) -> bool {
-        self.draining_chunks.contains_key(&(extent.first_line() / CHUNK_STRIDE))
-    }
-
-    /// Removes the draining chunks that have no line in use, and returns their indexes.
-    pub fn take_drained_chunks(&mut self) -> impl Iterator<Item = usize> {
-        self.draining_chunks.extract_if(.., |_, free_line_count| *free_line_count == CHUNK_LINES).map(|entry| entry.0)
+        self.free_lists[extent.line_count()].push(extent);
     }
 
     /// Returns the number of lines from which an extent of any size can be allocated.

@@ -46,8 +46,6 @@ const LOAD_BATCH_ENTRIES: usize = 1 << 18;
 const MAX_EVICTION_RATIO: f64 = 4.0;
 /// The growth counts as at least one in this many allocated lines, because fragmentation uses up the reserve too.
 const ALLOCATED_LINES_PER_MIN_GROWTH: usize = 16;
-/// Lines that each update checks for nodes in draining chunks, while there are such chunks.
-const RELOCATED_LINES_PER_UPDATE: usize = 4096;
 
 /// One immutable version of a key-value map. A zero value means that the key is absent.
 ///
@@ -74,7 +72,6 @@ struct Storage {
     arena: Arena,
     versions: Mutex<VersionTree>,
     sweep_cursor: Mutex<Cursor>,
-    relocation_cursor: Mutex<Cursor>,
 }
 
 impl StateTrie {
@@ -83,9 +80,8 @@ impl StateTrie {
         let mut versions = VersionTree::default();
         let id = versions.reserve_id();
         versions.insert(id, None, NodeRef::default(), Vec::new());
-        let (sweep_cursor, relocation_cursor) = Default::default();
         let storage =
-            Storage { arena: Arena::new(budget), versions: Mutex::new(versions), sweep_cursor, relocation_cursor };
+            Storage { arena: Arena::new(budget), versions: Mutex::new(versions), sweep_cursor: Mutex::default() };
         Self(Arc::new(Version { storage: Arc::new(storage), id, root: Subtree::default() }))
     }
 
@@ -142,7 +138,7 @@ impl StateTrie {
     fn create_version(&self, mut changes: Vec<(Hash, Hash)>, kind: UpdateKind) -> Self {
         update::normalize_changes(&mut changes);
         let storage = self.0.storage.clone();
-        let Storage { arena, versions, sweep_cursor, relocation_cursor } = &*storage;
+        let Storage { arena, versions, sweep_cursor } = &*storage;
         let id = versions.lock().reserve_id();
         let initial_line_count = arena.get_cumulative_line_count();
         let (mut root, mut superseded) = update::apply_changes(arena, id, kind, self.0.root.node, 0, &changes);
@@ -156,10 +152,6 @@ impl StateTrie {
             arena.merge_free_extents(line_count);
             root.node =
                 Evictor::new(arena, id, &mut superseded).sweep_trie(root.node, &mut sweep_cursor.lock(), line_count);
-        }
-        if arena.has_draining_chunks() {
-            let evictor = Evictor::new(arena, id, &mut superseded);
-            root.node = evictor.relocate_nodes(root.node, &mut relocation_cursor.lock(), RELOCATED_LINES_PER_UPDATE);
         }
         versions.lock().insert(id, Some(self.0.id), root.node, superseded);
         Self(Arc::new(Version { storage, id, root }))
@@ -204,6 +196,5 @@ impl std::fmt::Debug for StateTrie {
 impl Drop for Version {
     fn drop(&mut self) {
         self.storage.versions.lock().release(self.id, &self.storage.arena);
-        self.storage.arena.release_excess_chunks();
     }
 }

@@ -112,14 +112,6 @@ impl Arena {
         copy
     }
 
-    /// Returns a new node with the lines of `node`, which is not a page.
-    pub fn copy_node(&self, node: Extent) -> Extent {
-        let mut copy = node;
-        self.allocate_extents(std::iter::once(&mut copy));
-        self.get_lines(copy).iter().zip(self.get_lines(node)).for_each(|(stored, line)| stored.store(&line.load()));
-        copy
-    }
-
     /// Starts to load a whole bucket, or the first `branch_line_count` lines of a branch, into the CPU's cache.
     #[inline]
     pub fn prefetch_node(&self, node: Extent, branch_line_count: usize) {

@@ -31,14 +31,6 @@ impl Region {
         Self(mapping.into())
     }
 
-    /// Returns the memory of `line_count` lines from `first_line` to the system. No version may reach them.
-    #[allow(unsafe_code, reason = "the advice changes the contents of the mapping")]
-    pub fn release_lines(&self, first_line: usize, line_count: usize) {
-        let [offset, length] = [first_line, line_count].map(|count| count * size_of::<StoredLine>());
-        // SAFETY: the lines are atomics, for which the zeros that replace them are valid, and no thread reads them.
-        unsafe { self.0.unchecked_advise_range(memmap2::UncheckedAdvice::DontNeed, offset, length).ok() };
-    }
-
     #[inline]
     #[allow(unsafe_code, reason = "a mapping has no type")]
     pub fn lines(&self) -> &Lines {
