@@ -155,7 +155,9 @@ export async function fetchAgreedResult(
       pinnedParams = pinLatestBlock(method, params, await fetchAgreedResult(endpoints, "eth_blockNumber"));
     }
     let pruningError: RpcRequestError | undefined;
+    let failureCount = 0;
     const recordPruning = (error: unknown): never => {
+      failureCount++;
       if (error instanceof RpcRequestError && error.code === PRUNED_HISTORY_CODE) pruningError = error;
       throw error;
     };
@@ -163,6 +165,8 @@ export async function fetchAgreedResult(
       subject: method,
       fetchReply: (connection) => fetchAnswer(connection, method, pinnedParams).catch(recordPruning),
       countMissing,
+      // Correct endpoints differ for a moment after each block, so only the last attempt waits for a hung one.
+      isDisputed: (answers) => method in MEDIANS && delayMs === RETRY_DELAYS_MS.at(-1) && answers.length >= 2,
       ...(method === "eth_getTransactionReceipt" && RECEIPT_HOLD),
     });
     const isCheckable = ESTIMATE_METHODS.includes(method) || (checkLoneResult && !answers[0].error);
@@ -177,7 +181,10 @@ export async function fetchAgreedResult(
     const [groups, refusals] = [groupAnswers(answers), listSimilarRefusals(answers)];
     const agreed = groups.length === 1 ? answers : groups.find((group) => group.length >= 2 && !isNull(group[0]));
     const refusal = refusals.length >= 2 ? refusals[refusals.length >> 1] : undefined;
-    const answer = agreed?.[0] ?? refusal ?? (method in MEDIANS ? selectMedian(method, answers) : undefined);
+    // One endpoint can choose the median of two, so that needs every other endpoint to have failed.
+    const hasMedian =
+      method in MEDIANS && (countMissing(answers) <= 0 || answers.length + failureCount === endpoints.count);
+    const answer = agreed?.[0] ?? refusal ?? (hasMedian ? selectMedian(method, answers) : undefined);
     if (answer?.error) throw answer.error;
     if (answer && answers.length === 1) await checkLoneResult?.(answer.result);
     if (answer) return answer.result;

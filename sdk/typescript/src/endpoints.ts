@@ -36,6 +36,8 @@ export interface Query<T> {
   minReplies?: number;
   /** Returns how many of `replies` count towards `minReplies`. Default: all. */
   countReplies?(replies: T[]): number;
+  /** Returns whether `replies` need a tie-breaker, so that an endpoint that has timed out before is waited for too. */
+  isDisputed?(replies: T[]): boolean;
   /** How long a healthy node may hold the request. Its duration then says nothing about the node. */
   holdMs?: number;
   /** How long a node usually holds it, after which another endpoint is asked. */
@@ -85,6 +87,7 @@ export class Endpoints {
     countMissing,
     minReplies = Infinity,
     countReplies,
+    isDisputed,
     holdMs = 0,
     expectedHoldMs = 0,
     isOrdered = false,
@@ -136,7 +139,7 @@ export class Endpoints {
         const isSkippable = ({ isHung, latencyMs }: Endpoint) =>
           (isHung && replies.length >= Math.min(2, remaining.length)) ||
           (latencyMs >= ABORT_DELAY_MS && (countReplies?.(replies) ?? replies.length) >= minReplies);
-        const isOnlySlowLeft = remaining.every(isSkippable);
+        const isOnlySlowLeft = !isDisputed?.(replies) && remaining.every(isSkippable);
         const isExhausted = unasked.length === 0 && (running.size === 0 || (isOverdue && isOnlySlowLeft));
         if (missingCount <= 0 || isExhausted) return finishQuery();
         const isPrompt = ({ startMs }: { startMs: number }) =>

@@ -64,6 +64,31 @@ test("a fast liar does not win because the other endpoints once timed out", asyn
   assert.equal(await fetchAgreedResult(later, "eth_getBalance"), "0x1");
 });
 
+test("two different numbers wait for a third endpoint that once timed out", { timeout: 60_000 }, async (context) => {
+  for (const [method, falseResult] of [
+    ["eth_estimateGas", "0xff"],
+    ["eth_getTransactionCount", "0x0"],
+  ]) {
+    let answer = neverAnswer;
+    const answers: Answer[] = [() => falseResult, () => "0x1", (method, params) => answer(method, params)];
+    const endpoints = await startEndpoints(context, answers, 2000);
+    await fetchAgreedResult(endpoints, method);
+    answer = () => setTimeout(1500, "0x1");
+    const later = new Endpoints(endpoints.network, endpoints.entry, ENDLESS_TIMEOUT_MS);
+    assert.equal(await fetchAgreedResult(later, method), "0x1");
+  }
+});
+
+test("numbers that differ for a moment do not wait for a hung endpoint", { timeout: 60_000 }, async (context) => {
+  let laggingCount = 1;
+  const answers = [() => "0x2", () => (laggingCount-- > 0 ? "0x1" : "0x2"), neverAnswer];
+  const endpoints = await startEndpoints(context, answers, 2000);
+  await fetchAgreedResult(endpoints, "eth_blockNumber");
+  laggingCount = 1;
+  const later = new Endpoints(endpoints.network, endpoints.entry, ENDLESS_TIMEOUT_MS);
+  assert.equal(await fetchAgreedResult(later, "eth_blockNumber"), "0x2");
+});
+
 test("one endpoint's null is not a denial", async (context) => {
   await assert.rejects(findResult(await startEndpoints(context, [() => null, failRequest])), /null is not believed/);
 });

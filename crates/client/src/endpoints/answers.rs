@@ -56,12 +56,23 @@ impl Endpoints {
         let decide = |answers: Vec<T>, errors| {
             if answers.is_empty() { self.select_error(errors) } else { Attempt::Decided(Ok(answers)) }
         };
-        self.query_with_retries(request, count_missing, decide).await
+        self.query_with_retries(request, count_missing, |_| false, decide).await
     }
 
     /// Returns unproved results: two equal ones, or three, or as many as there are. One false result can therefore
-    /// be neither the median nor the most frequent one, unless only two endpoints answer.
+    /// be neither the median nor the most frequent one, unless all but two endpoints fail or time out.
     pub async fn fetch_votes<T: PartialEq, F>(&self, request: impl Fn(HttpClient) -> F) -> Reply<Vec<T>>
+    where
+        F: Future<Output = Reply<T>>,
+    {
+        self.collect_votes(request, |replies| is_vote_disputed(replies.iter().flatten().count(), replies)).await
+    }
+
+    async fn collect_votes<T: PartialEq, F>(
+        &self,
+        request: impl Fn(HttpClient) -> F,
+        is_disputed: impl Fn(&[Reply<T>]) -> bool,
+    ) -> Reply<Vec<T>>
     where
         F: Future<Output = Reply<T>>,
     {
@@ -80,7 +91,7 @@ impl Endpoints {
                 self.select_error(errors)
             }
         };
-        self.query_with_retries(request, count_missing, decide).await
+        self.query_with_retries(request, count_missing, is_disputed, decide).await
     }
 
     /// Returns the unproved result that two endpoints agree on, or that of the only one that answers.
@@ -88,9 +99,15 @@ impl Endpoints {
     where
         F: Future<Output = Reply<T>>,
     {
-        // Correct endpoints differ for a moment after each block.
+        // Correct endpoints differ for a moment after each block, so two votes wait for a third only in the last attempt.
+        let is_disputed = |replies: &[Reply<T>]| replies.iter().flatten().count() == 1 && is_vote_disputed(1, replies);
+        let start = Instant::now();
         let attempt_query = || async {
-            let mut votes = match self.fetch_votes(&request).await {
+            let mut result = self.collect_votes(&request, is_disputed).await;
+            if start.elapsed() >= RETRY_TIMEOUT && matches!(result.as_deref(), Ok([first, second]) if first != second) {
+                result = self.fetch_votes(&request).await;
+            }
+            let mut votes = match result {
                 Ok(votes) => votes,
                 Err(error) => return Attempt::Decided(Err(error)),
             };
@@ -123,7 +140,9 @@ impl Endpoints {
                 None => Attempt::Undecided(ClientError::Unavailable("no two endpoints give the same answer".into())),
             }
         };
-        self.query_with_retries(request, count_missing, decide).await
+        let is_disputed =
+            |replies: &[Reply<Option<T>>]| is_vote_disputed(replies.iter().flatten().flatten().count(), replies);
+        self.query_with_retries(request, count_missing, is_disputed, decide).await
     }
 
     /// Returns the first result of `request` that is not `None`, because a node can falsely deny knowing something.
@@ -148,7 +167,7 @@ impl Endpoints {
     where
         F: Future<Output = Reply<T>>,
     {
-        self.collect_replies(&request, |replies| self.0.len() - replies.len()).await
+        self.collect_replies(&request, |replies| self.0.len() - replies.len(), |_| false).await
     }
 
     async fn search_endpoints<T, F>(&self, request: impl Fn(HttpClient) -> F, min_denials: usize) -> Reply<Option<T>>
@@ -171,7 +190,7 @@ impl Endpoints {
             }
             self.select_error(errors)
         };
-        self.query_with_retries(request, count_missing, decide).await
+        self.query_with_retries(request, count_missing, |_| false, decide).await
     }
 
     /// Collects replies and passes their answers and errors to `decide`, repeatedly while that is undecided.
@@ -179,6 +198,7 @@ impl Endpoints {
         &self,
         request: impl Fn(HttpClient) -> F,
         count_missing: impl Fn(&[Reply<T>]) -> usize,
+        is_disputed: impl Fn(&[Reply<T>]) -> bool,
         decide: impl Fn(Vec<T>, Vec<ClientError>) -> Attempt<U>,
     ) -> Reply<U>
     where
@@ -186,7 +206,7 @@ impl Endpoints {
     {
         let attempt_query = || async {
             let (mut answers, mut errors) = (Vec::new(), Vec::new());
-            for reply in self.collect_replies(&request, &count_missing).await {
+            for reply in self.collect_replies(&request, &count_missing, &is_disputed).await {
                 reply.map_or_else(|error| errors.push(error), |answer| answers.push(answer));
             }
             decide(answers, errors)
@@ -195,7 +215,7 @@ impl Endpoints {
     }
 
     fn is_refused_by_majority<T>(&self, replies: &[Reply<T>]) -> bool {
-        replies.iter().filter(|reply| reply.as_ref().is_err_and(is_refusal)).count() >= self.get_majority()
+        count_refusals(replies) >= self.get_majority()
     }
 
     /// Selects the most credible of `errors`, which is not empty.
@@ -219,6 +239,16 @@ impl Endpoints {
             error => Attempt::Undecided(error),
         }
     }
+}
+
+/// Returns whether `replies`, with `vote_count` votes of which no two are equal, need a tie-breaker: there are several
+/// votes, or one vote and one refusal.
+fn is_vote_disputed<T>(vote_count: usize, replies: &[Reply<T>]) -> bool {
+    vote_count >= 2 || (vote_count == 1 && count_refusals(replies) == 1)
+}
+
+fn count_refusals<T>(replies: &[Reply<T>]) -> usize {
+    replies.iter().filter(|reply| reply.as_ref().is_err_and(is_refusal)).count()
 }
 
 /// Returns the index of a vote that another one equals.

@@ -55,11 +55,13 @@ impl Endpoints {
     }
 
     /// Sends `request` to the fastest endpoints, each at most once, until `count_missing` of the replies is 0.
+    /// While `is_disputed` holds for them, only its own timeout ends the wait for a request.
     /// The result has at least one reply. See [`Hedge::collect_replies`].
     async fn collect_replies<T, F>(
         &self,
         request: &impl Fn(HttpClient) -> F,
         count_missing: impl Fn(&[Reply<T>]) -> usize,
+        is_disputed: impl Fn(&[Reply<T>]) -> bool,
     ) -> Vec<Reply<T>>
     where
         F: Future<Output = Reply<T>>,
@@ -67,6 +69,9 @@ impl Endpoints {
         let ranked = self.rank_endpoints();
         let hedge = Hedge::new(ranked.len(), ranked[0].get_latency(), MIN_HEDGE_DELAY);
         let get_straggler_timeout = |replies: &[Reply<T>], unanswered_ranks: &BTreeSet<usize>| {
+            if is_disputed(replies) {
+                return None;
+            }
             let is_usable = |reply: &&Reply<T>| matches!(reply, Ok(_) | Err(ClientError::Refused { .. }));
             let is_known_hung = |&rank: &usize| ranked[rank].get_latency() >= STRAGGLER_TIMEOUT * 2;
             let usable_count = replies.iter().filter(is_usable).count();

@@ -128,6 +128,56 @@ async fn slow_endpoints_are_awaited_once_an_equally_slow_one_has_answered() {
     }
 }
 
+/// Returns a chain with a liar, `second` and `third`. The stored latency of `third` is that of a request that timed out.
+fn create_recovered_chain(second: Behavior, third: Behavior) -> MockChain {
+    let chain = MockChain::new(&[Answer(Some(8), 0), second, third]);
+    let now_seconds = crate::client::get_unix_time().as_secs();
+    let sample = serde_json::json!({ "latencyUs": 10_000_000, "timestampSeconds": now_seconds });
+    *chain.endpoints.0[2].sample.lock() = serde_json::from_value(sample).unwrap();
+    chain
+}
+
+#[tokio::test]
+async fn two_different_votes_wait_for_a_slow_or_recovered_third() {
+    let slow_chain = MockChain::new(&[Answer(Some(8), 0), Answer(Some(7), 1200), Answer(Some(7), 2600)]);
+    for chain in [slow_chain, create_recovered_chain(CORRECT, Answer(Some(7), 150))] {
+        let votes = chain.endpoints.fetch_votes(|rpc| chain.respond(rpc)).await.unwrap();
+        assert_eq!(votes, [Some(8), Some(7), Some(7)]);
+    }
+}
+
+#[tokio::test]
+async fn a_recovered_endpoint_completes_an_agreement() {
+    let chain = create_recovered_chain(CORRECT, Answer(Some(7), 1500));
+    assert_eq!(chain.endpoints.fetch_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
+    let chain = create_recovered_chain(CORRECT, Answer(Some(7), 1500));
+    assert_eq!(chain.endpoints.find_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), 7);
+}
+
+#[tokio::test]
+async fn a_vote_and_a_refusal_wait_for_a_recovered_third() {
+    let chain = create_recovered_chain(Refuse(ErrorCode::ExecutionReverted), Answer(None, 150));
+    let refuse_call = async |rpc| match chain.respond(rpc).await? {
+        None => Err(ClientError::Refused {
+            code: ErrorCode::ExecutionReverted as i32,
+            message: String::new(),
+            revert_data: None,
+        }),
+        Some(value) => Ok(value),
+    };
+    assert!(chain.endpoints.fetch_agreed_answer(refuse_call).await.unwrap_err().has_code(ErrorCode::ExecutionReverted));
+}
+
+#[tokio::test]
+async fn a_momentary_difference_does_not_wait_for_a_hung_endpoint() {
+    let chain = create_recovered_chain(CORRECT, Hung);
+    let respond_equally_after_first_attempt = async |rpc| {
+        let value = chain.respond(rpc).await?;
+        Ok(if chain.asked_indexes.borrow().len() > 3 { Some(8) } else { value })
+    };
+    assert_eq!(chain.endpoints.fetch_agreed_answer(respond_equally_after_first_attempt).await.unwrap(), Some(8));
+}
+
 #[tokio::test]
 async fn one_answer_does_not_outweigh_the_others_refusals() {
     for chain in list_placements(CORRECT, Refuse(ErrorCode::ExecutionReverted), 4) {
