@@ -158,30 +158,20 @@ impl Client {
         }
     }
 
-    /// Submits `transaction` to two endpoints, and then to all of them in every retry interval. An attempt is not
-    /// cancelled at the end of its interval, because its round trips can take longer.
+    /// Submits `transaction` to two endpoints, and then to each one in every retry interval. Neither the end of an
+    /// interval nor another endpoint's reply cancels such a request, because its round trips can take longer.
     pub(crate) async fn resubmit_transaction(
         &self,
         transaction: &SignedTransaction,
         last_failure: &LastFailure,
     ) -> Result<(), ClientError> {
-        let mut next_attempt = Instant::now() + self.get_retry_interval();
-        let mut result = self.submit_transaction(transaction).await;
-        loop {
-            if let Err(error) = result {
-                last_failure.record_error(error);
-            }
-            sleep_until(next_attempt).await;
-            next_attempt = Instant::now() + self.get_retry_interval();
-            result = self.broadcast_transaction(transaction).await;
-        }
-    }
-
-    /// Hands `transaction` to every node, and fails if none admits it.
-    pub(crate) async fn broadcast_transaction(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
-        let replies =
-            self.get_endpoints(transaction.chain)?.broadcast_request(|rpc| self.submit_bytes(rpc, transaction));
-        replies.await.into_iter().reduce(Result::or).expect("there is a reply")
+        let (endpoints, interval) = (self.get_endpoints(transaction.chain)?, self.get_retry_interval());
+        let next_attempt = Instant::now() + interval;
+        self.submit_transaction(transaction).await.unwrap_or_else(|error| last_failure.record_error(error));
+        sleep_until(next_attempt).await;
+        let submit = |rpc| async move { self.submit_bytes(rpc, transaction).await.map(|()| None::<()>) };
+        endpoints.poll_each(interval, last_failure, submit, |_| false).await;
+        Ok(())
     }
 
     async fn execute_forced(

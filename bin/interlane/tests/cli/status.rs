@@ -6,7 +6,7 @@ use interlane_execution::UnsignedTransaction;
 use interlane_node::local::LocalSpec;
 use serde_json::{Value, json};
 
-use crate::lying_node::{DELIVERY, LyingNode, RECEIPT, STATUS};
+use crate::lying_node::{DELIVERY, LyingNode, RECEIPT, STATUS, SUBMIT};
 use crate::payments::{format_send, parse_output};
 use crate::support::*;
 
@@ -97,6 +97,17 @@ async fn run_over_slow_link(devnet: &TestDevnet, rollup_index: usize, arguments:
 #[tokio::test]
 async fn a_payment_is_submitted_over_a_slow_link() {
     run_over_slow_link(&TestDevnet::start().await, 0, &format_send(1, "--no-wait")).await;
+}
+
+#[tokio::test]
+async fn a_payment_reaches_a_slow_endpoint_although_a_fast_one_discards_it() {
+    let devnet = TestDevnet::start().await;
+    let mut network = devnet.devnet.network_file.clone();
+    let slow = LyingNode::start_with_delay(&network, 0, std::time::Duration::from_millis(1200)).await;
+    let fast = LyingNode::start(&network, 0).await;
+    fast.set_answers(vec![(SUBMIT, json!(interlane_primitives::Hash::ZERO))]);
+    network.rollups[0].rpc_urls = vec![fast.url.clone(), slow.url.clone()];
+    expect_success(devnet.run_on_new_machine(&network, &format_send(1, "--no-wait")).await);
 }
 
 #[tokio::test]
