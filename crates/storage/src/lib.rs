@@ -79,7 +79,8 @@ pub struct Handle(Arc<StorageNode>);
 
 impl Handle {
     /// Succeeds if the node holds the batches of all but the newest finalized blocks, has copied its group's unordered
-    /// batches and snapshots since its start, and knows of no corrupt data. It takes uploads regardless.
+    /// batches and snapshots since its start, and knows of no corrupt data. It takes uploads
+    /// regardless, once it knows the head.
     pub fn get_readiness(&self) -> Result<(), String> {
         self.0.get_readiness()
     }

@@ -58,8 +58,12 @@ fn check_upload(node: &StorageNode, peer: NodeId, upload: &UploadBatches) -> Res
     }
     check_limit("batch count", batches.len(), MAX_MANIFEST_BATCHES)?;
     check_limit("upload size", batches.iter().map(|batch| batch.0.len()).sum(), MAX_UPLOAD_BYTES)?;
+    // While the validators cannot vote after a move, their disks may still be replaced by an earlier copy.
+    let head_height = node
+        .find_head_height()
+        .ok_or_else(|| Refusal::Unavailable("storage has not reached the head of the base layer".into()))?;
     // An unbounded expiry would keep the segment from ever being deleted.
-    let (expiry_height, head_height) = (manifest.expiry_height, node.get_head_height());
+    let expiry_height = manifest.expiry_height;
     let maximum = node.parameters().get_max_expiry_height(head_height);
     if expiry_height > maximum {
         return Err(Refusal::Unavailable(format!("expiry_height is {expiry_height}, the maximum is {maximum}")));

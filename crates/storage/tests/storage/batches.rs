@@ -13,6 +13,21 @@ use interlane_wire::storage::{GetBatches, UploadBatches};
 use crate::harness::{Group, TIMEOUT, create_batch};
 
 #[test]
+fn a_member_signs_no_upload_before_it_knows_the_head() {
+    Simulation::run(1, |simulation| async move {
+        let group = Group::start(simulation.clone(), None).await;
+        // As on a new network, this expiry is valid at height 0.
+        let mut early_upload = group.create_upload(&create_batch(0));
+        early_upload.manifest.expiry_height = 1;
+        (0..4).for_each(|index| simulation.kill_process(&format!("base-{index}")));
+        group.start_member(0).await;
+        simulation.sleep(Duration::from_secs(1)).await;
+        let error = group.sequencer.call(group.members[0], &early_upload, TIMEOUT).await.unwrap_err();
+        assert!(error.to_string().contains("has not reached the head"), "{error}");
+    });
+}
+
+#[test]
 fn certified_batches_survive_a_power_loss_of_every_signer() {
     Simulation::run(1, |simulation| async move {
         let group = Group::start(simulation.clone(), None).await;
