@@ -8,14 +8,15 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use interlane_follower::{BaseBlock, BaseEvent, FeedError, FinalizedState};
+use interlane_network::NetworkError;
 use interlane_primitives::{BatchInfo, ChainId, Height, InputContent, NodeId, get_fault_tolerance, get_quorum};
 use interlane_wire::Refusal;
-use interlane_wire::base::{ChainFilter, GetBaseStatus};
+use interlane_wire::base::{ChainFilter, GetBaseStatus, GetBlocks};
 use tracing::warn;
 
 use crate::FetchError;
 use crate::batch_store::BatchRecord;
-use crate::client::{collect_batches, fetch_member_heights};
+use crate::client::{QUERY_TIMEOUT, collect_batches, fetch_member_heights};
 use crate::node::StorageNode;
 use crate::retention::Progress;
 use crate::snapshot_repair::{copy_snapshots, holds_group_snapshots};
@@ -62,8 +63,9 @@ pub(crate) async fn repair_batches(node: Arc<StorageNode>) {
     let base = node.client.watch_latest(no_chains).await;
     node.base.get_or_init(|| base);
     let mut may_skip = node.config.retention_ms.is_some() && node.progress.lock().height == 0;
+    let mut is_stalled = false;
     loop {
-        let Err(error) = follow_blocks(&node, std::mem::replace(&mut may_skip, true)).await;
+        let Err(error) = follow_blocks(&node, std::mem::replace(&mut may_skip, true), &mut is_stalled).await;
         warn!(%error, "repair of the batch storage was interrupted; check that all validators and storage nodes run");
         node.runtime().sleep(RETRY_DELAY).await;
     }
@@ -81,22 +83,42 @@ fn find_confirmed_height(sorted: &[Height]) -> Height {
 
 /// Returns the height up to which the validators confirm that repair cannot read the base blocks, and those of them that
 /// do not answer and may keep blocks that this node should compare.
-async fn fetch_pruned_height(node: &StorageNode) -> (Height, BTreeSet<NodeId>) {
+///
+/// Nothing proves that a validator has the blocks that it claims. If the feed `is_stalled`, those that claim the most count
+/// as silent.
+async fn fetch_pruned_height(node: &StorageNode, is_stalled: bool) -> (Height, BTreeSet<NodeId>) {
     let validators = node.client.validators();
     let statuses = node.query_peers(validators, &GetBaseStatus).await;
-    let silent = BTreeSet::from_iter(validators.iter().copied().filter(|validator| !statuses.contains_key(validator)));
+    let mut silent =
+        BTreeSet::from_iter(validators.iter().copied().filter(|validator| !statuses.contains_key(validator)));
     let mut earliest_heights = vec![0; silent.len()];
     earliest_heights.extend(statuses.values().map(|status| status.earliest_height));
     earliest_heights.sort_unstable();
     if node.config.retention_ms.is_some() {
         return (find_confirmed_height(&earliest_heights), BTreeSet::new());
     }
-    (earliest_heights[silent.len().min(get_fault_tolerance(validators.len()))], silent)
+    let max_faulty_count = get_fault_tolerance(validators.len());
+    let height = earliest_heights[if is_stalled { max_faulty_count } else { silent.len().min(max_faulty_count) }];
+    for (&validator, status) in statuses.iter().filter(|(_, status)| status.earliest_height < height) {
+        if !has_false_status(node, validator, status.earliest_height).await {
+            silent.insert(validator);
+        }
+    }
+    (height, silent)
+}
+
+/// Returns whether `validator` refuses the block at its `earliest_height` as pruned, and still claims it afterwards.
+async fn has_false_status(node: &StorageNode, validator: NodeId, earliest_height: Height) -> bool {
+    let request = GetBlocks { start_height: earliest_height.max(1), count: 1 };
+    let response = node.network.call(validator, &request, QUERY_TIMEOUT).await;
+    matches!(response, Err(NetworkError::Refused(Refusal::Pruned(_))))
+        && (node.network.call(validator, &GetBaseStatus, QUERY_TIMEOUT).await)
+            .is_ok_and(|status| status.earliest_height <= earliest_height)
 }
 
 /// Advances the progress over the blocks that other nodes have released, and whose inputs the stored snapshots replace.
-async fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState) {
-    let (pruned_height, silent_validators) = fetch_pruned_height(node).await;
+async fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState, is_stalled: bool) {
+    let (pruned_height, silent_validators) = fetch_pruned_height(node, is_stalled).await;
     let mut max_height = pruned_height;
     if node.config.retention_ms.is_some() {
         let groups = join_all(node.iter_groups().map(|group| fetch_member_heights(&node.network, group))).await;
@@ -125,7 +147,12 @@ async fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState) {
     }
 }
 
-async fn follow_blocks(node: &Arc<StorageNode>, may_skip: bool) -> Result<Infallible, RepairError> {
+/// `is_stalled` is whether the last call has failed before its feed supplied a finalized block.
+async fn follow_blocks(
+    node: &Arc<StorageNode>,
+    may_skip: bool,
+    is_stalled: &mut bool,
+) -> Result<Infallible, RepairError> {
     if may_skip {
         // Peers and validators delete only what a snapshot replaces.
         copy_snapshots(node, |_| true).await;
@@ -133,8 +160,9 @@ async fn follow_blocks(node: &Arc<StorageNode>, may_skip: bool) -> Result<Infall
     let filter = create_filter(node);
     let latest = node.client.fetch_latest_state(&filter).await?;
     if may_skip {
-        skip_covered_blocks(node, &latest).await;
+        skip_covered_blocks(node, &latest, *is_stalled).await;
     }
+    *is_stalled = true;
     let commitments = latest.chains.iter().map(|chain| chain.record.commitment);
     let committed_numbers = commitments.map(|commitment| (commitment.chain, commitment.block_number)).collect();
     let mut height = node.progress.lock().height;
@@ -147,6 +175,7 @@ async fn follow_blocks(node: &Arc<StorageNode>, may_skip: bool) -> Result<Infall
             blocks.extend(record_ordered_batches(node, event?));
         }
         let Some(last) = blocks.last() else { continue };
+        *is_stalled = false;
         let block_numbers = collect_block_numbers(&node.progress.lock(), &blocks)?;
         let mut silent_members = BTreeSet::new();
         for (group, ordered) in list_ordered_batches(node, &blocks, &committed_numbers) {

@@ -25,6 +25,7 @@ pub struct Group {
     pub sequencer: Network,
     pub members: Vec<NodeId>,
     pub config: Config,
+    pub base_config: interlane_base::Config,
     verifiers: Vec<Network>,
     base: Option<ViewWatch>,
 }
@@ -53,6 +54,7 @@ impl Group {
             simulation,
             keys,
             config: Config { retention_ms, segment_size_bytes: 1, ..Config::default() },
+            base_config: Default::default(),
             verifiers: Vec::new(),
             base: None,
         };
@@ -82,7 +84,7 @@ impl Group {
         let network = Network::from_genesis(&runtime, &genesis, Some(self.keys.validators[index].clone()));
         prepare(&network);
         network.listen(&format!("base-{index}:1")).unwrap();
-        interlane_base::start(&network, genesis.clone(), Default::default()).await.unwrap();
+        interlane_base::start(&network, genesis.clone(), self.base_config.clone()).await.unwrap();
         interlane_storage::start(&network, genesis, self.config.clone()).unwrap()
     }
 

@@ -9,7 +9,7 @@ use interlane_primitives::RegistryOperation;
 use interlane_runtime::WriteBatch;
 use interlane_runtime::simulation::Simulation;
 use interlane_storage::{certify_batches, list_snapshots};
-use interlane_wire::base::{GetBaseStatus, SubscribeBase};
+use interlane_wire::base::{GetBaseStatus, GetBlocks, SubscribeBase};
 use interlane_wire::storage::{GetBatches, ListPruningNodes};
 
 use crate::harness::{CHAIN, Group, TIMEOUT, create_batch};
@@ -244,6 +244,50 @@ fn a_member_without_retention_passes_a_silent_peer_and_returns_for_its_batches()
             assert_eq!(group.has_batch(3, &create_batch(0)).await, peer_retention_ms.is_none());
         });
     }
+}
+
+#[test]
+fn a_member_without_retention_passes_the_blocks_that_only_one_validator_falsely_claims() {
+    Simulation::run(8, |simulation| async move {
+        let mut group = Group::start(simulation.clone(), None).await;
+        group.base_config.retention_ms = Some(0);
+        for index in 0..4 {
+            group.restart_member(index).await;
+            simulation.sleep(MAINTENANCE_DELAY).await;
+        }
+        for &member in &group.members {
+            let fetch_status = async || group.sequencer.call(member, &GetBaseStatus, TIMEOUT).await.unwrap();
+            while fetch_status().await.earliest_height == 0 {
+                assert!(fetch_status().await.head.height < 10_000, "{member} has pruned nothing");
+                simulation.sleep(MAINTENANCE_DELAY).await;
+            }
+        }
+
+        // A validator that does not admit its pruning may hold the last copy of the blocks.
+        for admits_pruning in [false, true] {
+            // Removing the retention resets the progress, and leaves the member's validator pruned.
+            group.config.retention_ms = Some(3_600_000);
+            group.start_member(3).await;
+            simulation.sleep(MAINTENANCE_DELAY).await;
+            group.config.retention_ms = None;
+            let faulty = group.members[1];
+            let start = group.start_prepared_member(3, |network| {
+                network.intercept_responses::<GetBaseStatus>(Direction::Incoming, move |member, mut status| {
+                    status.earliest_height = if member == faulty { 0 } else { status.earliest_height };
+                    Some(status)
+                });
+                network.intercept_requests::<GetBlocks>(Direction::Outgoing, move |_, request| {
+                    admits_pruning.then_some(request)
+                });
+            });
+            let member = start.await;
+            let has_passed_blocks = || match member.get_readiness() {
+                Ok(()) => admits_pruning,
+                Err(reason) => !admits_pruning && reason.contains(&format!("node {faulty} may hold")),
+            };
+            simulation.wait_until(TIMEOUT, has_passed_blocks).await;
+        }
+    });
 }
 
 #[test]
