@@ -41,12 +41,15 @@ nothing may be missing. A replay holds a second state of its chain, and what it 
 ## Still open
 
 A rebuilt validator or storage node copies only what the newest snapshots need. Once all of them have been rebuilt within one retention period, a replay can start only at a snapshot from after the
-first of those rebuilds. Copying the rest would keep each rebuilt node unready for a whole retention of batches, and was not attempted. `a_rebuilt_member_copies_the_older_snapshots` is expected to fail.
+first of those rebuilds. `a_rebuilt_member_copies_the_older_snapshots` is expected to fail.
 
-Nothing from before the upgrade has an older snapshot. Pruning overtakes the replay of a rollup that has averaged more than 5,000 receipts a second. A lying verifier's snapshot can omit messages that were
-queued before it, and those are then not restored.
+One attempt was built and run in simulation, and not kept. In about 50 lines, repair skipped no block within the retention and its margin, and the node copied the older snapshots that f+1 members list before it was ready.
+The other storage tests passed, but that one still failed. By reading, the copy of the newest snapshot had already taken the older one's interval. The attempt also keeps a rebuilt node unready for a whole retention of batches,
+about 7 TiB for a week of the reference load, and oldest first. A safe version needs a second repair in the background. By reading, a rebuilt validator already starts at the oldest snapshot that f+1 peers hold.
 
-[LOSS-39](LOSS-39-snapshot-spacing.md) and [LOSS-40](LOSS-40-former-verifiers-snapshots.md) are two more gaps.
+Nothing from before the upgrade has an older snapshot. Pruning overtakes the replay of a rollup that has averaged more than 5,000 receipts a second.
+
+[LOSS-39](LOSS-39-snapshot-spacing.md), [LOSS-40](LOSS-40-former-verifiers-snapshots.md) and [LOSS-41](LOSS-41-replay-omits-entries.md) were three more gaps.
 
 ## Tests that depended on timing
 

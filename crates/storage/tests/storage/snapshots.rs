@@ -163,8 +163,9 @@ fn false_retentions_keep_a_bounded_number_of_snapshots_and_delete_none_of_anothe
         for (seed, retention_ms) in (1..).zip(retentions) {
             let height = group.order_batch(&create_batch(seed)).await;
             announce_retention(&network, &group.members, CHAIN, Some(retention_ms)).await;
-            // The second is slightly below the highest height that the retention admits.
-            for height in [height, height + retention_ms / 9 / group.keys.genesis.parameters.block_time_ms] {
+            // The second is about the highest height that the retention admits.
+            for height in [height, height + retention_ms.min(1 << 62) / 8 / group.keys.genesis.parameters.block_time_ms]
+            {
                 block_number += 1;
                 group.upload_snapshot(faulty, height, block_number).await.unwrap();
             }

@@ -1,0 +1,16 @@
+# LOSS-41: one verifier's older snapshot could omit messages from a replay
+
+A model tester's lead from reading [LOSS-4's replay](LOSS-4-replay-from-older-snapshots.md). Reproduced in simulation only.
+
+**How it showed.** A verifier uploaded a valid snapshot without a pending message, as the newest before the retention. The message was resolved later. A rebuilt node never regained its proof.
+
+**Cause.** A commitment fixes the end of each queue, but not its start. The replay ended after the first valid snapshot.
+
+**Fix.** It loads the snapshots of a threshold of distinct verifiers, so also a correct one's. Each further snapshot is replayed only up to the block of the earlier ones.
+If the others are unavailable, later attempts continue although no block is missing any more.
+
+**Limit.** That state is in memory. If the node restarts between the liar's snapshot and the next one, and its oldest block has left the retention, it does not continue.
+
+**Test.** `one_verifier_cannot_omit_a_message_from_a_replay`, seen failing without either part.
+
+**Cost.** A replay downloads and checks two snapshots instead of one, with the default threshold. On real processes with a small state, the second took 0.02 to 0.35 s.
