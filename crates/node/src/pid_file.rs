@@ -17,6 +17,8 @@ use crate::NodeError;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time from SIGTERM to SIGKILL. A node waits up to 1 s for the running polls of its log filters.
 pub(crate) const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A holder that is stopping has released its lock after this. A supervisor first waits for its nodes.
+const RELEASE_TIMEOUT: Duration = TERMINATION_TIMEOUT.saturating_add(EXIT_TIMEOUT);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Holds the lock until it is dropped or the process exits.
@@ -72,7 +74,7 @@ impl PidFile {
             }
             let holder = std::fs::read_to_string(path).unwrap_or_default();
             require!(
-                start.elapsed() < EXIT_TIMEOUT,
+                start.elapsed() < RELEASE_TIMEOUT,
                 "already running as process {holder}, which holds {}",
                 path.display()
             );
@@ -97,7 +99,7 @@ impl PidFile {
     pub async fn kill_holder(path: &Path) {
         let start = Instant::now();
         while let Some(pid) = Self::find_holder(path)
-            && start.elapsed() < TERMINATION_TIMEOUT + EXIT_TIMEOUT
+            && start.elapsed() < RELEASE_TIMEOUT
         {
             // A process that has only just taken the lock has not replaced the stale id yet.
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -126,6 +128,19 @@ mod tests {
         let path = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
         let _pid_file = PidFile::acquire(&path).unwrap();
         assert_eq!(std::fs::read_to_string(path).unwrap(), std::process::id().to_string());
+    }
+
+    #[test]
+    fn a_start_waits_for_a_supervisor_that_must_kill_a_node() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("host.pid");
+        let holder = PidFile::acquire(&path).unwrap();
+        let supervisor = std::thread::spawn(move || {
+            std::thread::sleep(TERMINATION_TIMEOUT);
+            drop(holder);
+        });
+        PidFile::acquire(&path).unwrap();
+        supervisor.join().unwrap();
     }
 
     #[tokio::test]
