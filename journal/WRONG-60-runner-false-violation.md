@@ -10,10 +10,13 @@ destination's subscription had not yet reported the delivery. A wallet's correct
 **Reproduction.** Two more overloaded runs did not show it. Dropping the runner's own packets to the verifiers and to one operator of `smoke.toml --time-scale 4`, while the wallets kept their
 connections, gave 58 violations. With the fix it gave none, and a trace showed 74 responses in the new branch. The first run's record was not kept, so its 20 are explained by their kind only.
 
-**Fix.** With only the return in the record, a reverted or expired delivery agrees with it. An executed one is still a violation, and the run still fails `everything-resolves`.
+**Fix.** With only the return in the record, the delivery that this return states agrees with it. Any other outcome is still a violation, and the run still fails `everything-resolves`.
+The delivery's block number has nothing to be compared with then, as for any result that no subscription has reported.
+
+**Failed attempt.** The first fix accepted both a reverted and an expired delivery, which a model tester found by reading.
 
 **Rejected.** Skipping every response whose delivery is not in the record would also accept an execution of a returned message.
 
-**Test.** `a_return_whose_delivery_no_subscription_has_reported_contradicts_only_an_execution` fails without the fix.
+**Test.** `a_return_whose_delivery_no_subscription_has_reported_contradicts_only_other_outcomes` fails without the fix.
 
 **Cost.** None.

@@ -61,6 +61,7 @@ pub fn resolve_operation(mut entry: OperationRecord, latency_ms: i64, outcomes: 
             outcome,
         }),
         return_time_us: (outcome != DeliveryOutcome::Executed).then_some(time_us + 500_000),
+        returned_outcome: (outcome != DeliveryOutcome::Executed).then_some(outcome),
     }));
     entry
 }

@@ -76,6 +76,8 @@ pub struct MessageRecord {
     pub delivery: Option<DeliveryRecord>,
     /// When the client saw the refund or the returned value on the message's source.
     pub return_time_us: Option<i64>,
+    /// The outcome of the delivery, as that return states it.
+    pub returned_outcome: Option<DeliveryOutcome>,
 }
 
 /// The finalized decision of a message's destination.

@@ -95,7 +95,7 @@ impl Observation {
                 Some(is_correct.then_some(block_number)?)
             }
             // The drain may end when the source's subscription has reported the return, and the destination's lags.
-            None if outcome != DeliveryOutcome::Executed && message.return_time_us.is_some() => delivered_number,
+            None if message.returned_outcome == Some(outcome) => delivered_number,
             None => return None,
         };
         match has_returned {

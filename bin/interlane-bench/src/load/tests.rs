@@ -174,8 +174,8 @@ fn a_response_that_contradicts_the_outcome_is_a_violation() {
 }
 
 #[test]
-fn a_return_whose_delivery_no_subscription_has_reported_contradicts_only_an_execution() {
-    for (status, expected_count) in [("reverted", 0), ("expired", 0), ("executed", 1)] {
+fn a_return_whose_delivery_no_subscription_has_reported_contradicts_only_other_outcomes() {
+    for (status, expected_count) in [("reverted", 0), ("expired", 1), ("executed", 1)] {
         let mut entry = resolve_operation(create_payment(0), 1, &[DeliveryOutcome::Reverted]);
         entry.messages[0].delivery = None;
         let response = json!({ "id": Hash::ZERO, "status": status, "delivered": { "blockNumber": 2 } });

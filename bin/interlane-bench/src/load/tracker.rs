@@ -17,6 +17,7 @@ struct MessageTrace {
     nonce: u64,
     delivery: Option<DeliveryRecord>,
     return_time_us: Option<i64>,
+    returned_outcome: Option<DeliveryOutcome>,
     operation_index: Option<usize>,
 }
 
@@ -127,7 +128,12 @@ impl Tracker {
             Status::Executed => deliver(DeliveryOutcome::Executed),
             Status::Reverted => deliver(DeliveryOutcome::Reverted),
             Status::Expired => deliver(DeliveryOutcome::Expired),
-            Status::Returned | Status::Refunded => trace.return_time_us.replace(time_us).is_some(),
+            Status::Returned | Status::Refunded => {
+                let is_refund = event.status == Status::Refunded;
+                trace.returned_outcome =
+                    Some(if is_refund { DeliveryOutcome::Expired } else { DeliveryOutcome::Reverted });
+                trace.return_time_us.replace(time_us).is_some()
+            }
             Status::Pending | Status::Unknown | Status::Sent => false,
         };
         let is_executed = trace.delivery.is_some_and(|delivery| delivery.outcome == DeliveryOutcome::Executed);
@@ -167,8 +173,8 @@ impl Tracker {
             let Some(&id) = self.caused_messages.get(&cause) else { break };
             let trace = self.messages.entry(id).or_default();
             trace.operation_index = Some(operation_index);
-            let MessageTrace { nonce, delivery, return_time_us, .. } = *trace;
-            entry.messages.push(MessageRecord { id, nonce, delivery, return_time_us });
+            let MessageTrace { nonce, delivery, return_time_us, returned_outcome, .. } = *trace;
+            entry.messages.push(MessageRecord { id, nonce, delivery, return_time_us, returned_outcome });
             cause = id;
         }
         if !was_resolved && entry.get_resolution_time_us().is_some() {
