@@ -25,7 +25,7 @@ The table has each promise that is now weaker or replaced. The others are unchan
 | CLI-5: `--force` takes the first nonce that is not final | A recorded payment keeps its nonce, and the stuck ones below it are cancelled | STUCK-8 |
 | CLI-8: a repeated command is a new payment once the old one is final and an hour old | It resumes the record at any age | PAY-9 |
 | CLI-9: `cancel` exits 0 or 1, also on another machine | It exits 3 while a waiting command may sign again, and reports `pruned` if nobody can tell | PAY-27; STUCK-10 |
-| CLI-13: one endpoint changes no result; three are needed for estimates and counters | Three are also needed for a claim of missing blocks, and a disputed revert reason is omitted | WRONG-39 and KNOWN-16 |
+| CLI-13: one endpoint changes no result; three are needed for estimates and counters | Three are also needed for a claim of missing blocks, and a disputed revert reason is omitted. If two answers differ, a hung third endpoint delays the query by up to 5 s | WRONG-62, WRONG-39 and KNOWN-16 |
 | CLI-16: credentials in URLs are sent as HTTP Basic | Only over `https`, or to a loopback host | KNOWN-18 |
 | SDK-2, and its introduction: no node is trusted | None is trusted with proved answers, and the others are compared | KNOWN-2 and KNOWN-16. The old sentence contradicted the list of unproved answers |
 | SDK-4: each `sendMessage` is one new payment | With `onSigned`, it does not sign again after losing its nonce | PAY-27 |

@@ -29,8 +29,8 @@ impl WalletPages {
         self.0.entry(chain).or_default().push(positions.collect());
     }
 
-    /// Returns every listed message with its latest reported position, latest first. A correct endpoint lists each
-    /// of the newest messages, so that position is an upper bound.
+    /// Returns every listed message with its latest reported position, latest first. If a correct endpoint lists
+    /// the message, that position is an upper bound.
     pub fn list_candidates(&self) -> Vec<(MessageKey, Position)> {
         let mut upper_bounds = BTreeMap::new();
         for (&key, &position) in self.0.values().flatten().flatten() {
@@ -89,6 +89,14 @@ mod tests {
     fn one_endpoint_cannot_backdate_a_candidate() {
         let pages = create_pages([&[(2, 20), (1, 10)], &[(1, 10), (2, 0)]]);
         assert_eq!(pages.list_candidates()[0], (create_key(2), (20, Reverse(0))));
+    }
+
+    #[test]
+    fn a_postdated_message_has_its_proved_time() {
+        let pages = create_pages([&[(2, 20), (1, 10)], &[(1, 99), (2, 20)]]);
+        let ranges = [(1, 10), (2, 20)].map(|(byte, time)| pages.get_position_range(CHAIN, create_key(byte), time));
+        let cutoff = find_cutoff(ranges.iter(), 1).unwrap();
+        assert_eq!(ranges.map(|range| *range.end() >= cutoff), [false, true]);
     }
 
     #[test]

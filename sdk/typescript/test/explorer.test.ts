@@ -231,11 +231,12 @@ test("of an address's payments with one timestamp, the last ones are listed", as
   );
 });
 
-async function checkNewestOfTwoDestinations(secondChain: NetworkFile["base"], isOwnRecipient: boolean) {
+async function checkNewestOfTwoDestinations(secondChain: NetworkFile["base"], role: "sender" | "recipient" | "both") {
   const account = privateKeyToAccount(generatePrivateKey());
   const hash = await source.sendTransaction({ to: account.address, value: parseEther("1") });
   await source.waitForTransactionReceipt({ hash });
-  const recipient = isOwnRecipient ? account.address : createAddress();
+  const recipient = role === "both" ? account.address : createAddress();
+  const address = role === "recipient" ? recipient : account.address;
   const signPayment = (_: unknown, nonce: number) => {
     const { chainId } = nonce < 40 ? network.rollups[1] : secondChain;
     // The amount identifies the payment.
@@ -251,10 +252,10 @@ async function checkNewestOfTwoDestinations(secondChain: NetworkFile["base"], is
   for (const index of [39, 59]) await wallet.waitForMessageOutcome({ hash: keccak256(transactions[index]) });
   // Later payments on another chain displace the oldest ones.
   for (let amount = 61n; amount <= 63n; amount++) {
-    await sendPayment({ destination: "rollup-2", recipient: account.address, amount });
+    await sendPayment({ destination: "rollup-2", recipient: address, amount });
   }
   const listedAmounts = await waitUntil("25 executed messages", async () => {
-    const { messages } = await (await fetch(`${network.explorerUrl}/api/search?query=${account.address}`)).json();
+    const { messages } = await (await fetch(`${network.explorerUrl}/api/search?query=${address}`)).json();
     const isSettled = messages?.length === 25 && messages.every(({ status }: any) => status === "executed");
     return isSettled && messages.map(({ content }: any) => Number(content.amount));
   });
@@ -262,10 +263,14 @@ async function checkNewestOfTwoDestinations(secondChain: NetworkFile["base"], is
 }
 
 test("of a sender's payments with one timestamp and two destinations, the last ones are listed", () =>
-  checkNewestOfTwoDestinations(network.base, false));
+  checkNewestOfTwoDestinations(network.base, "sender"));
 
 test("of an address's payments to itself with one timestamp and two destinations, the last ones are listed", () =>
-  checkNewestOfTwoDestinations(network.rollups[2], true));
+  checkNewestOfTwoDestinations(network.rollups[2], "both"));
+
+test("of payments to one recipient on two chains, the last ones are listed", { todo: "WRONG-64" }, () =>
+  checkNewestOfTwoDestinations(network.rollups[2], "recipient"),
+);
 
 test("an address with many undelivered payments lists the newest, and offers the older ones", async () => {
   const recipient = createAddress();
