@@ -44,4 +44,5 @@ So do 182 seeds: 120 from 10520000, 50 from 0 and 12 from 20000000.
 
 **The replay is deterministic.** Before the fix, that test printed the same 58,922 debug lines on 1, 4 and 32 cores and with 64 compute threads, at a load average above 250. Only one machine was available.
 
-**Cost.** If proposals do need longer timeouts after such a start, they get them up to 20 s later. A faulty validator can add those 20 s once to each stop of over 5 s. If a peer starts twice during one stop, only its first start counts for the others.
+**Cost.** If proposals do need longer timeouts after such a start, they get them up to 20 s later. A model tester measured that with 250 ms links and a stop of 7 s: 12 to 27.5 s, against 7.9 to 10.8 s before.
+Shortening the 20 s to the stop's length minus 5 s was not built: in the trace above, the refusals outlast that. A faulty validator can add those 20 s once to each stop of over 5 s. If a peer starts twice during one stop, only its first start counts for the others.

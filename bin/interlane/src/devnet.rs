@@ -57,11 +57,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let explorer_address = format!("127.0.0.1:{}", spec.base_port);
     let explorer_listener = crate::explorer::bind_listener(&explorer_address).await;
     let explorer_url = explorer_listener.is_ok().then(|| format!("http://{explorer_address}"));
-    let mut devnet = tokio::select! {
-        biased;
-        () = &mut termination => return Ok(()),
-        devnet = Devnet::start(&executable, &args.data_dir, &spec, explorer_url) => devnet?,
-    };
+    let devnet = Devnet::start_until(&executable, &args.data_dir, &spec, explorer_url, &mut termination).await?;
+    let Some(mut devnet) = devnet else { return Ok(()) };
     let network_file = devnet.network_file.clone();
     let explorer = async { anyhow::Ok(interlane_explorer::serve(explorer_listener?, network_file).await?) };
     tokio::spawn(explorer.map_err(|error| writeln!(std::io::stderr(), "warning: {error:#}")));

@@ -59,6 +59,20 @@ async fn a_devnet_terminates_its_nodes_and_kills_a_paused_one() {
 }
 
 #[tokio::test]
+async fn a_devnet_that_is_stopped_during_its_start_terminates_its_nodes() {
+    let workspace = Workspace::new().await;
+    // With such blocks, no operator is ready before the termination.
+    let spec = LocalSpec { base_port: workspace.ports.base_port(), block_time_ms: 60_000, ..LocalSpec::default() };
+    let directory = workspace.get_path("devnet");
+    let config_path = directory.join("config/operator-0.toml");
+    let termination = wait_until(async || std::fs::metadata(directory.join("keys/operator-0/node.pid")));
+    let recorder = install_recorder(&workspace);
+    let devnet = Devnet::start_until(&recorder, &directory, &spec, None, async { drop(termination.await) }).await;
+    assert!(devnet.unwrap().is_none());
+    assert!(config_path.with_added_extension("terminated").exists());
+}
+
+#[tokio::test]
 async fn the_holder_of_a_pid_file_gets_sigkill_only_if_sigterm_does_not_end_it() {
     let directory = tempfile::tempdir().unwrap();
     for (script, expected) in [("", Signal::TERM), ("trap '' TERM;", Signal::KILL)] {

@@ -34,6 +34,18 @@ impl Devnet {
         spec: &LocalSpec,
         explorer_url: Option<String>,
     ) -> Result<Self, NodeError> {
+        let devnet = Self::start_until(executable, directory, spec, explorer_url, std::future::pending()).await?;
+        Ok(devnet.expect("only a termination ends a start without a devnet"))
+    }
+
+    /// Is [`Self::start`], but returns `None` if `termination` comes first. Then, as on a failure, it stops the nodes.
+    pub async fn start_until(
+        executable: &Path,
+        directory: &Path,
+        spec: &LocalSpec,
+        explorer_url: Option<String>,
+        termination: impl Future<Output = ()>,
+    ) -> Result<Option<Self>, NodeError> {
         let mut topology = spec.create_topology()?;
         topology.divide_state_memory(|_| true)?;
         let chain_count = topology.iter_chains().count();
@@ -55,13 +67,25 @@ impl Devnet {
         let mut devnet = Self { network, network_file, processes: Vec::new(), _pid_file: pid_file };
         // A devnet that was killed with SIGKILL leaves its nodes running.
         devnet.stop_nodes().await;
+        let result = tokio::select! {
+            biased;
+            () = termination => None,
+            result = devnet.start_nodes(executable) => Some(result),
+        };
+        if matches!(result, Some(Ok(()))) {
+            return Ok(Some(devnet));
+        }
+        devnet.stop().await;
+        result.transpose().map(|_| None)
+    }
 
-        for local_node in &devnet.network.nodes {
-            devnet.processes.push(NodeProcess::start(executable, &local_node.node, LogTarget::File)?);
+    async fn start_nodes(&mut self, executable: &Path) -> Result<(), NodeError> {
+        for local_node in &self.network.nodes {
+            self.processes.push(NodeProcess::start(executable, &local_node.node, LogTarget::File)?);
         }
         let timeout =
-            START_TIMEOUT.saturating_add(devnet.network_file.genesis.parameters.finality_wait().saturating_mul(4));
-        futures::future::try_join_all(devnet.processes.iter_mut().map(|process| process.wait_until_ready(timeout)))
+            START_TIMEOUT.saturating_add(self.network_file.genesis.parameters.finality_wait().saturating_mul(4));
+        futures::future::try_join_all(self.processes.iter_mut().map(|process| process.wait_until_ready(timeout)))
             .await?;
         let create_entry = |process: &NodeProcess| NodeEntry {
             name: process.node.name.clone(),
@@ -71,9 +95,8 @@ impl Devnet {
             command: process.command.clone(),
             metrics_url: Some(process.node.metrics_url.clone()),
         };
-        devnet.network_file.nodes = devnet.processes.iter().map(create_entry).collect();
-        devnet.network_file.write(&devnet.get_network_path())?;
-        Ok(devnet)
+        self.network_file.nodes = self.processes.iter().map(create_entry).collect();
+        Ok(self.network_file.write(&self.get_network_path())?)
     }
 
     /// Returns the options of the devnet in `directory`, if there is one.
@@ -95,8 +118,7 @@ impl Devnet {
 
     async fn stop_nodes(&mut self) {
         futures::future::join_all(self.processes.iter_mut().map(NodeProcess::terminate)).await;
-        for local_node in &self.network.nodes {
-            PidFile::kill_holder(&PidFile::get_node_path(&local_node.node.key_path)).await;
-        }
+        let paths = Vec::from_iter(self.network.nodes.iter().map(|local| PidFile::get_node_path(&local.node.key_path)));
+        futures::future::join_all(paths.iter().map(|path| PidFile::kill_holder(path))).await;
     }
 }
