@@ -1,4 +1,4 @@
-# STUCK-80: the Rust client signed a submitted nonce again during a stall
+# STUCK-80: the Rust client signed a submitted nonce again during a stall (partly fixed)
 
 **Found by** `one_url_proves_a_replacement_among_many_blocks`, which failed once on an overloaded machine. A model that reviewed the test's repair asked for this record.
 
@@ -12,7 +12,7 @@ only the nodes that received a transaction count it. Every signature has its own
 | Answers | Result |
 |---|---|
 | All return the transaction | The nonce is skipped |
-| Some do | It is submitted to all. The nonce is skipped if two had it or two admit it, so one endpoint's claim leaves no gap |
+| Some do | It is submitted to all. The nonce is skipped if two had it or two admit it, or if two admitted it earlier and none refuses it now. So one endpoint's claim leaves no gap |
 | None does | The nonce is used again, which closes the gap of a lost transaction |
 
 Keeping the bytes and always submitting them again was not built: it would revive a payment that every node had lost, at any later time.
@@ -22,4 +22,12 @@ The test that showed the bug has its original workload again, and passed on a ma
 
 **Cost.** The hashes of 65,536 nonces. A signature makes further requests only if the nodes offer a submitted nonce whose reservation has ended. With one URL, that is one lookup for each unfinalized transaction in each retry interval.
 
-**Limit.** If no node that holds the transaction answers, or only one of several endpoints does, it counts as lost. One of the two transactions then executes, and the other's call reports that.
+**Gaps in the first fix.** A model tester found these, and [STUCK-90](STUCK-90-sequential-nonce-lookups.md). Each test failed with its change disabled.
+
+| Gap | Change | Test |
+|---|---|---|
+| With two URLs and one of them down, the nonce was signed again (`3-two-urls-one-down-signs-nonce-again.mjs`, which now passes) | The admissions of the first submission count | `a_stalled_transaction_keeps_its_nonce_if_one_of_its_two_endpoints_becomes_unavailable` |
+| A refused rival replaced the held transaction's hash, so one duplicate led to more | The last hash that two endpoints admitted is looked up too | `a_stalled_transaction_keeps_its_nonce_after_a_refused_rival` |
+
+**Still open.** If no node that holds the transaction answers, or only one of several has ever admitted it, it counts as lost. Skipping its nonce then could leave a gap, behind which a payment executes at an unknown time.
+One of the two transactions executes, and the other's call reports that. `a_stalled_transaction_keeps_its_nonce_while_none_of_its_endpoints_answers_a_lookup` is expected to fail.

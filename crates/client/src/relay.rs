@@ -38,8 +38,18 @@ impl Client {
 
     /// Submits one delivery of `queue` from index `start`, and returns the index after its last entry.
     pub async fn submit_delivery(&self, queue: QueueId, start: u64, route: Route) -> Result<u64, ClientError> {
+        self.submit_entries(queue, start, MAX_DELIVERY_ENTRIES as u64, route).await
+    }
+
+    async fn submit_entries(
+        &self,
+        queue: QueueId,
+        start: u64,
+        max_count: u64,
+        route: Route,
+    ) -> Result<u64, ClientError> {
         let fetch_delivery = async |rpc: HttpClient| {
-            let proof = rpc.get_delivery_proof(queue.consumer, queue.kind, start, MAX_DELIVERY_ENTRIES as u64).await?.0;
+            let proof = rpc.get_delivery_proof(queue.consumer, queue.kind, start, max_count).await?.0;
             check_field("start index", start, proof.delivery.start)?;
             let timestamp_ms = get_timestamp_ms(&proof.finality);
             let delivery = self.verifier.verify_delivery(queue, proof)?.delivery().clone();
@@ -73,13 +83,17 @@ impl Client {
     async fn relay_queue(&self, queue: QueueId) -> Result<(), ClientError> {
         self.get_endpoints(queue.consumer)?;
         let mut route = if queue.consumer == self.network().base.chain_id { Route::Forced } else { Route::Sequencer };
-        let mut last_progress = Instant::now();
+        let (mut last_progress, mut max_count) = (Instant::now(), MAX_DELIVERY_ENTRIES as u64);
         loop {
-            match self.advance_queue(queue, route).await {
-                Ok(true) => last_progress = Instant::now(),
+            match self.advance_queue(queue, max_count, route).await {
+                Ok(true) => {
+                    (last_progress, max_count) = (Instant::now(), (max_count * 2).min(MAX_DELIVERY_ENTRIES as u64))
+                }
                 Ok(false) => {}
                 Err(error) => {
                     tracing::debug!(%queue, %error, "could not submit a delivery");
+                    // A large delivery can exceed the request timeout on a link with little bandwidth.
+                    max_count = max_count.div_ceil(4);
                     sleep(self.parameters().finality_wait()).await;
                 }
             }
@@ -90,9 +104,9 @@ impl Client {
     }
 
     /// Submits one delivery, and returns whether the consumer advances within a retry interval of the submission.
-    async fn advance_queue(&self, queue: QueueId, route: Route) -> Result<bool, ClientError> {
+    async fn advance_queue(&self, queue: QueueId, max_count: u64, route: Route) -> Result<bool, ClientError> {
         let start = self.get_consumed_count(queue).await?;
-        self.submit_delivery(queue, start, route).await?;
+        self.submit_entries(queue, start, max_count, route).await?;
         let deadline = Instant::now() + self.get_retry_interval();
         while self.get_consumed_count(queue).await? <= start {
             if Instant::now() >= deadline {

@@ -96,10 +96,10 @@ impl Client {
 
     /// Hands `transaction` to two nodes. It may execute even if this fails.
     pub async fn submit_transaction(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
-        self.get_endpoints(transaction.chain)?
-            .fetch_answers(2, |rpc| self.submit_bytes(rpc, transaction))
-            .await
-            .map(drop)
+        let endpoints = self.get_endpoints(transaction.chain)?;
+        let admissions = endpoints.fetch_answers(2, |rpc| self.submit_bytes(rpc, transaction)).await?;
+        self.submissions.lock().record_submission(transaction, admissions.len() >= 2);
+        Ok(())
     }
 
     /// Submits `transaction` until it has a finalized receipt. This also resumes an unresolved transaction.
@@ -249,7 +249,7 @@ impl Client {
     ) -> Result<(), ClientError> {
         // A signature covers only the chain id, so another network with that id would execute the bytes too.
         self.check_identity(&rpc, transaction.chain).await?;
-        self.submissions.lock().record_submission(transaction);
+        self.submissions.lock().record_submission(transaction, false);
         match rpc.request::<Hash, _>("eth_sendRawTransaction", [&transaction.raw]).await.map_err(ClientError::from) {
             // The node has admitted these bytes a moment ago.
             Err(ClientError::Refused { code, .. }) if code == interlane_api::ErrorCode::TransactionDropped as i32 => {

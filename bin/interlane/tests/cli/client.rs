@@ -8,12 +8,15 @@ use interlane_api::Role;
 use interlane_client::{
     Client, ClientError, Deadline, Route, SendRequest, SignedTransaction, TransactionRequest, Wallet,
 };
+use interlane_execution::UnsignedTransaction;
 use interlane_primitives::Hash;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::lying_node::{LyingNode, SUBMIT};
 use crate::missing_history::call_method;
 use crate::support::TestDevnet;
+
+const LOOKUP: &str = "eth_getTransactionByHash";
 
 #[tokio::test]
 async fn concurrent_sends_are_distinct_and_a_taken_nonce_is_reported() {
@@ -121,7 +124,7 @@ async fn a_dropped_transaction_leaves_no_nonce_gap_whatever_one_endpoint_claims(
         if is_claimed {
             let mut body = json!(TxEnvelope::decode_2718_exact(&dropped.raw).unwrap());
             body["from"] = json!(wallet.address());
-            nodes[0].set_answers(vec![drop_submissions.clone(), ("eth_getTransactionByHash", body)]);
+            nodes[0].set_answers(vec![drop_submissions.clone(), (LOOKUP, body)]);
         }
         nodes[1].set_answers(second_answers);
         // The reservation of its nonce ends after 1.5 s.
@@ -132,4 +135,66 @@ async fn a_dropped_transaction_leaves_no_nonce_gap_whatever_one_endpoint_claims(
         };
         assert!(client.send_transaction(&wallet, &transfer, Route::Sequencer, check_nonce).await.unwrap().is_success);
     }
+}
+
+/// Submits `count` transfers to two endpoints while ordering stalls. The last `faulty_count` then give
+/// `lookup_answer` and `submit_answer`. Returns the next nonce, and the first endpoint's called methods.
+async fn sign_after_stalled_transfers(
+    count: u64,
+    has_refused_rival: bool,
+    faulty_count: usize,
+    lookup_answer: Value,
+    submit_answer: Value,
+) -> (u64, Vec<&'static str>) {
+    let mut devnet = TestDevnet::start().await;
+    let mut network = devnet.devnet.network_file.clone();
+    let nodes = [LyingNode::start(&network, 0).await, LyingNode::start(&network, 0).await];
+    network.rollups[0].rpc_urls = nodes.iter().map(|node| node.url.clone()).collect();
+    let (client, chain) = (Client::new(network.clone()).unwrap(), network.rollups[0].chain_id);
+    let wallet = Wallet::from_private_key(network.accounts[0].private_key).unwrap();
+    let transfer = TransactionRequest { chain, to: Some(wallet.address()), ..TransactionRequest::default() };
+    devnet.kill_role(Role::Sequencer).await;
+    nodes.iter().for_each(|node| drop(node.set_answers(vec![(SUBMIT, json!(Hash::ZERO))])));
+    for nonce in 0..count {
+        let (fee_cap, to) = (client.fetch_fee_cap(chain).await.unwrap(), transfer.to);
+        let unsigned = UnsignedTransaction { chain, nonce, gas_limit: 21_000, fee_cap, to, ..Default::default() };
+        let transaction = SignedTransaction::decode(chain, wallet.sign_transaction(unsigned.clone()).into()).unwrap();
+        nodes[0].fetch_answer(SUBMIT, json!([transaction.raw])).await;
+        client.submit_transaction(&transaction).await.unwrap();
+        if has_refused_rival {
+            let rival = wallet.sign_transaction(UnsignedTransaction { gas_limit: 21_001, ..unsigned });
+            nodes.iter().for_each(|node| drop(node.set_answers(vec![(SUBMIT, json!({ "errorCode": -32000 }))])));
+            client.submit_transaction(&SignedTransaction::decode(chain, rival.into()).unwrap()).await.unwrap_err();
+        }
+        nodes.iter().for_each(|node| drop(node.set_answers(vec![(SUBMIT, json!(Hash::ZERO))])));
+    }
+    let answers = vec![("eth_getTransactionCount", json!("0x0")), (LOOKUP, lookup_answer), (SUBMIT, submit_answer)];
+    nodes.iter().rev().take(faulty_count).for_each(|node| drop(node.set_answers(answers.clone())));
+    let nonce = client.sign_transaction(&wallet, transfer).await.unwrap().nonce;
+    (nonce, nodes[0].called_methods.lock().unwrap().clone())
+}
+
+#[tokio::test]
+async fn stalled_transactions_are_looked_up_concurrently() {
+    let (nonce, methods) = sign_after_stalled_transfers(31, false, 1, json!(null), json!(Hash::ZERO)).await;
+    assert_eq!(nonce, 31);
+    assert!(methods.windows(2).any(|pair| pair == [LOOKUP; 2]), "{methods:?}");
+}
+
+#[tokio::test]
+async fn a_stalled_transaction_keeps_its_nonce_if_one_of_its_two_endpoints_becomes_unavailable() {
+    let unavailable = json!({ "errorCode": -32005 });
+    assert_eq!(sign_after_stalled_transfers(1, false, 1, unavailable.clone(), unavailable).await.0, 1);
+}
+
+#[tokio::test]
+async fn a_stalled_transaction_keeps_its_nonce_after_a_refused_rival() {
+    assert_eq!(sign_after_stalled_transfers(1, true, 1, json!(null), json!(Hash::ZERO)).await.0, 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "STUCK-80")]
+async fn a_stalled_transaction_keeps_its_nonce_while_none_of_its_endpoints_answers_a_lookup() {
+    let unavailable = json!({ "errorCode": -32005 });
+    assert_eq!(sign_after_stalled_transfers(1, false, 2, unavailable.clone(), unavailable).await.0, 1, "STUCK-80");
 }

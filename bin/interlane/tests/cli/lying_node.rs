@@ -28,6 +28,7 @@ pub const SUBMIT: &str = "eth_sendRawTransaction";
 type Answers = Vec<(&'static str, Value)>;
 
 /// A proxy of one honest endpoint, which gives fixed answers to some methods. `{"errorCode": N}` stands for an error.
+/// With `minCount`, it applies only if the last parameter is at least that.
 pub struct LyingNode {
     network: NetworkFile,
     rollup_index: usize,
@@ -78,7 +79,11 @@ impl LyingNode {
                 if !delay.is_zero() {
                     tokio::time::sleep(delay).await;
                 }
-                let fixed = context.1.lock().unwrap().iter().find(|answer| answer.0 == method).cloned();
+                let last_parameter =
+                    parameters.parse::<Vec<Value>>().ok().and_then(|mut values| values.pop()?.as_u64());
+                let is_match =
+                    |(name, answer): &&(&str, Value)| *name == method && answer["minCount"].as_u64() <= last_parameter;
+                let fixed = context.1.lock().unwrap().iter().find(is_match).cloned();
                 context.2.lock().unwrap().push(method);
                 match fixed {
                     Some((_, answer)) => match answer["errorCode"].as_i64() {

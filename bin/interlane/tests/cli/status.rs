@@ -119,6 +119,18 @@ async fn a_message_is_relayed_over_a_slow_link() {
 }
 
 #[tokio::test]
+async fn relaying_asks_for_fewer_entries_after_a_failure() {
+    let mut devnet = TestDevnet::start().await;
+    devnet.kill_role(Role::Relayer).await;
+    let sent: MessageStatus = devnet.run_json(&format_send(1, "--no-wait")).await;
+    let mut network = devnet.devnet.network_file.clone();
+    let node = LyingNode::start(&network, 0).await;
+    node.set_answers(vec![(DELIVERY, json!({ "errorCode": -32005, "minCount": 200 }))]);
+    network.rollups[0].rpc_urls = vec![node.url.clone()];
+    expect_success(devnet.run_on_new_machine(&network, &format!("status {} --relay", sent.id)).await);
+}
+
+#[tokio::test]
 async fn relaying_turns_to_the_base_layer_with_a_long_finality_wait() {
     let mut devnet = TestDevnet::start_with_spec(LocalSpec { block_time_ms: 400, ..LocalSpec::default() }).await;
     devnet.kill_role(Role::Sequencer).await;
