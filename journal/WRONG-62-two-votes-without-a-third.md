@@ -25,6 +25,6 @@ The waits after a single reply are unchanged, so a payment can be forced while m
 `a_recovered_endpoint_completes_an_agreement` in the Rust client; "two different numbers wait for a third endpoint that once timed out" and "numbers that differ for a moment do not wait for a hung endpoint" in `endpoints.test.ts`.
 `a_momentary_difference_does_not_wait_for_a_hung_endpoint` guards the retries. Both of the tester's cases now give the true figures on real processes.
 
-**Cost.** If the only two answering endpoints differ, as correct ones do under load, a hung third delays the query by its 5 s timeout. Equal votes wait no longer than before.
+**Cost.** If the only two answering endpoints differ, as correct ones do under load, a hung third delays the query by its 5 s timeout. Equal votes wait no longer than before. STUCK-92 removed that wait for rising counters and close estimates.
 
 **Limit.** If the third request fails or times out, the median of two still counts, because an error would stop a busy chain's clients whenever one of three endpoints is down. A false result then takes two faulty endpoints.

@@ -25,13 +25,13 @@ The table has each promise that is now weaker or replaced. The others are unchan
 | CLI-5: `--force` takes the first nonce that is not final | A recorded payment keeps its nonce, and the stuck ones below it are cancelled | STUCK-8 |
 | CLI-8: a repeated command is a new payment once the old one is final and an hour old | It resumes the record at any age | PAY-9 |
 | CLI-9: `cancel` exits 0 or 1, also on another machine | It exits 3 while a waiting command may sign again, and reports `pruned` if nobody can tell | PAY-27; STUCK-10 |
-| CLI-13: one endpoint changes no result; three are needed for estimates and counters | Three are also needed for a claim of missing blocks, and a disputed revert reason is omitted. If two answers differ, a hung third endpoint delays the query by up to 5 s | WRONG-62, WRONG-39 and KNOWN-16 |
+| CLI-13: one endpoint changes no result; three are needed for estimates and counters | Three are also needed for a claim of missing blocks, and a disputed revert reason is omitted. If two answers keep differing, other than as rising counters or estimates within 1/16, a hung third endpoint delays the query by up to 6.5 s. While the third is slow, one endpoint can raise a gas limit or fee cap by 1/16 | WRONG-62, STUCK-92, WRONG-39 and KNOWN-16 |
 | CLI-16: credentials in URLs are sent as HTTP Basic | Only over `https`, or to a loopback host | KNOWN-18 |
 | SDK-2, and its introduction: no node is trusted | None is trusted with proved answers, and the others are compared | KNOWN-2 and KNOWN-16. The old sentence contradicted the list of unproved answers |
 | SDK-4: each `sendMessage` is one new payment | With `onSigned`, it does not sign again after losing its nonce | PAY-27 |
 | SDK-5: an unresolved payment can still execute | It may also have executed | KNOWN-2 |
 | SDK-6: `cancelPayment` gives `cancelled` or `tooLate`, and fills unused lower nonces | It also cancels lower stuck payments. A wallet's transaction that nobody shows is unresolved until its deadline | PAY-6 and STUCK-8; KNOWN-2 |
-| SDK-10: a hung endpoint delays no request | A transaction of `createTransport` gives each of the first two endpoints 250 ms more | PAY-43 |
+| SDK-10: a hung endpoint delays no request | A transaction of `createTransport` gives each of the first two endpoints 250 ms more. If two unproved answers differ in three attempts, other than as rising counters or estimates within 1/16, a hung third endpoint delays the request by its timeout | PAY-43, WRONG-62, STUCK-92 and STUCK-93 |
 | SDK-12: viem's actions survive one faulty endpoint | Unchanged, but equal transfers of two processes can share a receipt, as a known issue. The bytes of a transaction that was prepared twice succeed only once | PAY-43. Not weaker: 8b6a3d3 gave them one nonce too; PAY-46 |
 | EXP-3: an outage is named with its duration | The duration can be a lower bound | WRONG-17 |
 | OPS-1, OPS-7: the first block needs all validators, and nodes resume after a stop | After a stop of over 5 s, and at the first start, a validator waits up to 20 s before it votes | WRONG-10 and LOSS-27 |

@@ -226,8 +226,18 @@ impl Client {
             let (identity, counters) = tokio::join!(self.check_identity(&rpc, chain), request(rpc.clone()));
             identity.and(counters)
         };
-        Ok(compute_medians(&self.get_endpoints(chain)?.fetch_votes(fetch_vote).await?))
+        Ok(compute_medians(&self.get_endpoints(chain)?.fetch_votes(are_counters_at_most, fetch_vote).await?))
     }
+}
+
+/// Returns whether `limits` has every entry of `vote`, with no lower counter.
+fn are_counters_at_most<K: Ord, V: Ord, const N: usize>(
+    vote: &BTreeMap<K, [V; N]>,
+    limits: &BTreeMap<K, [V; N]>,
+) -> bool {
+    vote.iter().all(|(key, counters)| {
+        limits.get(key).is_some_and(|limits| counters.iter().zip(limits).all(|(counter, limit)| counter <= limit))
+    })
 }
 
 /// Returns the upper median of each counter of `votes`. A missing entry counts as zeros, and one that most votes lack is omitted.

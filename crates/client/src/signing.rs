@@ -68,6 +68,12 @@ fn select_median<T: Copy + Ord>(mut values: Vec<T>) -> T {
     values[values.len() / 2]
 }
 
+/// Returns whether `estimate` exceeds `limit` by at most 1/16. A gas limit or fee cap is only a maximum, so that is harmless.
+fn is_within_tolerance<T: Copy + Into<Amount>>(estimate: &T, limit: &T) -> bool {
+    let (estimate, limit): (Amount, Amount) = ((*estimate).into(), (*limit).into());
+    estimate <= limit + limit / 16
+}
+
 impl Client {
     /// Returns a sufficient gas limit for `request`, or the reason why it would revert.
     pub async fn estimate_gas(&self, sender: Address, request: &TransactionRequest) -> Result<u64, ClientError> {
@@ -79,7 +85,7 @@ impl Client {
             call["maxPriorityFeePerGas"] = json!(U256::from(self.options.priority_fee));
         }
         let call = &call;
-        let estimates = self.get_endpoints(request.chain)?.fetch_votes(|rpc| async move {
+        let estimates = self.get_endpoints(request.chain)?.fetch_votes(is_within_tolerance, |rpc| async move {
             Ok(rpc.request::<U64, _>("eth_estimateGas", (call, "pending")).await?.to::<u64>())
         });
         Ok(select_median(estimates.await?).min(MAX_TRANSACTION_GAS))
@@ -88,7 +94,7 @@ impl Client {
     /// Returns a fee cap for `chain` that outlasts half a minute of a flood. A transaction pays only its block's base fee
     /// and [`crate::ClientOptions::priority_fee`].
     pub async fn fetch_fee_cap(&self, chain: ChainId) -> Result<Amount, ClientError> {
-        let prices = self.get_endpoints(chain)?.fetch_votes(|rpc| async move {
+        let prices = self.get_endpoints(chain)?.fetch_votes(is_within_tolerance, |rpc| async move {
             Ok(rpc.request::<U64, _>("eth_gasPrice", jsonrpsee::rpc_params![]).await?.to::<Amount>())
         });
         let price = select_median(prices.await?);

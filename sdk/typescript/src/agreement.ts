@@ -100,6 +100,18 @@ function selectMedian(method: string, answers: Answer[]): Answer | undefined {
 }
 
 /**
+ * Returns whether a false one among `answers` would be a harmless median: estimates differ by at most 1/16, or no
+ * counter is below any of `earlierAnswers`, so that the lowest is between two correct ones.
+ */
+function isMedianBounded(method: string, answers: Answer[], earlierAnswers: Answer[]): boolean {
+  const isEstimate = ESTIMATE_METHODS.includes(method);
+  const references = isEstimate ? answers : earlierAnswers;
+  if ([answers, references].some((list) => list.length < 2 || list.some(({ error }) => error))) return false;
+  const limits = answers.map(({ result }) => BigInt(result) + (isEstimate ? BigInt(result) / 16n : 0n));
+  return references.every(({ result }) => limits.every((limit) => BigInt(result) <= limit));
+}
+
+/**
  * Returns the value of `fetchValue` on which two endpoints agree, or that of the only one that does not fail, or else
  * null. An endpoint whose value is null lags, and is asked again. In the last attempt it counts as failed.
  */
@@ -111,15 +123,16 @@ export async function findAgreedValue<T>(
     groupAnswers(answers.filter(({ result }) => result !== null))[0] ?? [];
   for (const delayMs of LAG_RETRY_DELAYS_MS) {
     if (delayMs > 0) await sleep(delayMs);
+    const isLast = delayMs === LAG_RETRY_DELAYS_MS.at(-1);
     const answers = await endpoints
       .query<Answer>({
         subject: "an unproved value",
         fetchReply: async (connection) => ({ result: await fetchValue(connection) }),
         countMissing: (answers) => 2 - findLargestGroup(answers).length,
+        isDisputed: (answers) => isLast && answers.filter(({ result }) => result !== null).length >= 2,
       })
       .catch(() => []);
     const group = findLargestGroup(answers);
-    const isLast = delayMs === LAG_RETRY_DELAYS_MS.at(-1);
     const answerCount = answers.filter(({ result }) => result !== null || !isLast).length;
     if (group.length >= Math.min(2, answerCount)) return group[0]?.result ?? null;
   }
@@ -149,6 +162,12 @@ export async function fetchAgreedResult(
     return 2 - largest.length;
   };
   let [answers, pinnedParams]: [Answer[], unknown[]] = [[], params];
+  // Fills differ while the price moves. After the error, the transport repeats the request with median limits.
+  const { gas, maxFeePerGas, gasPrice } = params[0] ?? {};
+  const hasFallback = method === "eth_fillTransaction" && !(gas && (maxFeePerGas || gasPrice));
+  const earlierAttempts: Answer[][] = [[]];
+  const isBounded = (answers: Answer[]) =>
+    method in MEDIANS && earlierAttempts.some((earlierAnswers) => isMedianBounded(method, answers, earlierAnswers));
   for (const delayMs of RETRY_DELAYS_MS) {
     if (delayMs > 0) await sleep(delayMs);
     if (delayMs > 0 && (method === "eth_getLogs" || params.includes("latest"))) {
@@ -166,7 +185,8 @@ export async function fetchAgreedResult(
       fetchReply: (connection) => fetchAnswer(connection, method, pinnedParams).catch(recordPruning),
       countMissing,
       // Correct endpoints differ for a moment after each block, so only the last attempt waits for a hung one.
-      isDisputed: (answers) => method in MEDIANS && delayMs === RETRY_DELAYS_MS.at(-1) && answers.length >= 2,
+      isDisputed: (answers) =>
+        delayMs === RETRY_DELAYS_MS.at(-1) && answers.length >= 2 && !hasFallback && !isBounded(answers),
       ...(method === "eth_getTransactionReceipt" && RECEIPT_HOLD),
     });
     const isCheckable = ESTIMATE_METHODS.includes(method) || (checkLoneResult && !answers[0].error);
@@ -181,13 +201,15 @@ export async function fetchAgreedResult(
     const [groups, refusals] = [groupAnswers(answers), listSimilarRefusals(answers)];
     const agreed = groups.length === 1 ? answers : groups.find((group) => group.length >= 2 && !isNull(group[0]));
     const refusal = refusals.length >= 2 ? refusals[refusals.length >> 1] : undefined;
-    // One endpoint can choose the median of two, so that needs every other endpoint to have failed.
+    // One endpoint can choose the median of two, so that must be bounded, or every other endpoint must have failed.
     const hasMedian =
-      method in MEDIANS && (countMissing(answers) <= 0 || answers.length + failureCount === endpoints.count);
+      method in MEDIANS &&
+      (countMissing(answers) <= 0 || isBounded(answers) || answers.length + failureCount === endpoints.count);
     const answer = agreed?.[0] ?? refusal ?? (hasMedian ? selectMedian(method, answers) : undefined);
     if (answer?.error) throw answer.error;
     if (answer && answers.length === 1) await checkLoneResult?.(answer.result);
     if (answer) return answer.result;
+    earlierAttempts.push(answers);
   }
   if (answers.filter(isNull).length >= 2) return null;
   throw new EndpointError([], `no two endpoints of ${escapeText(endpoints.entry.name)} agree on ${method}`);

@@ -9,7 +9,7 @@ import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { encodeEventTopics, toFunctionSelector, zeroHash } from "viem";
 import { gatewayAbi, gatewayAddress } from "../src/abi.js";
-import { fetchAgreedResult } from "../src/agreement.js";
+import { fetchAgreedResult, findAgreedValue } from "../src/agreement.js";
 import { Endpoint } from "../src/endpoint.js";
 import { Endpoints } from "../src/endpoints.js";
 import { getChain, InterlaneClient } from "../src/index.js";
@@ -87,6 +87,34 @@ test("numbers that differ for a moment do not wait for a hung endpoint", { timeo
   laggingCount = 1;
   const later = new Endpoints(endpoints.network, endpoints.entry, ENDLESS_TIMEOUT_MS);
   assert.equal(await fetchAgreedResult(later, "eth_blockNumber"), "0x2");
+});
+
+test("rising counters and close estimates do not wait for a hung endpoint", { timeout: 60_000 }, async (context) => {
+  let requestCount = 0;
+  const createAnswer = (estimate: string) => (method: string) =>
+    method === "eth_blockNumber" ? `0x${(++requestCount).toString(16)}` : estimate;
+  const endpoints = await startEndpoints(context, [createAnswer("0x100"), createAnswer("0x110"), neverAnswer], 2000);
+  await fetchAgreedResult(endpoints, "eth_blockNumber");
+  const later = new Endpoints(endpoints.network, endpoints.entry, ENDLESS_TIMEOUT_MS);
+  assert.equal(Number(await fetchAgreedResult(later, "eth_blockNumber")), requestCount - 1);
+  assert.equal(await fetchAgreedResult(later, "eth_estimateGas"), "0x110");
+  assert.equal(await fetchAgreedResult(later, "eth_gasPrice"), "0x100");
+  await assert.rejects(fetchAgreedResult(later, "eth_fillTransaction", [{}]), /no two endpoints/);
+});
+
+test("an endpoint that once timed out completes an agreement", { timeout: 60_000 }, async (context) => {
+  const queries = [
+    (endpoints: Endpoints) => fetchAgreedResult(endpoints, "eth_getBalance"),
+    (endpoints: Endpoints) => findAgreedValue(endpoints, ({ request }) => request("eth_getBalance")),
+  ];
+  for (const fetchBalance of queries) {
+    let answer = neverAnswer;
+    const answers: Answer[] = [() => "0xff", () => "0x1", (method, params) => answer(method, params)];
+    const endpoints = await startEndpoints(context, answers, 2000);
+    await fetchAgreedResult(endpoints, "eth_blockNumber");
+    answer = () => setTimeout(1500, "0x1");
+    assert.equal(await fetchBalance(new Endpoints(endpoints.network, endpoints.entry, ENDLESS_TIMEOUT_MS)), "0x1");
+  }
 });
 
 test("one endpoint's null is not a denial", async (context) => {

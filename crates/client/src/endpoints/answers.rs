@@ -61,7 +61,36 @@ impl Endpoints {
 
     /// Returns unproved results: two equal ones, or three, or as many as there are. One false result can therefore
     /// be neither the median nor the most frequent one, unless all but two endpoints fail or time out.
-    pub async fn fetch_votes<T: PartialEq, F>(&self, request: impl Fn(HttpClient) -> F) -> Reply<Vec<T>>
+    ///
+    /// The caller takes the upper of two different votes. They need no third if `is_at_most` holds between each of
+    /// them and each of two votes of the same or a later attempt, because one of those is correct.
+    pub async fn fetch_votes<T: PartialEq, F>(
+        &self,
+        is_at_most: impl Fn(&T, &T) -> bool,
+        request: impl Fn(HttpClient) -> F,
+    ) -> Reply<Vec<T>>
+    where
+        F: Future<Output = Reply<T>>,
+    {
+        let start = Instant::now();
+        let votes = self.collect_votes(&request, is_lone_vote_disputed).await?;
+        let is_bounded = |limits: &[T]| votes.iter().all(|vote| limits.iter().all(|limit| is_at_most(vote, limit)));
+        if !is_tied(&votes) || self.0.len() == 2 || is_bounded(&votes) {
+            return Ok(votes);
+        }
+        while start.elapsed() < MAX_LAG {
+            sleep(MIN_RETRY_DELAY + start.elapsed() / 4).await;
+            let later_votes = self.collect_votes(&request, is_lone_vote_disputed).await?;
+            if !is_tied(&later_votes) {
+                return Ok(later_votes);
+            } else if is_bounded(&later_votes) {
+                return Ok(votes);
+            }
+        }
+        self.collect_votes_with_tie_breaker(request).await
+    }
+
+    async fn collect_votes_with_tie_breaker<T: PartialEq, F>(&self, request: impl Fn(HttpClient) -> F) -> Reply<Vec<T>>
     where
         F: Future<Output = Reply<T>>,
     {
@@ -100,12 +129,11 @@ impl Endpoints {
         F: Future<Output = Reply<T>>,
     {
         // Correct endpoints differ for a moment after each block, so two votes wait for a third only in the last attempt.
-        let is_disputed = |replies: &[Reply<T>]| replies.iter().flatten().count() == 1 && is_vote_disputed(1, replies);
         let start = Instant::now();
         let attempt_query = || async {
-            let mut result = self.collect_votes(&request, is_disputed).await;
-            if start.elapsed() >= RETRY_TIMEOUT && matches!(result.as_deref(), Ok([first, second]) if first != second) {
-                result = self.fetch_votes(&request).await;
+            let mut result = self.collect_votes(&request, is_lone_vote_disputed).await;
+            if start.elapsed() >= RETRY_TIMEOUT && result.as_deref().is_ok_and(is_tied) {
+                result = self.collect_votes_with_tie_breaker(&request).await;
             }
             let mut votes = match result {
                 Ok(votes) => votes,
@@ -245,6 +273,14 @@ impl Endpoints {
 /// votes, or one vote and one refusal.
 fn is_vote_disputed<T>(vote_count: usize, replies: &[Reply<T>]) -> bool {
     vote_count >= 2 || (vote_count == 1 && count_refusals(replies) == 1)
+}
+
+fn is_lone_vote_disputed<T>(replies: &[Reply<T>]) -> bool {
+    replies.iter().flatten().count() == 1 && is_vote_disputed(1, replies)
+}
+
+fn is_tied<T: PartialEq>(votes: &[T]) -> bool {
+    matches!(votes, [first, second] if first != second)
 }
 
 fn count_refusals<T>(replies: &[Reply<T>]) -> usize {

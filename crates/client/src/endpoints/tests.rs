@@ -61,7 +61,7 @@ impl MockChain {
     async fn send_requests(&self) -> Vec<usize> {
         self.endpoints.fetch_answers(1, |rpc| self.respond(rpc)).await.unwrap();
         self.endpoints.fetch_answers(2, |rpc| self.respond(rpc)).await.unwrap();
-        self.endpoints.fetch_votes(|rpc| self.respond(rpc)).await.unwrap();
+        self.endpoints.fetch_votes(PartialOrd::le, |rpc| self.respond(rpc)).await.unwrap();
         self.endpoints.find_answer(|rpc| self.respond(rpc)).await.unwrap();
         self.asked_indexes.take()
     }
@@ -141,9 +141,26 @@ fn create_recovered_chain(second: Behavior, third: Behavior) -> MockChain {
 async fn two_different_votes_wait_for_a_slow_or_recovered_third() {
     let slow_chain = MockChain::new(&[Answer(Some(8), 0), Answer(Some(7), 1200), Answer(Some(7), 2600)]);
     for chain in [slow_chain, create_recovered_chain(CORRECT, Answer(Some(7), 150))] {
-        let votes = chain.endpoints.fetch_votes(|rpc| chain.respond(rpc)).await.unwrap();
-        assert_eq!(votes, [Some(8), Some(7), Some(7)]);
+        let mut votes = chain.endpoints.fetch_votes(PartialOrd::le, |rpc| chain.respond(rpc)).await.unwrap();
+        votes.sort_unstable();
+        assert_eq!(votes, [Some(7), Some(7), Some(8)]);
     }
+}
+
+#[tokio::test]
+async fn close_votes_do_not_wait_for_a_hung_endpoint() {
+    let chain = create_recovered_chain(CORRECT, Hung);
+    let is_at_most = |vote: &Option<u64>, limit: &Option<u64>| *vote <= limit.map(|limit| limit + 1);
+    let votes = chain.endpoints.fetch_votes(is_at_most, |rpc| chain.respond(rpc));
+    assert_eq!(tokio::time::timeout(Duration::from_secs(60), votes).await.unwrap().unwrap(), [Some(8), Some(7)]);
+}
+
+#[tokio::test]
+async fn rising_counters_do_not_wait_for_a_hung_endpoint() {
+    let chain = create_recovered_chain(CORRECT, Hung);
+    let fetch_request_count = async |rpc| chain.respond(rpc).await.map(|_| chain.asked_indexes.borrow().len());
+    let votes = chain.endpoints.fetch_votes(PartialOrd::le, fetch_request_count);
+    assert_eq!(tokio::time::timeout(Duration::from_secs(60), votes).await.unwrap().unwrap(), [1, 2]);
 }
 
 #[tokio::test]
@@ -181,7 +198,7 @@ async fn a_momentary_difference_does_not_wait_for_a_hung_endpoint() {
 #[tokio::test]
 async fn one_answer_does_not_outweigh_the_others_refusals() {
     for chain in list_placements(CORRECT, Refuse(ErrorCode::ExecutionReverted), 4) {
-        let error = chain.endpoints.fetch_votes(|rpc| chain.respond(rpc)).await.unwrap_err();
+        let error = chain.endpoints.fetch_votes(PartialOrd::le, |rpc| chain.respond(rpc)).await.unwrap_err();
         assert!(error.has_code(ErrorCode::ExecutionReverted));
     }
     for chain in list_placements(ABSENT, Refuse(ErrorCode::PrunedHistory), 4) {
