@@ -240,3 +240,18 @@ For `lies.rs`, `check.ts`, `mutations.ts` and `load.ts`, it read the whole chang
 
 Each row of the README's known issues has an expected failure that `scripts/test.sh` runs, except **KNOWN-14**, and each expected failure has a row.
 SEC-48 shares those of KNOWN-10, and has none of its own. Each bug from STUCK-64 on has a journal file.
+
+## After 184a2ef
+
+The model testers of each fix, who wrote none of it, read the existing tests that it changed, and ran none of them.
+
+| Change | Verdict |
+|---|---|
+| The runner's comparison of polled results (WRONG-60) | The first fix was **weaker**, and was tightened to the outcome that the return states. The tightening was not reviewed |
+| The explorer's unit test of `select_newest` (WRONG-61) | Deleted with the function. Its case of a postdated message had no replacement, and now has one |
+| `nodes_with_a_retention_restore_their_blocks_if_no_storage_node_has_a_retention_setting` (LOSS-39) | **Narrower**: it sets the retention before the history. [LOSS-39](LOSS-39-snapshot-spacing.md) has the rest |
+| The notice's tests (SEC-49, STUCK-74), and the seed of STUCK-82 | None is weaker; three lost `should_panic`. The test of a half-full cap now passes by the input's age, and the cap's condition in bytes has no test |
+| The other tests of storage, the clients and `host` | As strict or stricter |
+
+`two_clients_drive_a_prepared_network_once` failed `runner:unresponsive-nodes` once, at a load average of about 250. With 14 busy loops on its two cores it failed 1 of 3 runs, because
+an endpoint's requests timed out; with 6 or none, 0 of 6. The test is unchanged, but now prints the report's notes.

@@ -141,7 +141,9 @@ async fn two_clients_drive_a_prepared_network_once() {
             ["runner:unresponsive-nodes", "passed"],
             ["runner:admitted-not-finalized", "passed"],
             ["runner:unreported-results", "passed"]
-        ]
+        ],
+        "notes: {}",
+        report["notes"]
     );
     assert!(report["offered_tps"].as_f64() > Some(100.0), "the report lacks the operations of one client");
 
