@@ -23,6 +23,8 @@ const DIRECTORY_NAME: &str = "older";
 const MANIFEST_NAME: &str = "retentions.v1";
 /// The limit of a setting. The margin of a far larger value would saturate, and leave no spacing.
 const MAX_RETENTION_MS: u64 = i64::MAX as u64;
+/// For one verifier and chain. It exceeds three series and one from before a raise of the retention.
+const MAX_SNAPSHOT_COUNT: usize = 48;
 /// The margin is a quarter of the retention, but up to this value it is the whole retention, so that it spans two uploads.
 const MIN_MARGIN_MS: u64 = 3_600_000;
 
@@ -129,7 +131,8 @@ impl OlderSnapshots {
         };
         // Otherwise, a verifier could add one false height for each retention that it announces.
         let is_second_ahead = height > head_height && kept_heights.last().is_some_and(|&last| last > head_height);
-        if self.list_windows(signer, head_height).iter().any(is_selected) && !is_second_ahead {
+        let has_capacity = kept_heights.len() < MAX_SNAPSHOT_COUNT && !is_second_ahead;
+        if has_capacity && self.list_windows(signer, head_height).iter().any(is_selected) {
             let directory = self.parent.open_subdirectory(DIRECTORY_NAME)?;
             directory.write_file(&format_file_name(descriptor), &encode_stored(descriptor))?;
             self.descriptors.lock().insert(key, descriptor.clone());
@@ -137,13 +140,16 @@ impl OlderSnapshots {
         Ok(())
     }
 
-    /// Deletes each descriptor of `chain` that is, in every window, expired or not the first of its interval.
+    /// Deletes each descriptor of `chain` that has expired in one window, unless it is the first of its interval in another.
+    ///
+    /// After a raise of the retention, the first of a longer interval can lack its inputs. So the others stay until they expire.
     pub fn remove_unselected(&self, chain: ChainId, head_height: Height) -> io::Result<()> {
         let mut intervals = BTreeSet::new();
         for descriptor in self.list_descriptors(chain) {
             let key @ (_, height, signer) = build_key(&descriptor);
-            let mut is_selected = false;
-            for (index, window) in self.list_windows(signer, head_height).into_iter().enumerate() {
+            let windows = self.list_windows(signer, head_height);
+            let mut is_selected = !windows.is_empty() && windows.iter().all(|window| height >= window.min_height);
+            for (index, window) in windows.into_iter().enumerate() {
                 is_selected |=
                     height >= window.min_height && intervals.insert((signer, index, height / window.spacing));
             }

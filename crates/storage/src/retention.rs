@@ -87,12 +87,19 @@ pub(crate) async fn maintain_segments(node: Arc<StorageNode>) {
             let progress = node.progress.lock().clone();
             node.batches.write_progress(&progress)?;
             node.batches.flush_indexes()?;
-            prune_segments(node, progress.height)
+            prune_segments(node, progress.height)?;
+            remove_older_snapshots(node)
         });
         if let Err(error) = maintenance.await {
             warn!(%error, "maintenance of the batch storage failed");
         }
     }
+}
+
+/// An older snapshot must not outlast its batches while nothing is uploaded, because a longer retention would select it again.
+fn remove_older_snapshots(node: &StorageNode) -> io::Result<()> {
+    let (registry, Some(head_height)) = (node.get_registry(), node.find_head_height()) else { return Ok(()) };
+    node.iter_rollups(&registry).try_for_each(|(_, spec)| node.snapshots.older.remove_unselected(spec.id, head_height))
 }
 
 fn prune_segments(node: &StorageNode, finalized_height: Height) -> io::Result<()> {

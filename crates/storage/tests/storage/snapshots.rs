@@ -148,6 +148,25 @@ fn a_member_keeps_a_snapshot_for_the_retention_that_a_verifier_announced_before_
 }
 
 #[test]
+fn a_raised_retention_keeps_the_older_snapshots_that_have_their_batches_and_no_other() {
+    Simulation::run(1, |simulation| async move {
+        let mut group = Group::start(simulation.clone(), Some(4_000)).await;
+        assert_replayable_snapshot(&group, 4_000).await;
+        let uploaded = list_older_heights(&group, &group.keys.verifiers[0]).await;
+        // The oldest snapshot expires while nothing is uploaded.
+        simulation.sleep(Duration::from_secs(3)).await;
+        let expected = list_older_heights(&group, &group.keys.verifiers[0]).await;
+        assert!((2..uploaded.len()).contains(&expected.len()), "{uploaded:?}, then {expected:?}");
+
+        group.config.retention_ms = Some(3_600_000);
+        group.restart_member(0).await;
+        let height = group.order_batch(&create_batch(31)).await;
+        group.upload_snapshot(&group.keys.verifiers[0], height, 31).await.unwrap();
+        assert_eq!(list_older_heights(&group, &group.keys.verifiers[0]).await, expected);
+    });
+}
+
+#[test]
 fn false_retentions_keep_a_bounded_number_of_snapshots_and_delete_none_of_another_verifier() {
     Simulation::run(1, |simulation| async move {
         let group = Group::start(simulation.clone(), None).await;
