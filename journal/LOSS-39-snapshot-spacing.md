@@ -19,13 +19,14 @@ Rejected by reasoning:
 - Using only the node's settings. A storage node with its own file does not know the others' retention.
 - Spacing that grows with age, which needs no setting. It keeps about 35 snapshots of each verifier for a week instead of 11, and adds snapshots to every network without retention.
 
-**Limit.** If no node had a retention before the loss, there is no older snapshot. Nothing is pruned then, so a rebuild without `retention_ms` recomputes everything.
+**Still open.** If no node had a retention before the loss, there is no older snapshot. Nothing is pruned then, so a rebuild without `retention_ms` recomputes everything.
+The fix above was built and run against this case, and does not cover it. `nodes_that_get_the_first_retention_at_their_rebuild_restore_their_blocks`, the original test, is expected to fail.
 
 **Tests.** These were seen failing with their part of the fix disabled:
 
 - `a_member_keeps_a_snapshot_for_the_retention_that_a_verifier_announced_before_its_restart`.
 - `false_retentions_keep_a_bounded_number_of_snapshots_and_delete_none_of_another_verifier`, without either bound.
-- `nodes_with_a_retention_restore_their_blocks_if_no_storage_node_has_a_retention_setting`. Its setup changed: the rollup nodes now have their retention before the loss. Before, only the rebuilt nodes had it, which is the limit above.
+- `nodes_with_a_retention_restore_their_blocks_if_no_storage_node_has_a_retention_setting`. Its setup changed: the rollup nodes now have their retention before the loss. Before, only the rebuilt nodes had it, which is the open case above.
 
 `a_member_with_a_longer_retention_keeps_a_snapshot_within_the_margin_of_the_other_nodes` was an expected failure, and passes.
 
@@ -37,4 +38,4 @@ On real processes, all four rollup nodes were wiped after about 5 minutes, and e
 | 40 s on the rollup nodes only | 0 on every node | 10 on every node |
 | 40 s, and `storage.retention_ms` of 20 minutes | 0 on every node | 10, 10, 9 and 9. By calculation, the oldest was about 40 s old by then. A second pair of runs asked for the newest 6, and got 0 before and 6 after on every node. Three more runs passed but show nothing: on a loaded machine their log was too short to be pruned |
 
-**Cost.** Nothing with equal retentions or none. Otherwise up to 11 more snapshots of each verifier for each further retention, at most 33 in all. One more peer method, and a list of older snapshots is read up to 256 entries instead of 64.
+**Cost.** Nothing with equal retentions or none. Otherwise up to 11 more snapshots of each verifier for each further retention, at most 33 in all, or 48 after a raise. One more peer method, and a list of older snapshots is read up to 256 entries instead of 64.

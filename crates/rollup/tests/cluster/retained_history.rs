@@ -151,6 +151,24 @@ fn nodes_with_a_retention_restore_their_blocks_if_no_storage_node_has_a_retentio
     });
 }
 
+// Expected to fail: LOSS-39 in the README's known issues.
+#[test]
+#[should_panic(expected = "LOSS-39")]
+fn nodes_that_get_the_first_retention_at_their_rebuild_restore_their_blocks() {
+    let configure = |config: &mut interlane_rollup::Config| {
+        upload_often_with_short_retention(config);
+        config.retention = None;
+    };
+    run_configured_cluster(configure, async |mut cluster| {
+        let number = produce_retained_block(&mut cluster).await;
+        // Only the rebuilt nodes start with this setting.
+        cluster.config.retention = Some(Duration::from_millis(RETENTION_MS));
+        rebuild_hosts(&mut cluster, &ROLLUP_HOSTS).await;
+        cluster.sleep_ms(8_000).await;
+        assert!(get_earliest_number(&cluster, OPERATOR) <= number, "LOSS-39");
+    });
+}
+
 /// Lets only the first storage node list its older snapshots, and replaces all verifiers by the operator, which it then
 /// rebuilds. `prepare` runs before that rebuild. The operator must restore its blocks within `timeout`.
 fn assert_replay_from_former_verifiers(
