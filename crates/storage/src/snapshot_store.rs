@@ -218,7 +218,11 @@ impl SnapshotStore {
             let previous_keys = self.list_descriptor_keys();
             for descriptor in accepted {
                 let signer = descriptor.signature.signer;
-                self.older.add_descriptor(&descriptor, head_height.unwrap_or(0))?;
+                // After an outage and a raise of the retention, the replaced snapshot is the only start before this one.
+                let replaced = self.list_descriptors(chain).into_iter().find(|held| held.signature.signer == signer);
+                for candidate in replaced.iter().chain([&descriptor]) {
+                    self.older.add_descriptor(candidate, head_height.unwrap_or(0))?;
+                }
                 self.directory.write_file(&format_descriptor_name(chain, signer), &encode_stored(&descriptor))?;
                 self.insert_complete(descriptor);
                 offers.remove(&signer);

@@ -167,6 +167,22 @@ fn a_raised_retention_keeps_the_older_snapshots_that_have_their_batches_and_no_o
 }
 
 #[test]
+fn a_raised_retention_keeps_the_last_snapshot_from_before_a_long_outage() {
+    Simulation::run(1, |simulation| async move {
+        let mut group = Group::start(simulation.clone(), Some(1_000)).await;
+        let (verifier, first_height) = (group.keys.verifiers[0].clone(), group.order_batch(&create_batch(1)).await);
+        group.upload_snapshot(&verifier, first_height, 1).await.unwrap();
+        simulation.sleep(Duration::from_secs(4)).await;
+        assert_eq!(list_older_heights(&group, &verifier).await, [0; 0]);
+
+        group.config.retention_ms = Some(3_600_000);
+        group.restart_member(0).await;
+        group.upload_snapshot(&verifier, group.order_batch(&create_batch(2)).await, 2).await.unwrap();
+        assert_eq!(list_older_heights(&group, &verifier).await, [first_height]);
+    });
+}
+
+#[test]
 fn false_retentions_keep_a_bounded_number_of_snapshots_and_delete_none_of_another_verifier() {
     Simulation::run(1, |simulation| async move {
         let group = Group::start(simulation.clone(), None).await;
