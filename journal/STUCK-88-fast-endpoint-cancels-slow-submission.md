@@ -10,7 +10,7 @@ Found by a model tester of [STUCK-84](STUCK-84-slow-link-never-submits.md)'s fix
 
 **Test.** `a_payment_reaches_a_slow_endpoint_although_a_fast_one_discards_it` timed out with the program from before the fix. The case pays in under 10 s, with a refusal and with a discard.
 
-**Cost.** A timeout's message can name one endpoint's refusal although another has admitted the transaction.
+**Cost.** It caused [WRONG-65](WRONG-65-refusal-explains-timeout.md), which is fixed.
 
 **Not changed or reproduced.** A delivery of `--relay`, and a cancellation's first replacement of gapped transactions, still wait only 1 s for the last endpoint.
 A delivery needs no check of identity, but a new connection's handshake could use up that second.

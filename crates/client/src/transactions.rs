@@ -10,6 +10,7 @@ use interlane_execution::{Transaction, TransactionError, Wallet};
 use interlane_primitives::{Address, ChainId, Hash};
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
+use parking_lot::Mutex;
 use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -160,6 +161,8 @@ impl Client {
 
     /// Submits `transaction` to two endpoints, and then to each one in every retry interval. Neither the end of an
     /// interval nor another endpoint's reply cancels such a request, because its round trips can take longer.
+    ///
+    /// A refusal explains a timeout only if no endpoint has admitted `transaction` in the last three intervals.
     pub(crate) async fn resubmit_transaction(
         &self,
         transaction: &SignedTransaction,
@@ -167,9 +170,18 @@ impl Client {
     ) -> Result<(), ClientError> {
         let (endpoints, interval) = (self.get_endpoints(transaction.chain)?, self.get_retry_interval());
         let next_attempt = Instant::now() + interval;
-        self.submit_transaction(transaction).await.unwrap_or_else(|error| last_failure.record_error(error));
+        let result = self.submit_transaction(transaction).await.map_err(|error| last_failure.record_error(error));
+        let admitted_at = &Mutex::new(result.ok().map(|()| Instant::now()));
         sleep_until(next_attempt).await;
-        let submit = |rpc| async move { self.submit_bytes(rpc, transaction).await.map(|()| None::<()>) };
+        let submit = |rpc| async move {
+            match self.submit_bytes(rpc, transaction).await {
+                Ok(()) => *admitted_at.lock() = Some(Instant::now()),
+                Err(ClientError::Refused { .. })
+                    if admitted_at.lock().is_some_and(|at| at.elapsed() < 3 * interval) => {}
+                Err(error) => return Err(error),
+            }
+            Ok(None::<()>)
+        };
         endpoints.poll_each(interval, last_failure, submit, |_| false).await;
         Ok(())
     }

@@ -111,6 +111,18 @@ async fn a_payment_reaches_a_slow_endpoint_although_a_fast_one_discards_it() {
 }
 
 #[tokio::test]
+async fn one_refusal_does_not_explain_the_timeout_of_an_admitted_payment() {
+    let mut devnet = TestDevnet::start().await;
+    devnet.kill_role(Role::Sequencer).await;
+    let mut network = devnet.devnet.network_file.clone();
+    let node = LyingNode::start(&network, 0).await;
+    node.set_answers(vec![(SUBMIT, json!({ "errorCode": -32000 }))]);
+    network.rollups[0].rpc_urls.push(node.url.clone());
+    let output = devnet.run_on_new_machine(&network, &format_send(1, "--timeout 4s")).await;
+    assert!(!output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("mock error"), "{output:?}");
+}
+
+#[tokio::test]
 async fn a_message_is_relayed_over_a_slow_link() {
     let mut devnet = TestDevnet::start().await;
     devnet.kill_role(Role::Relayer).await;
