@@ -65,9 +65,9 @@ async fn a_devnet_that_is_stopped_during_its_start_terminates_its_nodes() {
     let spec = LocalSpec { base_port: workspace.ports.base_port(), block_time_ms: 60_000, ..LocalSpec::default() };
     let directory = workspace.get_path("devnet");
     let config_path = directory.join("config/operator-0.toml");
-    let termination = wait_until(async || std::fs::metadata(directory.join("keys/operator-0/node.pid")));
+    let termination = wait_until(async || std::fs::metadata(directory.join("keys/operator-0/node.pid")).map(|_| ()));
     let recorder = install_recorder(&workspace);
-    let devnet = Devnet::start_until(&recorder, &directory, &spec, None, async { drop(termination.await) }).await;
+    let devnet = Devnet::start_until(&recorder, &directory, &spec, None, termination).await;
     assert!(devnet.unwrap().is_none());
     assert!(config_path.with_added_extension("terminated").exists());
 }
