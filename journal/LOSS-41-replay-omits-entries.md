@@ -10,6 +10,7 @@ A model tester's lead from reading [LOSS-4's replay](LOSS-4-replay-from-older-sn
 If the others are unavailable, later attempts continue although no block is missing any more.
 
 **Limit.** That state is in memory. If the node restarts between the liar's snapshot and the next one, and its oldest block has left the retention, it does not continue.
+This is open, and no fix was attempted. `a_replay_continues_after_a_restart_that_follows_a_faulty_verifiers_snapshot` reproduces it in simulation, and is expected to fail. The same case passes without the restart.
 
 **Test.** `one_verifier_cannot_omit_a_message_from_a_replay`, seen failing without either part.
 

@@ -11,6 +11,8 @@ A validator that refuses its claimed block as pruned, and still claims it afterw
 
 **Limit.** A validator that claims the blocks and never answers for them cannot be told from a stalled one with the last copy. The node then repairs the later batches, but stays unready, names that validator,
 and compares the blocks again after pauses that double up to 10 minutes.
+This is open, and no fix was attempted. `a_member_without_retention_becomes_ready_if_one_validator_never_answers_for_its_claimed_blocks` reproduces it in simulation, and is expected to fail: the node is unready after 120 s.
+The test below requires that wait when no validator answers for the blocks, so a fix must tell the two cases apart or replace that requirement.
 
 **Test.** `a_member_without_retention_passes_the_blocks_that_only_one_validator_falsely_claims`, seen failing without the fix. The tester's case passes on real processes.
 A first version of the test wiped the member, whose own validator then recomputed the pruned blocks, so that repair never stalled.

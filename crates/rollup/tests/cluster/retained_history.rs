@@ -309,62 +309,81 @@ fn an_idle_rollup_restores_the_messages_that_were_resolved_within_the_retention(
     });
 }
 
+/// Rebuilds the operator while the newest snapshot before the retention omits a message. Returns a flag, initially
+/// `is_delayed`, that hides the correct verifiers' snapshots.
+async fn rebuild_with_omitting_snapshot(cluster: &mut Cluster, is_delayed: bool) -> Arc<AtomicBool> {
+    let (retention, correct_hosts) = (cluster.config.retention.take(), &VERIFIERS[..2]);
+    cluster.simulation.kill_process(VERIFIERS[2]);
+    // They supply neither the resolved message nor any block.
+    for host in correct_hosts {
+        cluster.start_host(host).await;
+        cluster.networks[host].intercept_responses::<GetOlderEntries>(Direction::Outgoing, |_, _| Some(None));
+        cluster.networks[host].intercept_responses::<GetOlderBlocks>(Direction::Outgoing, |_, _| {
+            Some(codec::encode(&Vec::<EncodedBlock>::new()).into())
+        });
+    }
+    cluster.wait_for_balance(&ROLLUP_HOSTS[..3], SOURCE, 0).await;
+    cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
+    cluster.sleep_ms(2 * RETENTION_MS + 5_000).await;
+    // The faulty verifier's snapshot becomes the newest before the retention.
+    for host in correct_hosts {
+        cluster.networks[host].intercept_requests::<OfferSnapshot>(Direction::Outgoing, |_, _| None);
+    }
+    let faulty = FaultyVerifier::start(cluster).await;
+    let height = cluster.nodes[OPERATOR].get_base_head().header.height;
+    let chunks = vec![faulty.omit_first_message(cluster)];
+    faulty.upload_snapshot_at(&cluster.keys.genesis.validators, chunks, height).await;
+    // The replay has blocks to execute, of which the first expire before its second attempt.
+    for _ in 0..2 * (RETENTION_MS - 5_000) / 1_000 {
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 1).await;
+        cluster.sleep_ms(480).await;
+    }
+    cluster.start_default_relayer();
+    cluster.wait_for_balance(&ROLLUP_HOSTS[..3], DESTINATION, 1).await;
+
+    // With `is_delayed`, the first attempts lack the correct snapshots.
+    let (is_hidden, faulty_id) = (Arc::new(AtomicBool::new(is_delayed)), cluster.get_node_id(VERIFIERS[2]));
+    for (index, host) in VALIDATORS.into_iter().enumerate() {
+        let is_hidden = is_hidden.clone();
+        cluster.networks[host].intercept_responses::<ListOlderSnapshots>(Direction::Outgoing, move |_, mut list| {
+            let is_hidden = is_hidden.load(Ordering::Relaxed);
+            list.retain(|descriptor| !is_hidden || descriptor.signature.signer == faulty_id);
+            (index > 0 || !is_hidden).then_some(list)
+        });
+    }
+    cluster.sleep_ms(6_000).await;
+    cluster.config.retention = retention;
+    rebuild_hosts(cluster, &[OPERATOR]).await;
+    assert_eq!(get_first_index(cluster, OPERATOR), 1);
+    cluster.sleep_ms(6_000).await;
+    is_hidden
+}
+
 #[test]
 fn one_verifier_cannot_omit_a_message_from_a_replay() {
     for is_delayed in [false, true] {
         run_configured_cluster(upload_often_with_short_retention, async |mut cluster| {
-            let (retention, correct_hosts) = (cluster.config.retention.take(), &VERIFIERS[..2]);
-            cluster.simulation.kill_process(VERIFIERS[2]);
-            // They supply neither the resolved message nor any block.
-            for host in correct_hosts {
-                cluster.start_host(host).await;
-                cluster.networks[host].intercept_responses::<GetOlderEntries>(Direction::Outgoing, |_, _| Some(None));
-                cluster.networks[host].intercept_responses::<GetOlderBlocks>(Direction::Outgoing, |_, _| {
-                    Some(codec::encode(&Vec::<EncodedBlock>::new()).into())
-                });
-            }
-            cluster.wait_for_balance(&ROLLUP_HOSTS[..3], SOURCE, 0).await;
-            cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
-            cluster.sleep_ms(2 * RETENTION_MS + 5_000).await;
-            // The faulty verifier's snapshot becomes the newest before the retention.
-            for host in correct_hosts {
-                cluster.networks[host].intercept_requests::<OfferSnapshot>(Direction::Outgoing, |_, _| None);
-            }
-            let faulty = FaultyVerifier::start(&cluster).await;
-            let height = cluster.nodes[OPERATOR].get_base_head().header.height;
-            let chunks = vec![faulty.omit_first_message(&cluster)];
-            faulty.upload_snapshot_at(&cluster.keys.genesis.validators, chunks, height).await;
-            // The replay has blocks to execute, of which the first expire before its second attempt.
-            for _ in 0..2 * (RETENTION_MS - 5_000) / 1_000 {
-                cluster.send_payments(OPERATOR, SOURCE, SOURCE, 1).await;
-                cluster.sleep_ms(480).await;
-            }
-            cluster.start_default_relayer();
-            cluster.wait_for_balance(&ROLLUP_HOSTS[..3], DESTINATION, 1).await;
-
-            // With `is_delayed`, the first attempts lack the correct snapshots.
-            let (is_hidden, faulty_id) = (Arc::new(AtomicBool::new(is_delayed)), cluster.get_node_id(VERIFIERS[2]));
-            for (index, host) in VALIDATORS.into_iter().enumerate() {
-                let is_hidden = is_hidden.clone();
-                cluster.networks[host].intercept_responses::<ListOlderSnapshots>(
-                    Direction::Outgoing,
-                    move |_, mut list| {
-                        let is_hidden = is_hidden.load(Ordering::Relaxed);
-                        list.retain(|descriptor| !is_hidden || descriptor.signature.signer == faulty_id);
-                        (index > 0 || !is_hidden).then_some(list)
-                    },
-                );
-            }
-            cluster.sleep_ms(6_000).await;
-            cluster.config.retention = retention;
-            rebuild_hosts(&mut cluster, &[OPERATOR]).await;
-            assert_eq!(get_first_index(&cluster, OPERATOR), 1);
-            cluster.sleep_ms(6_000).await;
+            let is_hidden = rebuild_with_omitting_snapshot(&mut cluster, is_delayed).await;
             is_hidden.store(false, Ordering::Relaxed);
             cluster.simulation.wait_until(TIMEOUT, || get_first_index(&cluster, OPERATOR) == 0).await;
             assert_eq!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap().entries.len(), 1);
         });
     }
+}
+
+// Expected to fail: LOSS-41 in the README's known issues.
+#[test]
+#[should_panic(expected = "LOSS-41")]
+fn a_replay_continues_after_a_restart_that_follows_a_faulty_verifiers_snapshot() {
+    run_configured_cluster(upload_often_with_short_retention, async |mut cluster| {
+        let is_hidden = rebuild_with_omitting_snapshot(&mut cluster, true).await;
+        assert_eq!(get_first_index(&cluster, OPERATOR), 1, "a correct snapshot was replayed before the restart");
+        cluster.start_host(OPERATOR).await;
+        is_hidden.store(false, Ordering::Relaxed);
+        cluster.simulation.sleep(TIMEOUT).await;
+        assert_eq!(get_first_index(&cluster, OPERATOR), 0, "LOSS-41: the omitted message was not restored");
+        assert_eq!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap().entries.len(), 1);
+    });
 }
 
 #[test]

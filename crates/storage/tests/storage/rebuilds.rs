@@ -246,30 +246,40 @@ fn a_member_without_retention_passes_a_silent_peer_and_returns_for_its_batches()
     }
 }
 
+/// Starts a group in which every validator has pruned its first blocks.
+async fn start_pruned_group(simulation: &Simulation) -> Group {
+    let mut group = Group::start(simulation.clone(), None).await;
+    group.base_config.retention_ms = Some(0);
+    for index in 0..4 {
+        group.restart_member(index).await;
+        simulation.sleep(MAINTENANCE_DELAY).await;
+    }
+    for &member in &group.members {
+        let fetch_status = async || group.sequencer.call(member, &GetBaseStatus, TIMEOUT).await.unwrap();
+        while fetch_status().await.earliest_height == 0 {
+            assert!(fetch_status().await.head.height < 10_000, "{member} has pruned nothing");
+            simulation.sleep(MAINTENANCE_DELAY).await;
+        }
+    }
+    group
+}
+
+/// Makes the next start of member 3 remove its retention, which resets its progress and leaves its validator pruned.
+async fn prepare_retention_removal(simulation: &Simulation, group: &mut Group) {
+    group.config.retention_ms = Some(3_600_000);
+    group.start_member(3).await;
+    simulation.sleep(MAINTENANCE_DELAY).await;
+    group.config.retention_ms = None;
+}
+
 #[test]
 fn a_member_without_retention_passes_the_blocks_that_only_one_validator_falsely_claims() {
     Simulation::run(8, |simulation| async move {
-        let mut group = Group::start(simulation.clone(), None).await;
-        group.base_config.retention_ms = Some(0);
-        for index in 0..4 {
-            group.restart_member(index).await;
-            simulation.sleep(MAINTENANCE_DELAY).await;
-        }
-        for &member in &group.members {
-            let fetch_status = async || group.sequencer.call(member, &GetBaseStatus, TIMEOUT).await.unwrap();
-            while fetch_status().await.earliest_height == 0 {
-                assert!(fetch_status().await.head.height < 10_000, "{member} has pruned nothing");
-                simulation.sleep(MAINTENANCE_DELAY).await;
-            }
-        }
+        let mut group = start_pruned_group(&simulation).await;
 
         // A validator that does not admit its pruning may hold the last copy of the blocks.
         for admits_pruning in [false, true] {
-            // Removing the retention resets the progress, and leaves the member's validator pruned.
-            group.config.retention_ms = Some(3_600_000);
-            group.start_member(3).await;
-            simulation.sleep(MAINTENANCE_DELAY).await;
-            group.config.retention_ms = None;
+            prepare_retention_removal(&simulation, &mut group).await;
             let faulty = group.members[1];
             let start = group.start_prepared_member(3, |network| {
                 network.intercept_responses::<GetBaseStatus>(Direction::Incoming, move |member, mut status| {
@@ -286,6 +296,32 @@ fn a_member_without_retention_passes_the_blocks_that_only_one_validator_falsely_
                 Err(reason) => !admits_pruning && reason.contains(&format!("node {faulty} may hold")),
             };
             simulation.wait_until(TIMEOUT, has_passed_blocks).await;
+        }
+    });
+}
+
+// Expected to fail: STUCK-87 in the README's known issues.
+#[test]
+#[should_panic(expected = "STUCK-87")]
+fn a_member_without_retention_becomes_ready_if_one_validator_never_answers_for_its_claimed_blocks() {
+    Simulation::run(8, |simulation| async move {
+        let mut group = start_pruned_group(&simulation).await;
+        prepare_retention_removal(&simulation, &mut group).await;
+        let faulty = group.members[1];
+        let start = group.start_prepared_member(3, |network| {
+            network.intercept_responses::<GetBaseStatus>(Direction::Incoming, move |member, mut status| {
+                status.earliest_height = if member == faulty { 0 } else { status.earliest_height };
+                Some(status)
+            });
+            network.intercept_requests::<GetBlocks>(Direction::Outgoing, move |member, request| {
+                (member != faulty).then_some(request)
+            });
+        });
+        let member = start.await;
+        simulation.sleep(6 * TIMEOUT).await;
+        if let Err(reason) = member.get_readiness() {
+            assert!(reason.contains(&format!("node {faulty} may hold")), "{reason}");
+            panic!("STUCK-87: {reason}");
         }
     });
 }
