@@ -11,6 +11,6 @@ A verifier that keeps raising its retention could then add ever more, so it gets
 
 That alone failed the tester's variant with a long outage, in which every older snapshot expires. So a snapshot is considered again when it is replaced. Pruning has kept the inputs of the last one before the outage.
 
-**Test.** `a_raised_retention_keeps_the_older_snapshots_that_have_their_batches_and_no_other`, seen failing without either part. `a_raised_retention_keeps_the_last_snapshot_from_before_a_long_outage` covers the variant, and was not run without its fix. No test reaches the limit of 48. The tester's case and its variant pass on real processes, in one run each.
+**Test.** `a_raised_retention_keeps_the_older_snapshots_that_have_their_batches_and_no_other`, seen failing without either part. `a_raised_retention_keeps_the_last_snapshot_from_before_a_long_outage` covers the variant. It fails if the replaced snapshot is not considered again: the member then lists height 88, from after the outage, instead of 3. No test reaches the limit of 48. The tester's case and its variant pass on real processes, in one run each.
 
 **Cost.** After a raise, the earlier snapshots stay for the new retention.
