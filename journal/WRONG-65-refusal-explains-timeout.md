@@ -6,7 +6,9 @@
 
 **Cause.** Each endpoint's resubmissions recorded their own errors. The broadcast before them had reported one only if no endpoint admitted the bytes.
 
-**Fix.** A refusal is recorded only if no endpoint has admitted the transaction in the last three retry intervals.
+**Failed attempt.** The first fix ignored only refusals. A model tester got the same advice with code -32005, which counts as an unavailable endpoint.
+
+**Fix.** An error is recorded only if no endpoint has admitted the transaction in the last three retry intervals.
 
 **Test.** `one_refusal_does_not_explain_the_timeout_of_an_admitted_payment` fails without the fix.
 

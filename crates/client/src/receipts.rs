@@ -164,14 +164,18 @@ impl Client {
             };
             let is_sufficient = |found: &[Replacement]| get_proved_rival(found).is_some() || found.len() >= quorum;
             let find_replacement = |rpc| self.find_replacement(rpc, transaction);
-            let found = endpoints.poll_each(interval, last_failure, find_replacement, is_sufficient).await;
+            let found = endpoints
+                .poll_each(interval, |error| last_failure.record_error(error), find_replacement, is_sufficient)
+                .await;
             get_proved_rival(&found).unwrap_or(Rival::Unknown)
         };
         // Without a quorum, as with one URL, only the rival's proof decides, so every block is searched.
         let wait_for_rival = async {
             sleep(self.get_retry_interval() * 2).await;
             let find_rival = |rpc| self.find_rival(rpc, transaction);
-            endpoints.poll_each(self.get_retry_interval(), last_failure, find_rival, |_| true).await[0]
+            endpoints
+                .poll_each(self.get_retry_interval(), |error| last_failure.record_error(error), find_rival, |_| true)
+                .await[0]
         };
         let wait_for_pruning = async {
             // Between two consecutive reports, an endpoint that has the history has time to prove the outcome.
@@ -207,7 +211,12 @@ impl Client {
                 result => result,
             }
         };
-        let receipts = endpoints.poll_each(interval.min(MAX_POLL_INTERVAL), last_failure, fetch_receipt, |_| true);
+        let receipts = endpoints.poll_each(
+            interval.min(MAX_POLL_INTERVAL),
+            |error| last_failure.record_error(error),
+            fetch_receipt,
+            |_| true,
+        );
         Ok(receipts.await.swap_remove(0))
     }
 

@@ -162,7 +162,7 @@ impl Client {
     /// Submits `transaction` to two endpoints, and then to each one in every retry interval. Neither the end of an
     /// interval nor another endpoint's reply cancels such a request, because its round trips can take longer.
     ///
-    /// A refusal explains a timeout only if no endpoint has admitted `transaction` in the last three intervals.
+    /// An error explains a timeout only if no endpoint has admitted `transaction` in the last three intervals.
     pub(crate) async fn resubmit_transaction(
         &self,
         transaction: &SignedTransaction,
@@ -174,15 +174,16 @@ impl Client {
         let admitted_at = &Mutex::new(result.ok().map(|()| Instant::now()));
         sleep_until(next_attempt).await;
         let submit = |rpc| async move {
-            match self.submit_bytes(rpc, transaction).await {
-                Ok(()) => *admitted_at.lock() = Some(Instant::now()),
-                Err(ClientError::Refused { .. })
-                    if admitted_at.lock().is_some_and(|at| at.elapsed() < 3 * interval) => {}
-                Err(error) => return Err(error),
-            }
+            self.submit_bytes(rpc, transaction).await?;
+            *admitted_at.lock() = Some(Instant::now());
             Ok(None::<()>)
         };
-        endpoints.poll_each(interval, last_failure, submit, |_| false).await;
+        let record_error = |error| {
+            if admitted_at.lock().is_none_or(|at| at.elapsed() >= 3 * interval) {
+                last_failure.record_error(error);
+            }
+        };
+        endpoints.poll_each(interval, record_error, submit, |_| false).await;
         Ok(())
     }
 

@@ -116,10 +116,15 @@ async fn one_refusal_does_not_explain_the_timeout_of_an_admitted_payment() {
     devnet.kill_role(Role::Sequencer).await;
     let mut network = devnet.devnet.network_file.clone();
     let node = LyingNode::start(&network, 0).await;
-    node.set_answers(vec![(SUBMIT, json!({ "errorCode": -32000 }))]);
     network.rollups[0].rpc_urls.push(node.url.clone());
-    let output = devnet.run_on_new_machine(&network, &format_send(1, "--timeout 4s")).await;
-    assert!(!output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("mock error"), "{output:?}");
+    for code in [-32000, -32005] {
+        node.set_answers(vec![(SUBMIT, json!({ "errorCode": code }))]);
+        let output = devnet.run_on_new_machine(&network, &format_send(1, "--timeout 4s")).await;
+        assert!(
+            !output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("mock error"),
+            "{output:?}"
+        );
+    }
 }
 
 #[tokio::test]

@@ -19,7 +19,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 use self::endpoint::Endpoint;
 pub use self::endpoint::LatencySample;
 pub use self::url::EndpointUrl;
-use crate::client::LastFailure;
 use crate::{ClientError, Verifier};
 
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(25);
@@ -95,13 +94,14 @@ impl Endpoints {
     pub async fn poll_each<T, F>(
         &self,
         interval: Duration,
-        last_failure: &LastFailure,
+        record_error: impl Fn(ClientError),
         request: impl Fn(HttpClient) -> F,
         is_sufficient: impl Fn(&[T]) -> bool,
     ) -> Vec<T>
     where
         F: Future<Output = Reply<Option<T>>>,
     {
+        let record_error = &record_error;
         let (request, mut running, mut results) = (&request, FuturesUnordered::new(), Vec::new());
         for endpoint in &self.0 {
             running.push(async move {
@@ -110,7 +110,7 @@ impl Endpoints {
                     match endpoint.send_request(request).await {
                         Ok(Some(result)) => return result,
                         Ok(None) => {}
-                        Err(error) => last_failure.record_error(error),
+                        Err(error) => record_error(error),
                     }
                     sleep_until(next_poll).await;
                 }
