@@ -14,6 +14,8 @@ While the price moved, payments of both clients took 6 s, and `send --deadline 4
 
 A third endpoint that is not remembered as hung is still asked and awaited as before WRONG-62.
 
+The SDK first took the lower of two close prices. A model tester's liar then made `eth_gasPrice` lower than the base fee, because a node adds only 5.95% to it. It now takes the upper, as the Rust client does.
+
 **Tests.** `close_votes_do_not_wait_for_a_hung_endpoint` and `rising_counters_do_not_wait_for_a_hung_endpoint` in the Rust client;
 "rising counters and close estimates do not wait for a hung endpoint" in `endpoints.test.ts`. All were seen to fail, the Rust ones with the bound disabled. WRONG-62's tests still pass; one now sorts its votes, whose order changes in a repeated attempt.
 On real processes, `channels` and `supply` now take 0.5 s, payments 0.8 to 1.9 s, and the explorer lists the payment. Both cases of WRONG-62 still give the true figures.

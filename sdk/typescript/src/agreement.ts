@@ -96,7 +96,9 @@ export function pinLatestBlock(method: string, params: any[], blockNumber: strin
 function selectMedian(method: string, answers: Answer[]): Answer | undefined {
   const results = answers.filter(({ error }) => !error);
   results.sort((left, right) => Number(BigInt(left.result) - BigInt(right.result)));
-  return results[(results.length - (MEDIANS[method] === "lower" ? 1 : 0)) >> 1];
+  // The lower of two close prices could be below the base fee.
+  const isLower = MEDIANS[method] === "lower" && !isMedianBounded(method, answers, []);
+  return results[(results.length - (isLower ? 1 : 0)) >> 1];
 }
 
 /**

@@ -98,7 +98,7 @@ test("rising counters and close estimates do not wait for a hung endpoint", { ti
   const later = new Endpoints(endpoints.network, endpoints.entry, ENDLESS_TIMEOUT_MS);
   assert.equal(Number(await fetchAgreedResult(later, "eth_blockNumber")), requestCount - 1);
   assert.equal(await fetchAgreedResult(later, "eth_estimateGas"), "0x110");
-  assert.equal(await fetchAgreedResult(later, "eth_gasPrice"), "0x100");
+  assert.equal(await fetchAgreedResult(later, "eth_gasPrice"), "0x110");
   await assert.rejects(fetchAgreedResult(later, "eth_fillTransaction", [{}]), /no two endpoints/);
 });
 
