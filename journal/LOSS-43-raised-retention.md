@@ -9,8 +9,9 @@ Found by a model tester. A regression of the fix of [LOSS-39](LOSS-39-snapshot-s
 **Fix.** Older snapshots also expire in the maintenance that prunes the batches. One is deleted only once it has expired in some window, so a raise deletes none.
 A verifier that keeps raising its retention could then add ever more, so it gets at most 48.
 
-That alone failed the tester's variant with a long outage, in which every older snapshot expires. So a snapshot is considered again when it is replaced. Pruning has kept the inputs of the last one before the outage.
+That alone failed the tester's variant with a long outage, in which every older snapshot expires. So a snapshot is considered again when it is replaced. Pruning has kept the inputs of the last one before the outage, unless the rollup was idle.
+Another model tester showed that case: the useless snapshot then occupied its interval, and receipts from after the raise were lost again. So the new snapshot is kept beside it.
 
-**Test.** `a_raised_retention_keeps_the_older_snapshots_that_have_their_batches_and_no_other`, seen failing without either part. `a_raised_retention_keeps_the_last_snapshot_from_before_a_long_outage` covers the variant. It fails if the replaced snapshot is not considered again: the member then lists height 88, from after the outage, instead of 3. No test reaches the limit of 48. The tester's case and its variant pass on real processes, in one run each.
+**Test.** `a_raised_retention_keeps_the_older_snapshots_that_have_their_batches_and_no_other`, seen failing without either part. `a_raised_retention_keeps_the_last_snapshot_from_before_a_long_outage` covers the variant. It fails if the replaced snapshot is not considered again: the member then lists height 88, from after the outage, instead of 3. It also fails if the new snapshot is not kept beside it. No test reaches the limit of 48. The tester's case and its variant pass on real processes, in one run each.
 
 **Cost.** After a raise, the earlier snapshots stay for the new retention.

@@ -120,24 +120,33 @@ impl OlderSnapshots {
         self.descriptors.lock().values().filter(|descriptor| descriptor.value.chain == chain).cloned().collect()
     }
 
-    /// Keeps the completely stored snapshot with `descriptor`, if a window selects it.
-    pub fn add_descriptor(&self, descriptor: &Signed<SnapshotDescriptor>, head_height: Height) -> io::Result<()> {
+    /// Keeps the completely stored snapshot with `descriptor`, if a window selects it, and returns whether it did.
+    /// A kept snapshot at `ignored_height` does not occupy its interval.
+    pub fn add_descriptor(
+        &self,
+        descriptor: &Signed<SnapshotDescriptor>,
+        head_height: Height,
+        ignored_height: Option<Height>,
+    ) -> io::Result<bool> {
         let key @ (chain, height, signer) = build_key(descriptor);
         let kept = self.list_descriptors(chain).into_iter().filter(|kept| kept.signature.signer == signer);
         let kept_heights = Vec::from_iter(kept.map(|kept| kept.value.base_height));
         let is_selected = |window: &ReplayWindow| {
             window.contains_height(height)
-                && kept_heights.iter().all(|kept_height| kept_height / window.spacing != height / window.spacing)
+                && kept_heights.iter().all(|&kept_height| {
+                    Some(kept_height) == ignored_height || kept_height / window.spacing != height / window.spacing
+                })
         };
         // Otherwise, a verifier could add one false height for each retention that it announces.
         let is_second_ahead = height > head_height && kept_heights.last().is_some_and(|&last| last > head_height);
         let has_capacity = kept_heights.len() < MAX_SNAPSHOT_COUNT && !is_second_ahead;
-        if has_capacity && self.list_windows(signer, head_height).iter().any(is_selected) {
+        let is_added = has_capacity && self.list_windows(signer, head_height).iter().any(is_selected);
+        if is_added {
             let directory = self.parent.open_subdirectory(DIRECTORY_NAME)?;
             directory.write_file(&format_file_name(descriptor), &encode_stored(descriptor))?;
             self.descriptors.lock().insert(key, descriptor.clone());
         }
-        Ok(())
+        Ok(is_added)
     }
 
     /// Deletes each descriptor of `chain` that has expired in one window, unless it is the first of its interval in another.

@@ -220,9 +220,14 @@ impl SnapshotStore {
                 let signer = descriptor.signature.signer;
                 // After an outage and a raise of the retention, the replaced snapshot is the only start before this one.
                 let replaced = self.list_descriptors(chain).into_iter().find(|held| held.signature.signer == signer);
-                for candidate in replaced.iter().chain([&descriptor]) {
-                    self.older.add_descriptor(candidate, head_height.unwrap_or(0))?;
+                let (head_height, mut readded_height) = (head_height.unwrap_or(0), None);
+                if let Some(replaced) = replaced
+                    && self.older.add_descriptor(&replaced, head_height, None)?
+                {
+                    readded_height = Some(replaced.value.base_height);
                 }
+                // The validators prune past an idle rollup's snapshot, so that one must not exclude this one.
+                self.older.add_descriptor(&descriptor, head_height, readded_height)?;
                 self.directory.write_file(&format_descriptor_name(chain, signer), &encode_stored(&descriptor))?;
                 self.insert_complete(descriptor);
                 offers.remove(&signer);

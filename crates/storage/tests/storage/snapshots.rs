@@ -177,8 +177,10 @@ fn a_raised_retention_keeps_the_last_snapshot_from_before_a_long_outage() {
 
         group.config.retention_ms = Some(3_600_000);
         group.restart_member(0).await;
-        group.upload_snapshot(&verifier, group.order_batch(&create_batch(2)).await, 2).await.unwrap();
-        assert_eq!(list_older_heights(&group, &verifier).await, [first_height]);
+        let second_height = group.order_batch(&create_batch(2)).await;
+        group.upload_snapshot(&verifier, second_height, 2).await.unwrap();
+        group.upload_snapshot(&verifier, group.order_batch(&create_batch(3)).await, 3).await.unwrap();
+        assert_eq!(list_older_heights(&group, &verifier).await, [second_height, first_height]);
     });
 }
 
