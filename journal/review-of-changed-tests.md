@@ -255,3 +255,6 @@ The model testers of each fix, who wrote none of it, read the existing tests tha
 
 `two_clients_drive_a_prepared_network_once` failed `runner:unresponsive-nodes` once, at a load average of about 250. With 14 busy loops on its two cores it failed 1 of 3 runs, because
 an endpoint's requests timed out; with 6 or none, 0 of 6. The test is unchanged, but now prints the report's notes.
+
+The eleven ports of cases were written again from the descriptions above, and not reviewed again. Each shows its bug on 8b6a3d3, including STUCK-6's. On 0849bea, 114 of the 115 cases passed.
+SEC-23's slowest transfer took 2,778 ms of an allowed 2,500 at a load average of 90 to 170, when an unrelated rollup was twice as slow too. Its one rerun, at 70, took 1,090 ms.
