@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# Checks that the simulation finds each bug in crates/simulation/planted-bugs. A patch is applied only during its build.
+# Checks that the simulation finds each bug in testing/simulation/planted-bugs. A patch is applied only during its build.
 # Usage: planted-bugs.sh [SEED_COUNT [PATCH...]], with paths from the repository's root.
 # A patch names its seeds in a "First seed:" line, and its failure in a "Reported as:" line, a regular expression.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 seed_count=${1:-100}
 patches=("${@:2}")
-[ ${#patches[@]} -gt 0 ] || patches=(crates/simulation/planted-bugs/*.patch)
+[ ${#patches[@]} -gt 0 ] || patches=(testing/simulation/planted-bugs/*.patch)
 # Link-time optimization would take minutes for each build.
 export CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 RUST_BACKTRACE=0
 

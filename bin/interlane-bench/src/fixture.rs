@@ -1,8 +1,8 @@
 //! A small workload and hand-made records for tests.
 
-use interlane_api::NetworkFile;
-use interlane_node::assemble_network;
+use interlane_launcher::assemble_network;
 use interlane_primitives::{AssetIndex, ChainGenesis, ChainIndex, Hash, NodeKey, hash_value};
+use interlane_rpc_types::NetworkFile;
 
 use crate::cluster::genesis::derive_spec;
 use crate::record::{DeliveryOutcome, DeliveryRecord, MessageRecord, OperationRecord, Receipt};

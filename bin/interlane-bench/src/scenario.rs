@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use interlane_api::{InterlaneApiClient, NetworkFile};
 use interlane_follower::LightClient;
 use interlane_primitives::{ChainIndex, Hashable};
+use interlane_rpc_types::{InterlaneApiClient, NetworkFile};
 
 use crate::clock::{RunClock, read_unix_time_ms};
 use crate::cluster::genesis::build_allocation;

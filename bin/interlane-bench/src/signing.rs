@@ -4,11 +4,11 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{Bytes, U256, address, keccak256};
 use alloy_sol_types::SolCall;
-use interlane_api::NetworkFile;
 use interlane_execution::abi::{IERC20, IGateway};
 use interlane_execution::gas::{MAX_TRANSACTION_GAS, TOKEN_WRITE_GAS, compute_precompile_gas_limit, compute_send_gas};
 use interlane_execution::{UnsignedTransaction, Wallet};
 use interlane_primitives::{Address, AssetIndex, ChainId, ChainIndex, Hash, Message};
+use interlane_rpc_types::NetworkFile;
 use rayon::prelude::*;
 
 use crate::contract::Payload;

@@ -3,10 +3,10 @@
 use std::path::Path;
 use std::process::Output;
 
-use interlane_api::NetworkFile;
-use interlane_node::local::{LocalSpec, PortReservation};
-use interlane_node::topology::Topology;
-use interlane_node::{HostDirectory, LogTarget, NodeProcess, files};
+use interlane_launcher::local::{LocalSpec, PortReservation};
+use interlane_launcher::topology::Topology;
+use interlane_launcher::{HostDirectory, LogTarget, NodeProcess, files};
+use interlane_rpc_types::NetworkFile;
 use serde_json::Value;
 use tokio::process::Command;
 

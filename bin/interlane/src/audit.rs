@@ -4,10 +4,10 @@ use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use interlane_api::NetworkFile;
 use interlane_audit::{AuditError, AuditReport, AuditedHeight, Auditor, MessageCounts};
 use interlane_client::text::escape_text;
-use interlane_node::{HostDirectory, create_allocation_loader};
+use interlane_launcher::{HostDirectory, create_allocation_loader};
+use interlane_rpc_types::NetworkFile;
 use interlane_runtime::Runtime;
 use serde_json::json;
 
@@ -61,7 +61,7 @@ async fn audit_network(
     allocation_directory: PathBuf,
     require_resolved: bool,
 ) -> Result<AuditReport, AuditError> {
-    let network = interlane_node::create_endpoint(&Runtime::without_storage(), file, None);
+    let network = interlane_launcher::create_endpoint(&Runtime::without_storage(), file, None);
     let auditor = Auditor::new(&network, &file.genesis, create_allocation_loader(allocation_directory)).await?;
     let (target_height, is_interactive) = (auditor.fetch_finalized_height().await?, std::io::stderr().is_terminal());
     let show_progress = |text: &str| {

@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 use alloy_primitives::U256;
 use alloy_sol_types::{SolConstructor, SolValue};
 use anyhow::{Context, Result, ensure};
-use interlane_api::{ErrorCode, Role};
 use interlane_client::parse::parse_amount;
 use interlane_client::{Client, ClientError, Deadline, MessageStatus, SendRequest, Status, Wallet};
 use interlane_contracts::{Artifact, Rewards, Shop};
-use interlane_node::local::{Devnet, LocalSpec, PortReservation};
-use interlane_node::{LogTarget, NodeProcess, listen_for_termination};
+use interlane_launcher::local::{Devnet, LocalSpec, PortReservation};
+use interlane_launcher::{LogTarget, NodeProcess, listen_for_termination};
 use interlane_primitives::{Address, AssetSpec, ChainId, MessageId};
+use interlane_rpc_types::{ErrorCode, Role};
 
 use crate::audit;
 use crate::wallet::{format_quantity, get_chain_name};

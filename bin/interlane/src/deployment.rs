@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use interlane_api::NetworkFile;
-use interlane_node::{
+use interlane_launcher::{
     AllocationFile, HostDirectory, NodeError, PidFile, PublicKeys, assemble_network, files, get_allocation_path,
     get_unix_time_ms, import_allocations, keys, listen_for_termination, monitoring, supervise_nodes,
     topology::Topology,
 };
+use interlane_rpc_types::NetworkFile;
 
 use crate::output::print_diagnostic;
 

@@ -4,8 +4,8 @@ use std::{io::Write, path::PathBuf, pin::pin};
 
 use futures::{TryFutureExt, future::join_all};
 use interlane_client::parse::parse_count;
-use interlane_node::topology::FeeSettings;
-use interlane_node::{
+use interlane_launcher::topology::FeeSettings;
+use interlane_launcher::{
     NodeProcess, files, listen_for_termination,
     local::{Devnet, LocalSpec},
 };

@@ -18,7 +18,7 @@ use std::{path::PathBuf, process::ExitCode};
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: interlane_node::Allocator = interlane_node::Allocator;
+static ALLOCATOR: interlane_launcher::Allocator = interlane_launcher::Allocator;
 
 /// The command has ended while its payment may still happen or is on its way.
 const UNRESOLVED_EXIT_CODE: u8 = 3;
@@ -82,7 +82,7 @@ fn main() -> ExitCode {
         Command::Demo => run_async(demo::run()),
         Command::Wallet(command) => run_async(wallet::run(command)),
         Command::Devnet(args) => run_async(devnet::run(args)),
-        Command::Node { config } => interlane_node::run_node(&config).map_err(Into::into),
+        Command::Node { config } => interlane_launcher::run_node(&config).map_err(Into::into),
         Command::Replica(args) => replica::run(args),
         Command::Explorer(args) => run_async(explorer::run(args)),
         Command::Audit(args) => run_async(audit::run(args)),

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 
-use interlane_api::{NetworkFile, NetworkFileError};
+use interlane_rpc_types::{NetworkFile, NetworkFileError};
 
 #[derive(clap::Args, Default)]
 pub struct NetworkPath {

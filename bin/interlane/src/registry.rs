@@ -3,12 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use interlane_api::{ChainEntry, NetworkFile};
 use interlane_client::text::escape_json;
 use interlane_follower::{BaseClient, FetchError, FinalizedState, VerificationError};
+use interlane_launcher::{create_endpoint, create_network_file};
 use interlane_network::Network;
-use interlane_node::{create_endpoint, create_network_file};
 use interlane_primitives::{ChainId, ChainSet};
+use interlane_rpc_types::{ChainEntry, NetworkFile};
 use interlane_runtime::Runtime;
 use interlane_wire::base::ChainFilter;
 

@@ -7,8 +7,8 @@ use interlane_client::{
     Client, ClientOptions, MessageStatus, NetworkFile, Status,
     parse::{parse_address, parse_chain, parse_hash},
 };
+use interlane_launcher::{ProcessSettings, listen_for_termination, monitoring};
 use interlane_network::Network;
-use interlane_node::{ProcessSettings, listen_for_termination, monitoring};
 use interlane_primitives::{Address, ChainId, Hash};
 use interlane_relayer::ClearingReport;
 use interlane_runtime::{ExitRequest, Runtime};
@@ -36,7 +36,7 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let file = args.network.read_file()?;
     monitoring::initialize_logging(&ProcessSettings::default())?;
-    let network = interlane_node::create_endpoint(&Runtime::without_storage(), &file, None);
+    let network = interlane_launcher::create_endpoint(&Runtime::without_storage(), &file, None);
     if let [source, destination] = &args.channel[..] {
         return clear_channel(&network, &file, parse_chain(source, &file)?, parse_chain(destination, &file)?, None)
             .await;

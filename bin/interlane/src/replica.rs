@@ -3,10 +3,10 @@
 use std::path::{PathBuf, absolute};
 
 use anyhow::{Context, ensure};
-use interlane_api::Role;
 use interlane_client::parse::parse_chain;
-use interlane_node::{CONFIG_VERSION, ListenConfig, NodeConfig, PidFile, Settings, files, keys};
+use interlane_launcher::{CONFIG_VERSION, ListenConfig, NodeConfig, PidFile, Settings, files, keys};
 use interlane_replica::Upstream;
+use interlane_rpc_types::Role;
 
 use crate::deployment::{ALLOCATION_DIRECTORY, retry_while_disk_full};
 use crate::network_path::NetworkPath;
@@ -55,11 +55,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let allocation_directory =
         absolute(args.allocations.unwrap_or_else(|| network_file.with_file_name(ALLOCATION_DIRECTORY)))?;
     let is_replicated = |chain| settings.replica.chains.is_empty() || settings.replica.chains.contains(&chain);
-    let load_allocation = interlane_node::create_allocation_loader(allocation_directory.clone());
+    let load_allocation = interlane_launcher::create_allocation_loader(allocation_directory.clone());
     for spec in network.genesis.registry.chains.iter().skip(1).filter(|spec| is_replicated(spec.id)) {
         let hash = spec.genesis.allocation_hash;
         // Only the empty allocation loads without a file.
-        if !interlane_node::get_allocation_path(&allocation_directory, hash).exists() {
+        if !interlane_launcher::get_allocation_path(&allocation_directory, hash).exists() {
             load_allocation(hash)
                 .with_context(|| format!("no allocation file for chain {}; set --allocations", spec.id))?;
         }
@@ -88,5 +88,5 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     retry_while_disk_full(|| files::write_toml(&config_path, &config))?;
     // The node would exit if this file lacked space, and a replica has no supervisor. The node locks it again.
     drop(retry_while_disk_full(|| PidFile::acquire(&PidFile::get_node_path(&config.key_file)))?);
-    Ok(interlane_node::run_node(&config_path)?)
+    Ok(interlane_launcher::run_node(&config_path)?)
 }

@@ -15,7 +15,7 @@ import { repositoryRoot } from "./support/devnet.js";
 
 test("a registry with every kind of scheduled operation is decoded", () => {
   const bytes = hexToBytes(
-    readFileSync(join(repositoryRoot, "crates/client/tests/registry-vector.hex"), "utf8").trim() as Hex,
+    readFileSync(join(repositoryRoot, "crates/clients/client/tests/registry-vector.hex"), "utf8").trim() as Hex,
   );
   assert.deepEqual(registryCoder.encode(registryCoder.decode(bytes)), bytes);
 });
@@ -39,7 +39,7 @@ test("a signature may have a non-canonical point, but no such scalar", () => {
   assert.equal(verifySignature(createSignature(0n), Uint8Array.of(2), publicKey), false);
 });
 
-// `crates/primitives/tests/encodings.rs` has the same values.
+// `crates/protocol/primitives/tests/encodings.rs` has the same values.
 test("a message with the gas costs of its send is decoded and hashed", () => {
   const bytes = hexToBytes(`0x${"00".repeat(106)}c10000000005000000000000000000000000000000060000000000000007000000`);
   const message = messageCoder.decode(bytes);

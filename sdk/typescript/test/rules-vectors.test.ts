@@ -9,7 +9,7 @@ import { LightClient } from "../src/index.js";
 import { repositoryRoot } from "./support/devnet.js";
 
 const { genesis, networkId, rules, cases } = JSON.parse(
-  readFileSync(join(repositoryRoot, "crates/follower/tests/rules-vectors.json"), "utf8"),
+  readFileSync(join(repositoryRoot, "crates/base/follower/tests/rules-vectors.json"), "utf8"),
 );
 const client = new LightClient(genesis);
 const replaceUndefined = (value: unknown) => JSON.parse(JSON.stringify(value, (_, field) => field ?? null));

@@ -20,7 +20,7 @@ test("the gateway's ABI is a subset of the Solidity interface", () => {
 
 for (const fileName of ["proof-vectors.json", "proof-vectors-v2.json", "proof-vectors-v1.json"]) {
   const { genesis, networkId, cases, proofs } = JSON.parse(
-    readFileSync(join(repositoryRoot, "crates/client/tests", fileName), "utf8"),
+    readFileSync(join(repositoryRoot, "crates/clients/client/tests", fileName), "utf8"),
   );
   const client = new LightClient(genesis);
   const verifiers: Record<string, (proof: Hex, query: any) => unknown> = {

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
 use interlane_execution::{AccountGroup, Allocation};
-use interlane_node::local::LocalSpec;
-use interlane_node::{AllocationFile, HostDirectory, NodeError, Settings};
+use interlane_launcher::local::LocalSpec;
+use interlane_launcher::{AllocationFile, HostDirectory, NodeError, Settings};
 use interlane_primitives::{Amount, AssetIndex, ChainIndex};
 use rayon::prelude::*;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use interlane_api::Role;
+use interlane_rpc_types::Role;
 use serde::Serialize;
 
 /// `USER_HZ`, the unit of times in `/proc`.

@@ -7,8 +7,8 @@ use anyhow::{Context, Result, ensure};
 use futures::future::{OptionFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
-use interlane_api::NetworkFile;
 use interlane_primitives::{ChainSpec, hash_value};
+use interlane_rpc_types::NetworkFile;
 use tokio::net::TcpListener;
 
 use super::coordination::{ClientHello, Connection, accept_clients};

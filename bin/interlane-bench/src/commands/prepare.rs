@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use interlane_node::topology::{Chain, Topology};
-use interlane_node::{HostDirectory, PublicKeys, assemble_network, files, get_allocation_path};
+use interlane_launcher::topology::{Chain, Topology};
+use interlane_launcher::{HostDirectory, PublicKeys, assemble_network, files, get_allocation_path};
 use interlane_primitives::{ChainIndex, Hashable};
 use rayon::prelude::*;
 

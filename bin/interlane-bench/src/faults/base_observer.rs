@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use interlane_api::{InterlaneApiClient, NetworkFile};
 use interlane_follower::{BaseClient, BaseView};
 use interlane_network::Network;
 use interlane_primitives::{ChainSet, Fault, FaultRequest, Genesis, Header, NodeId, NodeKey};
+use interlane_rpc_types::{InterlaneApiClient, NetworkFile};
 use interlane_runtime::Runtime;
 use interlane_wire::base::{ChainFilter, PostFault};
 use tokio::sync::{Mutex, watch};

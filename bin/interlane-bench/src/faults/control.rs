@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use interlane_faults::{Liar, Lie};
-use interlane_node::local::LocalNode;
-use interlane_node::{NodeError, Services, run_node_with};
+use interlane_launcher::local::LocalNode;
+use interlane_launcher::{NodeError, Services, run_node_with};
 use interlane_primitives::Genesis;
 use serde::{Deserialize, Serialize};
 

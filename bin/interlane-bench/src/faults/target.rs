@@ -1,8 +1,8 @@
 //! Selects the nodes that a fault applies to.
 
-use interlane_api::Role;
-use interlane_node::local::LocalNode;
+use interlane_launcher::local::LocalNode;
 use interlane_primitives::NodeId;
+use interlane_rpc_types::Role;
 use rand::seq::IndexedRandom;
 
 use crate::cluster::resources::read_usage;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use interlane_api::{InterlaneApiClient, OutcomeFilter};
+use interlane_rpc_types::{InterlaneApiClient, OutcomeFilter};
 use tokio::sync::mpsc;
 
 use super::Event;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::channel::mpsc::{UnboundedReceiver, unbounded};
-use interlane_api::{BlockOutcomes, ErrorCode, MessageEvent, NodeStatus, Status, TransactionOutcome};
 use interlane_primitives::{ChainId, ChainIndex, Hash};
+use interlane_rpc_types::{BlockOutcomes, ErrorCode, MessageEvent, NodeStatus, Status, TransactionOutcome};
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::server::{RpcModule, Server, ServerHandle};
 use jsonrpsee::types::ErrorObjectOwned;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use interlane_api::{BlockOutcomes, MessageEvent, Status, TransactionOutcome};
 use interlane_primitives::{ChainId, ChainIndex, Hash, MessageId};
+use interlane_rpc_types::{BlockOutcomes, MessageEvent, Status, TransactionOutcome};
 
 use crate::record::{
     BlockRecord, ClientRecord, DeliveryOutcome, DeliveryRecord, FinalityClaim, Invariant, MessageRecord,

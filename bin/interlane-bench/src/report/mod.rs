@@ -13,7 +13,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use checks::{CheckResult, CheckStatus};
-use interlane_api::Role;
+use interlane_rpc_types::Role;
 use rayon::prelude::*;
 use serde::Serialize;
 use statistics::{Figure, LatencySummary};

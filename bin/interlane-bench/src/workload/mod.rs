@@ -36,7 +36,7 @@ pub struct Workload {
     pub base_layer: BaseLayer,
     /// Of every chain.
     #[serde(default)]
-    pub fees: interlane_node::topology::FeeSettings,
+    pub fees: interlane_launcher::topology::FeeSettings,
     pub rollups: Rollups,
     pub wallets: Wallets,
     pub assets: Assets,

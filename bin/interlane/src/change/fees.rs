@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use interlane_client::parse::parse_count;
-use interlane_node::topology::{FeeSettings, PRODUCTION_MIN_BASE_FEE};
+use interlane_launcher::topology::{FeeSettings, PRODUCTION_MIN_BASE_FEE};
 use interlane_primitives::{
     ChainId, FeeChange, FeeParameters, Height, Registry, RegistryOperation, find_fee_parameters,
 };

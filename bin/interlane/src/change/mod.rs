@@ -12,15 +12,15 @@ use std::{
 
 use anyhow::{Context, ensure};
 use futures::future::join_all;
-use interlane_api::NetworkFile;
 use interlane_client::text::escape_json;
 use interlane_follower::{FinalizedState, VerificationError};
+use interlane_launcher::{files, keys};
 use interlane_network::NetworkError;
-use interlane_node::{files, keys};
 use interlane_primitives::{
     ApprovedChange, Block, Genesis, Hash, Hashable, Height, Registry, RegistryChange, RegistryOperation,
     get_fault_tolerance,
 };
+use interlane_rpc_types::NetworkFile;
 use interlane_settlement::{preview_change, verify_approval};
 use interlane_wire::base::{ChainFilter, GetBlocks, PostChange};
 

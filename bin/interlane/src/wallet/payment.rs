@@ -8,7 +8,7 @@ use interlane_client::{
     Client, ClientError, MessageStatus, Route, SignedTransaction, Status, TransactionReceipt, TransactionRequest,
     Wallet,
 };
-use interlane_node::listen_for_termination;
+use interlane_launcher::listen_for_termination;
 use interlane_primitives::{ChainId, Hash, MessageId};
 use serde_json::json;
 

@@ -112,7 +112,7 @@ impl PaymentStore {
             version: RECORD_VERSION,
             network_id: self.network_id,
             request,
-            signed_at_ms: interlane_node::get_unix_time_ms(),
+            signed_at_ms: interlane_launcher::get_unix_time_ms(),
             transaction,
             replaced_hashes,
             holder: Some(Holder::Signer),

@@ -1,9 +1,9 @@
 //! `status`.
 
 use anyhow::{Context, Result, anyhow, bail};
-use interlane_api::{DropReason, ErrorCode, MessageStep, TransactionStatus};
 use interlane_client::{Client, ClientError, MessageStatus, NetworkFile, Partial, SignedTransaction, Status, parse};
 use interlane_primitives::{AssetSpec, ChainId, Hash};
+use interlane_rpc_types::{DropReason, ErrorCode, MessageStep, TransactionStatus};
 use serde_json::json;
 
 use super::CommonArgs;

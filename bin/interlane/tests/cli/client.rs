@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use alloy_consensus::TxEnvelope;
 use alloy_eips::Decodable2718;
-use interlane_api::Role;
 use interlane_client::{
     Client, ClientError, Deadline, Route, SendRequest, SignedTransaction, TransactionRequest, Wallet,
 };
 use interlane_execution::UnsignedTransaction;
 use interlane_primitives::Hash;
+use interlane_rpc_types::Role;
 use serde_json::{Value, json};
 
 use crate::lying_node::{LyingNode, SUBMIT};

@@ -58,7 +58,7 @@ fn documented_rpc_limits_equal_the_defaults() {
         let parse_entry = |(key, value): (&str, _)| Some((key.replace('`', ""), parse_limit(value)?));
         actual.extend(keys.zip(values).filter_map(parse_entry));
     }
-    let defaults = serde_json::json!(interlane_node::Settings::default().rpc);
+    let defaults = serde_json::json!(interlane_launcher::Settings::default().rpc);
     let numbers =
         defaults.as_object().unwrap().iter().filter_map(|(key, value)| Some((key.clone(), value.as_u64()?.into())));
     assert_eq!(actual, numbers.collect());
@@ -70,21 +70,21 @@ fn documented_format_versions_equal_the_constants() {
     let table = page.split_once("| format | version written |").unwrap().1.split("\n\n").next().unwrap();
     // Most of the constants are private to their modules.
     for (format, path, constant) in [
-        ("wire", "crates/wire/src/lib.rs", "WIRE_VERSION"),
-        ("rollup snapshot", "crates/rollup/src/snapshot/format.rs", "SNAPSHOT_VERSION"),
-        ("execution checkpoint", "crates/execution/src/snapshot.rs", "CHECKPOINT_VERSION"),
-        ("vote mark", "crates/log/src/vote_mark.rs", "FORMAT_VERSION"),
-        ("settlement snapshot", "crates/settlement/src/log.rs", "SNAPSHOT_VERSION"),
-        ("rollup state", "crates/rollup/src/persistence.rs", "STATE_VERSION"),
-        ("protocol", "crates/primitives/src/codec.rs", "PROTOCOL_VERSION"),
-        ("block archive", "crates/base/src/archive.rs", "FORMAT_VERSION"),
-        ("batch store", "crates/storage/src/batch_store.rs", "FORMAT_VERSION"),
-        ("history", "crates/history/src/tables.rs", "FORMAT_VERSION"),
-        ("allocation", "crates/execution/src/allocation.rs", "ALLOCATION_VERSION"),
-        ("stored registry", "crates/follower/src/discovery.rs", "FORMAT_VERSION"),
-        ("network.json", "crates/api/src/network.rs", "NETWORK_FILE_VERSION"),
-        ("topology", "crates/node/src/topology/mod.rs", "TOPOLOGY_VERSION"),
-        ("node configuration", "crates/node/src/config.rs", "CONFIG_VERSION"),
+        ("wire", "crates/platform/wire/src/lib.rs", "WIRE_VERSION"),
+        ("rollup snapshot", "crates/rollup/driver/src/snapshot/format.rs", "SNAPSHOT_VERSION"),
+        ("execution checkpoint", "crates/protocol/execution/src/snapshot.rs", "CHECKPOINT_VERSION"),
+        ("vote mark", "crates/base/consensus/src/vote_mark.rs", "FORMAT_VERSION"),
+        ("settlement snapshot", "crates/protocol/settlement/src/log.rs", "SNAPSHOT_VERSION"),
+        ("rollup state", "crates/rollup/driver/src/persistence.rs", "STATE_VERSION"),
+        ("protocol", "crates/protocol/primitives/src/codec.rs", "PROTOCOL_VERSION"),
+        ("block archive", "crates/base/validator/src/archive.rs", "FORMAT_VERSION"),
+        ("batch store", "crates/base/availability/src/batch_store.rs", "FORMAT_VERSION"),
+        ("history", "crates/rollup/history/src/tables.rs", "FORMAT_VERSION"),
+        ("allocation", "crates/protocol/execution/src/allocation.rs", "ALLOCATION_VERSION"),
+        ("stored registry", "crates/base/follower/src/discovery.rs", "FORMAT_VERSION"),
+        ("network.json", "crates/rpc/types/src/network.rs", "NETWORK_FILE_VERSION"),
+        ("topology", "crates/launcher/src/topology/mod.rs", "TOPOLOGY_VERSION"),
+        ("node configuration", "crates/launcher/src/config.rs", "CONFIG_VERSION"),
         ("payment record", "bin/interlane/src/wallet/state.rs", "RECORD_VERSION"),
     ] {
         let source = read_page(&format!("../{path}"));

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use alloy_primitives::{Bytes, keccak256};
-use interlane_api::{ErrorCode, InterlaneApiClient, Role};
 use interlane_client::{Client, ClientError, ClientOptions, Route, SendRequest, Status, TransactionRequest, Wallet};
-use interlane_node::local::LocalSpec;
-use interlane_node::{LogTarget, NodeProcess};
+use interlane_launcher::local::LocalSpec;
+use interlane_launcher::{LogTarget, NodeProcess};
+use interlane_rpc_types::{ErrorCode, InterlaneApiClient, Role};
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
 use serde_json::{Value, json};

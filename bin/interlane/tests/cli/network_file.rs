@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use interlane_api::{MessageStatus, NetworkFile};
+use interlane_rpc_types::{MessageStatus, NetworkFile};
 use serde_json::{Value, json};
 
 use crate::support::*;

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::process::{Output, Stdio};
 
 use futures::future::join_all;
-use interlane_api::{MessageStatus, NetworkFile, Role, Status};
 use interlane_client::{Cancellation, Client, ClientError, Deadline, SendRequest, SignedTransaction, Wallet};
 use interlane_execution::UnsignedTransaction;
-use interlane_node::local::LocalSpec;
+use interlane_launcher::local::LocalSpec;
 use interlane_primitives::{Address, Hash};
+use interlane_rpc_types::{MessageStatus, NetworkFile, Role, Status};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};

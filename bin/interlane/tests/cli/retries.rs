@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::process::Stdio;
 
-use interlane_api::{MessageStatus, Role, Status};
 use interlane_client::{Client, SendRequest, Wallet};
 use interlane_primitives::Hash;
+use interlane_rpc_types::{MessageStatus, Role, Status};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;

@@ -1,9 +1,9 @@
 //! `status` while nodes lag or have pruned, and its `--relay`.
 
-use interlane_api::{DeliveryProof, Encoded, MessageStatus, Role, Status};
 use interlane_client::{Client, Deadline, SendRequest, SignedTransaction, Wallet};
 use interlane_execution::UnsignedTransaction;
-use interlane_node::local::LocalSpec;
+use interlane_launcher::local::LocalSpec;
+use interlane_rpc_types::{DeliveryProof, Encoded, MessageStatus, Role, Status};
 use serde_json::{Value, json};
 
 use crate::lying_node::{DELIVERY, LyingNode, RECEIPT, STATUS, SUBMIT};
@@ -206,10 +206,10 @@ async fn missing_blocks_are_named_in_place_of_an_empty_list_or_a_drop() {
 
 /// Returns `network` with `liar` as the fastest endpoint of its rollup, and the slower endpoints, which are correct.
 async fn add_fastest_endpoint(
-    network: &interlane_api::NetworkFile,
+    network: &interlane_rpc_types::NetworkFile,
     rollup_index: usize,
     liar: &LyingNode,
-) -> (interlane_api::NetworkFile, Vec<LyingNode>) {
+) -> (interlane_rpc_types::NetworkFile, Vec<LyingNode>) {
     let start_node = |_| LyingNode::start_with_delay(network, rollup_index, std::time::Duration::from_millis(20));
     let (nodes, mut network) = (futures::future::join_all((0..2).map(start_node)).await, network.clone());
     network.rollups[rollup_index].rpc_urls = [liar].into_iter().chain(&nodes).map(|node| node.url.clone()).collect();

@@ -3,9 +3,9 @@
 use std::process::Output;
 use std::sync::LazyLock;
 
-use interlane_api::{NetworkFile, Role};
-use interlane_node::local::{Devnet, LocalSpec, PortReservation};
-use interlane_node::{LogTarget, NodeProcess};
+use interlane_launcher::local::{Devnet, LocalSpec, PortReservation};
+use interlane_launcher::{LogTarget, NodeProcess};
+use interlane_rpc_types::{NetworkFile, Role};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 use tokio::process::Command;

@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use interlane_api::{MessageStatus, Role, Status};
+use interlane_rpc_types::{MessageStatus, Role, Status};
 use serde_json::{Value, json};
 
 use crate::support::*;

@@ -6,9 +6,9 @@ use std::{
     process::Command,
 };
 
-use interlane_api::{NodeEntry, Role};
 use interlane_client::Client;
-use interlane_node::monitoring::fetch_metrics;
+use interlane_launcher::monitoring::fetch_metrics;
+use interlane_rpc_types::{NodeEntry, Role};
 use interlane_runtime::Directory;
 use jsonrpsee::{core::client::ClientT, http_client::HttpClient, rpc_params};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, prlimit};
@@ -244,9 +244,9 @@ async fn a_node_refuses_the_directory_of_another_key_role_or_network() {
     ] {
         fs::remove_file(workspace.get_path(source).join(removed_file)).ok();
         let path = workspace.get_path(&format!("devnet/config/{name}.toml"));
-        let mut config = interlane_node::NodeConfig::read(&path).unwrap();
+        let mut config = interlane_launcher::NodeConfig::read(&path).unwrap();
         config.data_directory = workspace.get_path(source);
-        interlane_node::files::write_toml(&path, &config).unwrap();
+        interlane_launcher::files::write_toml(&path, &config).unwrap();
         workspace.assert_failure(&format!("node --config {}", path.display()), expected).await;
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, os::unix::fs::PermissionsExt};
 
 use interlane_client::{Client, NetworkFile, SendRequest};
-use interlane_node::{
+use interlane_launcher::{
     PublicKeys, files,
     local::create_devnet_allocation,
     monitoring::fetch_readiness,

@@ -2,10 +2,10 @@
 
 use std::{process::Command, time::Duration};
 
-use interlane_api::Role;
 use interlane_client::{Client, Deadline, NetworkFile, SendRequest, Status};
-use interlane_node::monitoring::fetch_metrics;
+use interlane_launcher::monitoring::fetch_metrics;
 use interlane_primitives::Address;
+use interlane_rpc_types::Role;
 use rustix::process::Signal;
 
 use crate::{

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use interlane_api::Role;
 use interlane_client::{Deadline, SendRequest, Status, TransactionRequest};
-use interlane_node::NodeConfig;
+use interlane_launcher::NodeConfig;
 use interlane_primitives::{Address, Registry};
+use interlane_rpc_types::Role;
 use rustix::process::Signal;
 
 use crate::devnet::start_devnet;
@@ -25,7 +25,7 @@ async fn draft_change(workspace: &Workspace, operations: &[&str]) {
 
 async fn submit_change(workspace: &Workspace) -> Registry {
     workspace.run_command(&format!("{CHANGE} submit")).await;
-    let change: serde_json::Value = interlane_node::files::read_json(&workspace.get_path("change.json")).unwrap();
+    let change: serde_json::Value = interlane_launcher::files::read_json(&workspace.get_path("change.json")).unwrap();
     wait_until(async || {
         let output = workspace.run_command("registry --network devnet/network.json").await;
         let registry: Registry = serde_json::from_str(&output).unwrap();

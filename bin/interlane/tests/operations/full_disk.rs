@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::symlink, process::Command};
 
-use interlane_node::monitoring::fetch_metrics;
+use interlane_launcher::monitoring::fetch_metrics;
 
 use crate::{
     program::{Daemon, Workspace, wait_until},

@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use interlane_client::{Client, NetworkFile, SendRequest, Status, Wallet};
-use interlane_node::local::list_devnet_accounts;
+use interlane_launcher::local::list_devnet_accounts;
 use interlane_primitives::Address;
 use tokio::task::JoinHandle;
 

@@ -1,6 +1,6 @@
 //! The default of `rollup.state_memory_bytes` for the nodes that one command starts.
 
-use interlane_node::{files, has_chains, monitoring::fetch_metrics};
+use interlane_launcher::{files, has_chains, monitoring::fetch_metrics};
 
 use crate::{
     devnet::start_devnet,

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use interlane_node::local::PortReservation;
+use interlane_launcher::local::PortReservation;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use interlane_api::{InterlaneApiClient, Role};
 use interlane_client::{Client, SendRequest, Status};
+use interlane_launcher::monitoring::fetch_readiness;
+use interlane_launcher::{NodeConfig, files, keys};
 use interlane_network::Network;
-use interlane_node::monitoring::fetch_readiness;
-use interlane_node::{NodeConfig, files, keys};
 use interlane_primitives::{Address, Batch, ChainId, Hash, NodeId, Parameters, QueueKind};
 use interlane_replica::Upstream;
+use interlane_rpc_types::{InterlaneApiClient, Role};
 use interlane_runtime::Runtime;
 use interlane_wire::base::{ChainFilter, GetBaseStatus, GetCheckpoint, GetHeaders, SubscribeBase};
 use interlane_wire::sequencer::SubmitTransactions;
@@ -63,7 +63,7 @@ impl Replica {
     }
 
     fn format_url(&self, chain: ChainId) -> String {
-        interlane_api::format_rpc_url(&self.rpc_address, chain)
+        interlane_rpc_types::format_rpc_url(&self.rpc_address, chain)
     }
 
     /// Waits until the replica is ready, and returns a client that has no other endpoint for any rollup.

@@ -2,17 +2,17 @@
 
 use std::{future::ready, os::unix::fs::PermissionsExt, sync::Arc};
 
-use interlane_api::Role;
 use interlane_execution::CREATE2_DEPLOYER_ADDRESS;
-use interlane_network::Network;
-use interlane_node::{
+use interlane_launcher::{
     AllocationFile, NodeConfig, files, keys,
     local::{LocalNetwork, LocalSpec, create_devnet_allocation},
 };
+use interlane_network::Network;
 use interlane_primitives::{
     AssetIndex, AssetSpec, CertificateVerifier, FinalityProof, Genesis, Hashable, Header, NodeKey, Registry, Rules,
     RulesSchedule, RulesVersion, derive_asset_address,
 };
+use interlane_rpc_types::Role;
 use interlane_runtime::Runtime;
 use interlane_wire::base::{Checkpoint, GetCheckpoint};
 use serde_json::json;

@@ -7,7 +7,7 @@ use std::{
     process::{Command, Stdio},
 };
 
-use interlane_node::{
+use interlane_launcher::{
     PidFile, PreparedNode,
     local::{Devnet, LocalSpec},
     monitoring::fetch_metrics,

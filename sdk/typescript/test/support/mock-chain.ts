@@ -9,7 +9,7 @@ import { repositoryRoot } from "./devnet.js";
 import { startLyingEndpoint, type Answer } from "./lying-endpoint.js";
 
 export const { genesis } = JSON.parse(
-  readFileSync(join(repositoryRoot, "crates/client/tests/proof-vectors.json"), "utf8"),
+  readFileSync(join(repositoryRoot, "crates/clients/client/tests/proof-vectors.json"), "utf8"),
 );
 export const { networkId } = new LightClient(genesis);
 export const CHAIN_ID = 7;

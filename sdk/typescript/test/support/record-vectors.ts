@@ -1,4 +1,4 @@
-/** Rewrites `crates/client/tests/proof-vectors.json` from a devnet: real proofs, and forgeries that are derived from them. */
+/** Rewrites `crates/clients/client/tests/proof-vectors.json` from a devnet: real proofs, and forgeries that are derived from them. */
 
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
@@ -161,7 +161,7 @@ test("record the vectors", async () => {
   const { networkId } = await getResult(network.base.rpcUrls[0], "interlane_getNodeStatus");
   const vectors = { genesis: network.genesis, networkId, cases, proofs };
   writeFileSync(
-    join(repositoryRoot, "crates/client/tests/proof-vectors.json"),
+    join(repositoryRoot, "crates/clients/client/tests/proof-vectors.json"),
     `${JSON.stringify(vectors, null, 2)}\n`,
   );
 });

@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use anyhow::Result;
-use interlane_api::ErrorCode;
 use interlane_primitives::{ChainId, ChainIndex};
+use interlane_rpc_types::ErrorCode;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;

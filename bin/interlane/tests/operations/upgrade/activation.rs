@@ -2,9 +2,9 @@
 
 use std::path::Path;
 
-use interlane_api::{Encoded, RegistryProof, Role};
 use interlane_client::Client;
 use interlane_primitives::{Registry, RulesVersion};
+use interlane_rpc_types::{Encoded, RegistryProof, Role};
 
 use super::{ARCHIVE_DIRECTORY, RECIPIENT, Release, call_method, check_answers, transfer_from_zero_address};
 use crate::{load::Load, program::wait_until};

@@ -8,11 +8,11 @@ mod recording;
 use std::path::{Path, PathBuf};
 
 use alloy_primitives::{U64, hex, keccak256};
-use interlane_api::{ChainEntry, NodeEntry, Role};
 use interlane_client::{Client, NetworkFile, SendRequest, Status};
 use interlane_execution::UnsignedTransaction;
-use interlane_node::{files, local::PortReservation, topology::Topology};
+use interlane_launcher::{files, local::PortReservation, topology::Topology};
 use interlane_primitives::{Address, AssetIndex, GATEWAY_ADDRESS, MessageId, derive_asset_address};
+use interlane_rpc_types::{ChainEntry, NodeEntry, Role};
 use jsonrpsee::{core::client::ClientT, http_client::HttpClient};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};

@@ -3,10 +3,10 @@
 use std::{path::Path, time::Duration};
 
 use alloy_primitives::{U64, bytes};
-use interlane_api::Role;
 use interlane_client::{Client, Deadline, NetworkFile, SendRequest, Status};
-use interlane_node::files;
+use interlane_launcher::files;
 use interlane_primitives::Address;
+use interlane_rpc_types::Role;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

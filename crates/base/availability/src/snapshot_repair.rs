@@ -1,0 +1,132 @@
+//! Fetches, from the rest of the group, the snapshots that this node lacks.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use interlane_primitives::{ChainId, ChainSpec, NodeId, Registry, Signed};
+use interlane_wire::storage::{MAX_SNAPSHOT_CHUNKS, SnapshotDescriptor};
+use tracing::debug;
+
+use crate::node::StorageNode;
+use crate::repair::{POLL_INTERVAL, RETRY_DELAY, RepairError};
+use crate::server::check_limit;
+use crate::snapshot_store::{Acceptance, Coverage, SnapshotStore, count_distinct_chunks, find_max_chunk_count};
+use crate::{ListedSnapshot, SnapshotListing, fetch_snapshot_chunk, fetch_snapshot_listing};
+
+const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// An unpaced copy fills the link that a validator's votes and new uploads also use (`journal/decisions/retention.md`).
+const SNAPSHOT_COPY_BYTES_PER_SECOND: f64 = 25e6;
+/// A silent member delays the listing of each chain by a timeout, so this many run at one time.
+const MAX_CONCURRENT_CHAINS: usize = 64;
+
+/// A verifier uploads a snapshot once, so a node that was down at that time, or has lost it, gets it from its peers.
+pub(crate) async fn repair_snapshots(node: Arc<StorageNode>) {
+    while node.base.get().is_none() {
+        node.runtime().sleep(POLL_INTERVAL).await;
+    }
+    let mut failed_chains = copy_snapshots(&node, |_| true).await;
+    while !failed_chains.is_empty() {
+        node.runtime().sleep(RETRY_DELAY).await;
+        failed_chains = copy_snapshots(&node, |chain| failed_chains.contains(&chain)).await;
+    }
+    node.has_snapshots.store(true, Ordering::SeqCst);
+    loop {
+        node.runtime().sleep(SNAPSHOT_CHECK_INTERVAL).await;
+        copy_snapshots(&node, |_| true).await;
+    }
+}
+
+/// Runs [`copy_chain_snapshots`] for the rollups that pass `is_selected`, and returns those for which it has failed.
+pub(crate) async fn copy_snapshots(node: &Arc<StorageNode>, is_selected: impl Fn(ChainId) -> bool) -> Vec<ChainId> {
+    let registry = &node.get_registry();
+    let mut copies = Vec::new();
+    for (_, spec) in node.iter_rollups(registry).filter(|(_, spec)| is_selected(spec.id)) {
+        copies.push(async move {
+            let error = copy_chain_snapshots(node, registry, spec).await.err()?;
+            debug!(chain = %spec.id, %error, "cannot copy a snapshot");
+            Some(spec.id)
+        });
+    }
+    futures::stream::iter(copies).buffer_unordered(MAX_CONCURRENT_CHAINS).filter_map(std::future::ready).collect().await
+}
+
+/// Copies the snapshots of the chain `spec` that are newer than this node's. It succeeds if a quorum has listed its
+/// snapshots, and the node holds or covers as much as those that f+1 members list. Any other may exist nowhere.
+pub(crate) async fn copy_chain_snapshots(
+    node: &Arc<StorageNode>,
+    registry: &Registry,
+    spec: &ChainSpec,
+) -> Result<(), RepairError> {
+    let group = &registry.storage_groups[usize::from(spec.storage_group)];
+    // One member's list does not show that the snapshot has passed the checks of an offer.
+    let is_missing = |listing: &SnapshotListing, ListedSnapshot { descriptor, is_confirmed, .. }: &ListedSnapshot| {
+        let max_chunk_count = find_max_chunk_count(spec, listing.snapshots.iter().map(|listed| &listed.descriptor));
+        let is_acceptable = spec.verifiers.contains(&descriptor.signature.signer)
+            && registry.rules.find_freeze(spec.id).is_none()
+            && count_distinct_chunks(&descriptor.value) <= max_chunk_count;
+        (*is_confirmed || is_acceptable) && lacks_snapshot(node, spec, descriptor)
+    };
+    let (mut listing, mut result) = (fetch_snapshot_listing(&node.network, group, spec.id).await, Ok(()));
+    let is_former = |listed: &ListedSnapshot| !spec.verifiers.contains(&listed.descriptor.signature.signer);
+    if listing.snapshots.iter().any(|listed| is_missing(&listing, listed)) {
+        let _guard = node.snapshot_copy_lock.lock().await;
+        // Verifiers may have replaced the listed snapshots during the wait.
+        listing = fetch_snapshot_listing(&node.network, group, spec.id).await;
+        // The current verifiers' snapshots can make the others obsolete.
+        listing.snapshots.sort_by_key(is_former);
+        for listed in &listing.snapshots {
+            if is_missing(&listing, listed) {
+                result = result.and(copy_snapshot(node, spec, group, listed.descriptor.clone()).await);
+            }
+        }
+    }
+    let lacks_former = listing.snapshots.iter().any(|listed| is_former(listed) && is_missing(&listing, listed));
+    let confirmed = listing.snapshots.into_iter().filter(|listed| listed.is_confirmed).map(|listed| listed.descriptor);
+    let (expected, actual) =
+        (Coverage::from_descriptors(spec, &Vec::from_iter(confirmed)), node.snapshots.get_coverage(spec));
+    let is_covered = actual.base_height >= expected.base_height && actual.block_number >= expected.block_number;
+    if listing.has_quorum && is_covered && !lacks_former {
+        return Ok(());
+    }
+    result.and(Err(RepairError::MissingSnapshots(spec.id)))
+}
+
+fn lacks_snapshot(node: &StorageNode, spec: &ChainSpec, descriptor: &Signed<SnapshotDescriptor>) -> bool {
+    !node.snapshots.is_superseded(descriptor) && !node.snapshots.is_obsolete(spec, descriptor, node.find_head_height())
+}
+
+/// Returns whether this node holds, or covers, every snapshot of the chain `spec` that f+1 members list.
+pub(crate) async fn holds_group_snapshots(node: &StorageNode, registry: &Registry, spec: &ChainSpec) -> bool {
+    let group = &registry.storage_groups[usize::from(spec.storage_group)];
+    let listing = fetch_snapshot_listing(&node.network, group, spec.id).await;
+    let covered_number = node.snapshots.get_coverage(spec).block_number;
+    let mut confirmed = listing.snapshots.iter().filter(|listed| listed.is_confirmed).map(|listed| &listed.descriptor);
+    listing.has_quorum
+        && confirmed.all(|descriptor| {
+            descriptor.value.block_number <= covered_number || !lacks_snapshot(node, spec, descriptor)
+        })
+}
+
+/// Copies the snapshot with `descriptor`, whose signature the listing has checked.
+async fn copy_snapshot(
+    node: &Arc<StorageNode>,
+    spec: &ChainSpec,
+    group: &[NodeId],
+    descriptor: Signed<SnapshotDescriptor>,
+) -> Result<(), RepairError> {
+    check_limit("chunk count", descriptor.value.chunk_hashes.len(), MAX_SNAPSHOT_CHUNKS)?;
+    let (chain, signer, spec, head_height) =
+        (spec.id, descriptor.signature.signer, spec.clone(), node.find_head_height());
+    let offer_snapshot = move |snapshots: &SnapshotStore| {
+        snapshots.offer_snapshot(&spec, descriptor, Acceptance::Immediate, head_height)
+    };
+    for hash in node.write_snapshots(offer_snapshot.clone()).await? {
+        let chunk = fetch_snapshot_chunk(&node.network, group, chain, hash).await?;
+        node.runtime().sleep(Duration::from_secs_f64(chunk.len() as f64 / SNAPSHOT_COPY_BYTES_PER_SECOND)).await;
+        node.write_snapshots(move |snapshots| snapshots.write_chunk(chain, signer, &chunk)).await?;
+    }
+    node.write_snapshots(offer_snapshot).await?;
+    Ok(())
+}

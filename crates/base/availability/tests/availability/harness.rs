@@ -1,0 +1,187 @@
+//! Four validators that are also the storage group, and a driver that acts as the sequencer and the verifiers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_availability::{Config, Handle, QuorumError, certify_batches, upload_snapshot};
+use interlane_follower::{BaseClient, ViewWatch};
+use interlane_merkle::MountainRange;
+use interlane_network::Network;
+use interlane_primitives::{
+    ApprovedChange, Attestation, Batch, BatchInfo, Bytes, ChainId, Commitment, CommitmentReport, FlowReport, Hashable,
+    Height, Manifest, NodeId, NodeKey, RegistryChange, RegistryOperation, Slot, SlotEntry, Usage, hash_flows,
+};
+use interlane_runtime::simulation::Simulation;
+use interlane_settlement::testing::TestNetwork;
+use interlane_wire::base::{ChainFilter, PostAttestation, PostChange, PostSlots};
+use interlane_wire::storage::{GetBatches, GetRebuildHeight, SnapshotDescriptor, UploadBatches};
+
+pub const CHAIN: ChainId = ChainId(TestNetwork::LEDGER.0 + 1);
+pub const TIMEOUT: Duration = Duration::from_secs(20);
+
+pub struct Group {
+    pub simulation: Simulation,
+    pub keys: TestNetwork,
+    pub sequencer: Network,
+    pub members: Vec<NodeId>,
+    pub config: Config,
+    pub base_config: interlane_validator::Config,
+    verifiers: Vec<Network>,
+    base: Option<ViewWatch>,
+}
+
+impl Group {
+    /// Each segment holds one write, so every test crosses segment boundaries. The second rollup stays idle.
+    pub async fn start(simulation: Simulation, retention_ms: Option<u64>) -> Self {
+        Self::start_with_lifetime(simulation, retention_ms, 20).await
+    }
+
+    /// Like [`Self::start`], with certificates that are valid for `certificate_lifetime` blocks.
+    pub async fn start_with_lifetime(
+        simulation: Simulation,
+        retention_ms: Option<u64>,
+        certificate_lifetime: u64,
+    ) -> Self {
+        let mut keys = TestNetwork::new(2);
+        keys.genesis.parameters.leader_timeout = u64::MAX;
+        keys.genesis.parameters.certificate_lifetime = certificate_lifetime;
+        keys.genesis.parameters.verifier_change_delay = 10;
+        // Commitments never delay a batch here.
+        keys.genesis.parameters.max_uncommitted.bytes = 256 << 20;
+        let mut group = Self {
+            sequencer: Network::from_genesis(simulation.runtime(), &keys.genesis, Some(keys.sequencers[0].clone())),
+            members: keys.genesis.validators.clone(),
+            simulation,
+            keys,
+            config: Config { retention_ms, segment_size_bytes: 1, ..Config::default() },
+            base_config: Default::default(),
+            verifiers: Vec::new(),
+            base: None,
+        };
+        group.verifiers = group.keys.verifiers.iter().map(|key| group.connect_as(key)).collect();
+        for index in 0..group.members.len() {
+            group.start_member(index).await;
+        }
+        let client = BaseClient::new(&group.sequencer, &group.keys.genesis).unwrap();
+        group.base = Some(client.watch_latest(ChainFilter::All).await);
+        for &member in &group.members {
+            // A member takes snapshots only once it has received the registry.
+            while group.sequencer.call(member, &GetRebuildHeight, TIMEOUT).await.is_err() {
+                group.simulation.sleep(Duration::from_millis(10)).await;
+            }
+        }
+        group
+    }
+
+    pub async fn start_member(&self, index: usize) -> Handle {
+        self.start_prepared_member(index, |_| {}).await
+    }
+
+    /// Calls `prepare` with the member's network before the member starts.
+    pub async fn start_prepared_member(&self, index: usize, prepare: impl FnOnce(&Network)) -> Handle {
+        let (runtime, genesis) =
+            (self.simulation.start_process(&format!("base-{index}")), Arc::new(self.keys.genesis.clone()));
+        let network = Network::from_genesis(&runtime, &genesis, Some(self.keys.validators[index].clone()));
+        prepare(&network);
+        network.listen(&format!("base-{index}:1")).unwrap();
+        interlane_validator::start(&network, genesis.clone(), self.base_config.clone()).await.unwrap();
+        interlane_availability::start(&network, genesis, self.config.clone()).unwrap()
+    }
+
+    pub async fn restart_member(&self, index: usize) {
+        let handle = self.start_member(index).await;
+        self.simulation.wait_until(TIMEOUT, || handle.get_readiness().is_ok()).await;
+    }
+
+    pub fn connect_as(&self, key: &NodeKey) -> Network {
+        Network::from_genesis(self.simulation.runtime(), &self.keys.genesis, Some(key.clone()))
+    }
+
+    pub fn create_upload(&self, batch: &Batch) -> UploadBatches {
+        let usage = Usage { bytes: batch.0.len() as u64, gas: 1 };
+        let batches = vec![BatchInfo { chain: CHAIN, digest: batch.compute_hash(), usage, min_anchor: 0 }];
+        let expiry_height = self.base.as_ref().unwrap().get_view().head().header.height
+            + self.keys.genesis.parameters.certificate_lifetime;
+        UploadBatches { manifest: Manifest { storage_group: 0, expiry_height, batches }, batches: vec![batch.clone()] }
+    }
+
+    /// Makes `batch` the next block of [`CHAIN`], attests to it, and returns the finalized height that holds it.
+    pub async fn order_batch(&self, batch: &Batch) -> Height {
+        let height = self.order_uncommitted_batch(&self.create_upload(batch)).await;
+        let view = self.base.as_ref().unwrap().get_view();
+        let record = view.get_record(view.registry().find_chain(CHAIN).unwrap().0).unwrap();
+        let flows = FlowReport { summary: Default::default(), first_release_index: 0, releases: Vec::new() };
+        let flow_hash = hash_flows(&MountainRange::default().compute_head(), flows.summary.compute_hash(&[]));
+        let commitment = Commitment {
+            block_number: record.input.number,
+            input_hash: record.input.hash,
+            flow_hash,
+            ..record.commitment
+        };
+        for verifier in &self.verifiers {
+            let attestation =
+                verifier.key().sign(self.keys.id(), Attestation { commitment_hashes: vec![commitment.compute_hash()] });
+            let reports = vec![CommitmentReport { commitment, totals: Vec::new(), flows: Some(flows.clone()) }];
+            verifier.broadcast(&self.members, &PostAttestation { attestation: attestation.into(), reports });
+        }
+        height
+    }
+
+    /// Applies a change of the registry, and waits until it is in effect and finalized.
+    pub async fn change_registry(&self, operation: RegistryOperation) {
+        let registry = self.base.as_ref().unwrap().get_view().registry().clone();
+        let change = RegistryChange { sequence: registry.change_count, operations: vec![operation] };
+        // New verifiers of a frozen rollup need the validators' approval too.
+        let validators = self.keys.validators.iter().filter(|_| !registry.rules.freezes.is_empty());
+        let signers = self.keys.governors.iter().chain(validators);
+        let signatures = signers.map(|key| key.sign_hash(self.keys.id(), change.compute_hash())).collect();
+        let expected_count = registry.change_count + 1;
+        self.sequencer.broadcast(&self.members, &PostChange(ApprovedChange { change, signatures }));
+        let is_applied = || {
+            let registry = self.base.as_ref().unwrap().get_view().finalized().registry.clone();
+            registry.change_count == expected_count && registry.scheduled.is_empty()
+        };
+        self.simulation.wait_until(TIMEOUT, is_applied).await;
+    }
+
+    /// Makes the batch of `upload` the next block of its chain, and returns the finalized height that holds it.
+    pub async fn order_uncommitted_batch(&self, upload: &UploadBatches) -> Height {
+        let (network, base) = (&self.sequencer, self.base.as_ref().unwrap());
+        let certificate = certify_batches(network, &self.members, upload).await.unwrap();
+        let entries = vec![SlotEntry { certificate: Arc::new(certificate), batch_indexes: vec![0] }];
+        let head = base.get_view().head().header.clone();
+        let slot = Slot::sign(
+            network.key(),
+            network.network_id(),
+            head.epoch.id,
+            &head.slot_tip,
+            head.timestamp_ms,
+            head.get_finalized(),
+            entries,
+        );
+        network.broadcast(&self.members, &PostSlots(vec![Arc::new(slot)]));
+        let finality = base.wait_until(|view| view.finalized().header.slot_tip.number > head.slot_tip.number);
+        network.runtime().timeout(TIMEOUT, finality).await.unwrap().finalized().header.height
+    }
+
+    pub async fn has_batch(&self, member_index: usize, batch: &Batch) -> bool {
+        let request = GetBatches(vec![batch.compute_hash()]);
+        self.sequencer.call(self.members[member_index], &request, TIMEOUT).await.unwrap() == [Some(batch.clone())]
+    }
+
+    pub async fn upload_snapshot(&self, key: &NodeKey, height: Height, block_number: u64) -> Result<(), QuorumError> {
+        let chunks = create_chunks(block_number);
+        let chunk_hashes = Vec::from_iter(chunks.iter().map(|chunk| SnapshotDescriptor::hash_chunk(chunk)));
+        let chunks = chunk_hashes.iter().copied().zip(chunks).collect();
+        let descriptor = SnapshotDescriptor { chain: CHAIN, base_height: height, block_number, chunk_hashes };
+        upload_snapshot(&self.connect_as(key), &self.members, descriptor, &chunks).await
+    }
+}
+
+pub fn create_batch(seed: u8) -> Batch {
+    Batch(vec![seed; 100].into())
+}
+
+pub fn create_chunks(block_number: u64) -> Vec<Bytes> {
+    vec![Bytes::from_static(b"unchanged"), format!("state {block_number}").into()]
+}

@@ -1,0 +1,211 @@
+//! Four simulated replicas of a log, with a check of every vote that they send.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use commonware_codec::DecodeExt;
+use commonware_consensus::Viewable;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::Vote;
+use commonware_cryptography::sha256::Digest;
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use interlane_consensus::{Ancestry, Application, Config, Log};
+use interlane_network::{Direction, Network};
+use interlane_primitives::{Block, Body, ChainId, ForcedBatch, Hashable, Header, Item, NetworkId, NodeId, NodeKey};
+use interlane_runtime::Runtime;
+use interlane_runtime::simulation::Simulation;
+use interlane_wire::log::{ConsensusMessage, GetNewestFinalization};
+use parking_lot::Mutex;
+use rand::{RngCore, SeedableRng, rngs::StdRng};
+use tokio::sync::watch;
+
+pub const BLOCK_TIME: Duration = Duration::from_millis(50);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+pub const HOSTS: [&str; 4] = ["replica-0", "replica-1", "replica-2", "replica-3"];
+pub const FOLLOWER_HOST: &str = "follower";
+
+fn get_follower_key() -> NodeKey {
+    NodeKey::from_secret([9; 32])
+}
+
+/// Proposes blocks that differ in their timestamps. A header's `height` is the index of its proposer.
+struct PaddedBlocks {
+    padding_bytes: Arc<AtomicUsize>,
+    build_duration: Arc<Mutex<Duration>>,
+    runtime: Runtime,
+    index: usize,
+    proposer: watch::Sender<usize>,
+}
+
+fn create_block(header: Header, padding_bytes: usize) -> Arc<Block> {
+    let mut body = Body::default();
+    if padding_bytes > 0 {
+        let mut padding = vec![0; padding_bytes];
+        StdRng::seed_from_u64(header.timestamp_ms).fill_bytes(&mut padding);
+        body.forced.push(ForcedBatch { chain: ChainId(1), gas: 0, items: vec![Item::Transaction(padding.into())] });
+    }
+    Arc::new(Block { header: Header { body_hash: body.compute_hash(), ..header }, body })
+}
+
+impl Application for PaddedBlocks {
+    fn propose(&self, mut ancestry: Ancestry) -> BoxFuture<'_, Option<Arc<Block>>> {
+        Box::pin(async move {
+            let parent = ancestry.next().await?;
+            self.proposer.send_replace(self.index);
+            let build_duration = *self.build_duration.lock();
+            self.runtime.sleep(BLOCK_TIME + build_duration).await;
+            Some(create_block(
+                Header {
+                    log_index: parent.header.log_index + 1,
+                    log_parent_hash: parent.header.compute_hash(),
+                    timestamp_ms: self.runtime.get_unix_time_ms(),
+                    height: self.index as u64,
+                    ..Header::default()
+                },
+                self.padding_bytes.load(Ordering::Relaxed),
+            ))
+        })
+    }
+
+    fn verify(&self, _ancestry: Ancestry) -> BoxFuture<'_, bool> {
+        Box::pin(async { true })
+    }
+}
+
+/// The votes of each replica in each view.
+type SentVotes = BTreeMap<(usize, u64), Vec<Vote<Scheme, Digest>>>;
+
+pub struct Cluster {
+    pub simulation: Simulation,
+    pub logs: BTreeMap<usize, Log>,
+    pub networks: BTreeMap<usize, Network>,
+    /// The replica whose turn began last.
+    pub proposer: watch::Sender<usize>,
+    /// The incompressible bytes in each new block.
+    pub padding_bytes: Arc<AtomicUsize>,
+    /// How long a proposal takes after its turn has come.
+    pub build_duration: Arc<Mutex<Duration>>,
+    keys: Vec<NodeKey>,
+    votes: Arc<Mutex<SentVotes>>,
+}
+
+impl Cluster {
+    pub async fn start(simulation: Simulation) -> Self {
+        let keys = (1..=4).map(|byte| NodeKey::from_secret([byte; 32])).collect();
+        let mut cluster = Self {
+            simulation,
+            logs: BTreeMap::new(),
+            networks: BTreeMap::new(),
+            proposer: watch::Sender::new(0),
+            padding_bytes: Arc::default(),
+            build_duration: Arc::default(),
+            keys,
+            votes: Arc::default(),
+        };
+        for index in 0..4 {
+            cluster.start_replica(index).await;
+        }
+        cluster.wait_for_agreement().await;
+        cluster
+    }
+
+    /// Stops comparing new votes with those sent so far, so that a test can check what conflicting votes lead to.
+    pub fn forget_votes(&self) {
+        self.votes.lock().clear();
+    }
+
+    /// Starts a node of another role that has received the newest finalization of `replica`.
+    pub async fn start_follower(&self, replica: usize) {
+        let log = &self.logs[&replica];
+        self.read_header(replica, log.get_tip_index()).await;
+        let (block, certificate) = log.find_certified_entry(log.get_tip_index()).await.unwrap();
+        let network =
+            Network::new(&self.simulation.start_process(FOLLOWER_HOST), NetworkId::default(), get_follower_key());
+        let answer = Some((block.header.compute_hash(), certificate));
+        network.serve_calls(move |_, GetNewestFinalization| std::future::ready(Ok(answer.clone())));
+        network.listen(FOLLOWER_HOST).unwrap();
+    }
+
+    pub fn list_validators(&self) -> Vec<NodeId> {
+        self.keys.iter().map(NodeKey::id).collect()
+    }
+
+    pub async fn start_replica(&mut self, index: usize) {
+        let runtime = self.simulation.start_process(HOSTS[index]);
+        let network = Network::new(&runtime, NetworkId::default(), self.keys[index].clone());
+        self.keys.iter().zip(HOSTS).for_each(|(key, host)| network.set_address(key.id(), host));
+        network.set_address(get_follower_key().id(), FOLLOWER_HOST);
+        network.listen(HOSTS[index]).unwrap();
+        let votes = self.votes.clone();
+        network.intercept_requests(Direction::Outgoing, move |_, message: ConsensusMessage| {
+            if let ConsensusMessage::Vote(bytes) = &message {
+                record_vote(&mut votes.lock(), index, Vote::decode(bytes.clone()).unwrap());
+            }
+            Some(message)
+        });
+        let config = Config {
+            validators: self.list_validators(),
+            followers: vec![get_follower_key().id()],
+            genesis_block: create_block(Header::default(), 0),
+            block_time: BLOCK_TIME,
+            timeout_margin: Duration::from_millis(150),
+            pruned_index: 0,
+            keeps_all_entries: true,
+        };
+        let application = Arc::new(PaddedBlocks {
+            padding_bytes: self.padding_bytes.clone(),
+            build_duration: self.build_duration.clone(),
+            runtime,
+            index,
+            proposer: self.proposer.clone(),
+        });
+        self.logs.insert(index, Log::start(&network, config, application).await.unwrap());
+        self.networks.insert(index, network);
+    }
+
+    /// Waits until every replica in `logs` votes and has the same new entry, and returns that entry's header.
+    pub async fn wait_for_agreement(&self) -> Header {
+        self.simulation.wait_until(TIMEOUT, || self.logs.values().all(Log::is_voting)).await;
+        let index = self.logs.values().map(Log::get_tip_index).max().unwrap() + 5;
+        let header = self.read_header(*self.logs.keys().next().unwrap(), index).await;
+        self.assert_committed(&header).await;
+        header
+    }
+
+    pub async fn assert_committed(&self, expected: &Header) {
+        for &replica in self.logs.keys() {
+            assert_eq!(self.read_header(replica, expected.log_index).await, *expected);
+        }
+    }
+
+    /// Returns the longest interval between the next 8 entries of `replica`.
+    pub async fn measure_max_interval_ms(&self, replica: usize) -> u64 {
+        let (tip_index, mut timestamps) = (self.logs[&replica].get_tip_index(), Vec::new());
+        for index in tip_index..=tip_index + 8 {
+            timestamps.push(self.read_header(replica, index).await.timestamp_ms);
+        }
+        timestamps.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+    }
+
+    pub async fn read_header(&self, replica: usize, index: u64) -> Header {
+        let entry = self.simulation.runtime().timeout(TIMEOUT, self.logs[&replica].wait_for_entry(index)).await;
+        entry.unwrap_or_else(|_| panic!("replica {replica} lacks entry {index}")).block.header.clone()
+    }
+}
+
+fn record_vote(votes: &mut SentVotes, replica: usize, vote: Vote<Scheme, Digest>) {
+    let earlier_votes = votes.entry((replica, vote.view().get())).or_default();
+    for earlier in earlier_votes.iter() {
+        let is_conflict = match (earlier, &vote) {
+            (Vote::Notarize(left), Vote::Notarize(right)) => left.proposal != right.proposal,
+            (Vote::Finalize(left), Vote::Finalize(right)) => left.proposal != right.proposal,
+            (Vote::Nullify(_), Vote::Finalize(_)) | (Vote::Finalize(_), Vote::Nullify(_)) => true,
+            _ => false,
+        };
+        assert!(!is_conflict, "replica {replica} sent conflicting votes in view {}", vote.view());
+    }
+    earlier_votes.push(vote);
+}

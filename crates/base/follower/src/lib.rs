@@ -1,0 +1,22 @@
+//! Verified access to the base layer, for everyone who is not a validator.
+//!
+//! [`LightClient`] and [`BaseView`] check data from the genesis alone and perform no I/O. [`BaseClient`] and
+//! [`BaseFeed`] fetch that data, and move on from any validator that is silent or fails a check.
+
+mod client;
+mod consumed_counts;
+mod discovery;
+mod error;
+mod feed;
+mod newest_finalization;
+mod update_queue;
+mod watch;
+
+pub use client::BaseClient;
+pub use consumed_counts::{fetch_consumed_counts, refresh_stale_queues, verify_channel_proofs};
+pub use error::{FeedError, FetchError};
+pub use feed::BaseFeed;
+pub use interlane_light_client::{
+    BaseBlock, BaseEvent, BaseView, FinalizedHeader, FinalizedState, LightClient, VerificationError,
+};
+pub use watch::ViewWatch;

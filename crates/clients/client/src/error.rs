@@ -1,0 +1,125 @@
+//! Why a request failed.
+
+use std::error::Error;
+use std::time::Duration;
+
+use alloy_primitives::Bytes;
+use interlane_execution::TransactionError;
+use interlane_primitives::{Address, Amount, ChainId, Hash};
+use interlane_rpc_types::ErrorCode;
+use interlane_settlement::ConfigurationError;
+use jsonrpsee::core::ClientError as RpcError;
+
+use crate::parse::ParseError;
+use crate::text::escape_text;
+use crate::{InvalidAnswer, Rival, SignedTransaction};
+
+/// Why a request failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("invalid genesis: {0}")]
+    Genesis(ConfigurationError),
+    #[error("the network file lists no RPC URL for chain {0}; if the chain is new, run `interlane registry --update`")]
+    NoEndpoints(ChainId),
+    #[error(transparent)]
+    Parse(#[from] ParseError),
+    /// The nodes refused the request, and would refuse it again.
+    #[error("{message}")]
+    Refused { code: i32, message: String, revert_data: Option<Bytes> },
+    /// A node is unreachable, overloaded or not ready.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("invalid answer: {}", escape_text(&.0.to_string()))]
+    InvalidAnswer(InvalidAnswer),
+    /// The operation may still complete.
+    #[error("timed out after {timeout:?} waiting for {operation}, which may still happen")]
+    Timeout { operation: String, timeout: Duration },
+    /// The transaction was submitted and may still execute, so signing the request again could pay twice. Pass it to
+    /// [`crate::Client::execute_transaction`] or [`crate::Client::cancel_transaction`].
+    #[error("{cause}")]
+    Unresolved { transaction: Box<SignedTransaction>, cause: Box<ClientError> },
+    /// The transaction can never execute.
+    #[error("transaction {hash} can never execute: {rival} has used nonce {nonce}")]
+    NonceTaken { nonce: u64, hash: Hash, rival: Rival },
+    /// The transaction cannot execute any more, but it may have executed.
+    #[error(
+        "nonce {nonce} is used, and the nodes have pruned the history that shows whether transaction {hash} used it"
+    )]
+    OutcomePruned { nonce: u64, hash: Hash },
+    /// The callback of [`crate::Client::send_recorded_transaction`] failed.
+    #[error("nothing was submitted: {0}")]
+    NotRecorded(String),
+    #[error("a transaction with nonce {nonce} cannot be forced while nonce {next_nonce} is unused")]
+    NonceGap { next_nonce: u64, nonce: u64 },
+    #[error("insufficient funds for gas * price + value on chain {chain}: finalized balance {balance}, cost {cost}")]
+    InsufficientFunds { chain: ChainId, balance: Amount, cost: Amount },
+    #[error("nobody can spend from recipient {0}: it is the zero address, a precompile, the gateway or an asset")]
+    ReservedRecipient(Address),
+    #[error("wrong key: the transaction's sender is {expected}, and the key belongs to {actual}")]
+    WrongSigner { expected: Address, actual: Address },
+    #[error(transparent)]
+    InvalidTransaction(#[from] TransactionError),
+    #[error("cannot read the system's random source: {0}")]
+    Entropy(getrandom::Error),
+    #[error("transaction {0} reverted")]
+    TransactionReverted(Hash),
+}
+
+impl ClientError {
+    /// Returns whether a node refused the request with `expected`.
+    pub fn has_code(&self, expected: ErrorCode) -> bool {
+        self.get_code() == Some(expected as i32)
+    }
+
+    /// Returns whether a wait has timed out after a report that the transaction's fee cap is below the base fee. The
+    /// report is not proved, and the base fee can fall, so the transaction may still execute.
+    pub fn is_underpriced(&self) -> bool {
+        match self {
+            Self::Unresolved { cause, .. } => cause.is_underpriced(),
+            Self::Timeout { operation, .. } => operation.contains("max fee per gas less than block base fee"),
+            _ => false,
+        }
+    }
+
+    /// Returns the JSON-RPC code of a refusal.
+    pub(crate) fn get_code(&self) -> Option<i32> {
+        if let Self::Refused { code, .. } = self { Some(*code) } else { None }
+    }
+}
+
+impl From<InvalidAnswer> for ClientError {
+    fn from(error: InvalidAnswer) -> Self {
+        match error {
+            InvalidAnswer::Stale { .. } => Self::Unavailable(error.to_string()),
+            _ => Self::InvalidAnswer(error),
+        }
+    }
+}
+
+impl From<RpcError> for ClientError {
+    fn from(error: RpcError) -> Self {
+        let refusal = match error {
+            RpcError::Call(refusal) => refusal,
+            RpcError::ParseError(error) => return InvalidAnswer::Json(error).into(),
+            _ => return Self::Unavailable(describe_causes(&error)),
+        };
+        // The text comes from an untrusted node or contract, and ends up in terminals and logs.
+        let message = escape_text(refusal.message());
+        if ErrorCode::from_code(refusal.code()).is_some_and(ErrorCode::is_retryable) {
+            return Self::Unavailable(message);
+        }
+        let revert_data = refusal.data().and_then(|data| serde_json::from_str(data.get()).ok());
+        Self::Refused { code: refusal.code(), message, revert_data }
+    }
+}
+
+/// Joins `error` and its sources, because the reason for a failed connection is several sources deep.
+fn describe_causes(error: &(dyn Error + 'static)) -> String {
+    let mut description = error.to_string();
+    for cause in std::iter::successors(error.source(), |&cause| cause.source()).map(ToString::to_string) {
+        if !description.contains(&cause) {
+            description = format!("{description}: {cause}");
+        }
+    }
+    escape_text(&description)
+}

@@ -1,0 +1,207 @@
+//! Searches every chain for a hash.
+
+use futures::{StreamExt, stream};
+use interlane_primitives::{ChainId, Hash, MessageId};
+use interlane_rpc_types::{InterlaneApiClient, MessageStatus, Status, TransactionStage, TransactionStatus};
+use jsonrpsee::http_client::HttpClient;
+use tokio::time::{Instant, sleep};
+
+use crate::messages::{fetch_known_steps, replace_status};
+use crate::overview::MAX_CONCURRENT_REQUESTS;
+use crate::receipts::fetch_transaction;
+use crate::{Client, ClientError, SignedTransaction};
+
+/// What one chain establishes about a hash.
+enum Finding {
+    Proved(Vec<MessageStatus>),
+    /// The hash is that of a finalized transaction that reverted.
+    Reverted,
+    Pending(Vec<MessageStatus>),
+}
+
+/// What an endpoint reports, without a proof, about the messages that a hash names.
+#[derive(PartialEq)]
+enum Report {
+    NoMessages,
+    Pending(Vec<MessageStatus>),
+    Finalized,
+}
+
+impl Client {
+    /// Returns the messages that the transaction with `hash` sent, which are pending until it is finalized. Returns
+    /// `None` if it has neither a pending message nor a receipt, and [`ClientError::TransactionReverted`] if it reverted.
+    pub async fn get_transaction_messages(
+        &self,
+        chain: ChainId,
+        hash: Hash,
+    ) -> Result<Option<Vec<MessageStatus>>, ClientError> {
+        self.search_chain(chain, hash).await?.map(|finding| finding.into_messages(hash)).transpose()
+    }
+
+    /// Searches every chain for a message with the id `hash`, or for a transaction with that hash, like
+    /// [`Self::get_transaction_messages`]. A transaction that waits in a pool is found by [`Self::find_transaction`].
+    pub async fn find_messages(&self, hash: Hash) -> Result<Option<Vec<MessageStatus>>, ClientError> {
+        let is_proved = |finding: &Finding| !matches!(finding, Finding::Pending(_));
+        let finding = self.search_chains(|chain| self.search_chain(chain, hash), is_proved).await?;
+        finding.map(|finding| finding.into_messages(hash)).transpose()
+    }
+
+    /// Searches the pools and the history of every chain for the signed transaction with `hash`.
+    pub async fn find_transaction(&self, hash: Hash) -> Result<Option<SignedTransaction>, ClientError> {
+        let found = self.search_every_node(|rpc, chain| async move { fetch_transaction(&rpc, chain, hash).await });
+        let Some(mut transaction) = found.await? else { return Ok(None) };
+        // Otherwise any pruned block could hold it, and no node could deny its receipt.
+        if let Ok(state) = self.fetch_sender_state(transaction.chain, transaction.sender).await
+            && state.account.nonce <= transaction.nonce
+        {
+            transaction.first_block = state.block_number + 1;
+        }
+        Ok(Some(transaction))
+    }
+
+    /// Returns some node's report that it has dropped the transaction with `hash`. The report is not proved, and the
+    /// transaction may still execute through another node.
+    pub async fn find_drop_report(&self, hash: Hash) -> Option<TransactionStatus> {
+        let fetch_report = |rpc: HttpClient| async move {
+            let status = rpc.get_transaction_status(hash).await?;
+            Ok(status.filter(|status| status.hash == hash && status.status == TransactionStage::Dropped))
+        };
+        self.search_every_node(|rpc, _| fetch_report(rpc)).await.ok()?
+    }
+
+    /// Searches for something that any one node can hold alone, so that a majority's denial is not enough.
+    async fn search_every_node<T, F>(
+        &self,
+        request: impl Fn(HttpClient, ChainId) -> F,
+    ) -> Result<Option<T>, ClientError>
+    where
+        F: Future<Output = Result<Option<T>, ClientError>>,
+    {
+        let request = &request;
+        let search_chain = |chain| async move {
+            let replies = self.get_endpoints(chain)?.broadcast_request(|rpc| request(rpc, chain)).await;
+            let rank_reply = |reply: &Result<Option<T>, _>| reply.as_ref().ok().map(Option::is_some);
+            replies.into_iter().max_by_key(rank_reply).expect("there is a reply")
+        };
+        self.search_chains(search_chain, |_| true).await
+    }
+
+    /// Returns the first result that `is_final` accepts, or else any other result, or else a chain's error.
+    async fn search_chains<T, F>(
+        &self,
+        search_chain: impl Fn(ChainId) -> F,
+        is_final: impl Fn(&T) -> bool,
+    ) -> Result<Option<T>, ClientError>
+    where
+        F: Future<Output = Result<Option<T>, ClientError>>,
+    {
+        let mut results = stream::iter(self.list_chains()).map(search_chain).buffer_unordered(MAX_CONCURRENT_REQUESTS);
+        let mut fallback = Ok(None);
+        while let Some(result) = results.next().await {
+            match &result {
+                Ok(Some(found)) if is_final(found) => return result,
+                Ok(Some(_)) => fallback = result,
+                Err(_) if matches!(fallback, Ok(None)) => fallback = result,
+                _ => {}
+            }
+        }
+        fallback
+    }
+
+    async fn search_chain(&self, chain: ChainId, hash: Hash) -> Result<Option<Finding>, ClientError> {
+        let mut retry_deadline = None;
+        loop {
+            let absence = match self.find_finalized_messages(chain, hash).await {
+                result @ (Ok(Some(_)) | Err(ClientError::Unavailable(_))) => return result,
+                absence => absence,
+            };
+            match self.fetch_report(chain, hash).await {
+                Ok(Report::Pending(messages)) => return Ok(Some(Finding::Pending(messages))),
+                Ok(Report::NoMessages) => return absence,
+                // Either the message was finalized between the two queries, or the nodes cannot prove it.
+                Ok(Report::Finalized) => {}
+                Err(error) => return absence.and(Err(error)),
+            }
+            if Instant::now() > *retry_deadline.get_or_insert_with(|| Instant::now() + self.get_retry_interval()) {
+                let cause = format!("the nodes of chain {chain} report {hash} as finalized, and give no proof");
+                return absence.and(Err(ClientError::Unavailable(cause)));
+            }
+            sleep(self.parameters().block_time() / 2).await;
+        }
+    }
+
+    async fn find_finalized_messages(&self, chain: ChainId, hash: Hash) -> Result<Option<Finding>, ClientError> {
+        // The result is whether the transaction succeeded, and the ids of its messages.
+        let find_ids = |rpc: HttpClient| async move {
+            let (message, receipt) =
+                tokio::join!(self.fetch_sending(rpc.clone(), chain, hash), self.fetch_receipt(rpc, chain, hash));
+            match (message, receipt) {
+                (Ok(Some(_)), _) => Ok(Some((true, vec![hash]))),
+                // A delivery's receipt has its message's id as its hash, and the source answers for that message.
+                (message, Ok(Some(receipt))) if receipt.is_delivery() => message.map(|_| None),
+                (_, Ok(Some(receipt))) => Ok(Some((receipt.is_success, receipt.list_message_ids()))),
+                (message, receipt) => message.and(receipt).map(|_| None),
+            }
+        };
+        Ok(match self.get_endpoints(chain)?.find_answer_or_deny(find_ids).await? {
+            Some((true, ids)) => Some(Finding::Proved(self.get_sent_messages(chain, ids).await?)),
+            Some((false, _)) => Some(Finding::Reverted),
+            None => None,
+        })
+    }
+
+    /// Returns the statuses of messages that `source` has provably sent.
+    async fn get_sent_messages(&self, source: ChainId, ids: Vec<MessageId>) -> Result<Vec<MessageStatus>, ClientError> {
+        let mut results =
+            stream::iter(ids).map(|id| self.get_sent_message(source, id)).buffered(MAX_CONCURRENT_REQUESTS);
+        let mut messages = Vec::new();
+        while let Some(result) = results.next().await {
+            messages.push(result?);
+        }
+        Ok(messages)
+    }
+
+    async fn get_sent_message(&self, source: ChainId, id: MessageId) -> Result<MessageStatus, ClientError> {
+        match self.get_message(source, id).await? {
+            Some(message) => Ok(message),
+            // The endpoint that proved the sending is ahead of the others.
+            None => self.wait_for_progress(source, id, Status::Pending).await,
+        }
+    }
+
+    /// Returns the report on the id or transaction `hash` that two endpoints of `chain` agree on.
+    async fn fetch_report(&self, chain: ChainId, hash: Hash) -> Result<Report, ClientError> {
+        let fetch_messages = |rpc: HttpClient| async move {
+            let (message, messages) =
+                tokio::join!(fetch_known_steps(&rpc, hash), rpc.get_messages_by_transaction(hash));
+            let message = message.ok().flatten().filter(|message| message.id == hash);
+            let mut messages = match (message, messages.map_err(ClientError::from)) {
+                (Some(message), _) => vec![message],
+                (None, Err(ClientError::Refused { .. })) => Vec::new(),
+                (None, messages) => messages?.unwrap_or_default(),
+            };
+            // A destination takes a message's id for the hash of its delivery, and lists the follow-on messages.
+            messages.retain(|message| message.source == chain && message.parent_message != Some(hash));
+            // `waiting_for` differs between correct nodes.
+            let normalize =
+                |message| replace_status(MessageStatus { status: Status::Sent, ..message }, Status::Pending);
+            Ok(if messages.is_empty() {
+                Report::NoMessages
+            } else if messages.iter().all(|message| message.status == Status::Pending) {
+                Report::Pending(messages.into_iter().map(normalize).collect())
+            } else {
+                Report::Finalized
+            })
+        };
+        self.get_endpoints(chain)?.fetch_agreed_answer(fetch_messages).await
+    }
+}
+
+impl Finding {
+    fn into_messages(self, hash: Hash) -> Result<Vec<MessageStatus>, ClientError> {
+        match self {
+            Self::Proved(messages) | Self::Pending(messages) => Ok(messages),
+            Self::Reverted => Err(ClientError::TransactionReverted(hash)),
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! What a node does about damaged data and refused resources. See `journal/decisions/damaged-data.md`.
+//!
+//! Whatever touches a file reports to the runtime's [`DiskHealth`](interlane_runtime::DiskHealth), and the node is not
+//! ready while a report stands. The `monitor` then waits for the resource, or for peers that can supply the data, and
+//! restarts the process. That start moves the damaged data aside (`rebuild`), and catches up as with an empty disk.
+
+mod monitor;
+mod rebuild;
+
+pub(crate) use monitor::{start_monitor, start_store_scan};
+pub(crate) use rebuild::{RebuildStage, prepare_data_directory};

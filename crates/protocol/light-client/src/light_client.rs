@@ -1,0 +1,178 @@
+//! Finality checks from the genesis alone.
+
+use std::sync::Arc;
+
+use interlane_merkle::verify_inclusion;
+use interlane_primitives::{
+    BlockRef, CertificateVerifier, ChainIndex, ChainRecord, FinalityProof, Genesis, Hash, Hashable, Header, Height,
+    Inclusion, NetworkId, Parameters, Registry,
+};
+use interlane_settlement::{ConfigurationError, Settlement};
+use interlane_wire::base::{ChainFilter, Checkpoint, GetCheckpoint};
+
+use crate::VerificationError;
+
+/// A header that has been proved finalized.
+#[derive(Clone, Debug)]
+pub struct FinalizedHeader {
+    header: Header,
+    block: BlockRef,
+}
+
+impl FinalizedHeader {
+    /// Returns the header.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// Returns the block's height and hash.
+    pub fn block(&self) -> BlockRef {
+        self.block
+    }
+
+    /// Checks that `chain` is under this header's `chains_root`.
+    pub fn verify_record(&self, chain: &Inclusion<ChainRecord>) -> Result<(), VerificationError> {
+        verify_record(&self.header, chain)
+    }
+}
+
+/// A finalized block with the verified registry and chain records after it.
+#[derive(Clone, Debug)]
+pub struct FinalizedState {
+    pub header: FinalizedHeader,
+    pub registry: Arc<Registry>,
+    /// By increasing index.
+    pub chains: Vec<Inclusion<ChainRecord>>,
+}
+
+/// Checks what untrusted nodes say about one network's base layer.
+#[derive(Clone)]
+pub struct LightClient {
+    certificates: CertificateVerifier,
+    genesis: Settlement,
+}
+
+impl LightClient {
+    /// Creates a client that trusts `genesis` and nothing else.
+    pub fn new(genesis: &Genesis) -> Result<Self, ConfigurationError> {
+        let settlement = Settlement::from_genesis(genesis)?;
+        Ok(Self {
+            certificates: CertificateVerifier::new(settlement.network_id(), &genesis.validators),
+            genesis: settlement,
+        })
+    }
+
+    /// Returns the network's id.
+    pub fn network_id(&self) -> NetworkId {
+        self.genesis.network_id()
+    }
+
+    /// Returns the parameters of the genesis. A header states the limits that have been raised since.
+    pub fn parameters(&self) -> &Parameters {
+        self.genesis.parameters()
+    }
+
+    /// Returns the genesis header.
+    pub fn genesis_header(&self) -> &Header {
+        self.genesis.header()
+    }
+
+    /// Returns the state of `chains` in the genesis block.
+    pub fn get_genesis_state(&self, chains: &ChainFilter) -> FinalizedState {
+        let header = self.genesis.header();
+        FinalizedState {
+            header: FinalizedHeader { header: header.clone(), block: self.genesis.head() },
+            registry: self.genesis.registry().clone(),
+            chains: list_chains(header, chains).filter_map(|index| self.genesis.prove_record(index)).collect(),
+        }
+    }
+
+    /// Checks that the header with `hash` is in the log. That alone does not make it final: a reorg can drop it.
+    pub fn verify_certificate(&self, hash: Hash, certificate: &[u8]) -> Result<(), VerificationError> {
+        Ok(self.certificates.verify(hash, certificate)?)
+    }
+
+    /// Checks that the first header of `proof` is finalized. The genesis header is its own proof.
+    pub fn verify_finality(&self, proof: &FinalityProof) -> Result<FinalizedHeader, VerificationError> {
+        let (first, descendants) = proof.headers.split_first().ok_or(VerificationError::NotFinalized)?;
+        let block = first.compute_ref();
+        if block != self.genesis.head() {
+            let mut hash = block.hash;
+            let mut is_finalized = false;
+            for header in descendants {
+                let is_linked = header.parent_hash == hash || (is_finalized && header.log_parent_hash == hash);
+                if header.finalized.hash == hash {
+                    is_finalized = true;
+                } else if !is_linked {
+                    return Err(VerificationError::BrokenLink { height: header.height });
+                }
+                hash = header.compute_hash();
+            }
+            if !is_finalized {
+                return Err(VerificationError::NotFinalized);
+            }
+            self.verify_certificate(hash, &proof.certificate)?;
+            first.rules.version.check_supported()?;
+        }
+        Ok(FinalizedHeader { header: first.clone(), block })
+    }
+
+    pub fn create_checkpoint_request(&self, height: Option<Height>, chains: &ChainFilter) -> GetCheckpoint {
+        GetCheckpoint { height, chains: chains.clone(), known_registry_hash: self.genesis_header().registry_hash }
+    }
+
+    /// Checks the answer to a checkpoint request for `height` and `chains` that named the genesis registry as known.
+    pub fn verify_checkpoint(
+        &self,
+        checkpoint: Checkpoint,
+        height: Option<Height>,
+        chains: &ChainFilter,
+    ) -> Result<FinalizedState, VerificationError> {
+        let finalized = self.verify_finality(&checkpoint.finality)?;
+        let header = finalized.header();
+        if let Some(expected) = height.filter(|&expected| expected != header.height) {
+            return Err(VerificationError::WrongHeight { expected, actual: header.height });
+        }
+        let expected =
+            list_chains(header, chains).filter(|&index| height.is_none() || header.changed_chains.contains(index));
+        verify_records(header, expected, checkpoint.chains.iter())?;
+        let registry = select_registry(header, checkpoint.registry, self.genesis.header(), self.genesis.registry())?;
+        Ok(FinalizedState { header: finalized, registry, chains: checkpoint.chains })
+    }
+}
+
+/// Returns the chains that exist at `header` and pass `filter`.
+pub(crate) fn list_chains<'a>(header: &Header, filter: &'a ChainFilter) -> impl Iterator<Item = ChainIndex> + use<'a> {
+    (0..header.chain_count).map(ChainIndex).filter(|&index| filter.contains(index))
+}
+
+/// Checks that `chains` are exactly the records at the `expected` indexes under `header`.
+pub(crate) fn verify_records<'a>(
+    header: &Header,
+    expected: impl Iterator<Item = ChainIndex>,
+    mut chains: impl Iterator<Item = &'a Inclusion<ChainRecord>> + Clone,
+) -> Result<(), VerificationError> {
+    if !expected.eq(chains.clone().map(|chain| chain.proof.index)) {
+        return Err(VerificationError::WrongChains { height: header.height });
+    }
+    chains.try_for_each(|chain| verify_record(header, chain))
+}
+
+fn verify_record(header: &Header, chain: &Inclusion<ChainRecord>) -> Result<(), VerificationError> {
+    verify_inclusion(header.chains_root, chain)
+        .map_err(|_| VerificationError::RecordNotIncluded { index: chain.proof.index, height: header.height })
+}
+
+/// Returns the registry that `header` commits to: the known one, or else `received`.
+pub(crate) fn select_registry(
+    header: &Header,
+    received: Option<Arc<Registry>>,
+    known_header: &Header,
+    known_registry: &Arc<Registry>,
+) -> Result<Arc<Registry>, VerificationError> {
+    if header.registry_hash == known_header.registry_hash {
+        return Ok(known_registry.clone());
+    }
+    (received.filter(|registry| registry.compute_hash() == header.registry_hash))
+        .ok_or(VerificationError::WrongRegistry { height: header.height })
+}

@@ -1,0 +1,175 @@
+//! Recovers the senders of queued requests, adds their transactions to the pool and answers them.
+//!
+//! The jobs of a chain can finish in any order; the pool sorts by nonce.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use interlane_execution::{Transaction, UnrecoveredTransaction, check_item_version};
+use interlane_primitives::{Bytes, ChainId, ChainIndex, Hash};
+use interlane_runtime::JobClass;
+use interlane_signatures::compute_keccak_hashes;
+use rayon::prelude::*;
+
+use super::Admission;
+use super::queue::{MAX_JOB_SIZE, Request};
+use crate::AdmissionError;
+use crate::context::record_stage;
+use crate::mempool::Candidate;
+
+/// One chain's part of a job.
+pub(super) struct ChainRequests {
+    pub admission: Arc<Admission>,
+    pub requests: Vec<Request>,
+}
+
+/// One transaction of a request, where `T` is what is known of a new one.
+enum Entry<T> {
+    /// The pool already has the transaction with this hash.
+    Repeat(Hash),
+    New(Result<T, AdmissionError>),
+}
+
+impl<T> Entry<T> {
+    fn and_then<U>(self, convert: impl FnOnce(T) -> Result<U, AdmissionError>) -> Entry<U> {
+        match self {
+            Self::Repeat(hash) => Entry::Repeat(hash),
+            Self::New(result) => Entry::New(result.and_then(convert)),
+        }
+    }
+}
+
+/// Runs one job. The senders of all its chains are recovered together.
+pub(super) fn admit_requests(job: Vec<ChainRequests>) {
+    let requests = job.iter().flat_map(|part| &part.requests);
+    let mut unrecovered = Vec::with_capacity(requests.map(|request| request.transactions.len()).sum());
+    let decoded =
+        Vec::from_iter(job.iter().map(|part| part.admission.decode_requests(&part.requests, &mut unrecovered)));
+    let recover_chunk = |chunk| Vec::from_iter(UnrecoveredTransaction::recover_all(chunk));
+    let chunks: Vec<_> = unrecovered.into_par_iter().chunks(4 * MAX_JOB_SIZE).map(recover_chunk).collect();
+    let mut recovered = chunks.into_iter().flatten();
+    let mut take_recovered = |()| Ok(Arc::new(recovered.next().expect("each decoded transaction has a result")?));
+    for (ChainRequests { admission, requests }, entries) in job.into_iter().zip(decoded) {
+        let entries = entries.into_iter().map(|entry| entry.and_then(&mut take_recovered)).collect();
+        let candidates = admission.create_candidates(&requests, entries);
+        admission.insert_candidates(requests, candidates);
+    }
+}
+
+impl Admission {
+    /// Runs the chain's own jobs, while it has enough requests for them.
+    pub async fn run_jobs(self: Arc<Self>) -> Infallible {
+        let mut jobs = FuturesUnordered::new();
+        loop {
+            while let Some(requests) = self.queue.lock().take_job(jobs.len()) {
+                let job = vec![ChainRequests { admission: self.clone(), requests }];
+                jobs.push(self.chain.run_job(JobClass::Admission, move || admit_requests(job)));
+            }
+            if self.queue.lock().has_remainder() {
+                self.small_queues.push_chain(&self);
+            }
+            tokio::select! {
+                biased;
+                Some(()) = jobs.next() => {}
+                () = self.pushed.notified() => {}
+            }
+        }
+    }
+
+    /// Appends the new and well-formed transactions to `unrecovered`. A repeat costs one hash, and no recovery.
+    fn decode_requests(&self, requests: &[Request], unrecovered: &mut Vec<UnrecoveredTransaction>) -> Vec<Entry<()>> {
+        let transactions = requests.iter().flat_map(|request| &request.transactions);
+        let hashes = compute_keccak_hashes(&Vec::from_iter(transactions.clone().map(|raw| &raw[..])));
+        let repeats = {
+            let mempool = self.pool.lock();
+            Vec::from_iter(hashes.into_iter().map(|hash| mempool.get_transaction(&hash).map(|_| hash)))
+        };
+        let decode = |(raw, repeat): (&Bytes, Option<Hash>)| match repeat {
+            Some(hash) => Entry::Repeat(hash),
+            None => {
+                let result = UnrecoveredTransaction::decode(raw.clone(), self.chain.id());
+                Entry::New(result.map(|transaction| unrecovered.push(transaction)).map_err(Into::into))
+            }
+        };
+        transactions.zip(repeats).map(decode).collect()
+    }
+
+    fn create_candidates(&self, requests: &[Request], entries: Vec<Entry<Arc<Transaction>>>) -> Vec<Entry<Candidate>> {
+        let Some(Request { state, finalized_state, .. }) = requests.last() else { return Vec::new() };
+        let senders = entries.iter().filter_map(|entry| match entry {
+            Entry::New(Ok(transaction)) => Some(transaction.sender),
+            _ => None,
+        });
+        let (mut accounts, registry) = (state.get_accounts(senders).into_iter(), self.node.get_registry());
+        let mut create_candidate = |transaction: Arc<Transaction>, allows_gap| {
+            let account = accounts.next().expect("get_accounts returns one account for each sender");
+            let forced_chain = self.check_ledger_rules(&transaction)?;
+            let (Transaction { sender, nonce, .. }, chain) = (&*transaction, forced_chain.unwrap_or(self.chain.id()));
+            // A used nonce keeps its own answer, because the transaction may be the one that used it.
+            if registry.rules.find_freeze(chain).is_some() && *nonce >= account.nonce {
+                return Err(AdmissionError::Frozen(chain));
+            }
+            // The first comparison spares nearly every transaction the second read.
+            let is_nonce_finalized = *nonce < account.nonce && *nonce < finalized_state.get_account(*sender).nonce;
+            let finalized_number = finalized_state.header().number;
+            Ok(Candidate { transaction, account, is_nonce_finalized, finalized_number, forced_chain, allows_gap })
+        };
+        let gap_flags = requests.iter().flat_map(|request| request.transactions.iter().map(|_| request.allows_gaps));
+        (entries.into_iter().zip(gap_flags))
+            .map(|(entry, allows_gap)| entry.and_then(|transaction| create_candidate(transaction, allows_gap)))
+            .collect()
+    }
+
+    /// Returns the chain into which a transaction of the ledger forces an item.
+    pub(super) fn check_ledger_rules(&self, transaction: &Transaction) -> Result<Option<ChainId>, AdmissionError> {
+        if self.chain.index() != ChainIndex::LEDGER {
+            return Ok(None);
+        }
+        let Some(forced) = transaction.validate_for_ledger()? else { return Ok(None) };
+        let registry = self.node.get_registry();
+        if forced.chain == self.chain.id() || registry.find_chain(forced.chain).is_none() {
+            return Err(AdmissionError::UnknownRollup(forced.chain));
+        }
+        check_item_version(&forced.item, registry.rules.get_current_version())?;
+        Ok(Some(forced.chain))
+    }
+
+    /// Adds `candidates` to the pool and answers `requests`.
+    fn insert_candidates(&self, requests: Vec<Request>, candidates: Vec<Entry<Candidate>>) {
+        let (mut candidates, now) = (candidates.into_iter(), self.node.runtime.now());
+        record_stage("admission", now - requests[0].received_at);
+        let price = self.chain.get_price();
+        self.pool.reclaim_finalized();
+        for Request { transactions, readiness, reply, .. } in requests {
+            let results = self.pool.update(|mempool| {
+                mempool.set_price(price);
+                let insert = |entry: Entry<Candidate>| match entry {
+                    Entry::Repeat(hash) => Ok(hash),
+                    Entry::New(candidate) => {
+                        let candidate = candidate?;
+                        let hash = candidate.transaction.hash;
+                        match (mempool.insert(candidate, now), &readiness) {
+                            (Ok(()), _) => Ok(hash),
+                            // A lagging state can lack the sender's funds and its latest nonces, and has an old base fee.
+                            (
+                                Err(
+                                    AdmissionError::InsufficientFunds { .. }
+                                    | AdmissionError::FeeCapTooLow { .. }
+                                    | AdmissionError::NonceGap { .. }
+                                    | AdmissionError::NonceTooHigh { .. },
+                                ),
+                                Err(error),
+                            ) => Err(error.clone().into()),
+                            (Err(error), _) => Err(error),
+                        }
+                    }
+                };
+                candidates.by_ref().take(transactions.len()).map(insert).collect()
+            });
+            // The client may have disconnected.
+            drop(reply.send(results));
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Assembles the services of each hosted chain, and starts the process-wide tasks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use interlane_follower::BaseClient;
+use interlane_history::History;
+use interlane_network::Network;
+use interlane_primitives::{ChainId, ChainIndex, Registry};
+use parking_lot::RwLock;
+use tokio::sync::{Notify, Semaphore};
+use tracing::info;
+
+use crate::admission::{Admission, SmallQueues};
+use crate::attestation::ReportQueue;
+use crate::batches::{BatchCache, BatchService};
+use crate::chain::{ChainDriver, ChainTracker, DriverDependencies, RecoveryLimits};
+use crate::consumption::ConsumedCounts;
+use crate::context::NodeContext;
+use crate::empty_blocks::Fillers;
+use crate::mempool::SharedPoolState;
+use crate::persistence::StateStore;
+use crate::pool::ChainPool;
+use crate::proofs::ProofService;
+use crate::snapshot::SnapshotService;
+use crate::submission::SubmissionQueue;
+use crate::{ChainHandle, Config, RollupHandle, StorageError};
+
+/// Snapshots that are made at one time.
+/// Each export takes a core, at a time when the node that asks for it does not verify (`journal/decisions/retention.md`).
+const MAX_CONCURRENT_EXPORTS: usize = 1;
+
+/// The process-wide resources and the hosted chains. Only process-wide tasks hold it, and no chain's service does.
+pub(crate) struct Node {
+    pub context: Arc<NodeContext>,
+    pub batches: Arc<BatchCache>,
+    pub submissions: Arc<SubmissionQueue>,
+    pub history: Arc<History>,
+    pub store: Arc<StateStore>,
+    pub consumed: Arc<ConsumedCounts>,
+    /// The size of the transactions of all chains that wait for a lower nonce.
+    shared_pool_state: Arc<SharedPoolState>,
+    small_queues: Arc<SmallQueues>,
+    reports: Arc<ReportQueue>,
+    recovery_limits: Arc<RecoveryLimits>,
+    export_permits: Arc<Semaphore>,
+    chains: RwLock<BTreeMap<ChainId, Arc<ChainServices>>>,
+    /// Signals that a chain has been added to `chains`, or removed.
+    pub chains_changed: Notify,
+}
+
+/// The services of one hosted chain. Each depends only on those before it.
+pub(crate) struct ChainServices {
+    pub tracker: Arc<ChainTracker>,
+    pub pool: Arc<ChainPool>,
+    pub admission: Arc<Admission>,
+    pub batches: Arc<BatchService>,
+    pub proofs: Arc<ProofService>,
+    pub snapshots: Arc<SnapshotService>,
+    pub fillers: Fillers,
+    driver: Arc<ChainDriver>,
+}
+
+/// Opens the node's storage, registers its handlers on `network` and starts its tasks.
+///
+/// It returns before the chains have caught up; see [`RollupHandle::check_ready`].
+pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Result<RollupHandle, StorageError> {
+    let runtime = network.runtime();
+    let (history, store) = (History::open(runtime, network.network_id())?, StateStore::open(runtime)?);
+    let context = Arc::new(NodeContext::new(network, base_client, config)?);
+    let node = Arc::new(Node {
+        batches: Arc::default(),
+        submissions: Arc::default(),
+        history: Arc::new(history),
+        store: Arc::new(store),
+        consumed: Arc::new(ConsumedCounts::new(context.clone())),
+        shared_pool_state: Arc::default(),
+        small_queues: Arc::default(),
+        reports: Arc::default(),
+        recovery_limits: Arc::default(),
+        export_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_EXPORTS)),
+        chains: RwLock::default(),
+        chains_changed: Notify::new(),
+        context,
+    });
+    node.apply_registry(&node.context.get_registry());
+    crate::server::register_handlers(&node);
+    runtime.spawn(crate::base::follow_base(node.clone()));
+    let context = node.context.clone();
+    runtime.spawn(async move { context.base.correct_lag(&context.network, context.base_client.validators()).await });
+    runtime.spawn(crate::previews::follow_sequencers(node.clone()));
+    runtime.spawn(node.small_queues.clone().run_jobs(runtime.clone()));
+    runtime.spawn(crate::submission::run_submission(node.clone()));
+    runtime.spawn(crate::attestation::post_attestations(node.context.clone(), node.reports.clone()));
+    runtime.spawn(crate::persistence::write_checkpoints(node.clone()));
+    runtime.spawn(crate::maintenance::update_gauges(node.clone()));
+    runtime.spawn(crate::snapshot::upload_snapshots(node.clone()));
+    if let Some(retention) = node.context.config.retention {
+        runtime.spawn(crate::maintenance::prune_history(node.clone(), retention));
+    } else {
+        runtime.spawn(crate::maintenance::sample_resolved_counts(node.clone()));
+    }
+    Ok(RollupHandle(node))
+}
+
+impl Node {
+    pub fn get_chain(self: &Arc<Self>, id: ChainId) -> Option<ChainHandle> {
+        Some(ChainHandle::new(self.clone(), self.chains.read().get(&id)?.clone()))
+    }
+
+    pub fn list_chains(self: &Arc<Self>) -> Vec<ChainHandle> {
+        self.chains.read().values().map(|services| ChainHandle::new(self.clone(), services.clone())).collect()
+    }
+
+    fn create_services(&self, id: ChainId, index: ChainIndex) -> ChainServices {
+        let node = &self.context;
+        let tracker = Arc::new(ChainTracker::new(node.clone(), id, index));
+        let pool = Arc::new(ChainPool::new(node, id, self.submissions.clone(), self.shared_pool_state.clone()));
+        let admission =
+            Arc::new(Admission::new(node.clone(), tracker.clone(), pool.clone(), self.small_queues.clone()));
+        let batches = Arc::new(BatchService::new(node.clone(), tracker.clone(), pool.clone(), self.batches.clone()));
+        let proofs = Arc::new(ProofService::new(node.clone(), tracker.clone()));
+        let snapshots = Arc::new(SnapshotService::new(
+            node.clone(),
+            tracker.clone(),
+            proofs.clone(),
+            self.store.clone(),
+            self.consumed.clone(),
+            self.export_permits.clone(),
+        ));
+        let driver = Arc::new(ChainDriver::new(DriverDependencies {
+            node: node.clone(),
+            chain: tracker.clone(),
+            pool: pool.clone(),
+            admission: admission.clone(),
+            batches: batches.clone(),
+            snapshots: snapshots.clone(),
+            reports: self.reports.clone(),
+            history: self.history.clone(),
+            store: self.store.clone(),
+            limits: self.recovery_limits.clone(),
+        }));
+        ChainServices { tracker, pool, admission, batches, proofs, snapshots, fillers: Fillers::default(), driver }
+    }
+
+    /// Starts and stops chains, so that the node hosts those that are assigned to it under `registry`.
+    pub fn apply_registry(&self, registry: &Arc<Registry>) {
+        for (index, spec) in registry.iter_chains() {
+            let is_assigned = self.context.is_assigned(registry, spec);
+            let mut chains = self.chains.write();
+            if is_assigned && !chains.contains_key(&spec.id) {
+                let services = self.create_services(spec.id, index);
+                self.context.runtime.spawn(services.driver.clone().run_chain());
+                chains.insert(spec.id, Arc::new(services));
+                self.chains_changed.notify_waiters();
+            } else if !is_assigned && let Some(services) = chains.remove(&spec.id) {
+                info!(chain = %spec.id, "the registry no longer assigns the chain to this node");
+                services.driver.stop_chain();
+                self.chains_changed.notify_waiters();
+            }
+        }
+        self.context.publish_registry(registry.clone());
+    }
+}

@@ -1,0 +1,248 @@
+//! Prepares simulated calls from the parameters of `eth_call` and `eth_estimateGas`.
+
+use std::time::Duration;
+
+use alloy_consensus::TxType;
+use alloy_eips::{BlockId, BlockNumberOrTag};
+use alloy_primitives::{Address, Bytes, U64, address};
+use alloy_rpc_types_eth::TransactionRequest;
+use interlane_execution::{CREATE2_DEPLOYER_ADDRESS, CallBlock, CallError, CallRequest, ChainState, TransactionError};
+use interlane_primitives::{ChainId, GATEWAY_ADDRESS, Registry};
+use interlane_rpc_types::ErrorCode;
+
+use super::api::Overrides;
+use crate::chain::Chain;
+use crate::error::{Result, RpcError};
+
+/// A call at an older `latest` block gets a new one, if its result depends on the time. It is Ethereum's block interval.
+const MAX_LATEST_BLOCK_AGE_MS: u64 = 12_000;
+/// A script that would start from an older `latest` block gets a new one (`journal/bugs/STUCK-56-forge-deadline.md`).
+const MAX_SCRIPT_BLOCK_AGE_MS: u64 = 2_000;
+/// The wait for such a block, beside the wait for finality.
+const EMPTY_BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CHEAP_INPUT_BYTES: usize = 2048;
+/// `P256VERIFY`.
+const LAST_ETHEREUM_PRECOMPILE: Address = address!("0x0000000000000000000000000000000000000100");
+
+impl Chain {
+    /// Answers `eth_call`.
+    pub(super) async fn run_call(
+        &self,
+        request: TransactionRequest,
+        block: Option<BlockId>,
+        overrides: [Option<Overrides>; 2],
+    ) -> Result<Bytes> {
+        let block = block.unwrap_or(BlockId::latest());
+        let (state, mut call) = self.prepare_call(request.clone(), block, overrides).await?;
+        let (number, base_time_ms) = (state.header().number, self.node().get_base_progress().head_timestamp_ms);
+        let is_gateway_call = call.to == Some(GATEWAY_ADDRESS);
+        let is_outdated = is_outdated_block(block, call.timestamp_ms, base_time_ms)
+            && (is_gateway_call || !is_cheap_call(&state, &call));
+        let mut result = self.run_simulation(state.clone(), call.clone(), ChainState::call).await;
+        call.timestamp_ms = base_time_ms;
+        // An idle chain makes no blocks, so a time lock would otherwise never open for a wallet's simulation.
+        let is_changed = |later: Result<_>| match (&result, &later) {
+            // The id of a message depends on the time, through its default deadline.
+            (Ok(first), Ok(second)) => !is_gateway_call && first != second,
+            (Err(first), Err(second)) => first.0 != second.0,
+            _ => true,
+        };
+        if is_outdated && is_changed(self.run_simulation(state, call, ChainState::call).await) {
+            self.wait_for_empty_block(number + 1).await?;
+            let (state, call) = self.prepare_call(request, block, [None, None]).await?;
+            result = self.run_simulation(state, call, ChainState::call).await;
+        }
+        Ok(result?.into())
+    }
+
+    /// Answers `eth_getCode`.
+    pub(super) async fn read_code(&self, address: Address, block: Option<BlockId>) -> Result<Bytes> {
+        let mut state = self.find_state(block).await?;
+        // No wallet makes this request. `forge script` makes it just before it takes its time from the latest block.
+        if address == CREATE2_DEPLOYER_ADDRESS && block.is_none_or(is_newest_block) {
+            let base_time_ms = self.node().get_base_progress().head_timestamp_ms;
+            if base_time_ms.saturating_sub(state.header().timestamp_ms) > MAX_SCRIPT_BLOCK_AGE_MS {
+                self.wait_for_empty_block(state.header().number + 1).await?;
+                state = self.find_state(block).await?;
+            }
+        }
+        let is_pending = block.is_some_and(|id| id.is_pending());
+        let get_code = if is_pending { ChainState::get_pending_code } else { ChainState::get_code };
+        Ok(get_code(&state, address, &self.get_handle()?.get_node().get_registry()).into())
+    }
+
+    /// Asks an idle chain for block `number`, and waits for it or the timeout.
+    async fn wait_for_empty_block(&self, number: u64) -> Result<()> {
+        self.get_handle()?.request_empty_block();
+        let timeout = EMPTY_BLOCK_TIMEOUT + self.node().rollup.genesis().parameters.finality_wait();
+        tokio::time::timeout(timeout, self.wait_for_block(number)).await.ok();
+        Ok(())
+    }
+
+    /// Answers `eth_estimateGas`. By default the transaction runs after the speculative blocks.
+    pub(super) async fn run_estimate(
+        &self,
+        request: TransactionRequest,
+        block: Option<BlockId>,
+        overrides: [Option<Overrides>; 2],
+    ) -> Result<U64> {
+        // A client that has signed must assume that the transaction can still execute, so it is told before.
+        if self.node().get_registry().rules.find_freeze(self.id()).is_some() {
+            return Err(interlane_rollup::AdmissionError::Frozen(self.id()).into());
+        }
+        let block = block.unwrap_or(BlockId::pending());
+        let (state, mut call) = self.prepare_call(request, block, overrides).await?;
+        // A transaction that is estimated on the newest state can only run in a later block.
+        if is_newest_block(block) {
+            (call.block, call.timestamp_ms) = (CallBlock::Next, self.node().get_base_progress().head_timestamp_ms);
+        }
+        Ok(U64::from(self.run_simulation(state, call, ChainState::estimate_gas).await?))
+    }
+
+    /// Runs `simulate` on a query thread, unless it costs less than the switch to one.
+    async fn run_simulation<T: Send + 'static>(
+        &self,
+        state: ChainState,
+        call: CallRequest,
+        simulate: fn(&ChainState, &CallRequest, &Registry) -> std::result::Result<T, CallError>,
+    ) -> Result<T> {
+        let registry = self.node().get_registry();
+        if is_cheap_call(&state, &call) {
+            return Ok(simulate(&state, &call, &registry)?);
+        }
+        self.query(move |_| Ok(simulate(&state, &call, &registry)?)).await
+    }
+
+    /// Returns the state after `block`, and the call to run on it.
+    async fn prepare_call(
+        &self,
+        request: TransactionRequest,
+        block: BlockId,
+        overrides: [Option<Overrides>; 2],
+    ) -> Result<(ChainState, CallRequest)> {
+        for (name, entries) in ["state", "block"].into_iter().zip(overrides) {
+            if entries.is_some_and(|entries| !entries.is_empty()) {
+                return Err(RpcError::new(ErrorCode::InvalidParameters, format!("{name} overrides are not supported")));
+            }
+        }
+        let mut call = convert_request(request, self.id())?;
+        let state = self.find_state(Some(block)).await?;
+        let base_time_ms = self.node().get_base_progress().head_timestamp_ms;
+        (call.block, call.timestamp_ms) = select_environment(block, state.header().timestamp_ms, base_time_ms);
+        call.drain_times_ms = self.node().rollup.get_base_finalized().header.rules.drain_times_ms[..].into();
+        Ok((state, call))
+    }
+}
+
+/// Returns whether `call` is a short one to an account, a token or the gateway, none of which runs code.
+fn is_cheap_call(state: &ChainState, call: &CallRequest) -> bool {
+    call.input.len() <= MAX_CHEAP_INPUT_BYTES
+        && call.access_list.is_empty()
+        && call.to.is_some_and(|to| to > LAST_ETHEREUM_PRECOMPILE && !state.may_have_code(to))
+}
+
+fn is_newest_block(id: BlockId) -> bool {
+    matches!(id, BlockId::Number(BlockNumberOrTag::Latest | BlockNumberOrTag::Safe | BlockNumberOrTag::Finalized))
+}
+
+/// Returns the block and the time that a call sees, given the time of the block that `id` names.
+fn select_environment(id: BlockId, block_time_ms: u64, base_time_ms: u64) -> (CallBlock, u64) {
+    if id.is_pending() { (CallBlock::Next, base_time_ms) } else { (CallBlock::Own, block_time_ms) }
+}
+
+fn is_outdated_block(id: BlockId, block_time_ms: u64, base_time_ms: u64) -> bool {
+    is_newest_block(id) && base_time_ms.saturating_sub(block_time_ms) > MAX_LATEST_BLOCK_AGE_MS
+}
+
+/// As in go-ethereum, `nonce` has no effect, and the fee fields that are present decide the transaction's type.
+pub(super) fn convert_request(request: TransactionRequest, chain: ChainId) -> Result<CallRequest> {
+    if let Some(actual) = request.chain_id.map(ChainId).filter(|&actual| actual != chain) {
+        return Err(TransactionError::WrongChain { expected: chain, actual }.into());
+    }
+    let unsupported_fields = [
+        ("authorizationList", request.authorization_list.is_some()),
+        ("blobVersionedHashes", request.blob_versioned_hashes.is_some()),
+        ("maxFeePerBlobGas", request.max_fee_per_blob_gas.is_some()),
+        ("blobs", request.sidecar.is_some()),
+    ];
+    if let Some((name, _)) = unsupported_fields.into_iter().find(|&(_, is_present)| is_present) {
+        let message = format!("transaction type not supported: {name} is present, expected type 0, 1 or 2");
+        return Err(RpcError::new(ErrorCode::InvalidInput, message));
+    }
+    if let Some(actual) = request.transaction_type.filter(|&actual| actual > TxType::Eip1559 as u8) {
+        return Err(TransactionError::UnsupportedType(actual).into());
+    }
+    if request.gas_price.is_some() && request.has_eip1559_fields() {
+        let message = "both gasPrice and (maxFeePerGas or maxPriorityFeePerGas) specified";
+        return Err(RpcError::new(ErrorCode::InvalidInput, message));
+    }
+    let input = request.input.try_into_unique_input();
+    Ok(CallRequest {
+        from: request.from.unwrap_or_default(),
+        to: request.to.and_then(|kind| kind.into_to()),
+        value: request.value.unwrap_or_default(),
+        input: input.map_err(|error| RpcError::new(ErrorCode::InvalidParameters, error))?.unwrap_or_default().0,
+        gas_limit: request.gas,
+        max_fee_per_gas: request.gas_price.or(request.max_fee_per_gas).unwrap_or(0),
+        max_priority_fee_per_gas: request.gas_price.or(request.max_priority_fee_per_gas).unwrap_or(0),
+        access_list: request.access_list.unwrap_or_default(),
+        ..CallRequest::default()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn convert_json(request: Value) -> Result<CallRequest> {
+        convert_request(serde_json::from_value(request)?, ChainId(1))
+    }
+
+    #[test]
+    fn fee_fields_become_the_fee_of_the_call() {
+        for (request, expected) in [
+            (json!({ "nonce": "0x9", "chainId": "0x1", "to": null, "type": "0x2" }), (0, 0)),
+            (json!({ "gasPrice": "0x7" }), (7, 7)),
+            (json!({ "maxFeePerGas": "0x7" }), (7, 0)),
+            (json!({ "maxFeePerGas": "0x7", "maxPriorityFeePerGas": "0x2" }), (7, 2)),
+        ] {
+            let call = convert_json(request).unwrap();
+            assert_eq!((call.max_fee_per_gas, call.max_priority_fee_per_gas), expected);
+        }
+    }
+
+    #[test]
+    fn unsupported_or_conflicting_fields_are_refused_by_name() {
+        for (request, expected) in [
+            (json!({ "gasPrice": "0x1", "maxFeePerGas": "0x1" }), "both gasPrice"),
+            (json!({ "gasPrice": "0x1", "maxPriorityFeePerGas": "0x0" }), "both gasPrice"),
+            (json!({ "data": "0x01", "input": "0x02" }), "\"data\" and \"input\""),
+            (json!({ "chainId": "0x2" }), "chain id"),
+            (json!({ "type": "0x4" }), "type 4"),
+            (json!({ "authorizationList": [] }), "authorizationList"),
+            (json!({ "blobVersionedHashes": [] }), "blobVersionedHashes"),
+            (json!({ "maxFeePerBlobGas": "0x1" }), "maxFeePerBlobGas"),
+        ] {
+            let error = convert_json(request).unwrap_err().to_string();
+            assert!(error.contains(expected), "expected {expected}, actual {error}");
+        }
+    }
+
+    #[test]
+    fn only_pending_runs_at_the_current_time_and_only_an_old_latest_block_is_outdated() {
+        for (id, base_time_ms, expected, is_outdated) in [
+            (BlockId::pending(), 99_000, (CallBlock::Next, 99_000), false),
+            (BlockId::latest(), 13_000, (CallBlock::Own, 1_000), false),
+            (BlockId::latest(), 13_001, (CallBlock::Own, 1_000), true),
+            (BlockId::finalized(), 13_001, (CallBlock::Own, 1_000), true),
+            (BlockId::earliest(), 99_000, (CallBlock::Own, 1_000), false),
+            (BlockId::number(5), 99_000, (CallBlock::Own, 1_000), false),
+            (BlockId::hash(Default::default()), 99_000, (CallBlock::Own, 1_000), false),
+        ] {
+            assert_eq!(select_environment(id, 1_000, base_time_ms), expected, "{id}");
+            assert_eq!(is_outdated_block(id, 1_000, base_time_ms), is_outdated, "{id}");
+        }
+    }
+}

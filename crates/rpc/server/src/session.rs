@@ -1,0 +1,222 @@
+//! Answers the messages of one client: applies the rate limit, runs the methods and records metrics.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use interlane_rpc_methods::budget::Decision;
+use interlane_rpc_methods::caller::{Caller, WebSocketState};
+use interlane_rpc_methods::chain::Chain;
+use interlane_rpc_methods::clients::Client;
+use interlane_rpc_methods::memory::{ConnectionMemory, Reservation};
+use interlane_rpc_types::ErrorCode;
+use jsonrpsee::Extensions;
+use jsonrpsee::core::server::{
+    BoundedSubscriptions, ConnectionId, MethodCallback, MethodResponse, MethodSink, Methods, SubscriptionMethod,
+    SubscriptionState,
+};
+use jsonrpsee::core::traits::IdProvider;
+use jsonrpsee::types::error::{METHOD_NOT_FOUND_CODE, reject_too_many_subscriptions};
+use jsonrpsee::types::{ErrorObjectOwned, Id, Params, SubscriptionId};
+use parking_lot::Mutex;
+use serde_json::value::RawValue;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio_util::sync::CancellationToken;
+
+use crate::answer::{Answer, AnswerBudget};
+use crate::message::{Call, Message, Request, create_error_response, parse_message};
+use crate::parameters::{check_parameters, estimate_retained_bytes};
+
+pub(crate) const REFUSAL_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const SEND_METHOD: &str = "eth_sendRawTransaction";
+pub(crate) const SYNC_SEND_METHOD: &str = "eth_sendRawTransactionSync";
+
+/// The notifications of one subscription. Dropping it ends the subscription.
+pub(crate) struct Notifications {
+    pub receiver: mpsc::Receiver<Box<RawValue>>,
+    /// Counts the subscription's parameters.
+    _reservation: Reservation,
+}
+
+/// Subscription ids in the form that Ethereum clients expect.
+#[derive(Debug)]
+struct HexadecimalIds;
+
+impl IdProvider for HexadecimalIds {
+    fn next_id(&self) -> SubscriptionId<'static> {
+        format!("{:#x}", rand::random::<u128>() | 1 << 127).into()
+    }
+}
+
+/// What the requests of one connection share.
+#[derive(Clone)]
+pub(crate) struct Peer {
+    pub connection_id: ConnectionId,
+    pub client: Arc<Client>,
+    pub memory: Arc<ConnectionMemory>,
+    /// Cancelled when another client takes the connection's permit.
+    pub eviction: CancellationToken,
+}
+
+/// One HTTP request, or one WebSocket connection.
+pub(crate) struct Session {
+    pub peer: Peer,
+    pub chain: Chain,
+    methods: Methods,
+    /// Absent over HTTP.
+    subscriptions: Option<BoundedSubscriptions>,
+    websocket: Option<Arc<WebSocketState>>,
+    last_transaction_time: Mutex<Option<Instant>>,
+}
+
+pub(crate) fn record_errors(code: Option<i32>, count: usize) {
+    if let Some(code) = code {
+        metrics::counter!("interlane_rpc_errors_total", "code" => code.to_string()).increment(count as u64);
+    }
+}
+
+fn describe_unavailable_method(message: &str) -> MethodResponse {
+    create_error_response(ErrorObjectOwned::owned(METHOD_NOT_FOUND_CODE, message, None::<()>))
+}
+
+impl Session {
+    pub fn new(peer: Peer, chain: Chain, methods: Methods) -> Self {
+        Self { peer, chain, methods, subscriptions: None, websocket: None, last_transaction_time: Mutex::default() }
+    }
+
+    pub fn with_subscriptions(self, websocket: Arc<WebSocketState>) -> Self {
+        let subscriptions = BoundedSubscriptions::new(self.chain.config().max_subscriptions_per_connection);
+        Self { subscriptions: Some(subscriptions), websocket: Some(websocket), ..self }
+    }
+
+    /// Returns the answer to the message `bytes`, unless it has only notifications.
+    pub async fn answer_message(&self, bytes: &[u8], call_permit: Option<OwnedSemaphorePermit>) -> Option<Answer> {
+        let caller =
+            Caller::new(self.peer.memory.clone(), self.peer.client.clone(), self.websocket.clone(), call_permit);
+        let answer = caller.clone().run_call(async {
+            self.chain.wait_for_restored_pool().await;
+            match parse_message(bytes, self.chain.config().max_batch_entries as usize) {
+                Message::Single(request) => Some(self.answer_request(request?).await),
+                Message::Batch(requests) if requests.is_empty() => None,
+                Message::Batch(requests) => Some(Box::pin(self.answer_batch(requests)).await),
+            }
+        });
+        let answer = answer.await;
+        // A subscription keeps its caller.
+        caller.release_call_permit();
+        answer
+    }
+
+    async fn answer_request(&self, request: Request<'_>) -> Answer {
+        let (id, budget) = (request.id(), AnswerBudget::new(self));
+        let response = match request {
+            Request::Invalid { error, .. } => create_error_response(error),
+            Request::Call(call) => {
+                let decision = self.check_rate(&call);
+                if decision == Decision::RefuseAfterDelay {
+                    tokio::time::sleep(REFUSAL_DELAY).await;
+                }
+                self.answer_call(&call, decision, &budget).await
+            }
+        };
+        budget.finish_response(id, &response)
+    }
+
+    pub(crate) fn record_transaction(&self) {
+        *self.last_transaction_time.lock() = Some(Instant::now());
+    }
+
+    pub(crate) fn check_rate(&self, call: &Call) -> Decision {
+        if matches!(&*call.method, SEND_METHOD | SYNC_SEND_METHOD) {
+            self.record_transaction();
+            return Decision::Answer;
+        }
+        let has_recent_transaction =
+            || self.last_transaction_time.lock().is_some_and(|time| time.elapsed() < REFUSAL_DELAY);
+        match self.peer.client.budget.check_query(Instant::now().into()) {
+            // A delayed refusal occupies one of the connection's concurrent calls, which its transactions need.
+            Decision::RefuseAfterDelay if has_recent_transaction() => Decision::Refuse,
+            decision => decision,
+        }
+    }
+
+    pub(crate) async fn answer_call(
+        &self,
+        call: &Call<'_>,
+        decision: Decision,
+        budget: &AnswerBudget<'_>,
+    ) -> MethodResponse {
+        let response = if decision == Decision::Answer {
+            // Only registered names become labels, so that clients cannot create metrics.
+            let (start, method) = (Instant::now(), self.methods.method_with_name(&call.method));
+            let response = match method {
+                Some((_, callback)) => self.run_method(callback, call, budget).await,
+                None => describe_unavailable_method("Method not found"),
+            };
+            let label = method.map_or("unknown", |(name, _)| name);
+            metrics::histogram!("interlane_rpc_request_seconds", "method" => label).record(start.elapsed());
+            Caller::get_current().release_answer();
+            budget.accept_response(call, response)
+        } else {
+            let limit = self.chain.config().max_queries_per_second;
+            let message = format!("rate limit exceeded, retry later: a client address may send {limit} queries/s");
+            create_error_response(ErrorCode::Overloaded.with_message(message))
+        };
+        record_errors(response.as_error_code(), 1);
+        response
+    }
+
+    async fn run_method(
+        &self,
+        callback: &MethodCallback,
+        call: &Call<'_>,
+        budget: &AnswerBudget<'_>,
+    ) -> MethodResponse {
+        let is_retained = matches!(callback, MethodCallback::Subscription(_)) || call.method == "eth_newFilter";
+        if let Err(error) = check_parameters(call.params.unwrap_or_default(), is_retained) {
+            return create_error_response(error);
+        }
+        let params = Params::new(call.params);
+        let (connection_id, max_bytes) = (self.peer.connection_id, self.chain.config().max_response_bytes as usize);
+        match (callback, &self.subscriptions) {
+            (MethodCallback::Sync(method), _) => method(Id::Null, params, max_bytes, Extensions::new()),
+            (MethodCallback::Async(method), _) => {
+                method(Id::Null, params.into_owned(), connection_id, max_bytes, Extensions::new()).await
+            }
+            (MethodCallback::Subscription(method), Some(subscriptions)) => {
+                self.start_subscription(method, params, subscriptions, budget).await
+            }
+            (MethodCallback::Unsubscription(method), Some(_)) => {
+                method(Id::Null, params, connection_id, max_bytes, Extensions::new())
+            }
+            (_, None) => describe_unavailable_method("notifications not supported over HTTP: subscribe over WebSocket"),
+        }
+    }
+
+    async fn start_subscription(
+        &self,
+        method: &SubscriptionMethod<'static>,
+        params: Params<'_>,
+        subscriptions: &BoundedSubscriptions,
+        budget: &AnswerBudget<'_>,
+    ) -> MethodResponse {
+        let Some(subscription_permit) = subscriptions.acquire() else {
+            return create_error_response(reject_too_many_subscriptions(subscriptions.max()));
+        };
+        let mut reservation = self.peer.memory.create_reservation();
+        if let Err(error) = reservation.add_bytes(estimate_retained_bytes(params.as_str().unwrap_or_default())) {
+            return create_error_response(error);
+        }
+        let (mut extensions, (sender, mut notifications)) = (Extensions::new(), mpsc::channel(1));
+        extensions.insert(Caller::get_current());
+        let state =
+            SubscriptionState { conn_id: self.peer.connection_id, id_provider: &HexadecimalIds, subscription_permit };
+        let response = method(Id::Null, params, MethodSink::new(sender), state, extensions);
+        let response = response.await;
+        if response.is_success() {
+            // jsonrpsee sends a copy of the response before the first notification.
+            notifications.recv().await;
+            budget.add_subscription(Notifications { receiver: notifications, _reservation: reservation });
+        }
+        response
+    }
+}
