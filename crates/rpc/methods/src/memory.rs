@@ -11,6 +11,8 @@ use tokio::sync::Notify;
 use crate::error::Result;
 use crate::quota::{Quota, Usage};
 
+/// Reserved for each entry of a batch or list before any of them runs. It covers a transaction's hash.
+pub const PREPAID_ENTRY_BYTES: usize = 128;
 /// What a connection may buffer even if the budget is exhausted, so that small requests are always served.
 const GUARANTEED_BYTES: usize = 64 << 10;
 /// A connection's subscriptions pause while it has more unsent bytes than this.

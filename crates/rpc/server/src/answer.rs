@@ -7,7 +7,7 @@ use alloy_primitives::{Bytes, keccak256};
 use futures::channel::oneshot;
 use interlane_rpc_methods::caller::Caller;
 use interlane_rpc_methods::error::{Result, RpcError};
-use interlane_rpc_methods::memory::Reservation;
+use interlane_rpc_methods::memory::{PREPAID_ENTRY_BYTES, Reservation};
 use jsonrpsee::core::server::MethodResponse;
 use jsonrpsee::types::error::{OVERSIZED_RESPONSE_CODE, reject_too_big_batch_response};
 use jsonrpsee::types::{ErrorObjectOwned, Params};
@@ -15,10 +15,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::message::{Call, Request, create_error_response, write_response};
-use crate::session::{Notifications, SEND_METHOD, SYNC_SEND_METHOD, Session};
+use crate::session::{LIST_SEND_METHOD, Notifications, SEND_METHOD, SYNC_SEND_METHOD, Session};
 
-/// Reserved for each entry of a batch before any of them runs. It covers a transaction's hash.
-const PREPAID_ENTRY_BYTES: usize = 128;
 /// A response up to this size is always sent, because its refusal would be about as long.
 const SMALL_RESPONSE_BYTES: usize = 384;
 
@@ -89,6 +87,10 @@ impl<'a> AnswerBudget<'a> {
 
     /// Returns `response`, that of `call`, or the error that replaces it.
     pub fn accept_response(&self, call: &Call, response: MethodResponse) -> MethodResponse {
+        // The method has reserved its response before it admitted anything.
+        if call.method == LIST_SEND_METHOD {
+            return response;
+        }
         let is_oversized = response.as_error_code() == Some(OVERSIZED_RESPONSE_CODE);
         let has_result = is_oversized || response.is_success();
         let is_receipt = call.method == SYNC_SEND_METHOD && has_result;

@@ -29,6 +29,7 @@ use crate::parameters::{check_parameters, estimate_retained_bytes};
 pub(crate) const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 pub(crate) const SEND_METHOD: &str = "eth_sendRawTransaction";
 pub(crate) const SYNC_SEND_METHOD: &str = "eth_sendRawTransactionSync";
+pub(crate) const LIST_SEND_METHOD: &str = "interlane_sendRawTransactions";
 
 /// The notifications of one subscription. Dropping it ends the subscription.
 pub(crate) struct Notifications {
@@ -126,7 +127,7 @@ impl Session {
     }
 
     pub(crate) fn check_rate(&self, call: &Call) -> Decision {
-        if matches!(&*call.method, SEND_METHOD | SYNC_SEND_METHOD) {
+        if matches!(&*call.method, SEND_METHOD | SYNC_SEND_METHOD | LIST_SEND_METHOD) {
             self.record_transaction();
             return Decision::Answer;
         }
@@ -176,7 +177,10 @@ impl Session {
             return create_error_response(error);
         }
         let params = Params::new(call.params);
-        let (connection_id, max_bytes) = (self.peer.connection_id, self.chain.config().max_response_bytes as usize);
+        let connection_id = self.peer.connection_id;
+        // An error in place of that response would deny admitted transactions.
+        let max_bytes = if call.method == LIST_SEND_METHOD { u32::MAX } else { self.chain.config().max_response_bytes };
+        let max_bytes = max_bytes as usize;
         match (callback, &self.subscriptions) {
             (MethodCallback::Sync(method), _) => method(Id::Null, params, max_bytes, Extensions::new()),
             (MethodCallback::Async(method), _) => {

@@ -14,7 +14,7 @@ use soketto::connection::Error;
 use soketto::handshake::http::Server;
 use soketto::{Incoming, Receiver, Sender};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, interval_at};
 
 use crate::frames::{MessageReservations, TrackedStream};
 use crate::http::{HttpRequest, HttpResponse, describe_invalid_request};
@@ -51,24 +51,30 @@ pub(crate) fn upgrade_connection(session: Session, request: HttpRequest) -> Http
         builder.set_max_message_size(max_bytes);
         let ((sender, receiver), (outgoing, queue)) = (builder.finish(), mpsc::channel(MAX_OUTGOING_MESSAGES));
         let (state, eviction) = (Arc::<WebSocketState>::default(), session.peer.eviction.clone());
+        let (call_permits, session) =
+            (Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS)), Arc::new(session.with_subscriptions(state.clone())));
         let result = tokio::select! {
             () = state.close_request.notified() => Ok(()),
             () = eviction.cancelled() => Ok(()),
-            result = write_messages(sender, queue, ping_interval) => result,
-            result = read_messages(Arc::new(session.with_subscriptions(state.clone())), receiver, reservations, outgoing) => result,
+            result = write_messages(sender, queue, ping_interval, &call_permits) => result,
+            result = read_messages(session, receiver, reservations, outgoing, &call_permits) => result,
         };
         tracing::debug!(?result, "closed a WebSocket connection");
     });
     response
 }
 
+/// Pings only a connection that is idle and is being read.
+///
+/// A client such as soketto stops reading until it has written the pong, which waits behind its blocked write. This server
+/// stops reading while its own write is blocked, so a ping during traffic can deadlock both.
 async fn write_messages(
     mut sender: Sender<Stream>,
     mut queue: mpsc::Receiver<OutgoingMessage>,
     ping_interval: Duration,
+    call_permits: &Semaphore,
 ) -> Result<(), Error> {
-    let (mut pings, mut messages) = (interval(ping_interval), Vec::new());
-    pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut pings, mut messages) = (interval_at(Instant::now() + ping_interval, ping_interval), Vec::new());
     loop {
         tokio::select! {
             1.. = queue.recv_many(&mut messages, MAX_OUTGOING_MESSAGES) => {
@@ -80,9 +86,14 @@ async fn write_messages(
                     }
                 }
             }
-            _ = pings.tick() => sender.send_ping([][..].try_into().expect("an empty payload fits a ping")).await?,
+            _ = pings.tick() => {
+                if call_permits.available_permits() > 0 {
+                    sender.send_ping([][..].try_into().expect("an empty payload fits a ping")).await?;
+                }
+            }
         }
         sender.flush().await?;
+        pings.reset();
     }
 }
 
@@ -91,8 +102,8 @@ async fn read_messages(
     mut receiver: Receiver<Stream>,
     mut reservations: MessageReservations,
     outgoing: Outgoing,
+    call_permits: &Arc<Semaphore>,
 ) -> Result<(), Error> {
-    let call_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS));
     loop {
         let call_permit = call_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         let mut message = Vec::new();

@@ -8,7 +8,7 @@ use jsonrpsee::proc_macros::rpc;
 use crate::{
     AssetSupply, BalanceProof, BalancesProof, BlockOutcomes, ChainProof, ChannelCounters, ChannelProof, DeliveryProof,
     Encoded, MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeOptions, OutcomeProof, PageRequest,
-    PaymentOutcome, RegistryProof, SubmittedDelivery, TransactionProof, TransactionStatus,
+    PaymentOutcome, RegistryProof, SendResult, SubmittedDelivery, TransactionProof, TransactionStatus,
 };
 
 #[rpc(client, server, namespace = "interlane")]
@@ -32,6 +32,13 @@ pub trait InterlaneApi {
     /// Returns the status of the finalized message with `nonce` from this chain to `destination`.
     #[method(name = "getMessageByNonce")]
     async fn get_message_by_nonce(&self, destination: ChainId, nonce: u64) -> RpcResult<Option<MessageStatus>>;
+
+    /// Sends signed transactions, and returns one result for each.
+    ///
+    /// Unlike `eth_sendRawTransaction`, it lets a saturated node queue them unchecked. Their result is then
+    /// [`crate::ErrorCode::TransactionUnconfirmed`] without data.
+    #[method(name = "sendRawTransactions")]
+    async fn send_raw_transactions(&self, transactions: Vec<Bytes>) -> RpcResult<Vec<SendResult>>;
 
     /// Returns the status of a signed transaction, or null if the node does not know it.
     #[method(name = "getTransactionStatus")]

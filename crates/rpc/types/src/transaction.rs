@@ -1,7 +1,43 @@
-//! The status of a signed transaction on one node.
+//! The result of sending a signed transaction, and its status on one node.
 
 use interlane_primitives::{Address, Hash};
-use serde::{Deserialize, Serialize};
+use jsonrpsee::types::ErrorObjectOwned;
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// What `eth_sendRawTransaction` would return for one transaction of `interlane_sendRawTransactions`.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(untagged)]
+pub enum SendResult {
+    Hash(Hash),
+    Error(ErrorObjectOwned),
+}
+
+/// A derived implementation would buffer the value, which the raw JSON of an error's `data` does not allow.
+impl<'de> Deserialize<'de> for SendResult {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(SendResultVisitor)
+    }
+}
+
+struct SendResultVisitor;
+
+impl<'de> Visitor<'de> for SendResultVisitor {
+    type Value = SendResult;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a transaction hash or an error object")
+    }
+
+    fn visit_str<E: serde::de::Error>(self, text: &str) -> Result<SendResult, E> {
+        text.parse().map(SendResult::Hash).map_err(E::custom)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, members: A) -> Result<SendResult, A::Error> {
+        Deserialize::deserialize(MapAccessDeserializer::new(members)).map(SendResult::Error)
+    }
+}
 
 /// How far a transaction has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]

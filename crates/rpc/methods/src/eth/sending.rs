@@ -11,7 +11,7 @@ use alloy_primitives::{U64, keccak256};
 use interlane_execution::{ChainState, Transaction};
 use interlane_primitives::{Address, Bytes, Hash};
 use interlane_rollup::{AdmissionError, ChainHandle};
-use interlane_rpc_types::ErrorCode;
+use interlane_rpc_types::{ErrorCode, SendResult};
 use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout};
 
@@ -19,6 +19,7 @@ use super::acknowledgements::{ActiveSend, REPEAT_WINDOW};
 use crate::caller::Caller;
 use crate::chain::Chain;
 use crate::error::{Result, RpcError};
+use crate::memory::PREPAID_ENTRY_BYTES;
 use crate::view::View;
 
 /// Concurrent calls of one sender arrive in any order. So a nonce gap is refused only once the sender's next nonce has
@@ -125,6 +126,21 @@ impl Chain {
     pub async fn submit_batch(&self, transactions: Vec<Bytes>) -> Vec<Result<Hash>> {
         Caller::get_current().has_sent_batch.store(true, Ordering::Relaxed);
         self.submit_all(transactions, true).await
+    }
+
+    /// Answers `interlane_sendRawTransactions`.
+    pub async fn submit_list(&self, transactions: Vec<alloy_primitives::Bytes>) -> Result<Vec<SendResult>> {
+        let (actual, limit) = (transactions.len(), self.config().max_batch_entries as usize);
+        if actual > limit {
+            let message = format!("the list has {actual} transactions, maximum {limit}");
+            return Err(RpcError::new(ErrorCode::InvalidParameters, message));
+        }
+        Caller::get_current().reserve_answer(actual * PREPAID_ENTRY_BYTES)?;
+        let results = self.submit_batch(transactions.into_iter().map(|raw| raw.0).collect()).await;
+        Ok(results
+            .into_iter()
+            .map(|result| result.map_or_else(|error| SendResult::Error(error.0), SendResult::Hash))
+            .collect())
     }
 
     async fn submit_all(&self, transactions: Vec<Bytes>, waits_for_ordering: bool) -> Vec<Result<Hash>> {

@@ -19,7 +19,8 @@ use interlane_rollup::HeaderAge;
 use interlane_rpc_types::{
     AssetSupply, BalanceProof, BalancesProof, ChainProof, ChannelCounters, ChannelProof, DeliveryProof, Encoded,
     ErrorCode, InterlaneApiServer, MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeOptions, OutcomeProof,
-    PageRequest, PaymentOutcome, RegistryProof, Status, SubmittedDelivery, TransactionProof, TransactionStatus,
+    PageRequest, PaymentOutcome, RegistryProof, SendResult, Status, SubmittedDelivery, TransactionProof,
+    TransactionStatus,
 };
 use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
 use jsonrpsee::{Extensions, PendingSubscriptionSink};
@@ -99,6 +100,10 @@ impl InterlaneApiServer for Chain {
             AssetSupply { asset, issued, sent, received, returned, supply: totals.compute_supply(issued) }
         };
         Ok((0..=u16::MAX).zip(&registry.assets).map(describe_asset).collect())
+    }
+
+    async fn send_raw_transactions(&self, transactions: Vec<Bytes>) -> RpcResult<Vec<SendResult>> {
+        Ok(self.submit_list(transactions).await?)
     }
 
     async fn get_message_status(&self, id: MessageId) -> RpcResult<Option<MessageStatus>> {

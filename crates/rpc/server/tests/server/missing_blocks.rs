@@ -1,15 +1,8 @@
 //! The answers of a node that lacks blocks, in states that last only moments on a real network.
-//!
-//! A real server answers for a simulated node. Virtual time does not advance during a query.
-
-#[allow(dead_code, reason = "the rollup's own tests use the rest")]
-#[path = "../../../rollup/driver/tests/cluster/harness.rs"]
-mod harness;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::hex;
 use alloy_sol_types::SolCall;
 use interlane_channel::{ProvenDelivery, compute_message_ids};
 use interlane_execution::UnsignedTransaction;
@@ -22,97 +15,15 @@ use interlane_primitives::{
 };
 use interlane_rollup::{DropCause, DroppedTransaction};
 use interlane_rpc_types::{DeliveryProof, Encoded, ErrorCode, OutcomeProof, SubmittedDelivery};
-use interlane_runtime::{Runtime, RuntimeConfig};
 use interlane_wire::base::{PostChange, PostDeliveries};
 use interlane_wire::rollup::{GetDeliveries, GetOlderBlocks, QueueRange};
 use interlane_wire::storage::GetBatches;
 use jsonrpsee::core::ClientError;
-use jsonrpsee::core::client::{ClientT, Subscription, SubscriptionClientT};
-use jsonrpsee::http_client::HttpClient;
-use jsonrpsee::ws_client::{WsClient, WsClientBuilder};
+use jsonrpsee::core::client::ClientT;
 use serde_json::{Value, json};
-use tempfile::TempDir;
-use tokio::task::JoinHandle;
 
-use self::harness::*;
-
-/// The operator's endpoint for [`SOURCE`].
-struct Endpoint {
-    client: HttpClient,
-    websocket: Arc<WsClient>,
-    executor: tokio::runtime::Runtime,
-    _directory: TempDir,
-}
-
-impl Endpoint {
-    fn start(cluster: &Cluster) -> Self {
-        Self::start_configured(cluster, Default::default())
-    }
-
-    fn start_configured(cluster: &Cluster, config: interlane_rpc_server::Config) -> Self {
-        let (executor, directory) = (tokio::runtime::Runtime::new().unwrap(), TempDir::new().unwrap());
-        let [data_directory, key_directory] = ["data", "keys"].map(|name| directory.path().join(name));
-        let config = interlane_rpc_server::Config {
-            listen_address: "127.0.0.1:0".into(),
-            receipt_wait_ms: 0,
-            submitted_receipt_wait_ms: 0,
-            ..config
-        };
-        let (client, websocket) = executor.block_on(async {
-            let runtime = Runtime::new(RuntimeConfig { data_directory, key_directory }).unwrap();
-            let (node, directory) = (cluster.nodes[OPERATOR].clone(), runtime.open_directory("rpc").unwrap());
-            let server = interlane_rpc_server::start(runtime, node, directory, config).await.unwrap();
-            let target = format!("{}/{SOURCE}", server.local_address);
-            let websocket = WsClientBuilder::new().build(format!("ws://{target}")).await.unwrap();
-            (HttpClient::builder().build(format!("http://{target}")).unwrap(), Arc::new(websocket))
-        });
-        Self { client, websocket, executor, _directory: directory }
-    }
-
-    fn call_method(&self, method: &str, parameter: Value) -> Result<Value, ErrorCode> {
-        self.executor.block_on(self.client.request(method, [parameter])).map_err(get_error_code)
-    }
-
-    fn start_subscription(
-        &self,
-        method: &'static str,
-        parameter: Value,
-    ) -> JoinHandle<Result<Subscription<Value>, ErrorCode>> {
-        let websocket = self.websocket.clone();
-        self.executor.spawn(async move {
-            websocket.subscribe(method, [parameter], "eth_unsubscribe").await.map_err(get_error_code)
-        })
-    }
-
-    fn assert_disconnection(&self) {
-        self.executor.block_on(async { tokio::time::timeout(TIMEOUT, self.websocket.on_disconnect()).await }).unwrap();
-    }
-
-    async fn send_transaction(&self, cluster: &Cluster, raw: Bytes) -> Result<Value, ErrorCode> {
-        self.call_node(cluster, "eth_sendRawTransaction", vec![json!(hex::encode_prefixed(raw))]).await
-    }
-
-    /// For requests that need a task of the node. Virtual time advances slowly meanwhile.
-    async fn call_node(
-        &self,
-        cluster: &Cluster,
-        method: &'static str,
-        parameters: Vec<Value>,
-    ) -> Result<Value, ErrorCode> {
-        let client = self.client.clone();
-        let call = self.executor.spawn(async move { client.request(method, parameters).await });
-        while !call.is_finished() {
-            std::thread::sleep(Duration::from_millis(10));
-            cluster.sleep_ms(1).await;
-        }
-        self.executor.block_on(call).unwrap().map_err(get_error_code)
-    }
-}
-
-fn get_error_code(error: ClientError) -> ErrorCode {
-    let ClientError::Call(error) = error else { panic!("the request failed: {error}") };
-    ErrorCode::from_code(error.code()).unwrap()
-}
+use crate::endpoint::*;
+use crate::harness::*;
 
 #[test]
 fn a_backfilled_block_is_found_although_an_earlier_search_missed_it() {
