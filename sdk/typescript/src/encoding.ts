@@ -6,7 +6,7 @@ import { VerificationError } from "./errors.js";
 
 export const PROTOCOL_VERSION = 1;
 /** The newest rules version whose proofs this package can check. */
-export const NEWEST_RULES_VERSION = 3;
+export const NEWEST_RULES_VERSION = 4;
 export const INDEX_TREE_DEPTH = 11;
 
 const { U16LE: u16, U32LE: u32, U64LE: u64, U128LE: u128, struct } = P;

@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use alloy_primitives::{address, hex};
-use interlane_primitives::{Address, Hash, RulesVersion};
+use interlane_primitives::{Address, Feature, Hash, RulesVersion};
 use revm::state::Bytecode;
 
 use crate::ChainState;
@@ -37,7 +37,7 @@ impl ChainState {
             (code.hash_slow(), code)
         });
         let is_present = address == CREATE2_DEPLOYER_ADDRESS
-            && rules_version >= RulesVersion::V3
+            && rules_version.has(Feature::Create2Deployer)
             && !self.is_ledger()
             && !self.get_account(address).has_code;
         is_present.then(|| &*HASHED_CODE)

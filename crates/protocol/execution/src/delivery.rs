@@ -5,8 +5,8 @@ use alloy_sol_types::{SolCall, SolError};
 use interlane_channel::{Consumed, ProvenDelivery, check_proof_window};
 use interlane_primitives::limits::{DELIVERY_ENTRY_GAS, MAX_MESSAGE_GAS, MAX_PAYLOAD_BYTES};
 use interlane_primitives::{
-    Address, Amount, AssetIndex, ChainId, GATEWAY_ADDRESS, Hash, InputContent, Message, MessageId, QueueEntries,
-    Return, ReturnReason, RulesVersion,
+    Address, Amount, AssetIndex, ChainId, Feature, GATEWAY_ADDRESS, Hash, InputContent, Message, MessageId,
+    QueueEntries, Return, ReturnReason,
 };
 
 use crate::abi::IRecipient::receiveMessageCall;
@@ -90,7 +90,7 @@ impl BlockExecutor<'_> {
         };
         // Only a source whose verifiers lie sends a message over the limits.
         let (gas_limit, size) = (message.gas_limit, message.payload.len());
-        let has_limits = self.machine.gateway().registry.rules_version >= RulesVersion::V2;
+        let has_limits = self.machine.gateway().registry.rules_version.has(Feature::IncomingMessageLimits);
         let mut outcome = if has_limits && gas_limit > MAX_MESSAGE_GAS {
             let error =
                 IGateway::GasLimitTooHigh { gasLimit: U256::from(gas_limit), maximum: U256::from(MAX_MESSAGE_GAS) };
@@ -148,7 +148,7 @@ impl BlockExecutor<'_> {
 
     /// From rules version 3 on, gives `run` the `costs` for which its gas limit was chosen, instead of the block's.
     fn run_with_send_costs<T>(&mut self, costs: Option<GasCosts>, run: impl FnOnce(&mut Machine) -> T) -> T {
-        if self.machine.gateway().registry.rules_version < RulesVersion::V3 {
+        if !self.machine.gateway().registry.rules_version.has(Feature::SendTimeGasCosts) {
             return run(&mut self.machine);
         }
         let block_costs = self.machine.replace_gas_costs(costs);

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use alloy_primitives::{U256, hex};
 use alloy_sol_types::SolValue;
 use interlane_contracts::{GATEWAY_EMULATOR_HEX, TOKEN_EMULATOR_HEX};
-use interlane_primitives::{Address, AssetIndex, ChainId, GATEWAY_ADDRESS, Hash, Registry, RulesVersion};
+use interlane_primitives::{Address, AssetIndex, ChainId, Feature, GATEWAY_ADDRESS, Hash, Registry, RulesVersion};
 use revm::state::Bytecode;
 
 use crate::ChainState;
@@ -28,7 +28,7 @@ pub(crate) fn get_precompile_code(address: Address, version: RulesVersion) -> &'
     });
     let [invalid_instruction, gateway, token] = &*CODES;
     match address {
-        _ if version < RulesVersion::V3 => invalid_instruction,
+        _ if !version.has(Feature::PrecompileEmulation) => invalid_instruction,
         GATEWAY_ADDRESS => gateway,
         _ => token,
     }
@@ -49,7 +49,7 @@ impl ChainState {
     fn read_emulated_slot(&self, registry: &RegistryView, address: Address, slot: U256) -> Hash {
         let offset = slot.checked_sub(REGISTRY_SLOT).and_then(|offset| u64::try_from(offset).ok());
         match (registry.find_token(address), offset) {
-            _ if registry.rules_version < RulesVersion::V3 => self.get_storage(address, slot),
+            _ if !registry.rules_version.has(Feature::PrecompileEmulation) => self.get_storage(address, slot),
             (Some(asset), Some(offset)) => self.read_token_metadata(registry, asset, offset),
             (Some(asset), None) if slot < REGISTRY_SLOT || slot.bit(255) => {
                 self.0.trie.get(&derive_token_key(asset, slot))

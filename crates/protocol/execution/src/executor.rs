@@ -5,8 +5,7 @@ use std::sync::Arc;
 use interlane_channel::QueueAppend;
 use interlane_merkle::compute_list_root;
 use interlane_primitives::{
-    BlockInput, Hash, Hashable, Header, Height, InputContent, Registry, Release, RulesVersion,
-    limits::MAX_BLOCK_RELEASES,
+    BlockInput, Feature, Hash, Hashable, Header, Height, InputContent, Registry, Release, limits::MAX_BLOCK_RELEASES,
 };
 use revm::context::result::EVMError;
 
@@ -120,7 +119,7 @@ impl<'a> BlockExecutor<'a> {
         machine.gateway().frozen_chains = anchor.rules.frozen_chains.clone();
         machine.gateway().drain_times_ms = anchor.rules.drain_times_ms[..].into();
         let has_open_escrow = anchor.rules.has_open_escrow;
-        if anchor.rules.version >= RulesVersion::V2 && !has_open_escrow {
+        if anchor.rules.version.has(Feature::Releases) && !has_open_escrow {
             machine.gateway().channels.void_old_entries();
         }
         let (expected_supply_changes, receipts) = machine.issue_new_assets(parent);
@@ -223,7 +222,7 @@ impl<'a> BlockExecutor<'a> {
         let load_gas = load_gas + gateway.computation.get_gas();
         let drain_time =
             gateway.registry.fees.advance_drain_time(parent.header().drain_time(), input.timestamp_ms, load_gas);
-        let has_fees = gateway.registry.rules_version >= RulesVersion::V2;
+        let has_fees = gateway.registry.rules_version.has(Feature::BaseFees);
         let header = BlockHeader {
             chain: parent.header().chain,
             number: input.number,

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_channel::{QueueAppend, append_releases};
 use interlane_merkle::MountainRange;
 use interlane_primitives::{
-    AssetIndex, AssetTotals, DrainTime, FlowReport, FlowSummary, Hash, OldEntryCounts, Release, ReleaseProof,
-    RulesVersion, hash_flows, hash_totals,
+    AssetIndex, AssetTotals, DrainTime, Feature, FlowReport, FlowSummary, Hash, OldEntryCounts, Release, ReleaseProof,
+    hash_flows, hash_totals,
 };
 
 use crate::layout::{decode_totals, derive_totals_keys, encode_totals};
@@ -85,7 +85,7 @@ impl ChainState {
     ) -> (Flows, Vec<Release>) {
         let mut old_totals = self.0.flows.old_totals.clone();
         block.old_totals.iter().for_each(|totals| add_totals(Arc::make_mut(&mut old_totals), totals));
-        if registry.rules_version < RulesVersion::V2 {
+        if !registry.rules_version.has(Feature::Releases) {
             return (Flows { old_totals, releases: None }, Vec::new());
         }
         self.write_totals(&block.totals, changes);

@@ -2,8 +2,8 @@
 
 use foldhash::HashMap;
 use interlane_primitives::{
-    Address, Amount, AssetIndex, AssetSpec, ChainId, ChainIndex, FeeChange, FeeParameters, GATEWAY_ADDRESS, Header,
-    Height, Registry, RulesVersion, find_fee_parameters,
+    Address, Amount, AssetIndex, AssetSpec, ChainId, ChainIndex, Feature, FeeChange, FeeParameters, GATEWAY_ADDRESS,
+    Header, Height, Registry, RulesVersion, find_fee_parameters,
 };
 
 use crate::evm::GasCosts;
@@ -79,7 +79,7 @@ impl RegistryView {
             chain_fees: chains.map(|spec| find_fee_parameters(fee_changes, Some(spec.id))).collect(),
             assets: assets.clone().map(|(_, spec)| spec.clone()).collect(),
             issued_amounts: assets.clone().map(|(asset, _)| registry.get_issued_amount(own_index, asset)).collect(),
-            has_version_1_history: registry.rules.get_version_at(0) == RulesVersion::V1,
+            has_version_1_history: !registry.rules.get_version_at(0).has(Feature::ContractDeletion),
             own_id,
             fee_changes: fee_changes.to_vec(),
             chain_indexes: registry.iter_chains().take(chain_count).map(|(index, spec)| (spec.id, index)).collect(),
@@ -90,7 +90,7 @@ impl RegistryView {
     /// Returns the `fee_change_count` that gives a call the present gas costs of `destination`.
     pub fn get_costs_count(&self, destination: ChainIndex) -> u32 {
         let costs = GasCosts::from(self.chain_fees[usize::from(destination.0)]);
-        let is_needed = self.rules_version >= RulesVersion::V3 && costs != FeeParameters::default().into();
+        let is_needed = self.rules_version.has(Feature::SendTimeGasCosts) && costs != FeeParameters::default().into();
         if is_needed { self.fee_changes.len() as u32 } else { 0 }
     }
 

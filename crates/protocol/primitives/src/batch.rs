@@ -29,9 +29,11 @@ impl Item {
     /// Returns the oldest rules that can decode the item.
     pub fn get_rules_version(&self) -> crate::RulesVersion {
         match self {
-            Self::Delivery(delivery) if delivery.entries.has_fee_change_count() => crate::RulesVersion::V3,
+            Self::Delivery(delivery) if delivery.entries.has_fee_change_count() => {
+                crate::Feature::SendTimeGasCosts.get_version()
+            }
             Self::Delivery(delivery) if delivery.entries.count_old_entries() < delivery.entries.len() => {
-                crate::RulesVersion::V2
+                crate::Feature::Releases.get_version()
             }
             _ => crate::RulesVersion::V1,
         }

@@ -83,7 +83,7 @@ impl BorshDeserialize for CommitmentReport {
 impl CommitmentReport {
     /// Returns the report, in the format of `version`, of a chain whose boundary no value has crossed.
     pub fn without_flows(commitment: Commitment, version: crate::RulesVersion, empty_log: &crate::QueueHead) -> Self {
-        let flows = (version >= crate::RulesVersion::V2).then(FlowReport::default);
+        let flows = version.has(crate::Feature::Releases).then(FlowReport::default);
         let flow_hash = flows
             .as_ref()
             .map_or(hash_totals(&[]), |flows| crate::hash_flows(empty_log, flows.summary.compute_hash(&[])));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Header, Limits, NetworkId, NodeId, Registry, RulesVersion, Usage, hash_value};
+use crate::{Feature, Header, Limits, NetworkId, NodeId, Registry, RulesVersion, Usage, hash_value};
 
 /// Input per second for which the default cap on one chain's uncommitted work is sized.
 const CHAIN_INPUT_PER_SECOND: Usage = Usage { bytes: 32 * 1024 * 1024, gas: 10_000_000_000 };
@@ -66,7 +66,7 @@ impl Parameters {
 
     /// Raises the limits that rules `version` has a higher default for.
     pub fn raise_to_defaults(self, version: RulesVersion) -> Self {
-        if version < RulesVersion::V2 {
+        if !version.has(Feature::LongFinalityStalls) {
             return self;
         }
         // Ordering goes on until half of this, which covers a stall of 30 s.

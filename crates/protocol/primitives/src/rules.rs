@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Bytes, ChainId, ChainIndex, ChainSet, FeeChange, FeeParameters, Hash, Height, NodeId, Usage, hash_value};
 
-/// Selects which base blocks are valid and what a chain's block executes.
+/// Selects which base blocks are valid and what a chain's block executes. [`crate::Feature`] lists what each adds.
 ///
 /// A base block follows the version of its height, and a chain's block that of its anchor.
 #[derive(
@@ -33,8 +33,10 @@ impl RulesVersion {
     pub const V2: Self = Self(2);
     /// The rules that `docs/protocol.md` lists as version 3.
     pub const V3: Self = Self(3);
+    /// The rules that `docs/protocol.md` lists as version 4.
+    pub const V4: Self = Self(4);
     /// The newest version that this program implements. It also implements every earlier one.
-    pub const NEWEST: Self = Self::V3;
+    pub const NEWEST: Self = Self::V4;
 
     /// Checks that this program implements the version.
     pub fn check_supported(self) -> Result<(), UnsupportedRules> {

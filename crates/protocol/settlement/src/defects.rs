@@ -8,7 +8,7 @@ use std::net::IpAddr;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use interlane_primitives::limits::MAX_SAFE_INTEGER;
-use interlane_primitives::{Address, NodeId, Registry, RulesVersion, is_reserved_address};
+use interlane_primitives::{Address, Feature, NodeId, Registry, RulesVersion, is_reserved_address};
 
 /// One whole unit with more decimals would exceed `MAX_SUPPLY`.
 const MAX_DECIMALS: u8 = 36;
@@ -51,7 +51,7 @@ pub(crate) fn list_defects(registry: &Registry, version: RulesVersion) -> Vec<St
     add_node_defects(registry, &mut defects);
     add_chain_defects(registry, &mut defects);
     add_asset_defects(registry, &mut defects);
-    if version >= RulesVersion::V3 {
+    if version.has(Feature::StrictRegistryChecks) {
         add_symbol_defects(registry, &mut defects);
         let keys = registry.governors.iter().chain(registry.addresses.keys()).filter(|key| has_small_order(key));
         defects.extend(keys.map(|key| format!("anyone can sign for {key}, which is an Ed25519 key of small order")));

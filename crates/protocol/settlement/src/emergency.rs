@@ -1,6 +1,6 @@
 //! The operations that take effect at once because they only remove power: revoking a key, and freezing a rollup.
 
-use interlane_primitives::{ChainId, Freeze, Height, NodeId, Registry, RegistryOperation, RulesVersion};
+use interlane_primitives::{ChainId, Feature, Freeze, Height, NodeId, Registry, RegistryOperation};
 
 use crate::SettlementError;
 use crate::governance::find_rollup;
@@ -29,7 +29,7 @@ pub(crate) fn revoke_verifier(registry: &mut Registry, chain: ChainId, node: Nod
 /// From rules version 3, a rollup that is only scheduled is cancelled.
 pub(crate) fn freeze_chain(registry: &mut Registry, chain: ChainId, height: Height) -> Result<(), SettlementError> {
     let is_scheduled = registry.iter_future_chains().skip(registry.chains.len()).any(|spec| spec.id == chain);
-    if is_scheduled && registry.rules.get_current_version() >= RulesVersion::V3 {
+    if is_scheduled && registry.rules.get_current_version().has(Feature::ScheduledChainCancellation) {
         registry.scheduled.retain(|(_, operation)| match operation {
             RegistryOperation::AddChain(spec) => spec.id != chain,
             RegistryOperation::SetVerifiers { chain: id, .. } => *id != chain,

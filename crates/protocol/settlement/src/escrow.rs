@@ -3,7 +3,7 @@
 //! Those entries have no release, so any chain's totals can claim them. Containment begins when none is left.
 
 use interlane_primitives::{
-    Amount, AssetIndex, AssetTotals, ChainIndex, CommitmentReport, ForcedBatch, Item, RulesVersion, hash_totals,
+    Amount, AssetIndex, AssetTotals, ChainIndex, CommitmentReport, Feature, ForcedBatch, Item, hash_totals,
 };
 
 use crate::state::BlockState;
@@ -18,7 +18,7 @@ impl BlockState {
     }
 
     pub(crate) fn has_open_escrow(&self) -> bool {
-        !self.is_escrow_closed && self.registry.rules.get_current_version() >= RulesVersion::V2
+        !self.is_escrow_closed && self.registry.rules.get_current_version().has(Feature::Releases)
     }
 }
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use interlane_primitives::{
-    ApprovedChange, ChainId, ChainSpec, Genesis, Hashable, Header, Height, NodeId, Parameters, Registry,
-    RegistryChange, RegistryOperation, RulesVersion, SignatureVerifier, get_fault_tolerance,
+    ApprovedChange, ChainId, ChainSpec, Feature, Genesis, Hashable, Header, Height, NodeId, Parameters, Registry,
+    RegistryChange, RegistryOperation, RulesActivation, RulesVersion, SignatureVerifier, get_fault_tolerance,
 };
 
 use crate::activation::schedule_activation;
@@ -25,7 +25,7 @@ impl BlockBuilder<'_> {
             verify_approval(builder.verifier, current, &approved)?;
 
             let registry = apply_change(current, change, parent.genesis_parameters(), builder.height())?;
-            if builder.rules_version() >= RulesVersion::V2 {
+            if builder.rules_version().has(Feature::RegistryChecks) {
                 check_new_problems(current, change, &registry, parent.fault_key(), builder.rules_version())?;
             }
             builder.state.set_registry(parent.network_id(), registry);
@@ -59,8 +59,13 @@ pub fn preview_change(
     check_sequence(registry, change)?;
     let changed = apply_change(registry, change, &genesis.parameters, header.height + 1)?;
     check_new_problems(registry, change, &changed, genesis.fault_key, RulesVersion::NEWEST)?;
-    let activates_version_2 = |operation: &RegistryOperation| matches!(operation, RegistryOperation::ActivateRules(activation) if activation.version == RulesVersion::V2);
-    if registry.rules.get_current_version() == RulesVersion::V1 && change.operations.iter().any(activates_version_2) {
+    let reprices_calls = |operation: &RegistryOperation| match operation {
+        RegistryOperation::ActivateRules(RulesActivation { version, .. }) => {
+            version.has(Feature::BaseFees) && !version.has(Feature::SendTimeGasCosts)
+        }
+        _ => false,
+    };
+    if !registry.rules.get_current_version().has(Feature::BaseFees) && change.operations.iter().any(reprices_calls) {
         let message = "rules version 2 reprices the calls in flight of version 1; activate version 3 or later instead";
         return Err(ConfigurationError(message.into()).into());
     }
@@ -114,11 +119,12 @@ fn apply_change(
     genesis_parameters: &Parameters,
     height: Height,
 ) -> Result<Registry, SettlementError> {
+    let version = current.rules.get_current_version();
     let needs_governors = |operation: &RegistryOperation| match operation {
         RegistryOperation::ActivateRules(_) => false,
         RegistryOperation::RevokeVerifier { .. }
         | RegistryOperation::FreezeChain(_)
-        | RegistryOperation::ResumeChain(_) => current.rules.get_current_version() < RulesVersion::V3,
+        | RegistryOperation::ResumeChain(_) => !version.has(Feature::ValidatorEmergencyOperations),
         _ => true,
     };
     if current.governors.is_empty() && (change.operations.is_empty() || change.operations.iter().any(needs_governors)) {
@@ -129,16 +135,12 @@ fn apply_change(
     let mut registry = current.clone();
     registry.change_count += 1;
     for operation in change.operations.iter().cloned() {
+        if let Some(feature) = get_required_feature(&operation).filter(|&feature| !version.has(feature)) {
+            return Err(SettlementError::InactiveRules(feature.get_version()));
+        }
         match operation {
             RegistryOperation::ActivateRules(activation) => {
                 schedule_activation(&mut registry.rules, &limits, change.sequence, activation)?;
-            }
-            RegistryOperation::RevokeVerifier { .. }
-            | RegistryOperation::FreezeChain(_)
-            | RegistryOperation::SetFees { .. }
-                if current.rules.get_current_version() < RulesVersion::V2 =>
-            {
-                return Err(SettlementError::InactiveRules(RulesVersion::V2));
             }
             RegistryOperation::FreezeChain(chain) => freeze_chain(&mut registry, chain, height)?,
             RegistryOperation::SetVerifiers { chain, .. } if registry.rules.find_freeze(chain).is_some() => {
@@ -146,7 +148,7 @@ fn apply_change(
             }
             RegistryOperation::SetVerifiers { .. } => registry.scheduled.push((effective_height, operation)),
             // An added rollup brings verifiers, who can forge messages to every other chain.
-            RegistryOperation::AddChain(ref spec) if current.rules.get_current_version() >= RulesVersion::V2 => {
+            RegistryOperation::AddChain(ref spec) if version.has(Feature::AddedChainNotice) => {
                 reset_inherited_fees(&mut registry, height, spec.id);
                 registry.scheduled.push((effective_height, operation));
             }
@@ -165,6 +167,16 @@ fn apply_change(
     Ok(registry)
 }
 
+fn get_required_feature(operation: &RegistryOperation) -> Option<Feature> {
+    match operation {
+        RegistryOperation::RevokeVerifier { .. } | RegistryOperation::FreezeChain(_) => {
+            Some(Feature::EmergencyOperations)
+        }
+        RegistryOperation::SetFees { .. } => Some(Feature::BaseFees),
+        _ => None,
+    }
+}
+
 /// Refuses what a genesis would be refused for, unless `current` has it too: older rules may have admitted it.
 fn check_new_problems(
     current: &Registry,
@@ -177,7 +189,7 @@ fn check_new_problems(
     let removes_power = |operation: &RegistryOperation| {
         matches!(operation, RegistryOperation::FreezeChain(_) | RegistryOperation::RevokeVerifier { .. })
     };
-    if version >= RulesVersion::V3 && change.operations.iter().all(removes_power) {
+    if version.has(Feature::UncheckedEmergencyChanges) && change.operations.iter().all(removes_power) {
         return Ok(());
     }
     let includes_risks = !is_test_network(current, fault_key);
@@ -197,7 +209,7 @@ fn list_problems(
         operations.iter().try_for_each(|_| apply_next_scheduled(&mut future))?;
         problems.extend(list_defects(&future, version));
         problems.extend(includes_risks.then(|| list_risks(&future)).into_iter().flatten());
-        if includes_risks && version >= RulesVersion::V3 {
+        if includes_risks && version.has(Feature::StrictRegistryChecks) {
             problems.extend(find_fee_risk(&future));
         }
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use interlane_primitives::limits::{MAX_BATCH_USAGE, MAX_FORCED_BYTES, MAX_FORCED_GAS, MAX_SLOT_BYTES};
 use interlane_primitives::{
-    BlockRef, ChainId, ChainIndex, ForcedBatch, Hashable, Height, InputContent, RulesVersion, Slot, SlotEntry,
-    SlotHeader, Usage, codec, get_quorum,
+    BlockRef, ChainId, ChainIndex, Feature, ForcedBatch, Hashable, Height, InputContent, Slot, SlotEntry, SlotHeader,
+    Usage, codec, get_quorum,
 };
 
 use crate::builder::Phase;
@@ -89,7 +89,7 @@ impl BlockBuilder<'_> {
             return Err(SettlementError::EntriesMismatch { number: header.number });
         }
         self.check_anchor_and_timestamp(header)?;
-        if !slot.entries.is_empty() && self.rules_version() >= RulesVersion::V2 {
+        if !slot.entries.is_empty() && self.rules_version().has(Feature::LongFinalityStalls) {
             check_anchor_height(header.anchor.height, self.parent.get_lowest_input_anchor_height())?;
         }
         slot.entries.iter().try_for_each(|entry| self.check_entry(entry, header.anchor.height))
@@ -160,7 +160,7 @@ impl BlockBuilder<'_> {
 
     fn append_input(&mut self, index: ChainIndex, timestamp_ms: u64, anchor: BlockRef, content: InputContent) {
         let usage = content.compute_charge();
-        let height = (self.rules_version() >= RulesVersion::V3).then_some(self.height());
+        let height = self.rules_version().has(Feature::PausedNotices).then_some(self.height());
         let chain = self.state.get_chain_mut(index);
         let input = chain.record.input.advance(timestamp_ms, anchor, content);
         chain.record.uncommitted = chain.record.uncommitted.saturating_add(usage);

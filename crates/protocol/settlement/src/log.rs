@@ -7,9 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_merkle::IndexTree;
 use interlane_primitives::codec::{self, DecodeError};
 use interlane_primitives::{
-    Amount, Block, BlockRef, Body, ChainId, ChainIndex, ChainRecord, Fault, FaultRequest, Genesis, Hash, Hashable,
-    Header, Height, Inclusion, Limits, NetworkId, NodeId, Parameters, Registry, Rules, RulesVersion, SignatureVerifier,
-    Signed,
+    Amount, Block, BlockRef, Body, ChainId, ChainIndex, ChainRecord, Fault, FaultRequest, Feature, Genesis, Hash,
+    Hashable, Header, Height, Inclusion, Limits, NetworkId, NodeId, Parameters, Registry, Rules, RulesVersion,
+    SignatureVerifier, Signed,
 };
 
 use crate::activation::compute_rules;
@@ -176,7 +176,7 @@ impl Settlement {
         if timestamp_ms < self.finality_stalled_until_ms {
             return current;
         }
-        let max_step = if version >= RulesVersion::V2 {
+        let max_step = if version.has(Feature::LongFinalityStalls) {
             MAX_FINALITY_STEP
         } else {
             compute_anchor_step(self.parameters.max_anchor_lag)
@@ -296,7 +296,7 @@ impl Settlement {
 
     /// Encodes the state. Validators at the same log index produce the same bytes.
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        if self.header.rules.version < RulesVersion::V3 {
+        if !self.header.rules.version.has(Feature::PausedNotices) {
             return codec::encode_versioned(SNAPSHOT_VERSION_WITHOUT_HEIGHTS, self);
         }
         codec::encode_versioned(SNAPSHOT_VERSION, &(list_input_heights(&self.states), self))

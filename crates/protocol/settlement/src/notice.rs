@@ -1,6 +1,6 @@
 //! The notice of new verifiers does not run while a minority of the old ones may be keeping users from withdrawing.
 
-use interlane_primitives::{ChainId, Height, Registry, RegistryOperation, RulesVersion};
+use interlane_primitives::{ChainId, Feature, Height, Registry, RegistryOperation};
 
 use crate::BlockBuilder;
 use crate::state::ChainState;
@@ -21,7 +21,7 @@ pub fn list_extended_notices(parent: &Registry, registry: &Registry) -> Vec<(Cha
 impl BlockBuilder<'_> {
     /// Checks each notice once per period, lastly at its end. If its rollup is blocked, that period is repeated.
     pub(crate) fn extend_blocked_notices(&mut self) {
-        if self.rules_version() < RulesVersion::V3 {
+        if !self.rules_version().has(Feature::PausedNotices) {
             return;
         }
         let (height, parameters) = (self.height(), self.parent.parameters());

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use interlane_primitives::limits::MAX_REPORT_RELEASES;
 use interlane_primitives::{
-    Amount, AssetIndex, AssetTotals, ChainIndex, CommitmentReport, Hashable, Release, RulesVersion, hash_flows,
+    Amount, AssetIndex, AssetTotals, ChainIndex, CommitmentReport, Feature, Hashable, Release, hash_flows,
 };
 
 use crate::inflows::derive_inflow_key;
@@ -59,7 +59,7 @@ impl BlockBuilder<'_> {
         let (state, chain) = (self.state.get_chain(index), report.commitment.chain);
         let flows = match &report.flows {
             None if !self.state.is_escrow_closed && state.flows.is_none() => return Ok(None),
-            Some(flows) if self.rules_version() >= RulesVersion::V2 => flows,
+            Some(flows) if self.rules_version().has(Feature::Releases) => flows,
             _ => return Err(SettlementError::WrongReportFormat(chain)),
         };
         let mut release_log = state.flows.as_ref().map(|flows| flows.release_log.clone()).unwrap_or_default();

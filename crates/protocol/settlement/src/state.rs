@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_merkle::{IndexTree, MountainRange};
 use interlane_primitives::{
-    Amount, AssetTotals, ChainId, ChainIndex, ChainRecord, ChainSpec, Epoch, Hash, Hashable, Height, NetworkId,
-    OldEntryCounts, Registry, RulesVersion, SlotTip, Usage,
+    Amount, AssetTotals, ChainId, ChainIndex, ChainRecord, ChainSpec, Epoch, Feature, Hash, Hashable, Height,
+    NetworkId, OldEntryCounts, Registry, SlotTip, Usage,
 };
 
 use crate::SettlementError;
@@ -60,7 +60,7 @@ impl BlockState {
     /// Replaces the registry, and starts the chains and assets that it adds.
     pub fn set_registry(&mut self, network_id: NetworkId, registry: Registry) {
         let is_genesis = self.chains.is_empty();
-        self.is_escrow_closed |= is_genesis && registry.rules.get_current_version() >= RulesVersion::V2;
+        self.is_escrow_closed |= is_genesis && registry.rules.get_current_version().has(Feature::Releases);
         for spec in &registry.chains[self.chains.len()..] {
             let record = ChainRecord::from_genesis(network_id, spec);
             self.chains.push(Arc::new(ChainState {

@@ -9,8 +9,8 @@ use interlane_primitives::limits::{
     MAX_SUPPLY, MAX_V1_ASSETS, MAX_WINDOW_BLOCKS,
 };
 use interlane_primitives::{
-    AssetIndex, ChainIndex, ChainSpec, FeeParameters, Genesis, LOWEST_BASE_FEE, Limits, NodeId, Parameters, Registry,
-    RulesActivation, RulesSchedule, RulesVersion, derive_asset_address, get_fault_tolerance,
+    AssetIndex, ChainIndex, ChainSpec, Feature, FeeParameters, Genesis, LOWEST_BASE_FEE, Limits, NodeId, Parameters,
+    Registry, RulesActivation, RulesSchedule, RulesVersion, derive_asset_address, get_fault_tolerance,
 };
 
 use crate::defects::list_defects;
@@ -41,7 +41,7 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), ConfigurationError> {
     rules_version.check_supported().map_err(|error| ConfigurationError(error.to_string()))?;
     let fee_changes = registry.rules.fee_changes.clone();
     require!(
-        fee_changes.is_empty() || rules_version >= RulesVersion::V2,
+        fee_changes.is_empty() || rules_version.has(Feature::BaseFees),
         "fee parameters need rules version 2, but the genesis has version {rules_version}"
     );
     for change in &fee_changes {
@@ -72,8 +72,10 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), ConfigurationError> {
         "threshold {} of the ledger must exceed the {tolerance} tolerated faulty validators",
         ledger.threshold
     );
-    let defect =
-        (rules_version >= RulesVersion::V2).then(|| list_defects(registry, rules_version).into_iter().next()).flatten();
+    let defect = rules_version
+        .has(Feature::RegistryChecks)
+        .then(|| list_defects(registry, rules_version).into_iter().next())
+        .flatten();
     defect.map_or(Ok(()), |defect| Err(ConfigurationError(defect)))
 }
 
@@ -110,7 +112,7 @@ pub(crate) fn validate_activation(
     version: RulesVersion,
     limits: &Limits,
 ) -> Result<(), ConfigurationError> {
-    let minimum = version.max(RulesVersion::V2);
+    let minimum = version.max(Feature::Activations.get_version());
     require!(activation.version >= minimum, "rules version is {}, expected at least {minimum}", activation.version);
     let height = activation.height;
     require!(height <= MAX_SAFE_INTEGER, "activation height is {height}, expected at most {MAX_SAFE_INTEGER}");
@@ -203,7 +205,7 @@ fn validate_chain(registry: &Registry, index: ChainIndex, chain: &ChainSpec) -> 
 }
 
 fn validate_assets(registry: &Registry) -> Result<(), ConfigurationError> {
-    let limit = if registry.rules.get_current_version() >= RulesVersion::V2 { MAX_ASSETS } else { MAX_V1_ASSETS };
+    let limit = if registry.rules.get_current_version().has(Feature::ManyAssets) { MAX_ASSETS } else { MAX_V1_ASSETS };
     validate_count("the number of assets", registry.assets.len(), limit)?;
     validate_unique("asset addresses", registry.assets.iter().map(|asset| asset.address))?;
     for (index, asset) in (0..=u16::MAX).map(AssetIndex).zip(&registry.assets) {

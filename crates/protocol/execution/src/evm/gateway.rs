@@ -4,7 +4,7 @@ use alloy_primitives::{Bytes, U256};
 use alloy_sol_types::{SolCall, SolInterface, SolValue};
 use interlane_channel::{SendError, validate_message};
 use interlane_primitives::limits::DELIVERY_ENTRY_GAS;
-use interlane_primitives::{Address, ChainId, ChainIndex, GATEWAY_ADDRESS, Message, MessageId, RulesVersion};
+use interlane_primitives::{Address, ChainId, ChainIndex, Feature, GATEWAY_ADDRESS, Message, MessageId};
 use revm::context::JournalTr;
 
 use super::balances::debit_balance;
@@ -80,7 +80,7 @@ fn send_erc7786_message(call: &mut PrecompileCall, arguments: IGateway::sendMess
         ..Message::default()
     };
     apply_attributes(&mut message, &attributes)?;
-    if call.gateway.refusal_rules >= RulesVersion::V3 {
+    if call.gateway.refusal_rules.has(Feature::RecoverableMessageCheck) {
         check_recoverable(call, &message)?;
     }
     let value = call.value;
@@ -187,7 +187,7 @@ fn send_message(
         (delivery_gas + key_gas + message.callback_gas_limit, call.gateway.computation.call_gas);
     call.charge_write(QUEUE_GAS + prepaid_gas)?;
     let fee = pay_for_message(call, destination, &message, asset, amount).inspect_err(|_| {
-        if call.gateway.registry.rules_version >= RulesVersion::V3 {
+        if call.gateway.registry.rules_version.has(Feature::RefusedSendRefund) {
             call.undo_charge(prepaid_gas);
             call.gateway.computation.call_gas = metered_gas;
         }
@@ -213,7 +213,7 @@ fn pay_for_message(
     }
     // A return does not raise this chain's price, so the callback counts now, as if all of it were computation.
     call.gateway.computation.call_gas += message.callback_gas_limit;
-    let has_fees = call.gateway.registry.rules_version >= RulesVersion::V2;
+    let has_fees = call.gateway.registry.rules_version.has(Feature::MessageFees);
     if has_fees { charge_message_fee(call, destination, message) } else { Ok(PaidFee::default()) }
 }
 
@@ -222,7 +222,7 @@ fn can_spend_payment(call: &mut PrecompileCall, recipient: Address, destination:
     if recipient.is_zero() || call.gateway.registry.is_precompile(recipient) {
         return false;
     }
-    if !call.has_v2_checks() {
+    if !call.has_recipient_checks() {
         return true;
     }
     if is_ethereum_precompile(recipient) || is_asset_address(recipient) {

@@ -6,8 +6,8 @@ use alloy_primitives::{Log, U256};
 use alloy_sol_types::SolEvent;
 use interlane_channel::ChannelsUpdater;
 use interlane_primitives::{
-    Address, Amount, AssetIndex, ChainId, ChainIndex, ChainSet, GATEWAY_ADDRESS, Message, MessageId, MessageTerms,
-    NetworkId, RulesVersion,
+    Address, Amount, AssetIndex, ChainId, ChainIndex, ChainSet, Feature, GATEWAY_ADDRESS, Message, MessageId,
+    MessageTerms, NetworkId, RulesVersion,
 };
 use revm::context::JournalTr;
 
@@ -63,7 +63,7 @@ impl GatewayState {
             timestamp_ms,
             base_fee: registry.fees.compute_base_fee(parent.header().drain_time().to_ms(), timestamp_ms),
             refusal_rules: registry.rules_version,
-            gas_costs: (registry.rules_version >= RulesVersion::V2).then(|| registry.fees.into()),
+            gas_costs: registry.rules_version.has(Feature::BaseFees).then(|| registry.fees.into()),
             registry,
             frozen_chains: ChainSet::default(),
             drain_times_ms: Arc::default(),
@@ -92,8 +92,9 @@ impl GatewayState {
         let id = message.compute_id(self.network_id);
         let event = IGateway::MessageQueued { messageId: id, destination: message.destination.0, nonce: message.nonce };
         journal.log(encode_log(GATEWAY_ADDRESS, &event));
-        if self.registry.rules_version >= RulesVersion::V2 && needs_return_key(&message) {
-            let has_costs = self.registry.rules_version >= RulesVersion::V3 && message.callback_gas_limit > 0;
+        if self.registry.rules_version.has(Feature::Releases) && needs_return_key(&message) {
+            let has_costs =
+                self.registry.rules_version.has(Feature::SendTimeGasCosts) && message.callback_gas_limit > 0;
             await_return(journal, id, has_costs.then(|| self.registry.fees.into()));
         }
         self.pending_sends.push((destination, message, fee));
@@ -132,7 +133,7 @@ impl GatewayState {
             let fee_change_count = if message.gas_limit > 0 { self.registry.get_costs_count(destination) } else { 0 };
             let terms =
                 MessageTerms { fee: fee.amount, release_index: self.channels.release_count(), fee_change_count };
-            message.terms = (self.registry.rules_version >= RulesVersion::V2).then_some(terms);
+            message.terms = self.registry.rules_version.has(Feature::Releases).then_some(terms);
             self.flows.record_flow(Flow::Sent, message.asset, message.amount, message.terms.is_none());
             let id = self.channels.send(destination, message.clone()).expect("the gateway validated the message");
             IdentifiedMessage { id, message }

@@ -2,7 +2,7 @@
 
 use alloy_primitives::U256;
 use alloy_sol_types::SolError;
-use interlane_primitives::{GATEWAY_ADDRESS, Hash, RulesVersion};
+use interlane_primitives::{Feature, GATEWAY_ADDRESS, Hash};
 use revm::context::result::HaltReason;
 use revm::context::{Cfg, JournalTr, Transaction};
 use revm::handler::{EvmTr, FrameResult, Handler, ItemOrResult, post_execution};
@@ -38,7 +38,8 @@ impl Handler for ChainHandler {
             evm.ctx.journaled_state.checkpoint_commit();
         }
         // revm skips `refund` for a system call, and so would subtract the whole counter.
-        if evm.ctx.tx.caller == GATEWAY_ADDRESS && evm.ctx.chain.registry.rules_version >= RulesVersion::V3 {
+        if evm.ctx.tx.caller == GATEWAY_ADDRESS && evm.ctx.chain.registry.rules_version.has(Feature::CappedCallRefunds)
+        {
             post_execution::refund(evm.ctx.cfg.gas_params(), &mut result.gas, 0);
         }
         clear_destroyed_accounts(&mut evm.ctx.journaled_state);

@@ -22,7 +22,9 @@ use std::sync::Arc;
 
 use alloy_primitives::{Log, U256};
 use alloy_sol_types::{Revert, SolError, SolEvent};
-use interlane_primitives::{Address, Amount, AssetIndex, Bytes, GATEWAY_ADDRESS, Hash, MessageId, RulesVersion};
+use interlane_primitives::{
+    Address, Amount, AssetIndex, Bytes, Feature, GATEWAY_ADDRESS, Hash, MessageId, RulesVersion,
+};
 use revm::context::result::{EVMError, ExecutionResult, HaltReason};
 use revm::context::{BlockEnv, CfgEnv, Context, Evm, FrameStack, Journal, JournalTr, Transaction, TxEnv};
 use revm::handler::instructions::EthInstructions;
@@ -148,7 +150,7 @@ impl Machine {
             {
                 self.credit_balance(spec.address, spec.issuer, spec.issued_amount);
                 issued.record_change(asset, 0, spec.issued_amount);
-                if registry.rules_version >= RulesVersion::V2 && spec.issued_amount > 0 {
+                if registry.rules_version.has(Feature::IssuanceReceipts) && spec.issued_amount > 0 {
                     let mint = IERC20::Transfer {
                         from: Address::ZERO,
                         to: spec.issuer,
@@ -197,7 +199,7 @@ impl Machine {
         let gas_price =
             transaction.effective_gas_price(context.block.basefee.into()).max(context.chain.base_fee.into());
         context.chain.fee_gas_price =
-            if context.chain.registry.rules_version >= RulesVersion::V2 { gas_price } else { 0 };
+            if context.chain.registry.rules_version.has(Feature::MessageFees) { gas_price } else { 0 };
         context.tx = transaction;
         let result = ChainHandler { expected_output: None }.run(&mut self.0)?;
         Ok(self.finish_call(result))

@@ -3,7 +3,7 @@
 use alloy_primitives::U256;
 use alloy_sol_types::abi::AbiDecoderConfig;
 use alloy_sol_types::{SolError, SolEvent, SolInterface};
-use interlane_primitives::{Address, GATEWAY_ADDRESS, RulesVersion};
+use interlane_primitives::{Address, Feature, GATEWAY_ADDRESS};
 use revm::context::JournalTr;
 use revm::handler::{EthPrecompiles, PrecompileProvider};
 use revm::interpreter::{CallInputs, CallScheme, Gas, InstructionResult, InterpreterResult};
@@ -71,8 +71,8 @@ impl PrecompileCall<'_> {
     }
 
     /// Returns whether the call refuses the input that rules version 1 accepted by mistake.
-    pub fn has_v2_checks(&self) -> bool {
-        self.gateway.refusal_rules >= RulesVersion::V2
+    pub fn has_recipient_checks(&self) -> bool {
+        self.gateway.refusal_rules.has(Feature::RecipientChecks)
     }
 
     pub fn require_value(&self, expected: U256) -> Result<(), Failure> {

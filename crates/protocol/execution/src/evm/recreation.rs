@@ -3,7 +3,7 @@
 //! The state cannot tell such an account from one whose constructor returned no code, which Ethereum never creates
 //! twice. So the creation counts as a collision unless its constructor ends in `SELFDESTRUCT`.
 
-use interlane_primitives::{Address, RulesVersion};
+use interlane_primitives::{Address, Feature};
 use revm::context::{CreateScheme, JournalTr};
 use revm::context_interface::journaled_state::account::JournaledAccountTr;
 use revm::interpreter::interpreter_action::FrameInit;
@@ -24,7 +24,7 @@ impl Recreation {
     pub fn start(context: &mut EvmContext, frame: &FrameInit) -> Option<Self> {
         let FrameInput::Create(inputs) = &frame.frame_input else { return None };
         let registry = &context.chain.registry;
-        let is_enabled = registry.rules_version >= RulesVersion::V3 && registry.has_version_1_history;
+        let is_enabled = registry.rules_version.has(Feature::ContractRecreation) && registry.has_version_1_history;
         if !is_enabled || !matches!(inputs.scheme(), CreateScheme::Create2 { .. }) {
             return None;
         }

@@ -1,7 +1,7 @@
 //! `SELFDESTRUCT` as EIP-6780 defines it, except that it never burns a balance (`journal/decisions/locked-funds.md`).
 
 use alloy_primitives::U256;
-use interlane_primitives::{Address, RulesVersion};
+use interlane_primitives::{Address, Feature, RulesVersion};
 use revm::bytecode::opcode::SELFDESTRUCT;
 use revm::handler::instructions::EthInstructions;
 use revm::interpreter::instructions::host::selfdestruct;
@@ -22,12 +22,12 @@ type Context<'a> = InstructionContext<'a, EvmContext, EthInterpreter>;
 /// Returns the instructions of `version`, at Ethereum's gas costs unless `has_own_costs`.
 pub fn build_instructions(version: RulesVersion, has_own_costs: bool) -> EthInstructions<EthInterpreter, EvmContext> {
     let mut instructions = EthInstructions::new_mainnet_with_spec(SPEC);
-    let function = if version >= RulesVersion::V2 { destroy_without_burning } else { send_whole_balance };
+    let function = if version.has(Feature::ContractDeletion) { destroy_without_burning } else { send_whole_balance };
     instructions.insert_instruction(SELFDESTRUCT, Instruction::new(function), SELFDESTRUCT_GAS);
     if has_own_costs {
         INSTRUCTION_GAS.into_iter().for_each(|(opcode, gas)| instructions.insert_gas(opcode, gas));
     }
-    if version >= RulesVersion::V2 {
+    if version.has(Feature::BaseFees) {
         insert_metered_instructions(&mut instructions);
     }
     instructions

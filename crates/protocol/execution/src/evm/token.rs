@@ -52,11 +52,12 @@ fn transfer_tokens(
 ) -> Result<Vec<u8>, Failure> {
     call.charge_write(TOKEN_WRITE_GAS)?;
     // A `Transfer` from zero means that the tokens arrived on the chain.
-    if from.is_zero() && call.has_v2_checks() {
+    if from.is_zero() && call.has_recipient_checks() {
         return Err(IERC20::ERC20InvalidSender { sender: from }.into());
     }
     // A `Transfer` to zero means that the tokens left the chain, and a precompile could never spend them.
-    if to.is_zero() || call.gateway.registry.is_precompile(to) || (is_asset_address(to) && call.has_v2_checks()) {
+    if to.is_zero() || call.gateway.registry.is_precompile(to) || (is_asset_address(to) && call.has_recipient_checks())
+    {
         return Err(IERC20::ERC20InvalidReceiver { receiver: to }.into());
     }
     let is_new_holder = !value.is_zero() && get_balance(call.journal, token, to).is_zero();
@@ -84,9 +85,9 @@ fn spend_allowance(call: &mut PrecompileCall, token: Address, owner: Address, va
 }
 
 fn validate_approval(call: &PrecompileCall, owner: Address, spender: Address) -> Result<(), Failure> {
-    if owner.is_zero() && call.has_v2_checks() {
+    if owner.is_zero() && call.has_recipient_checks() {
         Err(IERC20::ERC20InvalidApprover { approver: owner }.into())
-    } else if spender.is_zero() && call.has_v2_checks() {
+    } else if spender.is_zero() && call.has_recipient_checks() {
         Err(IERC20::ERC20InvalidSpender { spender }.into())
     } else {
         Ok(())
